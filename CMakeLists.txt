@@ -1,0 +1,22 @@
+cmake_minimum_required(VERSION 3.25)
+project(remora VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/compiler.cmake)
+include(cmake/targets.cmake)
+
+find_package(absl REQUIRED)
+find_package(GTest REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(spdlog REQUIRED)
+enable_testing()
+
+# One library per directory. A library may depend only on those above it.
+add_subdirectory(src/base)
+
+add_subdirectory(src/io)
+
+add_subdirectory(src/proto)
+
+add_subdirectory(src/rpc)
+
+add_subdirectory(src/store)

@@ -1,0 +1,3 @@
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+remora_library(base DEPENDS absl::btree absl::flat_hash_map absl::inlined_vector absl::status
+                            absl::statusor absl::strings spdlog::spdlog PkgConfig::isal)

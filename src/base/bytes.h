@@ -1,0 +1,40 @@
+// Views of raw memory, and their checksum. Wire and disk formats are little-endian structs.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <type_traits>
+
+namespace remora {
+
+static_assert(std::endian::native == std::endian::little);
+
+using Bytes = std::span<const std::byte>;
+using MutableBytes = std::span<std::byte>;
+
+template <class T>
+concept PackedStruct = std::has_unique_object_representations_v<T>;
+
+template <PackedStruct T>
+Bytes view_struct(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+// Removes a T from the front of `bytes`. Returns nothing if `bytes` is too short.
+template <PackedStruct T>
+std::optional<T> consume_struct(Bytes& bytes) {
+  if (bytes.size() < sizeof(T)) return std::nullopt;
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof(T));
+  bytes = bytes.subspan(sizeof(T));
+  return value;
+}
+
+// CRC32C. Pass an earlier result as `previous` to continue it.
+uint32_t compute_checksum(Bytes bytes, uint32_t previous = 0);
+
+}  // namespace remora

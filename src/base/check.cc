@@ -1,0 +1,12 @@
+#include "base/check.h"
+
+#include <cstdlib>
+
+namespace remora {
+
+void fail_check(const char* file, int line, std::string_view message) {
+  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, message);
+  std::abort();
+}
+
+}  // namespace remora

@@ -1,0 +1,1 @@
+remora_library(io DEPENDS remora_base)

@@ -1,0 +1,60 @@
+// The boundary between a frontend (NBD) and an attached volume.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/callback.h"
+#include "base/types.h"
+#include "io/io_error.h"
+
+namespace remora {
+
+struct AllocationExtent {
+  uint64_t size_bytes = 0;
+  bool is_hole = false;  // Holds no data and reads as zeros.
+};
+
+// Ranges are non-empty, sector-aligned and inside the device: the frontend checks that, and bounds
+// the requests in flight. A completed write is durable, so there is no flush. Overlapping requests
+// that are in flight together take effect in any order. A request waits for as long as the volume
+// is unavailable; it fails only with kNotOwner or, for a read, kDamaged.
+class BlockDevice {
+ public:
+  using Completion = Callback<void(IoError)>;
+  using ExtentsCompletion = Callback<void(IoError, std::vector<AllocationExtent>)>;
+
+  virtual ~BlockDevice() = default;
+
+  virtual uint64_t get_size_bytes() const = 0;
+  virtual void read(uint64_t offset_bytes, Buffer destination, Completion done) = 0;
+  // The device may keep `data` after completion, so nobody may modify it again.
+  virtual void write(uint64_t offset_bytes, Buffer data, Completion done) = 0;
+  // Zeroes the range and frees its whole blocks. Serves both discard and write-zeroes.
+  virtual void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
+  // Describes a non-empty prefix of the range, as consecutive extents.
+  virtual void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) = 0;
+};
+
+// One attachment's socket. Destruction closes it and its connections; completions of requests
+// still in flight are then ignored.
+class Export {
+ public:
+  virtual ~Export() = default;
+  virtual std::string get_uri() const = 0;
+  virtual size_t get_connection_count() const = 0;
+};
+
+class Exporter {
+ public:
+  virtual ~Exporter() = default;
+  // The URI depends only on the arguments, so it survives a restart. `device` outlives the export.
+  virtual absl::StatusOr<std::unique_ptr<Export>> create_export(const std::string& volume_name,
+                                                                AttachmentId attachment_id,
+                                                                BlockDevice& device) = 0;
+};
+
+}  // namespace remora

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/callback.h"
+#include "io/io_error.h"
+
+namespace remora {
+
+// A sparse file or a block device, accessed with O_DIRECT. Offsets and sizes are multiples of
+// kBlockBytes. Operations run concurrently and complete in any order; each transfers its whole
+// range or fails. The disk holds a reference to each buffer until the operation completes.
+// After a power loss, each sector written since its last sync holds either old or new data.
+class Disk {
+ public:
+  using Completion = Callback<void(IoError)>;
+  enum class Durability : uint8_t {
+    kVolatile,
+    kSynced,  // This write, and no other, is durable on completion (RWF_DSYNC).
+  };
+
+  virtual ~Disk() = default;
+
+  virtual uint64_t get_size_bytes() const = 0;
+  virtual void read(uint64_t offset_bytes, Buffer buffer, Completion done) = 0;
+  virtual void write(uint64_t offset_bytes, Buffer buffer, Durability durability,
+                     Completion done) = 0;
+  // Makes every operation durable that completed before this call.
+  virtual void sync(Completion done) = 0;
+  // Returns the range to the file system. It then reads as zeros, as a new file does.
+  virtual void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
+};
+
+}  // namespace remora

@@ -1,0 +1,67 @@
+// Time, randomness and scheduling. The daemon and the simulator each implement io/.
+//
+// Rule for every asynchronous interface in remora: a callback runs on the event loop's thread, at
+// most once unless stated, and never inside the call that received it. Destroying the object that
+// received a callback drops the callback without running it.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/callback.h"
+
+namespace remora {
+
+using Duration = std::chrono::nanoseconds;
+// A reading of one host's CLOCK_BOOTTIME. Readings of different hosts are not comparable.
+using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
+
+class EventLoop {
+ public:
+  using TimerId = uint64_t;  // Never zero.
+
+  virtual ~EventLoop() = default;
+
+  // Reads the clock; never a cached value, because leases depend on it.
+  virtual Instant get_time() = 0;
+  // Uniform, and suitable for identifiers that must be unique across hosts and restarts.
+  virtual uint64_t draw_random() = 0;
+  // Runs `callback` after the events of this iteration and before streams are flushed, in order
+  // of submission. Work that should be batched is deferred.
+  virtual void defer(Callback<void()> callback) = 0;
+
+  // Use Timer instead of these two. Cancelling an expired timer does nothing.
+  virtual TimerId start_timer(Instant deadline, Callback<void()> callback) = 0;
+  virtual void cancel_timer(TimerId id) = 0;
+};
+
+// A one-shot timer that is cancelled by destruction. Its callback may restart or destroy it.
+class Timer {
+ public:
+  explicit Timer(EventLoop& loop) : loop_(loop) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { cancel(); }
+
+  // Replaces any earlier deadline and callback.
+  template <class Function>
+  void start(Duration delay, Function function) {
+    cancel();
+    id_ = loop_.start_timer(loop_.get_time() + delay,
+                            [this, function = std::move(function)]() mutable {
+                              id_ = 0;
+                              function();
+                            });
+  }
+  void cancel() {
+    if (is_running()) loop_.cancel_timer(std::exchange(id_, 0));
+  }
+  bool is_running() const { return id_ != 0; }
+
+ private:
+  EventLoop& loop_;
+  EventLoop::TimerId id_ = 0;
+};
+
+}  // namespace remora

@@ -1,0 +1,79 @@
+// Reliable byte streams: mutual TLS over TCP between hosts, and Unix sockets to guests.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/callback.h"
+
+namespace remora {
+
+enum class PeerRole : uint8_t { kNone, kReadOnly, kHypervisor, kHost, kAdministrator };
+
+// From the peer's verified certificate. Unix sockets have an empty name and role kNone.
+struct PeerIdentity {
+  std::string name;
+  PeerRole role = PeerRole::kNone;
+};
+
+// Any of these methods may destroy the stream.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  // `input` is all received and unconsumed bytes, contiguous, valid during the call. Returns how
+  // many were consumed. The rest is presented again when more arrives or on resume_input(), so the
+  // handler bounds the stream's buffer by rejecting oversized messages.
+  virtual size_t handle_input(Bytes input) = 0;
+  // The count of queued output bytes has returned to zero.
+  virtual void handle_output_drained() {}
+  // The last call. The peer closed the stream, or it failed, or it could not be established.
+  // Also called while input is paused; unconsumed input is then dropped.
+  virtual void handle_close(absl::Status reason) = 0;
+};
+
+// Destruction closes the stream, after writing the queued output that the socket accepts at once.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Must be called once, before control returns to the event loop. `handler` outlives the stream.
+  virtual void start(StreamHandler& handler) = 0;
+  // Copies `bytes` to the output queue, which is flushed once per event loop iteration. The caller
+  // bounds the queue. Allowed before the stream is established, and ignored after it is closed.
+  virtual void write(Bytes bytes) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  virtual void pause_input() = 0;
+  virtual void resume_input() = 0;
+  // Valid from the first handle_input().
+  virtual const PeerIdentity& get_peer() const = 0;
+};
+
+// Destruction stops listening, and removes a Unix socket's path. Accepted streams stay open.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // "IP:PORT" with the port that was bound, or the socket's path.
+  virtual std::string get_address() const = 0;
+};
+
+class Network {
+ public:
+  // Runs once per accepted stream.
+  using AcceptCallback = Callback<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  // `address` is "IP:PORT"; port 0 selects a free port. Peers need this cluster's certificate.
+  virtual absl::StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                           AcceptCallback on_accept) = 0;
+  // Replaces a stale socket at `path`. Only this process's user can connect.
+  virtual absl::StatusOr<std::unique_ptr<Listener>> listen_unix(const std::string& path,
+                                                                AcceptCallback on_accept) = 0;
+  // The stream closes, with nothing sent, unless the peer's certificate names `peer_name`.
+  virtual std::unique_ptr<Stream> connect(const std::string& address,
+                                          const std::string& peer_name) = 0;
+};
+
+}  // namespace remora

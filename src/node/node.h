@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/block_device.h"
+#include "io/event_loop.h"
+#include "io/key_value_store.h"
+#include "io/network.h"
+#include "store/store.h"
+
+namespace remora {
+
+struct NodeOptions {
+  std::string host_name;
+  std::string domain;
+  std::string listen_address;
+  // Limits of the bytes that background copies send, and of those that they receive.
+  uint64_t copy_bytes_per_second_busy = 256 * kMiB;  // While the host serves guest I/O.
+  uint64_t copy_bytes_per_second_idle = 2 * kGiB;
+};
+
+// One host: its replicas, its attachments and their RPC services. The daemon and the simulator run
+// the same Node. The arguments outlive it. Thread ownership: `loop`.
+class Node {
+ public:
+  Node(EventLoop& loop, Network& network, KeyValueStore& key_values, Store& store,
+       Exporter& exporter, NodeOptions options);
+  ~Node();
+
+  // Checks the store against its watermark, registers the host and takes its attachments back.
+  // Waits for as long as etcd is unavailable. `done` runs when the host answers requests.
+  void start(StatusCallback done);
+};
+
+}  // namespace remora

@@ -1,0 +1,1 @@
+remora_library(rpc DEPENDS remora_io remora_proto)

@@ -1,0 +1,112 @@
+// Every remote procedure: its wire id, its messages and the certificate roles that may call it.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+
+#include "io/network.h"
+
+namespace remora::proto {
+class AttachVolumeRequest;
+class AttachmentInfo;
+class ChangeMembersRequest;
+class CreateVolumeRequest;
+class DetachVolumeRequest;
+class Empty;
+class ExtentsRequest;
+class ExtentsResponse;
+class FillRequest;
+class FillResponse;
+class ForwardedReadRequest;
+class ForwardedReadResponse;
+class HostAttachRequest;
+class HostDetachRequest;
+class HostMigrationRequest;
+class HostReport;
+class InspectReplicaRequest;
+class InspectReplicaResponse;
+class ListHostsRequest;
+class ListHostsResponse;
+class MigrateVolumeRequest;
+class NamedVolumeRequest;
+class PrepareHandoverRequest;
+class ReadTailRequest;
+class ReadTailResponse;
+class ReleaseRequest;
+class ReleaseResponse;
+class ReplicaReport;
+class SetHostDrainingRequest;
+class SyncRequest;
+class VerifyVolumeResponse;
+class VolumeRecord;
+class VolumeRequest;
+class VolumeStatus;
+}  // namespace remora::proto
+
+namespace remora::rpc {
+
+using RoleSet = uint8_t;
+
+constexpr RoleSet make_role_set(std::initializer_list<PeerRole> roles) {
+  RoleSet set = 0;
+  for (const PeerRole role : roles) set |= 1U << static_cast<unsigned>(role);
+  return set;
+}
+
+// The placement service has an administrator's certificate.
+inline constexpr RoleSet kHosts = make_role_set({PeerRole::kHost});
+inline constexpr RoleSet kAdministrators = make_role_set({PeerRole::kAdministrator});
+inline constexpr RoleSet kHypervisors = kAdministrators | make_role_set({PeerRole::kHypervisor});
+inline constexpr RoleSet kReaders = kHypervisors | make_role_set({PeerRole::kReadOnly});
+
+// A method whose body is a fixed binary header.
+struct RawMethod {
+  uint16_t id;
+  const char* name;
+  RoleSet roles;
+};
+
+template <class Request, class Response>
+struct Method : RawMethod {};
+
+// clang-format off
+// Host to host. Id 0 is reserved for the channel's keepalive.
+inline constexpr RawMethod kAppend{1, "append", kHosts};
+inline constexpr RawMethod kRead{2, "read", kHosts};
+inline constexpr Method<proto::SyncRequest, proto::ReplicaReport> kSync{{3, "sync", kHosts}};
+inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kReadTail{{4, "read tail", kHosts}};
+inline constexpr Method<proto::ExtentsRequest, proto::ExtentsResponse> kGetExtents{{5, "get extents", kHosts}};
+inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{6, "fill", kHosts | kAdministrators}};
+inline constexpr Method<proto::PrepareHandoverRequest, proto::VolumeRecord> kPrepareHandover{{7, "prepare handover", kHosts}};
+inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{{8, "release", kHosts}};
+inline constexpr Method<proto::ForwardedReadRequest, proto::ForwardedReadResponse> kForwardRead{{9, "forward read", kHosts}};
+
+// Placement service to host.
+inline constexpr Method<proto::Empty, proto::HostReport> kGetHostReport{{32, "get host report", kAdministrators}};
+inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kAdministrators}};
+inline constexpr Method<proto::HostAttachRequest, proto::AttachmentInfo> kHostAttach{{34, "attach", kAdministrators}};
+inline constexpr Method<proto::HostDetachRequest, proto::Empty> kHostDetach{{35, "detach", kAdministrators}};
+inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostPrepareMigration{{36, "prepare migration", kAdministrators}};
+// Prepares first if needed. Returns once the destination serves I/O, before it updates the record.
+inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostCommitMigration{{37, "commit migration", kAdministrators}};
+// To the owner: revokes the preparation. Fails with kAborted if the owner has already released.
+inline constexpr Method<proto::VolumeRequest, proto::Empty> kHostCancelMigration{{38, "cancel migration", kAdministrators}};
+// To the successor: returns once the record shows any switchover that has begun.
+inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39, "await switchover", kAdministrators}};
+inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};
+
+// CLI to placement service. An instance that is not the leader fails with kUnavailable.
+inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kAdministrators}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{{65, "volume delete", kAdministrators}};
+inline constexpr Method<proto::AttachVolumeRequest, proto::AttachmentInfo> kAttachVolume{{66, "volume attach", kHypervisors}};
+inline constexpr Method<proto::DetachVolumeRequest, proto::Empty> kDetachVolume{{67, "volume detach", kHypervisors}};
+inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kPrepareMigration{{68, "volume prepare-migration", kHypervisors}};
+inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kMigrateVolume{{69, "volume migrate", kHypervisors}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kAbortMigration{{70, "volume abort-migration", kHypervisors}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeStatus> kShowVolume{{71, "volume show", kReaders}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::VerifyVolumeResponse> kVerifyVolume{{72, "volume verify", kAdministrators}};
+inline constexpr Method<proto::SetHostDrainingRequest, proto::Empty> kSetHostDraining{{73, "host drain", kAdministrators}};
+inline constexpr Method<proto::ListHostsRequest, proto::ListHostsResponse> kListHosts{{74, "host list", kReaders}};
+// clang-format on
+
+}  // namespace remora::rpc

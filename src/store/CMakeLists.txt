@@ -1,0 +1,1 @@
+remora_library(store DEPENDS remora_io remora_proto)

@@ -1,0 +1,163 @@
+// The durable state of the replicas on one device. Thread ownership: one event loop.
+//
+// A mutation is visible to every later call as soon as its method returns, and becomes durable
+// later. A crash keeps, for each replica, a prefix of its mutations in call order, which includes
+// all that precede a completed append() or flush(). Two exceptions: write_blocks() and
+// add_coverage() may be lost until a later flush() completes, without holding back other
+// mutations; and add_coverage() never survives without the write_blocks() that completed before it.
+//
+// Callers validate what they receive from peers: a range outside the replica is a failed check.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/callback.h"
+#include "io/io_error.h"
+#include "store/coverage.h"
+#include "store/record.h"
+
+namespace remora {
+
+// Consecutive blocks that one record wrote.
+struct BlockRun {
+  BlockIndex first_block;
+  uint64_t block_count = 0;
+  Sequence version;
+  bool is_zero = false;
+};
+
+struct BlockListing {
+  std::vector<BlockRun> runs;  // Ascending and disjoint.
+  BlockIndex end_block;        // Of the listed prefix; above the first block.
+};
+
+// Views are valid during the callback only.
+struct BlockData {
+  Bytes data;  // All requested blocks in order. Zeroed and unwritten blocks are zeros.
+  std::span<const Sequence> versions;   // One per block; zero if it was never written.
+  std::span<const uint32_t> checksums;  // One per block; zero if it has no stored data.
+  uint64_t stored_mask = 0;             // Bit i is set if block i has stored data.
+};
+
+struct Release {
+  Epoch epoch;  // Zero if the replica has seen no release.
+  Sequence sequence;
+  AttachmentId successor_id;
+};
+
+struct EpochTail {
+  Epoch epoch;
+  SequenceSet sequences;
+};
+
+struct ReplicaInfo {
+  ReplicaId id;
+  VolumeId volume_id;
+  uint64_t chunk_count = 0;
+};
+
+// Every completion runs, with kDeleted or kDeviceFailed if need be, unless the store is destroyed.
+class Replica {
+ public:
+  using Completion = Callback<void(IoError)>;
+
+  virtual ~Replica() = default;
+
+  virtual const ReplicaInfo& get_info() const = 0;
+  virtual Epoch get_promised_epoch() const = 0;
+  // The highest sequence passed to commit() or end_epoch(). May regress in a crash, to no less
+  // than its value at the last durable append() or flush().
+  virtual Sequence get_commit_point() const = 0;
+  virtual const Coverage& get_coverage() const = 0;
+  virtual std::vector<EpochTail> get_tails() const = 0;  // Non-empty ones, by ascending epoch.
+  virtual Release get_release() const = 0;
+  virtual bool is_promoted() const = 0;
+  // Chunks with any version above zero, zeroed ones included.
+  virtual ChunkSet get_written_chunks() const = 0;
+  // Blocks whose current version failed verification in a read, in cleaning or in a scrub.
+  virtual const BlockSet& get_damaged_blocks() const = 0;
+
+  // These four ignore values that are not newer, and need no free space.
+  virtual void raise_promised_epoch(Epoch epoch) = 0;
+  virtual void merge_release(const Release& release) = 0;  // The higher epoch wins.
+  virtual void mark_promoted() = 0;
+  // Applies the tail records of `epoch` up to `through`: a block takes the record's version if
+  // that is higher, and every chunk's coverage gains the sequence. Runs for every write, and starts
+  // no disk write by itself.
+  virtual void commit(Epoch epoch, Sequence through) = 0;
+  // commit(epoch, end), then drops the remaining tail records of `epoch`.
+  virtual void end_epoch(Epoch epoch, Sequence end) = 0;
+  // Removes coverage and tail records up to `through`. May drop any block with such a version, and
+  // does free the chunks that have no newer block. Never called after mark_promoted().
+  virtual void trim(Sequence through) = 0;
+
+  // Copies `record` to the tail, unless the tail has that epoch and sequence, and merges a release.
+  // `done` runs when it is durable. If the result is an error, nothing changed and `done` never
+  // runs. Records without data may use the space reserve. Allocates nothing in steady state.
+  virtual IoError append(const RecordView& record, Completion done) = 0;
+  // `done` runs when every earlier mutation is durable; without I/O if they already are.
+  virtual void flush(Completion done) = 0;
+
+  // Reads a tail record and verifies it. Fails with kOutdated if the tail does not have it.
+  virtual void read_tail(Epoch epoch, Sequence sequence,
+                         Callback<void(IoError, const RecordView&)> done) = 0;
+  // Reads and verifies up to kMaxTransferBlocks blocks of one chunk, in ascending order, each at
+  // least as new as at the call. That includes committed blocks that are not yet durable here.
+  // Fails with kOutdated, before reading data, if a version is below `min_version`.
+  virtual void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version,
+                           Callback<void(IoError, const BlockData&)> done) = 0;
+  // Lists the blocks of a prefix of [first_block, end_block) whose version is at least
+  // `min_version` (above zero), each at least as new as at the call. The prefix ends at `end_block`
+  // or at a chunk boundary. The store bounds the work, and skips chunks without such a version in
+  // memory, so that a thin or barely changed volume is listed in few calls.
+  virtual void list_blocks(BlockIndex first_block, BlockIndex end_block, Sequence min_version,
+                           Callback<void(IoError, BlockListing)> done) = 0;
+  // Merges committed blocks from a fill: a higher version wins, and an equal version replaces a
+  // damaged block. `checksums` and `data` hold the at most kMaxTransferBlocks blocks of the
+  // non-zero runs, and are copied. The blocks are visible when `done` runs.
+  virtual void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums,
+                            Bytes data, Completion done) = 0;
+  virtual void add_coverage(ChunkIndex begin_chunk, ChunkIndex end_chunk,
+                            const SequenceSet& sequences) = 0;
+};
+
+// What is durable on the device. The log position never decreases within one store id.
+struct StoreWatermark {
+  StoreId store_id;
+  uint64_t boot_count = 0;
+  uint64_t log_position = 0;
+};
+
+struct StoreUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t live_bytes = 0;  // May count overwritten blocks until the next checkpoint.
+};
+
+// A store that is empty, or damaged below a position that it recorded as durable, opens empty with
+// a new id.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual StoreWatermark get_watermark() const = 0;
+  virtual StoreUsage get_usage() const = 0;
+  // Not OK after a failed write or sync. From then on every operation fails with kDeviceFailed.
+  virtual absl::Status get_health() const = 0;
+  virtual void set_boot_count(uint64_t boot_count, StatusCallback done) = 0;
+  // Durably drops all replicas and takes a new store id. Only called before any other mutation.
+  virtual void erase(StatusCallback done) = 0;
+
+  virtual std::vector<Replica*> get_replicas() = 0;  // By ascending id.
+  virtual Replica* find_replica(ReplicaId id) = 0;
+  // The creation is the replica's first mutation. Reserves no space.
+  virtual Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) = 0;
+  // Invalidates the replica's pointer at once. `done` runs when the deletion is durable, also if
+  // the replica did not exist. Works on a full store.
+  virtual void delete_replica(ReplicaId id, Replica::Completion done) = 0;
+};
+
+}  // namespace remora
