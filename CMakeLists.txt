@@ -19,4 +19,6 @@ add_subdirectory(src/proto)
 
 add_subdirectory(src/rpc)
 
+add_subdirectory(src/metadata)
+
 add_subdirectory(src/store)

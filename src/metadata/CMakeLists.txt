@@ -1,0 +1,1 @@
+remora_library(metadata DEPENDS remora_io remora_proto)

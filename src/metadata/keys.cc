@@ -1,0 +1,60 @@
+#include "metadata/keys.h"
+
+#include <charconv>
+
+namespace remora::metadata {
+namespace {
+
+constexpr size_t kIdDigitCount = 16;
+
+std::string append_id(std::string_view prefix, uint64_t id) {
+  return fmt::format("{}{:0{}x}", prefix, id, kIdDigitCount);
+}
+
+}  // namespace
+
+std::string get_volume_key(VolumeId volume) { return append_id(kVolumePrefix, volume.value()); }
+
+std::string get_volume_name_key(std::string_view name) {
+  return fmt::format("{}names/{}", kRootPrefix, name);
+}
+
+std::string get_host_key(std::string_view host) { return fmt::format("{}{}", kHostPrefix, host); }
+
+std::string get_host_policy_key(std::string_view host) {
+  return fmt::format("{}{}", kHostPolicyPrefix, host);
+}
+
+std::string get_watermark_key(std::string_view host) {
+  return fmt::format("{}watermarks/{}", kRootPrefix, host);
+}
+
+std::string get_tombstone_prefix(std::string_view host) {
+  return fmt::format("{}{}/tombstones/", kOrderPrefix, host);
+}
+
+std::string get_tombstone_key(std::string_view host, ReplicaId replica) {
+  return append_id(get_tombstone_prefix(host), replica.value());
+}
+
+std::string get_attachment_prefix(std::string_view host) {
+  return fmt::format("{}{}/attachments/", kOrderPrefix, host);
+}
+
+std::string get_attachment_key(std::string_view host, VolumeId volume) {
+  return append_id(get_attachment_prefix(host), volume.value());
+}
+
+std::string_view get_trailing_name(std::string_view key) { return key.substr(key.rfind('/') + 1); }
+
+std::optional<uint64_t> parse_trailing_id(std::string_view key) {
+  const std::string_view digits = get_trailing_name(key);
+  const char* const end = digits.data() + digits.size();
+  uint64_t id = 0;
+  if (digits.size() != kIdDigitCount || std::from_chars(digits.data(), end, id, 16).ptr != end) {
+    return std::nullopt;
+  }
+  return id;
+}
+
+}  // namespace remora::metadata

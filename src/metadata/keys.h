@@ -1,0 +1,46 @@
+// The etcd key space. The prefixes are chosen so that etcd's access control can confine a host.
+//
+//   Key under /remora/v1/                Value           Writers
+//   volumes/ID                           VolumeRecord    placement, any host
+//   orders/HOST/tombstones/REPLICA_ID    Tombstone       placement, any host
+//   orders/HOST/attachments/VOLUME_ID    Attachment      placement, any host
+//   hosts/HOST                           HostRecord      that host
+//   watermarks/HOST                      StoreWatermark  that host
+//   names/NAME                           VolumeName      placement
+//   policies/HOST                        HostPolicy      placement
+//   leader                               Leader          placement
+//
+// Ids are 16 hexadecimal digits. Names satisfy metadata/names.h, so they contain no '/'.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace remora::metadata {
+
+inline constexpr const char* kRootPrefix = "/remora/v1/";
+inline constexpr const char* kVolumePrefix = "/remora/v1/volumes/";
+inline constexpr const char* kOrderPrefix = "/remora/v1/orders/";
+inline constexpr const char* kHostPrefix = "/remora/v1/hosts/";
+inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
+inline constexpr const char* kLeaderKey = "/remora/v1/leader";
+
+std::string get_volume_key(VolumeId volume);
+std::string get_volume_name_key(std::string_view name);
+std::string get_host_key(std::string_view host);
+std::string get_host_policy_key(std::string_view host);
+std::string get_watermark_key(std::string_view host);
+std::string get_tombstone_prefix(std::string_view host);
+std::string get_tombstone_key(std::string_view host, ReplicaId replica);
+std::string get_attachment_prefix(std::string_view host);
+std::string get_attachment_key(std::string_view host, VolumeId volume);
+
+// Returns what follows the last '/' of `key`.
+std::string_view get_trailing_name(std::string_view key);
+// Returns nothing unless the trailing name is 16 hexadecimal digits.
+std::optional<uint64_t> parse_trailing_id(std::string_view key);
+
+}  // namespace remora::metadata

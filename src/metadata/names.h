@@ -1,0 +1,15 @@
+// Names of volumes and hosts: 1 to 63 letters, digits, '.', '_' and '-', of which the first is a
+// letter or digit. They are used unescaped in keys, paths and certificates.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <string_view>
+
+namespace remora::metadata {
+
+// Fail with kInvalidArgument and a message that states the rule.
+absl::Status validate_volume_name(std::string_view name);
+absl::Status validate_host_name(std::string_view name);
+
+}  // namespace remora::metadata

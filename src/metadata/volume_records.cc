@@ -1,0 +1,108 @@
+#include "metadata/volume_records.h"
+
+#include <map>
+#include <tuple>
+
+#include "base/check.h"
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+
+namespace remora::metadata {
+namespace {
+
+void add_tombstones(const proto::VolumeRecord& current, const proto::VolumeRecord& next,
+                    Transaction& transaction) {
+  proto::Tombstone tombstone;
+  tombstone.set_volume_id(current.id());
+  for (const proto::Member& member : current.members()) {
+    const ReplicaId replica(member.replica_id());
+    if (find_member(next, replica) != nullptr) continue;
+    transaction.puts.push_back(
+        {get_tombstone_key(member.host(), replica), encode_value(tombstone)});
+  }
+}
+
+// Returns the values of the record's attachment keys, by key.
+std::map<std::string, std::string> make_attachment_entries(const proto::VolumeRecord& record) {
+  std::map<std::string, std::string> entries;
+  for (const auto* attachment : {&record.attachment(), &record.successor().attachment()}) {
+    if (attachment->host().empty()) continue;
+    entries.emplace(get_attachment_key(attachment->host(), VolumeId(record.id())),
+                    encode_value(*attachment));
+  }
+  return entries;
+}
+
+auto get_ownership(const proto::VolumeRecord& record) {
+  return std::tuple(record.epoch(), record.attachment().SerializeAsString(),
+                    record.successor().SerializeAsString());
+}
+
+void update_attachment_keys(const proto::VolumeRecord& current, const proto::VolumeRecord& next,
+                            Transaction& transaction) {
+  if (get_ownership(current) == get_ownership(next)) return;
+  const auto next_entries = make_attachment_entries(next);
+  for (const auto& [key, value] : next_entries) transaction.puts.push_back({key, value});
+  for (const auto& [key, value] : make_attachment_entries(current)) {
+    if (!next_entries.contains(key)) transaction.deletes.push_back(key);
+  }
+}
+
+}  // namespace
+
+void read_volume(KeyValueStore& store, VolumeId volume, ResultCallback<VersionedVolume> done) {
+  store.read(get_volume_key(volume),
+             [done = std::move(done)](absl::StatusOr<KeyValue> entry) mutable {
+               if (!entry.ok()) return done(entry.status());
+               auto record = decode_value<proto::VolumeRecord>(*entry);
+               if (!record.ok()) return done(record.status());
+               done(VersionedVolume{*std::move(record), entry->revision});
+             });
+}
+
+Transaction make_volume_transaction(const VersionedVolume& current,
+                                    const proto::VolumeRecord* next) {
+  const bool is_creation = current.revision == 0;
+  REMORA_CHECK(!is_creation || next != nullptr);
+  const proto::VolumeRecord& identity = is_creation ? *next : current.record;
+  const std::string key = get_volume_key(VolumeId(identity.id()));
+  const std::string name_key = get_volume_name_key(identity.name());
+
+  Transaction transaction;
+  transaction.conditions.push_back({key, current.revision});
+  if (next != nullptr) {
+    REMORA_CHECK_EQ(next->id(), identity.id());
+    transaction.puts.push_back({key, encode_value(*next)});
+  } else {
+    transaction.deletes = {key, name_key};
+  }
+  if (is_creation) {
+    proto::VolumeName name;
+    name.set_volume_id(identity.id());
+    transaction.conditions.push_back({name_key, 0});
+    transaction.puts.push_back({name_key, encode_value(name)});
+  }
+  const auto& empty_record = proto::VolumeRecord::default_instance();
+  const proto::VolumeRecord& before = is_creation ? empty_record : current.record;
+  const proto::VolumeRecord& after = next != nullptr ? *next : empty_record;
+  add_tombstones(before, after, transaction);
+  update_attachment_keys(before, after, transaction);
+  return transaction;
+}
+
+const proto::Member* find_member(const proto::VolumeRecord& record, ReplicaId replica) {
+  for (const proto::Member& member : record.members()) {
+    if (member.replica_id() == replica.value()) return &member;
+  }
+  return nullptr;
+}
+
+proto::ReplicaAddress make_replica_address(VolumeId volume, const proto::Member& member) {
+  proto::ReplicaAddress address;
+  address.set_volume_id(volume.value());
+  address.set_replica_id(member.replica_id());
+  address.set_store_id(member.store_id());
+  return address;
+}
+
+}  // namespace remora::metadata

@@ -1,0 +1,34 @@
+// Reading and swapping a volume's record together with the keys that are derived from it.
+#pragma once
+
+#include "base/types.h"
+#include "io/key_value_store.h"
+#include "proto/peer.pb.h"
+#include "proto/records.pb.h"
+
+namespace remora::metadata {
+
+struct VersionedVolume {
+  proto::VolumeRecord record;
+  Revision revision = 0;
+};
+
+inline constexpr int kMaxMembers = 16;
+
+// A linearizable read. Fails with kNotFound if the volume was deleted.
+void read_volume(KeyValueStore& store, VolumeId volume, ResultCallback<VersionedVolume> done);
+
+// The one way to create (current.revision == 0), change or delete (next == nullptr) a record.
+// conditions[0] is the record's key at current.revision. A creation has conditions[1]: the name
+// key does not exist. The transaction also:
+// - adds a tombstone for each member that `next` no longer lists;
+// - if the epoch, attachment or successor changes, rewrites the attachment key on the hosts of
+//   next's attachment and successor, and deletes it on hosts that are no longer named.
+Transaction make_volume_transaction(const VersionedVolume& current,
+                                    const proto::VolumeRecord* next);
+
+// Returns null if `record` does not list `replica`.
+const proto::Member* find_member(const proto::VolumeRecord& record, ReplicaId replica);
+proto::ReplicaAddress make_replica_address(VolumeId volume, const proto::Member& member);
+
+}  // namespace remora::metadata
