@@ -1,0 +1,21 @@
+// etcd's own access control, with one user per certificate name.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "reactor/certificates.h"
+
+namespace remora {
+
+// Enables authentication in an etcd cluster that runs with --client-cert-auth, and grants:
+// - to the name in the `administrator` certificate, etcd's root role;
+// - to "placement", all of remora's keys;
+// - to each of `host_names`, reading all of remora's keys and writing those that a host writes.
+// Other certificates get no access. Blocks, and waits up to 10 s for etcd to start. Idempotent;
+// call it again to add hosts.
+absl::Status enable_etcd_access_control(const std::vector<std::string>& endpoints,
+                                        const TlsFiles& administrator,
+                                        const std::vector<std::string>& host_names);
+
+}  // namespace remora

@@ -1,0 +1,20 @@
+// The production KeyValueStore: etcd's v3 API over gRPC.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/key_value_store.h"
+#include "reactor/certificates.h"
+#include "reactor/reactor.h"
+
+namespace remora {
+
+// `endpoints` are one or more "HOST:PORT" addresses of one etcd cluster. A call that fails for lack
+// of a connection, a leader or a timely reply moves later calls to the next endpoint.
+// Connects in the background. If `files` are unreadable, every call fails with that error.
+std::unique_ptr<KeyValueStore> connect_etcd(Reactor& reactor, std::vector<std::string> endpoints,
+                                            const TlsFiles& files);
+
+}  // namespace remora

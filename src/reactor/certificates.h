@@ -1,0 +1,43 @@
+// A cluster's certificates: ECDSA P-256, with the name in CN and the role in OU.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/network.h"
+
+namespace remora {
+
+// Paths of PEM files.
+struct TlsFiles {
+  std::string ca_path;
+  std::string certificate_path;
+  std::string key_path;
+};
+
+struct AuthorityFiles {
+  std::string certificate_path;
+  std::string key_path;
+};
+
+struct CertificateRequest {
+  std::string name;                 // Also the etcd user name. At most 64 bytes.
+  PeerRole role = PeerRole::kNone;  // kNone for etcd's own certificates.
+  // IP addresses and DNS names. Only etcd's certificates need them: its clients verify the address.
+  std::vector<std::string> alternative_names;
+};
+
+// These two create keys with mode 0600, make their files durable, and fail with kAlreadyExists
+// instead of overwriting a file. Certificates are valid for ten years.
+absl::Status create_certificate_authority(const AuthorityFiles& authority);
+// The certificate authenticates both servers and clients.
+absl::StatusOr<TlsFiles> issue_certificate(const AuthorityFiles& authority,
+                                           const CertificateRequest& request,
+                                           const std::string& certificate_path,
+                                           const std::string& key_path);
+
+// Returns the role that an OU value names, or kNone.
+PeerRole parse_certificate_role(std::string_view organizational_unit);
+
+}  // namespace remora

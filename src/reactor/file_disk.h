@@ -1,0 +1,18 @@
+// The production Disk: a file or block device, accessed through io_uring.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/disk.h"
+#include "reactor/reactor.h"
+
+namespace remora {
+
+// Opens `path`, or creates it as a sparse file with mode 0600, and locks it against other
+// processes. An existing file must have `size_bytes` bytes, and a block device at least that many.
+// Destroying the disk blocks until the kernel has finished the operations that were submitted.
+absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
+                                                uint64_t size_bytes);
+
+}  // namespace remora

@@ -1,0 +1,95 @@
+// The production event loop.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "reactor/file_descriptor.h"
+#include "reactor/polling_policy.h"
+#include "reactor/timer_queue.h"
+
+namespace remora {
+
+struct ReactorOptions {
+  // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
+  Duration poll_duration = 1ms;
+};
+
+// One iteration handles ready descriptors, expired timers, deferred callbacks until none remain,
+// and then flushes. The reactor outlives every object that was given a reference to it.
+// Thread ownership: one thread at a time, except for stop() and post().
+class Reactor final : public EventLoop {
+ public:
+  // Short messages go first because a remote commit takes longer than the local one. Disk requests
+  // do not wait for the encryption of bulk output.
+  enum class FlushPhase : uint8_t { kShortOutput, kDiskSubmission, kBulkOutput };
+
+  class DescriptorHandler {
+   public:
+    virtual ~DescriptorHandler() = default;
+    // `events` is a set of EPOLL* flags. May destroy the handler.
+    virtual void handle_events(uint32_t events) = 0;
+  };
+
+  static absl::StatusOr<std::unique_ptr<Reactor>> create(ReactorOptions options = {});
+  ~Reactor() override;
+
+  // Runs iterations until stop() is called. May be called again afterwards.
+  void run();
+  // Ends the current or next run() after its iteration. Thread-safe and async-signal-safe.
+  void stop();
+  // Defers `callback` from any thread.
+  void post(Callback<void()> callback);
+
+  Instant get_time() override;
+  uint64_t draw_random() override;
+  void defer(Callback<void()> callback) override;
+  TimerId start_timer(Instant deadline, Callback<void()> callback) override;
+  void cancel_timer(TimerId id) override;
+
+  // For implementations of io/. Readiness is level-triggered. A handler watches one descriptor,
+  // and removes it before either is destroyed.
+  void add_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
+  void modify_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
+  void remove_descriptor(int descriptor, DescriptorHandler& handler);
+  void schedule_flush(FlushPhase phase, Callback<void()> callback);
+
+ private:
+  using CallbackQueue = std::vector<Callback<void()>>;
+
+  Reactor(ReactorOptions options, FileDescriptor epoll, FileDescriptor wakeup);
+
+  void run_iteration();
+  // Returns how long the next wait may block. Yields the core if the reactor is polling.
+  Duration prepare_wait();
+  void dispatch_events(Duration timeout);
+  void collect_posted_callbacks();
+  // Runs the callbacks that `queue` holds now; those that they add stay queued.
+  void run_callbacks(CallbackQueue& queue);
+  bool has_queued_callbacks() const;
+  void control_epoll(int operation, int descriptor, uint32_t events, void* target);
+  void wake_up();
+
+  FileDescriptor epoll_;
+  FileDescriptor wakeup_;
+  PollingPolicy polling_policy_;
+  std::array<epoll_event, 64> event_storage_{};
+  std::span<epoll_event> ready_events_;  // Those being dispatched.
+  TimerQueue timers_;
+  CallbackQueue deferred_;
+  std::array<CallbackQueue, 3> flushes_;  // Indexed by FlushPhase.
+  CallbackQueue running_;
+
+  std::atomic<bool> is_stop_requested_ = false;
+  std::mutex posted_mutex_;
+  CallbackQueue posted_;
+};
+
+}  // namespace remora
