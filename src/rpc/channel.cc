@@ -1,0 +1,212 @@
+#include "rpc/channel.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace remora::rpc {
+namespace {
+
+// Not zero, so that a caller who retries at once cannot monopolize the event loop.
+constexpr Duration kUnknownAddressDelay = 1ms;
+
+struct PendingCall {
+  RequestId request_id;
+  const char* method_name = nullptr;
+  EventLoop::TimerId timer_id = 0;
+  Channel::RawCompletion done;
+};
+
+}  // namespace
+
+class Channel::Connection final : public StreamHandler,
+                                  public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(EventLoop& loop, std::string peer_name, StreamFactory open_stream)
+      : loop_(loop),
+        peer_name_(std::move(peer_name)),
+        open_stream_(std::move(open_stream)),
+        failure_timer_(loop) {}
+
+  void connect() {
+    // Without a stream, pending calls were never sent, and must fail before another is sent.
+    if (stream_ || !calls_.empty()) return;
+    failure_timer_.cancel();
+    stream_ = open_stream_();
+    if (stream_) stream_->start(*this);
+  }
+
+  void start_call(const RawMethod& method, Payload request, Duration timeout, RawCompletion done) {
+    connect();
+    PendingCall call{++last_request_id_, method.name, 0, std::move(done)};
+    if (absl::Status status = check_frame_size(request); !status.ok()) {
+      call.timer_id = loop_.start_timer(
+          loop_.get_time(), [this, id = call.request_id, status] { fail_call(id, status); });
+    } else {
+      if (timeout != kNoTimeout) call.timer_id = start_timeout(call.request_id, timeout);
+      if (stream_)
+        write_frame(*stream_, {FrameKind::kRequest, method.id, call.request_id, request});
+    }
+    calls_.emplace(last_request_id_, std::move(call));
+    if (!failure_timer_.is_running()) start_failure_timer();
+  }
+
+  void shut_down() {
+    is_shut_down_ = true;
+    close_stream();
+  }
+
+  absl::Status describe_error(const char* method_name, const absl::Status& cause) const {
+    return {cause.code(), fmt::format("\"{}\" call to {} failed: {}", method_name, peer_name_,
+                                      std::string(cause.message()))};
+  }
+
+ private:
+  EventLoop::TimerId start_timeout(RequestId request_id, Duration timeout) {
+    return loop_.start_timer(loop_.get_time() + timeout, [this, request_id, timeout] {
+      fail_call(request_id,
+                absl::DeadlineExceededError(fmt::format("no reply within {} ms", timeout / 1ms)));
+    });
+  }
+
+  void start_failure_timer() {
+    if (stream_) {
+      silent_intervals_ = 0;
+      start_keepalive_interval();
+    } else {
+      failure_timer_.start(kUnknownAddressDelay, [this] { fail_all_calls("address is unknown"); });
+    }
+  }
+
+  void start_keepalive_interval() {
+    has_received_input_ = false;
+    failure_timer_.start(kKeepaliveInterval, [this] { finish_keepalive_interval(); });
+  }
+
+  // Silence counts even after every call has timed out. Otherwise a caller with short timeouts
+  // would use a dead connection forever.
+  void finish_keepalive_interval() {
+    silent_intervals_ = has_received_input_ ? 0 : silent_intervals_ + 1;
+    if (silent_intervals_ == kMaxSilentIntervals) {
+      fail_all_calls(fmt::format("connection was silent for {} s",
+                                 kMaxSilentIntervals * kKeepaliveInterval / 1s));
+      return;
+    }
+    if (silent_intervals_ > 0) write_frame(*stream_, {.code = kKeepaliveMethodId});
+    if (silent_intervals_ > 0 || !calls_.empty()) start_keepalive_interval();
+  }
+
+  size_t handle_input(Bytes input) override {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    has_received_input_ = true;
+    Bytes remaining = input;
+    while (!is_shut_down_ && dispatch_frame(remaining)) {
+    }
+    return input.size() - remaining.size();
+  }
+
+  // Returns false if the frame is incomplete or the connection has failed.
+  bool dispatch_frame(Bytes& input) {
+    const absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
+    if (!result.ok()) {
+      fail_all_calls("malformed reply: " + std::string(result.status().message()));
+      return false;
+    }
+    const std::optional<Frame>& frame = *result;
+    if (!frame) return false;
+    switch (frame->kind) {
+      case FrameKind::kRequest:
+        fail_all_calls("received a request instead of a reply");
+        return false;
+      case FrameKind::kReply:
+        if (auto call = take_call(frame->request_id)) call->done(absl::OkStatus(), frame->payload);
+        break;
+      case FrameKind::kFailure:
+        if (auto call = take_call(frame->request_id)) call->done(decode_error(*frame), {});
+        break;
+      case FrameKind::kRejection:
+        if (frame->request_id == RequestId()) {
+          fail_all_calls("peer rejected a frame: " + std::string(decode_error(*frame).message()));
+          return false;
+        }
+        fail_call(frame->request_id, decode_error(*frame));
+        break;
+    }
+    return true;
+  }
+
+  void handle_close(absl::Status reason) override { fail_all_calls(std::string(reason.message())); }
+
+  // Returns nothing for a keepalive and for a call that has timed out.
+  std::optional<PendingCall> take_call(RequestId request_id) {
+    const auto entry = calls_.find(request_id);
+    if (entry == calls_.end()) return std::nullopt;
+    std::optional<PendingCall> call = std::move(entry->second);
+    calls_.erase(entry);
+    if (call->timer_id != 0) loop_.cancel_timer(call->timer_id);
+    return call;
+  }
+
+  void fail_call(RequestId request_id, const absl::Status& cause) {
+    if (auto call = take_call(request_id)) call->done(describe_error(call->method_name, cause), {});
+  }
+
+  void fail_all_calls(const std::string& cause) {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    for (PendingCall& call : close_stream()) {
+      if (is_shut_down_) return;
+      call.done(describe_error(call.method_name, absl::UnavailableError(cause)), {});
+    }
+  }
+
+  // Returns the pending calls in call order, so that even their destruction is deterministic.
+  std::vector<PendingCall> close_stream() {
+    stream_.reset();
+    failure_timer_.cancel();
+    std::vector<RequestId> request_ids;
+    request_ids.reserve(calls_.size());
+    for (const auto& [request_id, call] : calls_) request_ids.push_back(request_id);
+    std::ranges::sort(request_ids);
+    std::vector<PendingCall> calls;
+    for (const RequestId request_id : request_ids) {
+      if (auto call = take_call(request_id)) calls.push_back(std::move(*call));
+    }
+    return calls;
+  }
+
+  EventLoop& loop_;
+  const std::string peer_name_;
+  StreamFactory open_stream_;
+  std::unique_ptr<Stream> stream_;
+  absl::flat_hash_map<RequestId, PendingCall> calls_;
+  RequestId last_request_id_;
+  Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
+  int silent_intervals_ = 0;
+  bool has_received_input_ = false;
+  bool is_shut_down_ = false;
+};
+
+Channel::Channel(EventLoop& loop, std::string peer_name, StreamFactory open_stream)
+    : connection_(
+          std::make_shared<Connection>(loop, std::move(peer_name), std::move(open_stream))) {}
+
+Channel::~Channel() { connection_->shut_down(); }
+
+void Channel::connect() { connection_->connect(); }
+
+void Channel::call_raw(const RawMethod& method, Payload request, Duration timeout,
+                       RawCompletion done) {
+  connection_->start_call(method, request, timeout, std::move(done));
+}
+
+absl::Status Channel::parse_response(const char* method_name, Bytes body,
+                                     google::protobuf::MessageLite& response) const {
+  if (response.ParseFromArray(body.data(), static_cast<int>(body.size()))) return absl::OkStatus();
+  return connection_->describe_error(
+      method_name,
+      absl::InternalError(fmt::format("the reply is not a valid {}", response.GetTypeName())));
+}
+
+}  // namespace remora::rpc

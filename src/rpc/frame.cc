@@ -1,0 +1,86 @@
+#include "rpc/frame.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+
+namespace remora::rpc {
+namespace {
+
+absl::Status check_sizes(size_t body_bytes, size_t data_bytes) {
+  const size_t frame_bytes = sizeof(FrameHeader) + body_bytes + data_bytes;
+  if (frame_bytes <= kMaxFrameBytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("frame_bytes={} exceeds the limit of {}", frame_bytes, kMaxFrameBytes));
+}
+
+uint32_t compute_frame_checksum(FrameHeader header, Bytes body) {
+  header.checksum = 0;
+  return compute_checksum(body, compute_checksum(view_struct(header)));
+}
+
+}  // namespace
+
+absl::Status check_frame_size(Payload payload) {
+  return check_sizes(payload.body.size(), payload.data.size());
+}
+
+void write_frame(Stream& stream, const Frame& frame) {
+  const auto& [body, data] = frame.payload;
+  REMORA_CHECK(check_frame_size(frame.payload).ok());
+  FrameHeader header{.version = kFormatVersion,
+                     .kind = frame.kind,
+                     .code = frame.code,
+                     .request_id = frame.request_id.value(),
+                     .body_bytes = static_cast<uint32_t>(body.size()),
+                     .data_bytes = static_cast<uint32_t>(data.size())};
+  header.checksum = compute_frame_checksum(header, body);
+  stream.write(view_struct(header));
+  if (!body.empty()) stream.write(body);
+  if (!data.empty()) stream.write(data);
+}
+
+absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {
+  Bytes remaining = input;
+  const std::optional<FrameHeader> header = consume_struct<FrameHeader>(remaining);
+  if (!header) return std::nullopt;
+  if (header->version != kFormatVersion) {
+    return absl::UnimplementedError(
+        fmt::format("frame has format_version={}, expected {}", header->version, kFormatVersion));
+  }
+  if (absl::Status status = check_sizes(header->body_bytes, header->data_bytes); !status.ok()) {
+    return status;
+  }
+  const size_t payload_bytes = header->body_bytes + header->data_bytes;
+  if (remaining.size() < payload_bytes) return std::nullopt;
+
+  const Payload payload{remaining.first(header->body_bytes),
+                        remaining.subspan(header->body_bytes, header->data_bytes)};
+  const uint32_t checksum = compute_frame_checksum(*header, payload.body);
+  if (header->checksum != checksum) {
+    return absl::DataLossError(
+        fmt::format("frame has checksum={:#010x}, expected {:#010x}", header->checksum, checksum));
+  }
+  if (header->kind < FrameKind::kRequest || header->kind > FrameKind::kRejection) {
+    return absl::InvalidArgumentError(
+        fmt::format("frame has unknown kind={}", static_cast<int>(header->kind)));
+  }
+  input = remaining.subspan(payload_bytes);
+  return Frame{header->kind, header->code, RequestId(header->request_id), payload};
+}
+
+Frame encode_error(FrameKind kind, RequestId request_id, const absl::Status& error) {
+  REMORA_CHECK(!error.ok());
+  const Bytes message = std::as_bytes(std::span(error.message().data(), error.message().size()));
+  return {kind, static_cast<uint16_t>(error.code()), request_id, {message}};
+}
+
+absl::Status decode_error(const Frame& frame) {
+  const auto code = static_cast<absl::StatusCode>(frame.code);
+  const bool is_known = code > absl::StatusCode::kOk && code <= absl::StatusCode::kUnauthenticated;
+  const Bytes message = frame.payload.body;
+  return {is_known ? code : absl::StatusCode::kUnknown,
+          {reinterpret_cast<const char*>(message.data()), message.size()}};
+}
+
+}  // namespace remora::rpc

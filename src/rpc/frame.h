@@ -1,0 +1,72 @@
+// The unit of every RPC connection: a fixed header, a body and block data (docs/wire-format.md).
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "io/network.h"
+
+namespace remora::rpc {
+
+inline constexpr uint8_t kFormatVersion = 1;
+inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
+inline constexpr uint16_t kKeepaliveMethodId = 0;
+
+// Chosen by the caller. Zero refers to the connection instead of a call.
+using RequestId = StrongInteger<struct RequestIdTag>;
+
+// Views, valid only during the call that receives them.
+struct Payload {
+  Bytes body;
+  Bytes data{};  // Has its own per-block checksums, so the frame's checksum omits it.
+};
+
+enum class FrameKind : uint8_t {
+  kRequest = 1,    // `code` is the method's id.
+  kReply = 2,      // `code` is zero.
+  kFailure = 3,    // A handler's error: `code` is an absl::StatusCode, the body is its message.
+  kRejection = 4,  // As kFailure, but from the RPC layer.
+};
+
+struct FrameHeader {
+  uint8_t version;
+  FrameKind kind;
+  uint16_t code;
+  uint32_t checksum;  // CRC32C of the header, with this field zero, and the body.
+  uint64_t request_id;
+  uint32_t body_bytes;
+  uint32_t data_bytes;
+};
+static_assert(sizeof(FrameHeader) == 24);
+
+struct Frame {
+  FrameKind kind = FrameKind::kRequest;
+  uint16_t code = 0;
+  RequestId request_id;
+  Payload payload;
+};
+
+inline Bytes view_text(std::string_view text) { return std::as_bytes(std::span(text)); }
+
+// Fails with kResourceExhausted if a frame with `payload` would exceed kMaxFrameBytes.
+absl::Status check_frame_size(Payload payload);
+
+// Requires that check_frame_size() accepts the payload.
+void write_frame(Stream& stream, const Frame& frame);
+
+// Removes one frame from the front of `input`; its payload refers to `input`'s memory. Returns
+// nothing if the frame is incomplete. After an error the connection must be closed.
+absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input);
+
+// Conversions between an error and a frame of kind kFailure or kRejection. The frame refers to the
+// error's message. An unknown code becomes kUnknown.
+Frame encode_error(FrameKind kind, RequestId request_id, const absl::Status& error);
+absl::Status decode_error(const Frame& frame);
+
+}  // namespace remora::rpc

@@ -1,0 +1,171 @@
+#include "rpc/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace remora::rpc {
+namespace {
+
+const char* get_role_name(PeerRole role) {
+  switch (role) {
+    case PeerRole::kReadOnly:
+      return "read-only";
+    case PeerRole::kHypervisor:
+      return "hypervisor";
+    case PeerRole::kHost:
+      return "host";
+    case PeerRole::kAdministrator:
+      return "administrator";
+    case PeerRole::kNone:
+      break;
+  }
+  return "none";
+}
+
+}  // namespace
+
+// Owned by the server, and by handle_input() while it runs, since a handler may destroy the server.
+class ServerConnection final : public StreamHandler,
+                               public std::enable_shared_from_this<ServerConnection> {
+ public:
+  ServerConnection(Server& server, std::unique_ptr<Stream> stream)
+      : server_(server), stream_(std::move(stream)) {
+    stream_->start(*this);
+  }
+
+  void send(const Frame& frame) {
+    if (stream_) write_frame(*stream_, frame);
+  }
+
+  // Removes this connection from the server, which may destroy it.
+  void close() {
+    stream_.reset();
+    server_.connections_.remove(shared_from_this());
+  }
+
+ private:
+  size_t handle_input(Bytes input) override {
+    const std::shared_ptr<ServerConnection> self = shared_from_this();
+    Bytes remaining = input;
+    while (stream_ && dispatch_frame(remaining)) {
+    }
+    return input.size() - remaining.size();
+  }
+
+  // Returns false if no frame can be dispatched now.
+  bool dispatch_frame(Bytes& input) {
+    if (stream_->get_queued_bytes() >= Server::kMaxQueuedBytes) {
+      is_paused_ = true;
+      stream_->pause_input();
+      return false;
+    }
+    const absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
+    if (!result.ok()) {
+      reject_connection(result.status());
+      return false;
+    }
+    const std::optional<Frame>& frame = *result;
+    if (!frame) return false;
+    if (frame->kind != FrameKind::kRequest) {
+      reject_connection(absl::InvalidArgumentError(
+          fmt::format("frame of kind={} is not a request", static_cast<int>(frame->kind))));
+      return false;
+    }
+    server_.dispatch_request(*frame, stream_->get_peer(),
+                             Responder(weak_from_this(), frame->request_id));
+    return true;
+  }
+
+  void reject_connection(const absl::Status& cause) {
+    spdlog::warn("closing the RPC connection from {}: {}", stream_->get_peer().name,
+                 std::string(cause.message()));
+    send(encode_error(FrameKind::kRejection, RequestId(), cause));
+    close();
+  }
+
+  void handle_output_drained() override {
+    if (std::exchange(is_paused_, false)) stream_->resume_input();
+  }
+
+  void handle_close(absl::Status /*reason*/) override { close(); }
+
+  Server& server_;  // Valid while `stream_` is set.
+  std::unique_ptr<Stream> stream_;
+  bool is_paused_ = false;
+};
+
+Responder& Responder::operator=(Responder&& other) noexcept {
+  Responder previous(std::move(other));
+  std::swap(connection_, previous.connection_);
+  std::swap(request_id_, previous.request_id_);
+  return *this;
+}
+
+Responder::~Responder() {
+  if (!connection_.expired()) reject(absl::UnavailableError("the handler dropped the request"));
+}
+
+void Responder::reply(Payload payload) { send({FrameKind::kReply, 0, request_id_, payload}); }
+
+void Responder::reply(const google::protobuf::MessageLite& message, Bytes data) {
+  reply({view_text(message.SerializeAsString()), data});
+}
+
+void Responder::fail(const absl::Status& status) {
+  send(encode_error(FrameKind::kFailure, request_id_, status));
+}
+
+void Responder::finish(const absl::Status& status) {
+  if (status.ok()) {
+    reply();
+  } else {
+    fail(status);
+  }
+}
+
+void Responder::reject(const absl::Status& status) {
+  send(encode_error(FrameKind::kRejection, request_id_, status));
+}
+
+void Responder::send(const Frame& frame) {
+  const std::shared_ptr<ServerConnection> connection = std::exchange(connection_, {}).lock();
+  if (!connection) return;
+  const absl::Status status = check_frame_size(frame.payload);
+  connection->send(status.ok() ? frame : encode_error(FrameKind::kRejection, request_id_, status));
+}
+
+Server::~Server() {
+  while (!connections_.empty()) connections_.front()->close();
+}
+
+void Server::add_raw_handler(const RawMethod& method, RawHandler handler) {
+  REMORA_CHECK(method.id != kKeepaliveMethodId && !registrations_.contains(method.id));
+  registrations_.emplace(method.id, Registration{method, std::move(handler)});
+}
+
+void Server::accept(std::unique_ptr<Stream> stream) {
+  connections_.push_back(std::make_shared<ServerConnection>(*this, std::move(stream)));
+}
+
+void Server::dispatch_request(const Frame& request, const PeerIdentity& peer, Responder responder) {
+  if (request.code == kKeepaliveMethodId) {
+    responder.reply();
+    return;
+  }
+  const auto entry = registrations_.find(request.code);
+  if (entry == registrations_.end()) {
+    responder.reject(absl::UnimplementedError(fmt::format("unknown method_id={}", request.code)));
+    return;
+  }
+  auto& [method, handler] = entry->second;
+  if ((method.roles & make_role_set({peer.role})) == 0) {
+    responder.reject(absl::PermissionDeniedError(
+        fmt::format("certificate \"{}\" has role {}, which may not call \"{}\"", peer.name,
+                    get_role_name(peer.role), method.name)));
+    return;
+  }
+  handler(request.payload, std::move(responder));
+}
+
+}  // namespace remora::rpc
