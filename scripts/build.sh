@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Installs missing dependencies, then builds build/release/remora and build/release/remora-bench.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install_packages.sh build
+cmake --preset release --log-level=WARNING
+cmake --build build/release --target remora remora-bench
