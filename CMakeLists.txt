@@ -22,3 +22,5 @@ add_subdirectory(src/rpc)
 add_subdirectory(src/metadata)
 
 add_subdirectory(src/store)
+
+add_subdirectory(src/placement)

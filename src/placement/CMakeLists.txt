@@ -1,0 +1,1 @@
+remora_library(placement DEPENDS remora_metadata remora_rpc remora_store)

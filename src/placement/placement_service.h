@@ -1,0 +1,39 @@
+// The placement service: serves the CLI, chooses hosts and drives repair, locality and drains.
+// It keeps no state outside etcd. Safety never depends on there being only one leader, because
+// owners check every step against the volume's record. See docs/placement.md.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/event_loop.h"
+#include "io/key_value_store.h"
+#include "io/network.h"
+
+namespace remora {
+
+struct PlacementOptions {
+  std::string listen_address;  // "IP:PORT". An instance that restarts on it leads again at once.
+  // Members are replaced once their host has not answered, or not accepted writes, for this long.
+  Duration host_replacement_delay = 10min;
+};
+
+// Thread ownership: the event loop's thread. The constructor's references must outlive the object.
+class PlacementService {
+ public:
+  PlacementService(EventLoop& loop, Network& network, KeyValueStore& store,
+                   PlacementOptions options);
+  ~PlacementService();
+
+  // Listens and campaigns for leadership. A request fails with kUnavailable, and can be repeated
+  // on any instance, if this instance does not lead yet or cannot read etcd.
+  absl::Status start();
+  // The bound "IP:PORT". Valid after start() has succeeded.
+  std::string get_address() const;
+
+ private:
+  class Instance;
+  std::unique_ptr<Instance> instance_;
+};
+
+}  // namespace remora
