@@ -23,4 +23,6 @@ add_subdirectory(src/metadata)
 
 add_subdirectory(src/store)
 
+add_subdirectory(src/frontend/nbd)
+
 add_subdirectory(src/placement)

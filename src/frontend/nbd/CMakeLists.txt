@@ -1,0 +1,1 @@
+remora_library(nbd DEPENDS remora_io)

@@ -1,0 +1,89 @@
+#include "frontend/nbd/request.h"
+
+#include <fmt/core.h>
+
+namespace remora::nbd {
+namespace {
+
+template <class... Arguments>
+RequestError make_invalid_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {ErrorCode::kInvalid, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+// Returns nothing for an unknown command. Only REQ_ONE changes what the server does: every write
+// is durable, reads are never fragmented, zeroing is always fast, and no write depends on earlier
+// provisioning (docs/nbd.md).
+std::optional<uint16_t> get_allowed_flags(Command command, const Features& features) {
+  switch (command) {
+    case Command::kRead:
+      return kCommandFlagFua | (features.has_structured_replies ? kCommandFlagDf : 0);
+    case Command::kWrite:
+    case Command::kFlush:
+    case Command::kTrim:
+      return kCommandFlagFua;
+    case Command::kWriteZeroes:
+      return kCommandFlagFua | kCommandFlagNoHole | kCommandFlagFastZero;
+    case Command::kBlockStatus:
+      return kCommandFlagFua | kCommandFlagReqOne;
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<RequestError> validate_range(const RequestHeader& request, uint64_t export_bytes) {
+  const Command command = request.command;
+  const uint64_t offset_bytes = request.offset_bytes;
+  const uint32_t length_bytes = request.length_bytes;
+  if (length_bytes == 0) return make_invalid_error("length_bytes is 0");
+  if (transfers_data(command) && length_bytes > kMaxPayloadBytes) {
+    return make_invalid_error("length_bytes={} exceeds the maximum payload of {}", length_bytes,
+                              kMaxPayloadBytes);
+  }
+  if (offset_bytes > export_bytes || length_bytes > export_bytes - offset_bytes) {
+    const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
+    return RequestError{is_write ? ErrorCode::kNoSpace : ErrorCode::kInvalid,
+                        fmt::format("offset_bytes={} length_bytes={} is past the end of the volume "
+                                    "(size_bytes={})",
+                                    offset_bytes, length_bytes, export_bytes)};
+  }
+  if (offset_bytes % kMinimumBlockBytes != 0 || length_bytes % kMinimumBlockBytes != 0) {
+    return make_invalid_error("offset_bytes={} length_bytes={} is not aligned to {} bytes",
+                              offset_bytes, length_bytes, kMinimumBlockBytes);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<RequestError> validate_request(const RequestHeader& request, const Features& features,
+                                             uint64_t export_bytes) {
+  const Command command = request.command;
+  const std::optional<uint16_t> allowed_flags = get_allowed_flags(command, features);
+  if (!allowed_flags) {
+    return make_invalid_error("command={} is not supported", static_cast<uint16_t>(command));
+  }
+  if ((request.flags & ~*allowed_flags) != 0) {
+    return make_invalid_error("flags={:#x} are not valid for command={}", uint16_t{request.flags},
+                              static_cast<uint16_t>(command));
+  }
+  if (command == Command::kFlush) return std::nullopt;
+  if (command == Command::kBlockStatus && !features.has_allocation_context) {
+    return make_invalid_error("no metadata context was selected");
+  }
+  return validate_range(request, export_bytes);
+}
+
+RequestError describe_device_error(IoError error) {
+  switch (error) {
+    case IoError::kNotOwner:
+      // ESHUTDOWN would oblige the client to disconnect, and ENOSPC would make QEMU pause the VM.
+      return {ErrorCode::kNotPermitted,
+              "this attachment has ended: the volume was migrated, detached or taken over"};
+    case IoError::kDamaged:
+      return {ErrorCode::kIo, "the stored data does not match its checksum"};
+    default:
+      return {ErrorCode::kIo, fmt::format("unexpected io_error={}", static_cast<int>(error))};
+  }
+}
+
+}  // namespace remora::nbd

@@ -1,0 +1,224 @@
+#include "frontend/nbd/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "frontend/nbd/reply.h"
+
+namespace remora::nbd {
+namespace {
+
+// The memory that a valid request holds until its reply is sent.
+size_t get_buffer_bytes(const RequestHeader& header) {
+  if (header.command == Command::kBlockStatus) return kMaxReplyExtents * sizeof(ExtentDescriptor);
+  return transfers_data(header.command) ? uint32_t{header.length_bytes} : 0;
+}
+
+}  // namespace
+
+Session::Session(ExportContext& context, std::unique_ptr<Stream> stream)
+    : context_(context),
+      stream_(std::move(stream)),
+      handshake_(*stream_, context.name, context.device.get_size_bytes()) {
+  stream_->start(*this);
+}
+
+void Session::resume_input() {
+  if (std::exchange(is_paused_, false) && stream_) stream_->resume_input();
+}
+
+size_t Session::handle_input(Bytes input) {
+  Bytes remaining = input;
+  while (!remaining.empty() && consume_input(remaining)) {
+  }
+  return input.size() - remaining.size();
+}
+
+void Session::handle_output_drained() {
+  if (is_paused_) context_.schedule_update();
+  close_if_drained();
+}
+
+void Session::handle_close(absl::Status /*reason*/) { close_stream(); }
+
+bool Session::consume_input(Bytes& input) {
+  switch (phase_) {
+    case Phase::kHandshake:
+      return consume_handshake(input);
+    case Phase::kHeader:
+      return consume_header(input);
+    case Phase::kPayload:
+      return consume_payload(input);
+    case Phase::kDisconnected:
+      input = {};
+  }
+  return false;
+}
+
+bool Session::consume_handshake(Bytes& input) {
+  if (!has_capacity(0)) return pause_input();
+  const absl::StatusOr<Handshake::Progress> progress = handshake_.consume_message(input);
+  if (!progress.ok()) {
+    close_with_error(std::string(progress.status().message()));
+    return false;
+  }
+  if (*progress == Handshake::Progress::kAborted) close_stream();
+  if (*progress == Handshake::Progress::kFinished) phase_ = Phase::kHeader;
+  return *progress != Handshake::Progress::kNeedsInput;
+}
+
+bool Session::consume_header(Bytes& input) {
+  Bytes remaining = input;
+  const std::optional<RequestHeader> header = consume_struct<RequestHeader>(remaining);
+  if (!header) return false;
+  if (header->magic != kRequestMagic) {
+    close_with_error(fmt::format("request has magic={:#x}, expected {:#x}", uint32_t{header->magic},
+                                 kRequestMagic));
+    return false;
+  }
+  if (header->command == Command::kDisconnect) {
+    stop_reading();
+    close_if_drained();
+    return true;
+  }
+
+  incoming_.header = *header;
+  incoming_error_ =
+      validate_request(*header, handshake_.get_features(), context_.device.get_size_bytes());
+  const size_t buffer_bytes = incoming_error_ ? 0 : get_buffer_bytes(*header);
+  if (!has_capacity(buffer_bytes) || must_wait_for_orphans()) return pause_input();
+
+  input = remaining;
+  if (!incoming_error_ && transfers_data(header->command)) incoming_.data = Buffer(buffer_bytes);
+  if (header->command == Command::kWrite && header->length_bytes > 0) {
+    missing_payload_bytes_ = header->length_bytes;
+    phase_ = Phase::kPayload;
+  } else {
+    execute_request();
+  }
+  return true;
+}
+
+// Consumes each fragment as it arrives, so that a large write does not grow the stream's buffer.
+bool Session::consume_payload(Bytes& input) {
+  if (must_wait_for_orphans()) return pause_input();
+  const Bytes fragment = input.first(std::min(input.size(), missing_payload_bytes_));
+  if (!incoming_error_) {
+    std::copy(fragment.begin(), fragment.end(),
+              incoming_.data.bytes().last(missing_payload_bytes_).begin());
+  }
+  input = input.subspan(fragment.size());
+  missing_payload_bytes_ -= fragment.size();
+  if (missing_payload_bytes_ == 0) {
+    phase_ = Phase::kHeader;
+    execute_request();
+  }
+  return true;
+}
+
+bool Session::pause_input() {
+  is_paused_ = true;
+  stream_->pause_input();
+  return false;
+}
+
+bool Session::has_capacity(size_t buffer_bytes) const {
+  return count_requests_in_flight() < kMaxRequestsInFlight &&
+         bytes_in_flight_ + stream_->get_queued_bytes() + buffer_bytes <= kMaxBufferedBytes;
+}
+
+bool Session::must_wait_for_orphans() const {
+  return context_.orphaned_mutation_count > 0 && incoming_.header.command != Command::kFlush;
+}
+
+void Session::execute_request() {
+  if (incoming_error_) {
+    send_error(*stream_, handshake_.get_features(), incoming_.header, *incoming_error_);
+  } else if (incoming_.header.command == Command::kFlush) {
+    // Completed writes are durable. QEMU's source flushes after it has lost ownership, and fails
+    // the migration if that fails.
+    send_success(*stream_, handshake_.get_features(), incoming_.header);
+  } else {
+    submit_request(std::exchange(incoming_, {}));
+  }
+}
+
+void Session::submit_request(Request request) {
+  if (free_slot_indexes_.empty()) {
+    free_slot_indexes_.push_back(slots_.size());
+    slots_.emplace_back();
+  }
+  const size_t slot_index = free_slot_indexes_.back();
+  free_slot_indexes_.pop_back();
+  auto& [header, data] = slots_[slot_index] = std::move(request);
+  bytes_in_flight_ += get_buffer_bytes(header);
+  if (is_mutation(header.command)) ++mutations_in_flight_;
+
+  auto done = lifetime_.guard([this, slot_index](IoError error, const auto&... extents) {
+    complete_request(slot_index, error, extents...);
+  });
+  BlockDevice& device = context_.device;
+  switch (header.command) {
+    case Command::kRead:
+      device.read(header.offset_bytes, data, std::move(done));
+      break;
+    case Command::kWrite:
+      device.write(header.offset_bytes, std::move(data), std::move(done));
+      break;
+    case Command::kBlockStatus:
+      device.get_extents(header.offset_bytes, header.length_bytes, std::move(done));
+      break;
+    default:  // TRIM or WRITE_ZEROES.
+      device.write_zeroes(header.offset_bytes, header.length_bytes, std::move(done));
+  }
+}
+
+void Session::complete_request(size_t slot_index, IoError error,
+                               std::span<const AllocationExtent> extents) {
+  const auto [header, data] = std::move(slots_[slot_index]);
+  free_slot_indexes_.push_back(slot_index);
+  bytes_in_flight_ -= get_buffer_bytes(header);
+  if (is_mutation(header.command)) {
+    --mutations_in_flight_;
+    if (phase_ == Phase::kDisconnected) --context_.orphaned_mutation_count;
+  }
+  if (is_paused_ || phase_ == Phase::kDisconnected) context_.schedule_update();
+  if (!stream_) return;
+
+  if (error != IoError::kNone) {
+    send_error(*stream_, handshake_.get_features(), header, describe_device_error(error));
+  } else if (header.command == Command::kBlockStatus) {
+    send_extents(*stream_, header, extents);
+  } else {
+    send_success(*stream_, handshake_.get_features(), header, data.bytes());
+  }
+}
+
+// Requests that have not reached the device are dropped; mutations that have become orphans.
+void Session::stop_reading() {
+  if (std::exchange(phase_, Phase::kDisconnected) == Phase::kDisconnected) return;
+  incoming_ = {};
+  context_.orphaned_mutation_count += mutations_in_flight_;
+}
+
+void Session::close_if_drained() {
+  if (phase_ == Phase::kDisconnected && count_requests_in_flight() == 0 &&
+      stream_->get_queued_bytes() == 0) {
+    close_stream();
+  }
+}
+
+void Session::close_with_error(std::string_view cause) {
+  spdlog::warn("closing an NBD connection of volume {}: {}", context_.name, cause);
+  close_stream();
+}
+
+void Session::close_stream() {
+  stop_reading();
+  stream_.reset();
+  context_.schedule_update();
+}
+
+}  // namespace remora::nbd
