@@ -1,0 +1,1 @@
+remora_library(sim_io DEPENDS remora_io)
