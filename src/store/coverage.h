@@ -45,9 +45,19 @@ class Coverage {
   uint64_t get_chunk_count() const { return chunk_count_; }
 
  private:
+  using Ranges = std::map<ChunkIndex, SequenceSet>;  // Keyed by the first chunk of each range.
+
+  ChunkIndex get_range_end(Ranges::const_iterator range) const;
+  Ranges::iterator split_range(ChunkIndex chunk);
+  void add_to_range(ChunkIndex begin_chunk, ChunkIndex end_chunk, SequenceSet sequences);
+  void remove_from_additions(Sequence begin, Sequence end);
+  void merge_equal_ranges(Ranges::iterator range, ChunkIndex last_chunk);
+  void extract_common_sequences();
+
   uint64_t chunk_count_;
   SequenceSet all_chunks_;
-  std::map<ChunkIndex, SequenceSet> additions_;  // Keyed by the first chunk of each range.
+  Ranges additions_;
+  Sequence highest_addition_;
 };
 
 }  // namespace remora

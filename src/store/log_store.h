@@ -1,0 +1,26 @@
+// The log-structured implementation of Store. docs/store.md describes its design and format.
+#pragma once
+
+#include <memory>
+
+#include "io/disk.h"
+#include "io/event_loop.h"
+#include "store/map_database.h"
+#include "store/store.h"
+#include "store/store_options.h"
+
+namespace remora {
+
+// Recovers the store on `disk` and `database`, or formats them if they are empty, damaged or do not
+// belong together. The result may be used once `done` has received OK, and destroyed at any time,
+// which is equivalent to a crash. `loop` and `disk` must outlive it.
+//
+// Fails with kFailedPrecondition, and changes nothing, if the store belongs to another host, has
+// an unknown format version or is larger than `disk`.
+//
+// Daemons use open_rocksdb_store(); simulations pass create_simulated_map_database().
+[[nodiscard]] std::unique_ptr<Store> open_store(EventLoop& loop, Disk& disk,
+                                                std::unique_ptr<MapDatabase> database,
+                                                StoreOptions options, StatusCallback done);
+
+}  // namespace remora

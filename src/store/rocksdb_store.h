@@ -1,0 +1,26 @@
+// The production store: its map database is RocksDB, on threads of its own.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "store/log_store.h"
+
+namespace remora {
+
+// Runs a callback on the event loop's thread. Called from other threads.
+using PostFunction = std::function<void(Callback<void()>)>;
+
+// Opens or creates the database in `directory`, and blocks meanwhile. A corrupt database is
+// replaced by an empty one.
+absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
+                                                                       PostFunction post);
+
+// open_store() with the map database in `map_directory`. If the result is an error, `done` never
+// runs.
+absl::StatusOr<std::unique_ptr<Store>> open_rocksdb_store(EventLoop& loop, Disk& disk,
+                                                          const std::string& map_directory,
+                                                          PostFunction post, StoreOptions options,
+                                                          StatusCallback done);
+
+}  // namespace remora

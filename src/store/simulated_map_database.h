@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/event_loop.h"
+#include "store/map_database.h"
+
+namespace remora {
+
+// What survives a power loss. Copy it to take a snapshot; clear `rows` to wipe it.
+struct SimulatedMapState {
+  std::map<std::string, std::string, std::less<>> rows;
+  bool fails_updates = false;
+  Duration max_latency = 2ms;  // Before a job runs, and again before its completion.
+};
+
+// Returns a deterministic database over `state`, which must outlive it. Its destruction is a power
+// loss: a pending update has been applied either wholly or not at all.
+std::unique_ptr<MapDatabase> create_simulated_map_database(EventLoop& loop,
+                                                           SimulatedMapState& state);
+
+}  // namespace remora
