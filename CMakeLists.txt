@@ -15,6 +15,8 @@ add_subdirectory(src/base)
 
 add_subdirectory(src/io)
 
+add_subdirectory(src/reactor)
+
 add_subdirectory(src/sim_io)
 
 add_subdirectory(src/proto)

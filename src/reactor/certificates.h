@@ -1,8 +1,9 @@
 // A cluster's certificates: ECDSA P-256, with the name in CN and the role in OU.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "io/network.h"
@@ -37,7 +38,8 @@ absl::StatusOr<TlsFiles> issue_certificate(const AuthorityFiles& authority,
                                            const std::string& certificate_path,
                                            const std::string& key_path);
 
-// Returns the role that an OU value names, or kNone.
-PeerRole parse_certificate_role(std::string_view organizational_unit);
+// An unknown or missing OU gives role kNone. Neither function verifies the certificate.
+PeerIdentity get_certificate_identity(const X509* certificate);
+absl::StatusOr<PeerIdentity> read_certificate_identity(const std::string& certificate_path);
 
 }  // namespace remora

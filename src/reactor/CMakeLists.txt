@@ -1,0 +1,4 @@
+find_package(OpenSSL REQUIRED)
+find_package(Threads REQUIRED)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+remora_library(reactor DEPENDS remora_io OpenSSL::SSL PkgConfig::uring Threads::Threads)

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "io/network.h"
+#include "reactor/file_descriptor.h"
+#include "reactor/openssl.h"
+
+namespace remora {
+
+// A connected socket that is ready for application data. May be moved between threads.
+struct Connection {
+  FileDescriptor socket;
+  OpenSslPointer<SSL> ssl;  // Null for a Unix socket.
+  PeerIdentity peer;
+};
+
+}  // namespace remora

@@ -1,0 +1,88 @@
+#include "reactor/file_disk.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#include <thread>
+
+#include "base/types.h"
+#include "reactor/durable_file.h"
+#include "reactor/ring_disk.h"
+#include "reactor/system_error.h"
+
+namespace remora {
+namespace {
+
+// A killed process holds its lock until its last requests have completed.
+constexpr Duration kLockTimeout = 1s;
+constexpr Duration kLockRetryDelay = 10ms;
+
+absl::Status lock_file(const FileDescriptor& file, const std::string& path) {
+  for (Duration waited = 0s; flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += kLockRetryDelay) {
+    if (errno != EWOULDBLOCK) return make_errno_status("cannot lock {}", path);
+    if (waited >= kLockTimeout) {
+      return absl::FailedPreconditionError(fmt::format("{} is locked by another process", path));
+    }
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+  return absl::OkStatus();
+}
+
+// Extends an empty file to `size_bytes`. Never changes the size of one that may hold data.
+absl::Status establish_size(const FileDescriptor& file, const std::string& path,
+                            uint64_t size_bytes) {
+  struct stat attributes{};
+  const off_t actual_bytes = lseek(file.get(), 0, SEEK_END);
+  if (actual_bytes < 0 || fstat(file.get(), &attributes) != 0) {
+    return make_errno_status("cannot determine the size of {}", path);
+  }
+  if (S_ISREG(attributes.st_mode) && actual_bytes == 0) {
+    if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
+      return make_errno_status("cannot extend {} to {} bytes", path, size_bytes);
+    }
+  } else if (S_ISBLK(attributes.st_mode) ? std::cmp_less(actual_bytes, size_bytes)
+                                         : std::cmp_not_equal(actual_bytes, size_bytes)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} has {} bytes, but the configured size is {} bytes", path, actual_bytes, size_bytes));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status enable_direct_io(const FileDescriptor& file, const std::string& path) {
+  // A tmpfs file has no cache to bypass, and rejects O_DIRECT before Linux 6.6. Block devices also
+  // report tmpfs, which holds their node.
+  struct statfs file_system{};
+  struct stat attributes{};
+  if (fstatfs(file.get(), &file_system) != 0 || fstat(file.get(), &attributes) != 0) {
+    return make_errno_status("cannot determine the file system of {}", path);
+  }
+  if (file_system.f_type == TMPFS_MAGIC && S_ISREG(attributes.st_mode)) return absl::OkStatus();
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+    return make_errno_status("cannot enable O_DIRECT for {}", path);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
+                                                uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes % kBlockBytes != 0) {
+    return absl::InvalidArgumentError(fmt::format(
+        "size_bytes={} of {} is not a positive multiple of {}", size_bytes, path, kBlockBytes));
+  }
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open()) return make_errno_status("cannot open {}", path);
+  absl::Status status = lock_file(file, path);
+  if (status.ok()) status = establish_size(file, path, size_bytes);
+  if (status.ok()) status = enable_direct_io(file, path);
+  // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
+  if (status.ok()) status = sync_file_and_directory(file, path);
+  if (!status.ok()) return status;
+  return RingDisk::create(reactor, std::move(file), path, size_bytes);
+}
+
+}  // namespace remora

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <list>
+#include <thread>
+
+#include "reactor/connection.h"
+#include "reactor/reactor.h"
+
+namespace remora {
+
+// Establishes TLS connections on its own thread, because a handshake computes for about a
+// millisecond. Its methods are called, and its callbacks run, on the thread of `caller`.
+// Every failure is kUnavailable, with a message that names the peer and the cause.
+class HandshakeThread {
+ public:
+  // Covers the TCP connection and the TLS handshake together.
+  static constexpr Duration kTimeout = 5s;
+  // Further incoming connections are closed, which bounds what unauthenticated peers can hold.
+  static constexpr size_t kMaxPendingHandshakes = 512;
+
+  // `reactor` is for the new thread alone.
+  HandshakeThread(Reactor& caller, std::unique_ptr<Reactor> reactor,
+                  OpenSslPointer<SSL_CTX> context);
+  ~HandshakeThread();
+
+  void connect(std::string address, std::string peer_name, ResultCallback<Connection> done);
+  void accept(FileDescriptor socket, ResultCallback<Connection> done);
+
+ private:
+  class Handshake;
+
+  Reactor& caller_;
+  std::unique_ptr<Reactor> reactor_;
+  OpenSslPointer<SSL_CTX> context_;
+  std::list<Handshake> handshakes_;
+  std::thread thread_;
+};
+
+}  // namespace remora

@@ -1,0 +1,166 @@
+#include "reactor/reactor.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <ctime>
+#include <iterator>
+
+#include "base/check.h"
+#include "reactor/system_error.h"
+
+namespace remora {
+namespace {
+
+constexpr Duration kMaxSleepDuration = 1h;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options) {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
+  FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
+  return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
+}
+
+Reactor::Reactor(ReactorOptions options, FileDescriptor epoll, FileDescriptor wakeup)
+    : epoll_(std::move(epoll)), wakeup_(std::move(wakeup)), polling_policy_(options.poll_duration) {
+  control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN, &wakeup_);
+}
+
+// A dropped callback may own objects whose destructors call the reactor.
+Reactor::~Reactor() {
+  collect_posted_callbacks();
+  while (has_queued_callbacks() || timers_.get_next_deadline()) {
+    timers_.pop_expired(Instant::max());
+    std::exchange(deferred_, {});
+    std::exchange(flushes_, {});
+  }
+}
+
+void Reactor::run() {
+  while (!is_stop_requested_.load(std::memory_order_acquire)) run_iteration();
+  is_stop_requested_ = false;
+}
+
+void Reactor::stop() {
+  is_stop_requested_ = true;
+  wake_up();
+}
+
+void Reactor::post(Callback<void()> callback) {
+  const std::scoped_lock lock(posted_mutex_);
+  if (posted_.empty()) wake_up();
+  posted_.push_back(std::move(callback));
+}
+
+Instant Reactor::get_time() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+uint64_t Reactor::draw_random() {
+  uint64_t value = 0;
+  REMORA_CHECK(getentropy(&value, sizeof value) == 0);
+  return value;
+}
+
+void Reactor::defer(Callback<void()> callback) { deferred_.push_back(std::move(callback)); }
+
+Reactor::TimerId Reactor::start_timer(Instant deadline, Callback<void()> callback) {
+  return timers_.add_timer(deadline, std::move(callback));
+}
+
+void Reactor::cancel_timer(TimerId id) { timers_.cancel_timer(id); }
+
+void Reactor::add_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) {
+  control_epoll(EPOLL_CTL_ADD, descriptor, events, &handler);
+}
+
+void Reactor::modify_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) {
+  control_epoll(EPOLL_CTL_MOD, descriptor, events, &handler);
+}
+
+void Reactor::remove_descriptor(int descriptor, DescriptorHandler& handler) {
+  control_epoll(EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  for (epoll_event& event : ready_events_) {
+    if (event.data.ptr == &handler) event.data.ptr = nullptr;
+  }
+}
+
+void Reactor::schedule_flush(FlushPhase phase, Callback<void()> callback) {
+  flushes_[static_cast<size_t>(phase)].push_back(std::move(callback));
+}
+
+void Reactor::run_iteration() {
+  dispatch_events(prepare_wait());
+  const Instant now = get_time();
+  while (Callback<void()> callback = timers_.pop_expired(now)) callback();
+  while (!deferred_.empty()) run_callbacks(deferred_);
+  for (CallbackQueue& phase : flushes_) run_callbacks(phase);
+}
+
+Duration Reactor::prepare_wait() {
+  if (has_queued_callbacks()) return Duration::zero();
+  const Instant now = get_time();
+  if (polling_policy_.should_poll(now)) {
+    // An iteration that handled events is followed by a check for more, without a yield.
+    if (ready_events_.empty()) {
+      sched_yield();
+      polling_policy_.record_yield(now, get_time());
+    }
+    return Duration::zero();
+  }
+  const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
+  return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
+}
+
+void Reactor::dispatch_events(Duration timeout) {
+  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
+                                       static_cast<int>(event_storage_.size()), &timeout_spec,
+                                       /*sigmask=*/nullptr);
+  if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
+  ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
+  if (!ready_events_.empty()) polling_policy_.record_event(get_time());
+  for (const epoll_event& event : ready_events_) {
+    if (event.data.ptr == &wakeup_) {
+      collect_posted_callbacks();
+    } else if (event.data.ptr != nullptr) {
+      static_cast<DescriptorHandler*>(event.data.ptr)->handle_events(event.events);
+    }
+  }
+}
+
+void Reactor::collect_posted_callbacks() {
+  eventfd_t wakeup_count = 0;
+  eventfd_read(wakeup_.get(), &wakeup_count);
+  const std::scoped_lock lock(posted_mutex_);
+  std::ranges::move(posted_, std::back_inserter(deferred_));
+  posted_.clear();
+}
+
+void Reactor::run_callbacks(CallbackQueue& queue) {
+  running_.swap(queue);
+  for (Callback<void()>& callback : running_) std::exchange(callback, {})();
+  running_.clear();
+}
+
+bool Reactor::has_queued_callbacks() const {
+  return !deferred_.empty() || !std::ranges::all_of(flushes_, &CallbackQueue::empty);
+}
+
+void Reactor::control_epoll(int operation, int descriptor, uint32_t events, void* target) {
+  epoll_event event{.events = events, .data = {.ptr = target}};
+  if (epoll_ctl(epoll_.get(), operation, descriptor, &event) != 0) {
+    fail_check(__FILE__, __LINE__, make_errno_status("epoll_ctl({})", descriptor).ToString());
+  }
+}
+
+void Reactor::wake_up() { eventfd_write(wakeup_.get(), 1); }
+
+}  // namespace remora

@@ -1,0 +1,204 @@
+#include "reactor/socket_stream.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <system_error>
+
+namespace remora {
+namespace {
+
+// The most that one iteration receives, and the most that it sends.
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kBatchSegmentCount = kBatchBytes / OutputQueue::kSegmentBytes;
+constexpr size_t kMaxShortOutputBytes = 32 * kKiB;
+
+}  // namespace
+
+SocketStream::SocketStream(Reactor& reactor, Connection connection) : reactor_(reactor) {
+  adopt_connection(std::move(connection));
+}
+
+SocketStream::~SocketStream() {
+  if (!socket_.is_open()) return;
+  output_state_ = OutputState::kIdle;
+  while (output_state_ == OutputState::kIdle && get_queued_bytes() > 0) send_output();
+  close_socket();
+}
+
+ResultCallback<Connection> SocketStream::make_connect_callback() {
+  return lifetime_.guard([this](absl::StatusOr<Connection> connection) {
+    if (connection.ok()) {
+      adopt_connection(*std::move(connection));
+    } else {
+      close_stream(connection.status());
+    }
+  });
+}
+
+void SocketStream::start(StreamHandler& handler) { handler_ = &handler; }
+
+void SocketStream::write(Bytes bytes) {
+  if (output_state_ == OutputState::kClosed || bytes.empty()) return;
+  // Only TLS streams are written before they are connected.
+  (tls_ || !socket_.is_open() ? unencrypted_output_ : socket_output_).append(bytes);
+  if (output_state_ == OutputState::kIdle) schedule_flush(Reactor::FlushPhase::kShortOutput);
+}
+
+size_t SocketStream::get_queued_bytes() const {
+  return unencrypted_output_.get_size_bytes() + socket_output_.get_size_bytes();
+}
+
+// The socket stays watched until an event arrives, so a short pause costs no system call.
+void SocketStream::pause_input() { is_input_paused_ = true; }
+
+void SocketStream::resume_input() {
+  is_input_paused_ = false;
+  if (!socket_.is_open()) return;
+  update_watched_events(/*should_watch_input=*/true);
+  if (std::exchange(is_delivery_scheduled_, true)) return;
+  reactor_.defer(lifetime_.guard([this] {
+    is_delivery_scheduled_ = false;
+    if (!is_input_paused_) deliver_input();
+  }));
+}
+
+void SocketStream::adopt_connection(Connection connection) {
+  socket_ = std::move(connection.socket);
+  peer_ = std::move(connection.peer);
+  if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl), socket_output_);
+  watched_events_ = EPOLLIN | EPOLLRDHUP;
+  reactor_.add_descriptor(socket_.get(), watched_events_, *this);
+  output_state_ = OutputState::kIdle;
+  if (get_queued_bytes() > 0) schedule_flush(Reactor::FlushPhase::kShortOutput);
+}
+
+void SocketStream::handle_events(uint32_t events) {
+  if ((events & EPOLLOUT) != 0 && output_state_ == OutputState::kBlocked) {
+    schedule_flush(Reactor::FlushPhase::kBulkOutput);
+  }
+  const bool is_disconnected = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if (!is_input_paused_) {
+    // Input that awaits delivery must precede the end of the stream.
+    if (!is_delivery_scheduled_ && (is_disconnected || (events & EPOLLIN) != 0)) receive_input();
+  } else if (is_disconnected) {
+    close_stream(absl::UnavailableError("connection closed by the peer"));
+  } else {
+    update_watched_events(/*should_watch_input=*/false);
+  }
+}
+
+void SocketStream::update_watched_events(bool should_watch_input) {
+  uint32_t events = EPOLLRDHUP;
+  if (should_watch_input) events |= EPOLLIN;
+  if (output_state_ == OutputState::kBlocked) events |= EPOLLOUT;
+  if (std::exchange(watched_events_, events) != events) {
+    reactor_.modify_descriptor(socket_.get(), events, *this);
+  }
+}
+
+void SocketStream::receive_input() {
+  const size_t previous_size_bytes = input_.get_size_bytes();
+  const Buffer ciphertext = tls_ ? Buffer(kBatchBytes) : Buffer();
+  std::byte* destination = tls_ ? ciphertext.data() : input_.reserve_space(kBatchBytes).data();
+  const ssize_t size_bytes = recv(socket_.get(), destination, kBatchBytes, 0);
+  absl::Status status;
+  if (size_bytes == 0) {
+    status = absl::UnavailableError("connection closed by the peer");
+  } else if (size_bytes < 0) {
+    if (errno != EAGAIN) status = absl::UnavailableError(std::generic_category().message(errno));
+  } else if (tls_) {
+    status = tls_->decrypt(ciphertext.bytes().first(size_bytes), input_);
+  } else {
+    input_.commit_space(size_bytes);
+  }
+  if (!status.ok()) {
+    close_stream(std::move(status));
+  } else if (input_.get_size_bytes() > previous_size_bytes) {
+    deliver_input();
+  }
+}
+
+void SocketStream::deliver_input() {
+  if (input_.get_size_bytes() == 0) return;
+  auto consume_input = lifetime_.guard([this](size_t size_bytes) { input_.consume(size_bytes); });
+  consume_input(handler_->handle_input(input_.share_contents().bytes()));
+}
+
+void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
+  output_state_ = OutputState::kFlushScheduled;
+  reactor_.schedule_flush(phase, lifetime_.guard([this, phase] { flush_output(phase); }));
+}
+
+void SocketStream::flush_output(Reactor::FlushPhase phase) {
+  if (phase == Reactor::FlushPhase::kShortOutput && get_queued_bytes() > kMaxShortOutputBytes) {
+    schedule_flush(Reactor::FlushPhase::kBulkOutput);
+    return;
+  }
+  send_output();
+  update_watched_events(/*should_watch_input=*/(watched_events_ & EPOLLIN) != 0);
+  if (output_state_ != OutputState::kIdle) return;
+  if (get_queued_bytes() > 0) {
+    schedule_flush(Reactor::FlushPhase::kBulkOutput);
+  } else {
+    handler_->handle_output_drained();
+  }
+}
+
+void SocketStream::send_output() {
+  if (tls_ && socket_output_.get_size_bytes() == 0 && !encrypt_output(*tls_).ok()) {
+    abort_output();
+    return;
+  }
+  // The extra segment holds the overhead of the TLS records.
+  std::array<iovec, kBatchSegmentCount + 1> vector_storage{};
+  const std::span<iovec> vectors = socket_output_.gather_segments(vector_storage);
+  size_t batch_bytes = 0;
+  for (const iovec& vector : vectors) batch_bytes += vector.iov_len;
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t sent_bytes = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (sent_bytes < 0 && errno != EAGAIN) {
+    abort_output();
+    return;
+  }
+  socket_output_.consume(std::max<ssize_t>(sent_bytes, 0));
+  output_state_ =
+      std::cmp_equal(sent_bytes, batch_bytes) ? OutputState::kIdle : OutputState::kBlocked;
+}
+
+absl::Status SocketStream::encrypt_output(TlsSession& tls) {
+  std::array<iovec, kBatchSegmentCount> vectors{};
+  for (const iovec& vector : unencrypted_output_.gather_segments(vectors)) {
+    absl::Status status = tls.encrypt({static_cast<std::byte*>(vector.iov_base), vector.iov_len});
+    if (!status.ok()) return status;
+    unencrypted_output_.consume(vector.iov_len);
+  }
+  return absl::OkStatus();
+}
+
+// The input side reports the failure, after the data and the TLS alert that the peer sent first.
+void SocketStream::abort_output() {
+  shutdown(socket_.get(), SHUT_RDWR);
+  discard_output();
+}
+
+void SocketStream::discard_output() {
+  output_state_ = OutputState::kClosed;
+  unencrypted_output_ = {};
+  socket_output_ = {};
+}
+
+void SocketStream::close_socket() {
+  if (socket_.is_open()) reactor_.remove_descriptor(socket_.get(), *this);
+  socket_ = {};
+}
+
+void SocketStream::close_stream(absl::Status reason) {
+  close_socket();
+  discard_output();
+  input_ = {};
+  lifetime_.reset();
+  handler_->handle_close(std::move(reason));
+}
+
+}  // namespace remora

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "io/network.h"
+#include "reactor/connection.h"
+#include "reactor/reactor.h"
+#include "reactor/stream_buffers.h"
+#include "reactor/tls_session.h"
+
+namespace remora {
+
+// A Stream on a socket, with or without TLS. Each iteration receives once and sends once, up to a
+// fixed size, so a stream with bulk traffic delays the others by a bounded time.
+// The kernel holds no pointer to its memory, so it can be destroyed at any time.
+class SocketStream final : public Stream, private Reactor::DescriptorHandler {
+ public:
+  // A stream that waits for its connect callback.
+  explicit SocketStream(Reactor& reactor) : reactor_(reactor) {}
+  SocketStream(Reactor& reactor, Connection connection);
+  ~SocketStream() override;
+
+  // The callback establishes or closes the stream, if it still exists. It must run after start().
+  ResultCallback<Connection> make_connect_callback();
+
+  void start(StreamHandler& handler) override;
+  void write(Bytes bytes) override;
+  size_t get_queued_bytes() const override;
+  void pause_input() override;
+  void resume_input() override;
+  const PeerIdentity& get_peer() const override { return peer_; }
+
+ private:
+  enum class OutputState : uint8_t {
+    kIdle,
+    kFlushScheduled,
+    kBlocked,  // Until the socket is connected or writable.
+    kClosed,
+  };
+
+  void adopt_connection(Connection connection);
+  void handle_events(uint32_t events) override;
+  void update_watched_events(bool should_watch_input);
+
+  void receive_input();
+  void deliver_input();
+
+  void schedule_flush(Reactor::FlushPhase phase);
+  void flush_output(Reactor::FlushPhase phase);
+  // Sends one batch. Sets the output state to kIdle if the socket accepted all of it.
+  void send_output();
+  absl::Status encrypt_output(TlsSession& tls);
+  void abort_output();
+  void discard_output();
+
+  void close_socket();
+  void close_stream(absl::Status reason);
+
+  Reactor& reactor_;
+  StreamHandler* handler_ = nullptr;
+  FileDescriptor socket_;
+  PeerIdentity peer_;
+  uint32_t watched_events_ = 0;
+
+  InputBuffer input_;
+  bool is_input_paused_ = false;
+  bool is_delivery_scheduled_ = false;
+
+  OutputQueue unencrypted_output_;  // Used only with TLS.
+  OutputQueue socket_output_;
+  OutputState output_state_ = OutputState::kBlocked;
+
+  std::optional<TlsSession> tls_;
+  Lifetime lifetime_;  // Reset when the stream closes.
+};
+
+}  // namespace remora

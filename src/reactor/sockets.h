@@ -1,0 +1,22 @@
+// Creation of non-blocking sockets. Addresses are "IPv4:PORT" or "[IPv6]:PORT".
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "reactor/file_descriptor.h"
+
+namespace remora {
+
+// The socket becomes writable when the attempt has finished.
+absl::StatusOr<FileDescriptor> start_tcp_connection(const std::string& address);
+absl::StatusOr<FileDescriptor> open_tcp_listener(const std::string& address);
+// The socket file has mode 0600. Replaces a socket file on which no process listens.
+absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path);
+
+// These two take TCP sockets.
+std::string get_local_address(int socket);
+std::string get_peer_address(int socket);
+
+}  // namespace remora

@@ -1,0 +1,48 @@
+// A stream's byte queues. Both return their memory to the buffer pool whenever they are empty.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/types.h"
+
+namespace remora {
+
+// Contiguous, so that a handler can parse messages in place.
+class InputBuffer {
+ public:
+  // Returns at least `size_bytes` of space after the contents, to be filled and then committed.
+  MutableBytes reserve_space(size_t size_bytes);
+  void commit_space(size_t size_bytes) { end_offset_ += size_bytes; }
+  // Keeps the bytes valid even if this object is destroyed. Requires a non-empty buffer.
+  Buffer share_contents() const { return storage_.slice(begin_offset_, get_size_bytes()); }
+  void consume(size_t size_bytes);
+  size_t get_size_bytes() const { return end_offset_ - begin_offset_; }
+
+ private:
+  Buffer storage_;
+  size_t begin_offset_ = 0;
+  size_t end_offset_ = 0;
+};
+
+// Segmented, so that a long queue is never copied to grow or shrink.
+class OutputQueue {
+ public:
+  static constexpr size_t kSegmentBytes = 64 * kKiB;
+
+  void append(Bytes bytes);
+  // Describes the first segments in a prefix of `vectors`, and returns that prefix.
+  std::span<iovec> gather_segments(std::span<iovec> vectors) const;
+  void consume(size_t size_bytes);
+  size_t get_size_bytes() const { return end_offset_ - begin_offset_; }
+
+ private:
+  std::vector<Buffer> segments_;
+  // Both are relative to the start of the first segment.
+  size_t begin_offset_ = 0;
+  size_t end_offset_ = 0;
+};
+
+}  // namespace remora

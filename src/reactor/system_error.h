@@ -1,0 +1,18 @@
+#pragma once
+
+#include <absl/status/status.h>
+#include <fmt/core.h>
+
+#include <cerrno>
+
+namespace remora {
+
+// Returns errno as a status whose message is the formatted text and the error's description.
+template <class... Arguments>
+absl::Status make_errno_status(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  const int error_number = errno;
+  return absl::ErrnoToStatus(error_number,
+                             fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace remora

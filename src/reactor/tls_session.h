@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "reactor/openssl.h"
+#include "reactor/stream_buffers.h"
+
+namespace remora {
+
+// The record layer of an established TLS connection. Performs no I/O, so that one system call can
+// transfer many records. After an error, the connection must be closed.
+class TlsSession {
+ public:
+  // `ssl` has completed its handshake. Outgoing records are appended to `output`.
+  TlsSession(OpenSslPointer<SSL> ssl, OutputQueue& output);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  absl::Status encrypt(Bytes plaintext);
+  // Consumes all of `ciphertext`; an incomplete record is retained for the next call.
+  absl::Status decrypt(Bytes ciphertext, InputBuffer& plaintext);
+
+ private:
+  static const BIO_METHOD* get_bio_method();
+
+  OpenSslPointer<SSL> ssl_;
+  OutputQueue& output_;
+  Bytes input_;  // The unread part of decrypt()'s argument.
+  uint64_t records_since_key_update_ = 0;
+};
+
+}  // namespace remora
