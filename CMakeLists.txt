@@ -30,3 +30,5 @@ add_subdirectory(src/store)
 add_subdirectory(src/frontend/nbd)
 
 add_subdirectory(src/placement)
+
+add_subdirectory(src/bench)

@@ -1,0 +1,95 @@
+#include "bench/cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "bench/json.h"
+#include "bench/status_macros.h"
+#include "bench/subprocess.h"
+
+namespace remora::bench {
+namespace {
+
+VolumeStatus parse_volume(const Json& json) {
+  VolumeStatus volume{.owner = json.at("owner").is_null() ? Json("") : json.at("owner"),
+                      .locality = json.at("locality"),
+                      .min_durable_copies = json.at("min_durable_copies"),
+                      .replica_hosts = json.at("replica_hosts")};
+  for (const Json& member : json.at("members")) {
+    volume.members.push_back({member.at("host"), member.at("role"), member.at("is_reachable"),
+                              member.at("completeness"), member.at("filled_bytes")});
+  }
+  return volume;
+}
+
+std::vector<HostStatus> parse_hosts(const Json& json) {
+  std::vector<HostStatus> hosts;
+  for (const Json& host : json.at("hosts")) {
+    hosts.push_back(
+        {host.at("name"), host.at("is_up"), host.at("is_draining"), host.at("replica_count")});
+  }
+  return hosts;
+}
+
+}  // namespace
+
+const MemberStatus* VolumeStatus::find_member(const std::string& host) const {
+  const auto found = std::ranges::find(members, host, &MemberStatus::host);
+  return found == members.end() ? nullptr : &*found;
+}
+
+Cluster::Cluster(std::string cli_path, std::string directory, Seconds timeout)
+    : cli_path_(std::move(cli_path)), directory_(std::move(directory)), timeout_(timeout) {}
+
+template <class Result, class Parse>
+absl::StatusOr<Result> Cluster::query(const std::vector<std::string>& arguments,
+                                      Parse parse) const {
+  REMORA_ASSIGN_OR_RETURN(const std::string output, run_cli(arguments));
+  try {
+    return parse(Json::parse(output));
+  } catch (const Json::exception& error) {
+    return absl::InternalError(fmt::format("unexpected output of `remora {}`: {}",
+                                           fmt::join(arguments, " "), error.what()));
+  }
+}
+
+absl::Status Cluster::run_command(std::vector<std::string> arguments) const {
+  return run_cli(std::move(arguments)).status();
+}
+
+absl::StatusOr<std::string> Cluster::request_uri(const std::vector<std::string>& arguments) const {
+  return query<std::string>(arguments,
+                            [](const Json& json) { return json.at("nbd_uri").get<std::string>(); });
+}
+
+absl::StatusOr<VolumeStatus> Cluster::get_volume(const std::string& name) const {
+  return query<VolumeStatus>({"volume", "show", name}, parse_volume);
+}
+
+absl::StatusOr<std::vector<HostStatus>> Cluster::list_hosts() const {
+  return query<std::vector<HostStatus>>({"host", "list"}, parse_hosts);
+}
+
+absl::StatusOr<std::vector<std::string>> Cluster::list_usable_hosts(size_t min_count) const {
+  REMORA_ASSIGN_OR_RETURN(const std::vector<HostStatus> hosts, list_hosts());
+  std::vector<std::string> names;
+  for (const HostStatus& host : hosts) {
+    if (host.is_up && !host.is_draining) names.push_back(host.name);
+  }
+  if (names.size() < min_count) {
+    return absl::FailedPreconditionError(
+        fmt::format("the scenario needs {} hosts that are up and not draining, but there are {}",
+                    min_count, names.size()));
+  }
+  return names;
+}
+
+absl::StatusOr<std::string> Cluster::run_cli(std::vector<std::string> arguments) const {
+  arguments.insert(arguments.begin(), cli_path_);
+  arguments.emplace_back("--json");
+  if (!directory_.empty()) arguments.insert(arguments.end(), {"--cluster", directory_});
+  return run_subprocess(std::move(arguments), timeout_);
+}
+
+}  // namespace remora::bench

@@ -1,0 +1,34 @@
+// `load` and `verify`: a plain workload on an existing export. See docs/bench.md.
+#pragma once
+
+#include <string>
+
+#include "bench/session.h"
+
+namespace remora::bench {
+
+// Exactly one of `uri` and `volume_name` is set.
+struct Target {
+  std::string uri;
+  std::string volume_name;
+  std::string state_path;
+};
+
+struct LoadOptions {
+  Target target;
+  WorkloadOptions workload;
+  Seconds duration{10};
+  bool is_prefilled = false;
+  bool is_read_back_skipped = false;
+  bool is_interactive = false;
+};
+
+struct VerifyOptions {
+  Target target;
+  ByteRange range;
+};
+
+absl::Status run_load(Session& session, const LoadOptions& options);
+absl::Status run_verify(Session& session, const VerifyOptions& options);
+
+}  // namespace remora::bench

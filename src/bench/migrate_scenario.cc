@@ -1,0 +1,87 @@
+#include "bench/migrate_scenario.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "bench/status_macros.h"
+#include "bench/text_report.h"
+
+namespace remora::bench {
+namespace {
+
+// The VM's host before the first migration and after each one.
+absl::StatusOr<std::vector<std::string>> plan_route(const Cluster& cluster,
+                                                    const MigrateOptions& options) {
+  REMORA_ASSIGN_OR_RETURN(const std::vector<std::string> usable_hosts,
+                          cluster.list_usable_hosts(kCopyCount));
+  const std::vector<std::string>& hosts = options.hosts.empty() ? usable_hosts : options.hosts;
+  std::vector<std::string> route;
+  for (int index = 0; index <= options.migration_count; ++index) {
+    const std::string& host = hosts[index % hosts.size()];
+    if (std::ranges::find(usable_hosts, host) == usable_hosts.end()) {
+      return absl::InvalidArgumentError("host " + host + " is unknown, down or draining");
+    }
+    if (!route.empty() && route.back() == host) {
+      return absl::InvalidArgumentError(
+          fmt::format("migration {} has {} as both source and destination", index, host));
+    }
+    route.push_back(host);
+  }
+  return route;
+}
+
+absl::Status run_migrations(Session& session, Instance& instance,
+                            const std::vector<std::string>& route, const MigrateOptions& options) {
+  session.get_monitor().start_measured_phase("migrating");
+  Histogram pauses;
+  Json pauses_ms = Json::array();
+  for (size_t index = 1; index < route.size(); ++index) {
+    REMORA_ASSIGN_OR_RETURN(const Seconds pause,
+                            migrate_instance(session, instance, route[index], options.migration));
+    pauses.record(std::chrono::round<std::chrono::nanoseconds>(pause));
+    pauses_ms.push_back(to_milliseconds(pause));
+    session.get_result().update({{"migration_count", index},
+                                 {"pause_p50_ms", to_milliseconds(pauses.get_percentile(50))},
+                                 {"pause_p99_ms", to_milliseconds(pauses.get_percentile(99))},
+                                 {"pause_max_ms", to_milliseconds(pauses.get_maximum())},
+                                 {"pauses_ms", pauses_ms}});
+    REMORA_RETURN_IF_ERROR(session.sleep_for(options.interval));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status wait_for_final_placement(Session& session, const Instance& instance) {
+  session.get_monitor().start_unmeasured_phase("copying");
+  VolumeStatus status;
+  REMORA_RETURN_IF_ERROR(session.wait_until(
+      "three full copies remain, one on " + instance.host, [&]() -> absl::StatusOr<bool> {
+        REMORA_ASSIGN_OR_RETURN(status, session.get_cluster().get_volume(instance.volume_name));
+        return status.is_local_to(instance.host) && status.replica_hosts.size() == kCopyCount &&
+               std::ranges::count_if(status.members, &MemberStatus::is_complete_copy) == kCopyCount;
+      }));
+  session.get_result().update({{"owner", status.owner}, {"replica_hosts", status.replica_hosts}});
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status run_migrate(Session& session, const MigrateOptions& options) {
+  REMORA_ASSIGN_OR_RETURN(const std::vector<std::string> route,
+                          plan_route(session.get_cluster(), options));
+  session.get_result()["mode"] = get_mode_name(options.migration.mode);
+  session.get_monitor().start_unmeasured_phase("prefill");
+  REMORA_ASSIGN_OR_RETURN(
+      Instance instance,
+      session.create_instance(kDatabaseGroup, route.front(), options.size_bytes, options.workload));
+  REMORA_RETURN_IF_ERROR(instance.machine->start_workload(options.workload));
+  const VolumeWatcher& watcher = session.watch_volume(instance.volume_name);
+  REMORA_RETURN_IF_ERROR(session.warm_up(options.warm_up));
+  REMORA_RETURN_IF_ERROR(run_migrations(session, instance, route, options));
+  REMORA_RETURN_IF_ERROR(wait_for_final_placement(session, instance));
+  REMORA_RETURN_IF_ERROR(session.stop_workloads());
+  session.get_result().update(watcher.summarize());
+  return session.read_back(*instance.machine, options.workload.range);
+}
+
+}  // namespace remora::bench

@@ -1,0 +1,29 @@
+// Moves a running VM to another host, as a hypervisor's live migration does.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <map>
+#include <string>
+
+#include "bench/session.h"
+
+namespace remora::bench {
+
+enum class SwitchoverMode : uint8_t { kFirstWrite, kPrepared, kUnprepared };
+
+const std::map<std::string, SwitchoverMode>& get_switchover_modes();
+std::string get_mode_name(SwitchoverMode mode);
+
+struct MigrationOptions {
+  SwitchoverMode mode = SwitchoverMode::kPrepared;
+  Seconds memory_copy_time{0.5};
+};
+
+// Returns the pause: from the guest's stop until its first write completed on `destination`.
+// Fails if the old URI still serves a read or a write afterwards. The workload must include writes.
+absl::StatusOr<Seconds> migrate_instance(Session& session, Instance& instance,
+                                         const std::string& destination,
+                                         const MigrationOptions& options);
+
+}  // namespace remora::bench

@@ -1,0 +1,106 @@
+#include "bench/text_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace remora::bench {
+namespace {
+
+constexpr int kLocalityBarWidth = 20;
+constexpr size_t kMaxPrintedListSize = 8;
+constexpr size_t kLabelColumnCount = 3;
+
+using Row = std::vector<std::string>;
+
+std::string format_integer(const Json& value) { return fmt::format("{:.0f}", value.get<double>()); }
+
+std::string format_table(const std::vector<Row>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += column < kLabelColumnCount ? fmt::format("{:<{}} ", row[column], widths[column])
+                                         : fmt::format(" {:>{}}", row[column], widths[column] + 1);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+Row make_row(Row labels, const Json& summary) {
+  for (const char* key : {"per_second", "mib_per_second", "p50_us", "p99_us", "p999_us", "max_us",
+                          "worst_second_p99_us"}) {
+    labels.push_back(format_integer(summary.at(key)));
+  }
+  return labels;
+}
+
+// The phases of one group and operation are adjacent rows. All phases have the same groups.
+std::string format_phases(const Json& phases) {
+  if (phases.empty()) return "";
+  std::vector<Row> rows = {{"guest", "op", "phase", "ops/s", "MiB/s", "p50 us", "p99 us",
+                            "p99.9 us", "max us", "worst 1 s p99"}};
+  for (const auto& group : phases.front().at("guests").items()) {
+    for (const char* operation : {"write", "read"}) {
+      for (const auto& [phase_name, phase] : phases.items()) {
+        const Json& summary = phase.at("guests").at(group.key()).at(operation);
+        if (summary.at("count") == 0) continue;
+        rows.push_back(make_row({group.key(), operation, phase_name}, summary));
+      }
+    }
+  }
+  return format_table(rows) + '\n';
+}
+
+std::string format_fields(const Json& fields, size_t indentation) {
+  std::string text;
+  for (const auto& [key, value] : fields.items()) {
+    const std::string label = std::string(indentation, ' ') + key;
+    if (value.is_object()) {
+      text += label + '\n' + format_fields(value, indentation + 2);
+    } else if (value.size() <= kMaxPrintedListSize) {
+      text += fmt::format("{:<26}{}\n", label,
+                          value.is_string() ? value.get<std::string>() : format_json(value));
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_progress(const Json& entry) {
+  std::string line = fmt::format("{:5.1f} s  {:<10}", entry.at("time_s").get<double>(),
+                                 entry.at("phase").get<std::string>());
+  if (entry.at("guests").contains(kDatabaseGroup)) {
+    for (const char* operation : {"write", "read"}) {
+      const Json& summary = entry.at("guests").at(kDatabaseGroup).at(operation);
+      line += fmt::format(" {:>6} {}s/s p99 {:>6} us", format_integer(summary.at("per_second")),
+                          operation, format_integer(summary.at("p99_us")));
+    }
+  }
+  if (entry.contains("locality")) {
+    const double locality = std::clamp(entry.at("locality").get<double>(), 0.0, 1.0);
+    line += fmt::format("  {} [{:.<{}}] {:3}% local", entry.at("owner").get<std::string>(),
+                        std::string(static_cast<size_t>(locality * kLocalityBarWidth), '#'),
+                        kLocalityBarWidth, static_cast<int>(locality * 100));
+  }
+  return line + '\n';
+}
+
+std::string format_report(const Json& report) {
+  Json fields = report.at("result");
+  for (const char* key :
+       {"wrong_read_count", "io_error_count", "reconnect_count", "read_back_bytes", "passed"}) {
+    fields[key] = report.at(key);
+  }
+  return format_phases(report.at("phases")) + format_fields(fields, 0);
+}
+
+}  // namespace remora::bench

@@ -1,0 +1,45 @@
+#include "bench/volume_watcher.h"
+
+#include <algorithm>
+
+namespace remora::bench {
+
+VolumeWatcher::VolumeWatcher(const Cluster& cluster, std::string volume_name)
+    : cluster_(cluster),
+      volume_name_(std::move(volume_name)),
+      thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
+
+std::optional<VolumeStatus> VolumeWatcher::get_latest_status() const {
+  const std::lock_guard lock(mutex_);
+  return latest_status_;
+}
+
+std::optional<Clock::time_point> VolumeWatcher::get_locality_time(const std::string& host) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = locality_times_.find(host);
+  if (found == locality_times_.end()) return std::nullopt;
+  return found->second;
+}
+
+Json VolumeWatcher::summarize() const {
+  const std::lock_guard lock(mutex_);
+  return {{"min_durable_copies", min_durable_copies_ ? Json(*min_durable_copies_) : Json()},
+          {"failed_poll_count", failed_poll_count_}};
+}
+
+void VolumeWatcher::run(const std::stop_token& stop_token) {
+  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kStatusPollInterval)) {
+    const absl::StatusOr<VolumeStatus> status = cluster_.get_volume(volume_name_);
+    const std::lock_guard lock(mutex_);
+    if (!status.ok()) {
+      ++failed_poll_count_;
+      continue;
+    }
+    latest_status_ = *status;
+    if (status->locality >= 1) locality_times_.try_emplace(status->owner, Clock::now());
+    const int copy_count = status->min_durable_copies;
+    min_durable_copies_ = std::min(min_durable_copies_.value_or(copy_count), copy_count);
+  }
+}
+
+}  // namespace remora::bench

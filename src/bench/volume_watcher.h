@@ -1,0 +1,43 @@
+// Polls `volume show` on its own thread, so that the samples continue during other commands.
+// Thread-safe.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "bench/cluster.h"
+#include "bench/json.h"
+
+namespace remora::bench {
+
+inline constexpr std::chrono::milliseconds kStatusPollInterval{100};
+
+class VolumeWatcher {
+ public:
+  VolumeWatcher(const Cluster& cluster, std::string volume_name);
+
+  std::optional<VolumeStatus> get_latest_status() const;
+  // When a sample first showed `host` as the owner with locality 1.
+  std::optional<Clock::time_point> get_locality_time(const std::string& host) const;
+  // `min_durable_copies` (null without a sample) and `failed_poll_count`.
+  Json summarize() const;
+
+ private:
+  void run(const std::stop_token& stop_token);
+
+  const Cluster& cluster_;
+  const std::string volume_name_;
+
+  mutable std::mutex mutex_;
+  std::optional<VolumeStatus> latest_status_;
+  std::map<std::string, Clock::time_point> locality_times_;
+  std::optional<int> min_durable_copies_;
+  int failed_poll_count_ = 0;
+
+  std::jthread thread_;
+};
+
+}  // namespace remora::bench

@@ -1,0 +1,120 @@
+#include "bench/workload.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+namespace remora::bench {
+namespace {
+
+constexpr Clock::time_point kStart;
+
+std::vector<Arrival> take_arrivals(const WorkloadOptions& options, size_t max_count) {
+  Workload workload = *Workload::create(options, kGiB, kStart);
+  std::vector<Arrival> arrivals;
+  while (arrivals.size() < max_count && !workload.is_finished()) {
+    arrivals.push_back(workload.take_arrival(kStart + std::chrono::hours(1)));
+  }
+  return arrivals;
+}
+
+TEST(WorkloadTest, OpenLoopKeepsItsPoissonScheduleWhenArrivalsAreTakenLate) {
+  const std::vector<Arrival> arrivals = take_arrivals({}, 210'000);
+  EXPECT_NEAR(Seconds(arrivals.back().intended_time - kStart).count(), 10, 0.1);
+  EXPECT_NEAR(std::ranges::count(arrivals, Operation::kRead, &Arrival::operation), 10'000, 400);
+  int long_gap_count = 0;
+  for (size_t index = 1; index < arrivals.size(); ++index) {
+    const Seconds gap = arrivals[index].intended_time - arrivals[index - 1].intended_time;
+    if (gap > Seconds(1.0 / 21'000)) ++long_gap_count;
+  }
+  EXPECT_NEAR(long_gap_count / 210'000.0, std::exp(-1), 0.01);
+}
+
+TEST(WorkloadTest, ClosedLoopWaitsAtItsDepth) {
+  const Workload workload = *Workload::create({.depth = 4}, kGiB, kStart);
+  EXPECT_EQ(workload.get_next_arrival_time(3), kStart);
+  EXPECT_EQ(workload.get_next_arrival_time(4), Clock::time_point::max());
+}
+
+TEST(WorkloadTest, SeedDeterminesTheRequests) {
+  const auto get_last_request = [](uint64_t seed) {
+    const Arrival arrival = take_arrivals({.seed = seed}, 100).back();
+    return std::pair(arrival.range.offset_bytes, arrival.intended_time);
+  };
+  EXPECT_EQ(get_last_request(1), get_last_request(1));
+  EXPECT_NE(get_last_request(1), get_last_request(2));
+}
+
+TEST(WorkloadTest, RequestsCoverTheRangeAndStayInsideIt) {
+  constexpr ByteRange kRange{kChunkBytes + kSectorBytes, 100 * kSectorBytes};
+  for (const Distribution distribution :
+       {Distribution::kZipf, Distribution::kUniform, Distribution::kSequential}) {
+    std::set<uint64_t> first_sectors;
+    for (const Arrival& arrival : take_arrivals({.block_sizes = {kSectorBytes, 3 * kSectorBytes},
+                                                 .distribution = distribution,
+                                                 .range = kRange},
+                                                20'000)) {
+      ASSERT_GE(arrival.range.get_first_sector(), kRange.get_first_sector());
+      ASSERT_LE(arrival.range.get_end_sector(), kRange.get_end_sector());
+      first_sectors.insert(arrival.range.get_first_sector());
+    }
+    EXPECT_EQ(first_sectors.size(), 100);
+  }
+}
+
+TEST(WorkloadTest, SweepCoversTheRangeOnce) {
+  const std::vector<Arrival> arrivals =
+      take_arrivals(make_sweep_options(Operation::kWrite, {kMiB, kMiB + kSectorBytes}), 10);
+  ASSERT_EQ(arrivals.size(), 2);
+  EXPECT_EQ(arrivals[0].range.offset_bytes, kMiB);
+  EXPECT_EQ(arrivals[1].range.offset_bytes, 2 * kMiB);
+  EXPECT_EQ(arrivals[1].range.length_bytes, kSectorBytes);
+}
+
+TEST(WorkloadTest, HotBlocksAreScatteredOverTheVolume) {
+  std::map<uint64_t, int> request_counts;
+  for (const Arrival& arrival : take_arrivals({}, 100'000)) {
+    ++request_counts[arrival.range.offset_bytes];
+  }
+  std::erase_if(request_counts, [](const auto& entry) { return entry.second < 400; });
+  std::set<uint64_t> hot_chunks;
+  for (const auto& [offset, count] : request_counts) hot_chunks.insert(offset / kChunkBytes);
+  EXPECT_GE(request_counts.size(), 10);
+  EXPECT_EQ(hot_chunks.size(), request_counts.size());
+}
+
+TEST(WorkloadTest, RejectsInvalidOptions) {
+  const std::vector<std::pair<WorkloadOptions, std::string>> cases = {
+      {{.write_rate = 0, .read_rate = 0}, "both 0"},
+      {{.block_sizes = {0}}, "block_size=0"},
+      {{.block_sizes = {1000}}, "block_size=1000"},
+      {{.block_sizes = {2 * kMiB}}, "block_size"},
+      {{.range = {kGiB, 0}}, "exceed"},
+      {{.range = {kMiB, kGiB}}, "exceed"},
+      {{.range = {100, kMiB}}, "multiples"}};
+  for (const auto& [options, message] : cases) {
+    EXPECT_THAT(Workload::create(options, kGiB, kStart).status().ToString(),
+                ::testing::HasSubstr(message));
+  }
+}
+
+TEST(ZipfDistributionTest, MatchesTheExactProbabilities) {
+  constexpr int kRankCount = 20;
+  constexpr int kSampleCount = 400'000;
+  for (const double exponent : {0.0, 0.99, 1.0, 1.5}) {
+    std::mt19937_64 random(1);
+    ZipfDistribution distribution(kRankCount, exponent);
+    std::vector<double> counts(kRankCount);
+    for (int index = 0; index < kSampleCount; ++index) ++counts.at(distribution.draw_rank(random));
+    double total_weight = 0;
+    for (int rank = 0; rank < kRankCount; ++rank) total_weight += std::pow(rank + 1, -exponent);
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      const double expected = kSampleCount * std::pow(rank + 1, -exponent) / total_weight;
+      EXPECT_NEAR(counts[rank], expected, 5 * std::sqrt(expected)) << exponent << " " << rank;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace remora::bench
