@@ -22,4 +22,17 @@ absl::StatusOr<Message> decode_value(const KeyValue& entry) {
   return message;
 }
 
+template <class Message>
+struct Versioned {
+  Message record;
+  Revision revision = 0;
+};
+
+template <class Message>
+absl::StatusOr<Versioned<Message>> decode_versioned(const KeyValue& entry) {
+  absl::StatusOr<Message> record = decode_value<Message>(entry);
+  if (!record.ok()) return record.status();
+  return Versioned<Message>{*std::move(record), entry.revision};
+}
+
 }  // namespace remora::metadata

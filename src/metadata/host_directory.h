@@ -1,10 +1,10 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <string>
 
 #include "io/key_value_store.h"
+#include "metadata/record_cache.h"
 #include "proto/records.pb.h"
 
 namespace remora::metadata {
@@ -18,7 +18,7 @@ class HostDirectory {
   HostDirectory(const HostDirectory&) = delete;
   HostDirectory& operator=(const HostDirectory&) = delete;
 
-  bool is_loaded() const { return is_loaded_; }
+  bool is_loaded() const { return records_.is_loaded(); }
   // Returns null if the host is unknown. The pointer is valid until the next update.
   const proto::HostRecord* find_host(const std::string& name) const;
   // Returns an empty string if the host is unknown.
@@ -26,12 +26,10 @@ class HostDirectory {
   const std::map<std::string, proto::HostRecord>& get_hosts() const { return hosts_; }
 
  private:
-  void apply_update(const WatchUpdate& update);
+  void update_host(const std::string& key, const Versioned<proto::HostRecord>* current);
 
-  Callback<void()> on_change_;
   std::map<std::string, proto::HostRecord> hosts_;
-  bool is_loaded_ = false;
-  std::unique_ptr<KeyValueStore::Watch> watch_;
+  RecordCache<proto::HostRecord> records_;
 };
 
 }  // namespace remora::metadata

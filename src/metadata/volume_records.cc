@@ -54,9 +54,7 @@ void read_volume(KeyValueStore& store, VolumeId volume, ResultCallback<Versioned
   store.read(get_volume_key(volume),
              [done = std::move(done)](absl::StatusOr<KeyValue> entry) mutable {
                if (!entry.ok()) return done(entry.status());
-               auto record = decode_value<proto::VolumeRecord>(*entry);
-               if (!record.ok()) return done(record.status());
-               done(VersionedVolume{*std::move(record), entry->revision});
+               done(decode_versioned<proto::VolumeRecord>(*entry));
              });
 }
 

@@ -3,15 +3,13 @@
 
 #include "base/types.h"
 #include "io/key_value_store.h"
+#include "metadata/encoding.h"
 #include "proto/peer.pb.h"
 #include "proto/records.pb.h"
 
 namespace remora::metadata {
 
-struct VersionedVolume {
-  proto::VolumeRecord record;
-  Revision revision = 0;
-};
+using VersionedVolume = Versioned<proto::VolumeRecord>;
 
 inline constexpr int kMaxMembers = 16;
 
