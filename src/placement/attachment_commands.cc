@@ -1,0 +1,229 @@
+#include "placement/attachment_commands.h"
+
+#include "placement/continuation.h"
+#include "placement/planner.h"
+
+namespace remora::placement {
+namespace {
+
+// A takeover waits for unreachable members and for the previous owner's lease.
+constexpr Duration kAttachTimeout = 30s;
+constexpr Duration kHandoverTimeout = 15s;
+// For calls whose failure the command can tolerate.
+constexpr Duration kOptionalCallTimeout = 1s;
+
+void call_detach(Context context, const proto::VolumeRecord& record, Duration timeout,
+                 ResultCallback<proto::Empty> done) {
+  proto::HostDetachRequest request;
+  request.set_volume_id(record.id());
+  request.set_attachment_id(record.attachment().id());
+  context.monitor.call_host(record.attachment().host(), rpc::kHostDetach, request, timeout,
+                            std::move(done));
+}
+
+proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
+  proto::VolumeRequest request;
+  request.set_volume_id(record.id());
+  return request;
+}
+
+absl::Status make_not_attached_error(const proto::VolumeRecord& record) {
+  return absl::FailedPreconditionError(fmt::format("volume '{}' is not attached", record.name()));
+}
+
+}  // namespace
+
+void read_settled_volume(Context context, const std::string& name,
+                         ResultCallback<VersionedVolume> done) {
+  auto await_switchover = [context](VersionedVolume volume, ResultCallback<VersionedVolume> done) {
+    const std::string host = volume.record.successor().attachment().host();
+    if (!context.hosts.get_host(host).is_up) return done(std::move(volume));
+    context.monitor.call_host(
+        host, rpc::kAwaitSwitchover, make_volume_request(volume.record), kOptionalCallTimeout,
+        [context, id = VolumeId(volume.record.id()), done = std::move(done)](const auto&) mutable {
+          context.catalog.read_volume(id, std::move(done));
+        });
+  };
+  context.catalog.read_volume(name, on_success(std::move(done), await_switchover));
+}
+
+void end_internal_attachment(Context context, const proto::VolumeRecord& record,
+                             Callback<void()> done) {
+  const proto::Attachment& attachment = record.attachment();
+  if (!attachment.is_internal() || !context.hosts.get_host(attachment.host()).is_up) return done();
+  call_detach(context, record, kOptionalCallTimeout,
+              [done = std::move(done)](const auto& /*result*/) mutable { done(); });
+}
+
+template <class Response>
+ResultCallback<Response> AttachmentCommands::reread_before(VolumeId volume,
+                                                           ResultCallback<Response> done) {
+  return [this, volume, done = std::move(done)](absl::StatusOr<Response> result) mutable {
+    context_.catalog.read_volume(volume, [result = std::move(result), done = std::move(done)](
+                                             const auto&) mutable { done(std::move(result)); });
+  };
+}
+
+void AttachmentCommands::attach_volume(const proto::AttachVolumeRequest& request,
+                                       AttachmentCallback done) {
+  auto attach = [this, request](const VersionedVolume& volume, AttachmentCallback done) {
+    attach_on_host(volume, request, std::move(done));
+  };
+  auto read_volume = [this, request, attach](const HostView* /*host*/, AttachmentCallback done) {
+    read_settled_volume(context_, request.name(), on_success(std::move(done), attach));
+  };
+  context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
+}
+
+// Ending an internal attachment first only saves the takeover's wait for its lease.
+void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
+                                        const proto::AttachVolumeRequest& request,
+                                        AttachmentCallback done) {
+  const VolumeId id(volume.record.id());
+  proto::HostAttachRequest attach;
+  attach.set_volume_id(id.value());
+  attach.set_is_forced(request.is_forced());
+  done = reread_before(id, reconciler_.suspend_until_done(id, std::move(done)));
+  end_internal_attachment(context_, volume.record,
+                          [this, attach, host = request.host(), done = std::move(done)]() mutable {
+                            context_.monitor.call_host(host, rpc::kHostAttach, attach,
+                                                       kAttachTimeout, std::move(done));
+                          });
+}
+
+void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request,
+                                       EmptyCallback done) {
+  auto detach = [this, request](const VersionedVolume& volume, EmptyCallback done) {
+    const proto::VolumeRecord& record = volume.record;
+    if (!has_guest(record)) return done(proto::Empty());
+    done = reread_before(VolumeId(record.id()), std::move(done));
+    if (!request.is_forced()) {
+      return call_detach(context_, record, kHandoverTimeout, std::move(done));
+    }
+    call_detach(context_, record, kOptionalCallTimeout,
+                [this, record, done = std::move(done)](const auto& result) mutable {
+                  if (result.ok()) return done(result);
+                  fence_owner(record, std::move(done));
+                });
+  };
+  read_settled_volume(context_, request.name(), on_success(std::move(done), detach));
+}
+
+// The guest is detached once the forced attachment is open. If that attachment does not end here,
+// the reconciler ends it.
+void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, EmptyCallback done) {
+  const HostView* host = choose_internal_owner(record, context_.hosts);
+  if (host == nullptr) {
+    return done(absl::FailedPreconditionError(
+        fmt::format("cannot fence host '{}': no other member of volume '{}' is up",
+                    record.attachment().host(), record.name())));
+  }
+  const VolumeId id(record.id());
+  auto detach = [this](const VersionedVolume& volume, EmptyCallback done) {
+    end_internal_attachment(context_, volume.record,
+                            [done = std::move(done)]() mutable { done(proto::Empty()); });
+  };
+  auto read_volume = [this, id, detach](const proto::AttachmentInfo& /*info*/, EmptyCallback done) {
+    context_.catalog.read_volume(id, on_success(std::move(done), detach));
+  };
+  proto::HostAttachRequest request;
+  request.set_volume_id(id.value());
+  request.set_is_forced(true);
+  request.set_is_internal(true);
+  context_.monitor.call_host(
+      host->name, rpc::kHostAttach, request, kAttachTimeout,
+      on_success(reconciler_.suspend_until_done(id, std::move(done)), read_volume));
+}
+
+void AttachmentCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
+                                           AttachmentCallback done) {
+  read_and_migrate(rpc::kHostPrepareMigration, request, std::move(done));
+}
+
+void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& request,
+                                        AttachmentCallback done) {
+  const VersionedVolume* cached = context_.catalog.find_volume(request.name());
+  const proto::VolumeRecord& record =
+      cached != nullptr ? cached->record : proto::VolumeRecord::default_instance();
+  const bool is_plausible =
+      has_guest(record) && context_.monitor.is_registered(request.host()) &&
+      (record.has_successor() ? record.successor().attachment().host() == request.host()
+                              : record.attachment().host() != request.host());
+  if (!is_plausible) return read_and_migrate(rpc::kHostCommitMigration, request, std::move(done));
+  call_destination(rpc::kHostCommitMigration, VolumeId(record.id()), request.host(), false,
+                   [this, request, done = std::move(done)](auto result) mutable {
+                     if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
+                       return done(std::move(result));
+                     }
+                     read_and_migrate(rpc::kHostCommitMigration, request, std::move(done));
+                   });
+}
+
+void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
+                                          const proto::MigrateVolumeRequest& request,
+                                          AttachmentCallback done) {
+  auto migrate = [this, method, request](const VersionedVolume& volume, AttachmentCallback done) {
+    if (!has_guest(volume.record)) return done(make_not_attached_error(volume.record));
+    call_destination(method, VolumeId(volume.record.id()), request.host(), false, std::move(done));
+  };
+  auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
+    read_settled_volume(context_, request.name(), on_success(std::move(done), migrate));
+  };
+  context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
+}
+
+void AttachmentCommands::call_destination(const MigrationMethod& method, VolumeId volume,
+                                          const std::string& host, bool is_abort,
+                                          AttachmentCallback done) {
+  proto::HostMigrationRequest request;
+  request.set_volume_id(volume.value());
+  request.set_adds_replica(context_.hosts.get_host(host).is_eligible());
+  request.set_is_abort(is_abort);
+  context_.monitor.call_host(host, method, request, kHandoverTimeout, std::move(done));
+}
+
+void AttachmentCommands::abort_migration(const proto::NamedVolumeRequest& request,
+                                         EmptyCallback done) {
+  auto abort = [this](const VersionedVolume& volume, EmptyCallback done) {
+    const proto::VolumeRecord& record = volume.record;
+    if (!has_guest(record)) return done(make_not_attached_error(record));
+    if (record.has_successor() && !record.successor().is_abort()) {
+      return cancel_preparation(record, std::move(done));
+    }
+    return_to_source(record, std::move(done));
+  };
+  read_settled_volume(context_, request.name(), on_success(std::move(done), abort));
+}
+
+void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done) {
+  auto hand_back = [this, epoch = record.epoch()](const VersionedVolume& volume,
+                                                  EmptyCallback done) {
+    if (volume.record.epoch() == epoch) {
+      return done(absl::AbortedError(
+          fmt::format("the switchover of volume '{}' has begun, and the destination has not "
+                      "recorded it yet; repeat the command",
+                      volume.record.name())));
+    }
+    return_to_source(volume.record, std::move(done));
+  };
+  context_.monitor.call_host(
+      record.attachment().host(), rpc::kHostCancelMigration, make_volume_request(record),
+      kHandoverTimeout,
+      [this, name = record.name(), hand_back, done = std::move(done)](auto result) mutable {
+        if (!absl::IsAborted(result.status())) return done(std::move(result));
+        read_settled_volume(context_, name, on_success(std::move(done), hand_back));
+      });
+}
+
+void AttachmentCommands::return_to_source(const proto::VolumeRecord& record, EmptyCallback done) {
+  if (!record.has_predecessor()) {
+    return done(absl::FailedPreconditionError(
+        fmt::format("volume '{}' has no migration to abort", record.name())));
+  }
+  call_destination(rpc::kHostCommitMigration, VolumeId(record.id()),
+                   record.predecessor().attachment().host(), true,
+                   on_success(std::move(done), [](const proto::AttachmentInfo& /*info*/,
+                                                  EmptyCallback done) { done(proto::Empty()); }));
+}
+
+}  // namespace remora::placement

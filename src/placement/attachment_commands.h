@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+
+#include "placement/context.h"
+#include "placement/reconciler.h"
+#include "proto/admin.pb.h"
+
+namespace remora::placement {
+
+// Reads a volume's record for a command. A destination answers a migration before it updates the
+// record, so if the record has a successor, this first waits for any switchover that has begun.
+void read_settled_volume(Context context, const std::string& name,
+                         ResultCallback<VersionedVolume> done);
+
+// Asks the host of an internal attachment to end it, and calls `done` whatever the outcome. Does
+// nothing unless `record` has an internal attachment on a host that is up.
+void end_internal_attachment(Context context, const proto::VolumeRecord& record,
+                             Callback<void()> done);
+
+// The commands that change a volume's owner. The hosts check and execute them. `done` may run
+// inside the call.
+class AttachmentCommands {
+ public:
+  using AttachmentCallback = ResultCallback<proto::AttachmentInfo>;
+  using EmptyCallback = ResultCallback<proto::Empty>;
+
+  AttachmentCommands(Context context, Reconciler& reconciler)
+      : context_(context), reconciler_(reconciler) {}
+
+  void attach_volume(const proto::AttachVolumeRequest& request, AttachmentCallback done);
+  // Succeeds if no guest is attached.
+  void detach_volume(const proto::DetachVolumeRequest& request, EmptyCallback done);
+  void prepare_migration(const proto::MigrateVolumeRequest& request, AttachmentCallback done);
+  // Runs inside the guest's pause, so it reads etcd only if the caches contradict the request or
+  // the destination refuses it.
+  void migrate_volume(const proto::MigrateVolumeRequest& request, AttachmentCallback done);
+  void abort_migration(const proto::NamedVolumeRequest& request, EmptyCallback done);
+
+ private:
+  using MigrationMethod = rpc::Method<proto::HostMigrationRequest, proto::AttachmentInfo>;
+
+  void attach_on_host(const VersionedVolume& volume, const proto::AttachVolumeRequest& request,
+                      AttachmentCallback done);
+  void fence_owner(const proto::VolumeRecord& record, EmptyCallback done);
+  void read_and_migrate(const MigrationMethod& method, const proto::MigrateVolumeRequest& request,
+                        AttachmentCallback done);
+  void call_destination(const MigrationMethod& method, VolumeId volume, const std::string& host,
+                        bool is_abort, AttachmentCallback done);
+  void cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done);
+  void return_to_source(const proto::VolumeRecord& record, EmptyCallback done);
+  // Returns a callback that brings the cached record up to date, then calls `done`.
+  template <class Response>
+  ResultCallback<Response> reread_before(VolumeId volume, ResultCallback<Response> done);
+
+  Context context_;
+  Reconciler& reconciler_;
+};
+
+}  // namespace remora::placement

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <algorithm>
+
+#include "io/event_loop.h"
+#include "io/key_value_store.h"
+#include "placement/host_monitor.h"
+#include "placement/host_table.h"
+#include "placement/volume_catalog.h"
+
+namespace remora::placement {
+
+// What the parts of one leader share. The leader destroys them all together, which drops every
+// pending callback of `monitor` and `catalog`. Callbacks given to `store` need a Lifetime.
+struct Context {
+  EventLoop& loop;
+  KeyValueStore& store;
+  HostTable& hosts;
+  HostMonitor& monitor;
+  VolumeCatalog& catalog;
+
+  // Identifiers are never zero.
+  uint64_t draw_id() const { return std::max<uint64_t>(loop.draw_random(), 1); }
+};
+
+}  // namespace remora::placement

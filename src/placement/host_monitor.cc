@@ -1,0 +1,236 @@
+#include "placement/host_monitor.h"
+
+#include <tuple>
+
+#include "metadata/keys.h"
+#include "metadata/names.h"
+#include "placement/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kPollTimeout = 2s;
+// Merges the requests of a burst of record changes.
+constexpr Duration kRequestedPollDelay = 5ms;
+// How long a command waits to learn of a host that has just started.
+constexpr Duration kRefreshTimeout = 1s;
+
+auto get_planning_state(const HostView& host) {
+  return std::tuple(host.domain, host.store_id, host.boot_count, host.is_up, host.is_absent,
+                    host.is_draining, host.is_failed, host.has_space());
+}
+
+std::string get_host_name(const std::string& key) {
+  return std::string(metadata::get_trailing_name(key));
+}
+
+}  // namespace
+
+HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store, HostTable& table,
+                         Duration replacement_delay, Events events)
+    : loop_(loop),
+      store_(store),
+      table_(table),
+      replacement_delay_(replacement_delay),
+      events_(std::move(events)),
+      records_(
+          store, metadata::kHostPrefix,
+          [this](const std::string& key, const auto* /*previous*/, const auto* current) {
+            handle_record(get_host_name(key), current != nullptr ? &current->record : nullptr);
+          },
+          [this] { events_.on_cache_update(); }),
+      policies_(
+          store, metadata::kHostPolicyPrefix,
+          [this](const std::string& key, const auto* /*previous*/, const auto* current) {
+            update_view(get_host_name(key), [&](HostView& host) {
+              host.is_draining = current != nullptr && current->record.is_draining();
+            });
+          },
+          [this] { events_.on_cache_update(); }),
+      channels_(loop, network, [this](const std::string& name) {
+        const auto* entry = records_.find(metadata::get_host_key(name));
+        return entry != nullptr ? entry->record.address() : std::string();
+      }) {}
+
+std::vector<std::string> HostMonitor::list_hosts() const {
+  std::vector<std::string> names;
+  names.reserve(hosts_.size());
+  for (const auto& [name, host] : hosts_) names.push_back(name);
+  return names;
+}
+
+const proto::HostReport& HostMonitor::get_report(const std::string& name) const {
+  return is_registered(name) ? hosts_.at(name).report : proto::HostReport::default_instance();
+}
+
+const proto::OwnedVolumeReport* HostMonitor::find_owned_volume(const std::string& name,
+                                                               VolumeId volume) const {
+  if (!is_registered(name)) return nullptr;
+  const auto& owned_volumes = hosts_.at(name).owned_volumes;
+  const auto found = owned_volumes.find(volume);
+  return found == owned_volumes.end() ? nullptr : &found->second;
+}
+
+bool HostMonitor::is_unsettled(const std::string& name, VolumeId volume) const {
+  return is_registered(name) && hosts_.at(name).unsettled_volumes.contains(volume);
+}
+
+void HostMonitor::request_report(const std::string& name) {
+  if (!is_registered(name)) return;
+  Host& host = hosts_.at(name);
+  if (std::exchange(host.is_report_requested, true)) return;
+  if (host.poll_timer.is_running()) schedule_poll(name, kRequestedPollDelay);
+}
+
+void HostMonitor::refresh_host(const std::string& name, ResultCallback<const HostView*> done) {
+  if (absl::Status status = metadata::validate_host_name(name); !status.ok()) return done(status);
+  records_.read(
+      metadata::get_host_key(name), [this, name, done = std::move(done)](auto entry) mutable {
+        if (absl::IsNotFound(entry.status())) {
+          return done(absl::NotFoundError(fmt::format("unknown host '{}'", name)));
+        }
+        if (!entry.ok()) return done(entry.status());
+        poll_host_if_down(
+            name, [this, name, done = std::move(done)]() mutable { done(&table_.get_host(name)); });
+      });
+}
+
+// KeyValueStore reads a prefix only as the first update of a watch.
+void HostMonitor::refresh_all_hosts(Callback<void()> done) {
+  const auto read = snapshot_reads_.emplace(snapshot_reads_.end(), loop_);
+  const auto finish = [this, read, done = std::make_shared<Callback<void()>>(std::move(done))] {
+    snapshot_reads_.erase(read);
+    run_in_parallel(list_hosts(), std::bind_front(&HostMonitor::poll_host_if_down, this),
+                    std::move(*done));
+  };
+  read->timer.start(kRefreshTimeout, finish);
+  read->watch =
+      store_.watch(metadata::kHostPrefix, [this, read, finish](const WatchUpdate& update) {
+        for (const KeyValue& change : update.changes) records_.apply_change(change);
+        read->timer.start(Duration::zero(), finish);
+      });
+}
+
+void HostMonitor::merge_policy(const std::string& name,
+                               metadata::Versioned<proto::HostPolicy> policy) {
+  policies_.merge(metadata::get_host_policy_key(name), std::move(policy));
+}
+
+absl::Status HostMonitor::annotate_error(const std::string& name, const absl::Status& status) {
+  return {absl::IsUnavailable(status) ? absl::StatusCode::kFailedPrecondition : status.code(),
+          fmt::format("host '{}': {}", name, std::string(status.message()))};
+}
+
+void HostMonitor::handle_record(const std::string& name, const proto::HostRecord* record) {
+  if (record == nullptr) {
+    replace_report(hosts_.at(name), {});
+    hosts_.erase(name);
+    update_view(name, [](HostView& view) {
+      view.is_up = false;
+      view.is_absent = true;
+    });
+    return;
+  }
+  Host& host = hosts_.try_emplace(name, loop_).first->second;
+  host.is_silent = false;
+  host.applied_poll_id = poll_count_;  // Pending polls may have gone to the previous boot.
+  update_view(name, [&](HostView& view) {
+    view.is_up = false;  // Until this boot answers.
+    view.domain = record->domain().empty() ? name : record->domain();
+    view.store_id = StoreId(record->store_id());
+    view.boot_count = record->boot_count();
+  });
+  poll_host(name, kPollTimeout, [] {});
+}
+
+void HostMonitor::update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update) {
+  const auto previous_state = get_planning_state(table_.get_host(name));
+  table_.update_host(name, update);
+  const HostView& view = table_.get_host(name);
+  if (get_planning_state(view) != previous_state) events_.on_host_change(view);
+}
+
+void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<void()> done) {
+  Host& host = hosts_.at(name);
+  host.poll_timer.cancel();
+  host.is_report_requested = false;
+  host.last_poll_id = ++poll_count_;
+  channels_.get_channel(name).call(
+      rpc::kGetHostReport, proto::Empty(), timeout,
+      [this, name, poll_id = poll_count_,
+       done = std::move(done)](absl::StatusOr<proto::HostReport> result) mutable {
+        if (is_registered(name) && poll_id > hosts_.at(name).applied_poll_id) {
+          Host& polled = hosts_.at(name);
+          polled.applied_poll_id = poll_id;
+          apply_poll_result(name, std::move(result));
+          // A silent host always has a poll pending, so that it is up as soon as it resumes.
+          const bool is_urgent = polled.is_report_requested || polled.is_silent;
+          if (poll_id == polled.last_poll_id) {
+            schedule_poll(name, is_urgent ? kRequestedPollDelay : kPollInterval);
+          }
+        }
+        done();
+      });
+}
+
+void HostMonitor::poll_host_if_down(const std::string& name, Callback<void()> done) {
+  if (!is_registered(name) || table_.get_host(name).is_up || hosts_.at(name).is_silent) {
+    return done();
+  }
+  poll_host(name, kRefreshTimeout, std::move(done));
+}
+
+void HostMonitor::schedule_poll(const std::string& name, Duration delay) {
+  hosts_.at(name).poll_timer.start(delay, [this, name] { poll_host(name, kPollTimeout, [] {}); });
+}
+
+void HostMonitor::apply_poll_result(const std::string& name,
+                                    absl::StatusOr<proto::HostReport> result) {
+  Host& host = hosts_.at(name);
+  if (result.ok() && StoreId(result->store_id()) != table_.get_host(name).store_id) {
+    result = absl::FailedPreconditionError("its store is not the one in its record");
+  }
+  const bool is_up = result.ok();
+  host.is_silent = absl::IsDeadlineExceeded(result.status());
+  if (is_up && host.down_since) {
+    spdlog::info("host {} is up", name);
+    host.down_since.reset();
+  } else if (!is_up && !host.down_since) {
+    spdlog::warn("host {} is down: {}", name, result.status().ToString());
+    host.down_since = loop_.get_time();
+  }
+  replace_report(host, std::move(result).value_or(proto::HostReport()));
+  update_view(name, [&](HostView& view) {
+    view.is_up = is_up;
+    view.is_absent = !is_up && loop_.get_time() - *host.down_since >= replacement_delay_;
+    if (!is_up) return;
+    view.is_failed = !host.report.store_failure().empty();
+    view.capacity_bytes = host.report.capacity_bytes();
+    view.live_bytes = host.report.live_bytes();
+  });
+}
+
+void HostMonitor::replace_report(Host& host, proto::HostReport report) {
+  auto previous_owned = std::exchange(host.owned_volumes, {});
+  for (proto::OwnedVolumeReport& owned : *report.mutable_owned_volumes()) {
+    const VolumeId volume(owned.volume_id());
+    const auto previous = previous_owned.extract(volume);
+    if (!previous || previous.mapped().SerializeAsString() != owned.SerializeAsString()) {
+      events_.on_volume_report(volume, false);
+    }
+    host.owned_volumes[volume] = std::move(owned);
+  }
+  for (const auto& [volume, owned] : previous_owned) events_.on_volume_report(volume, false);
+
+  const auto previous_unsettled = std::exchange(host.unsettled_volumes, {});
+  for (const uint64_t id : report.unsettled_volume_ids()) {
+    host.unsettled_volumes.emplace(id);
+    if (!previous_unsettled.contains(VolumeId(id))) events_.on_volume_report(VolumeId(id), true);
+  }
+  report.clear_owned_volumes();
+  report.clear_unsettled_volume_ids();
+  host.report = std::move(report);
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "metadata/record_cache.h"
+#include "placement/host_table.h"
+#include "proto/host_control.pb.h"
+#include "rpc/host_channels.h"
+
+namespace remora::placement {
+
+// Keeps a HostTable current from the hosts' records, policies and polled reports, and carries all
+// calls to hosts.
+class HostMonitor {
+ public:
+  struct Events {
+    Callback<void()> on_cache_update;
+    // A property that plans depend on, other than the load, has changed.
+    Callback<void(const HostView&)> on_host_change;
+    // A host's report on this volume has changed. The flag is true if the host has begun to list
+    // the volume as unsettled.
+    Callback<void(VolumeId, bool)> on_volume_report;
+  };
+
+  HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store, HostTable& table,
+              Duration replacement_delay, Events events);
+
+  bool is_loaded() const { return records_.is_loaded() && policies_.is_loaded(); }
+  bool is_registered(const std::string& name) const { return hosts_.contains(name); }
+  std::vector<std::string> list_hosts() const;
+
+  // These three describe the last report, which is empty while the host is down.
+  const proto::HostReport& get_report(const std::string& name) const;
+  const proto::OwnedVolumeReport* find_owned_volume(const std::string& name, VolumeId volume) const;
+  bool is_unsettled(const std::string& name, VolumeId volume) const;
+
+  // Polls the host sooner than the regular interval would.
+  void request_report(const std::string& name);
+  // Makes the view of a host that has just started current: reads its record, and polls it if it
+  // seems down. Fails with kNotFound for an unknown host.
+  void refresh_host(const std::string& name, ResultCallback<const HostView*> done);
+  // The same for every host, new ones included. The cost grows with the fleet.
+  void refresh_all_hosts(Callback<void()> done);
+  // Records a policy that the caller has just written.
+  void merge_policy(const std::string& name, metadata::Versioned<proto::HostPolicy> policy);
+
+  // An error names the host, and is never kUnavailable, which tells the CLI to try another
+  // instance.
+  template <class Request, class Response, class Function>
+  void call_host(const std::string& name, const rpc::Method<Request, Response>& method,
+                 const Request& request, Duration timeout, Function done,
+                 rpc::TrafficClass traffic_class = rpc::TrafficClass::kForeground) {
+    channels_.get_channel(name, traffic_class)
+        .call(method, request, timeout,
+              [name, done = std::move(done)](absl::StatusOr<Response> response) mutable {
+                if (!response.ok()) response = annotate_error(name, response.status());
+                done(std::move(response));
+              });
+  }
+
+ private:
+  struct Host {
+    explicit Host(EventLoop& loop) : poll_timer(loop) {}
+
+    proto::HostReport report;  // Without the volumes, which are in the next two.
+    std::map<VolumeId, proto::OwnedVolumeReport> owned_volumes;
+    std::set<VolumeId> unsettled_volumes;
+    std::optional<Instant> down_since;
+    bool is_silent = false;  // The last poll timed out, so commands do not wait for another.
+    bool is_report_requested = false;
+    uint64_t last_poll_id = 0;  // The newest one that was sent.
+    uint64_t applied_poll_id = 0;
+    Timer poll_timer;  // Not running while the newest poll is pending.
+  };
+
+  struct SnapshotRead {
+    explicit SnapshotRead(EventLoop& loop) : timer(loop) {}
+
+    std::unique_ptr<KeyValueStore::Watch> watch;
+    Timer timer;
+  };
+
+  static absl::Status annotate_error(const std::string& name, const absl::Status& status);
+
+  void handle_record(const std::string& name, const proto::HostRecord* record);
+  void update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update);
+  void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
+  void poll_host_if_down(const std::string& name, Callback<void()> done);
+  void schedule_poll(const std::string& name, Duration delay);
+  void apply_poll_result(const std::string& name, absl::StatusOr<proto::HostReport> result);
+  void replace_report(Host& host, proto::HostReport report);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  HostTable& table_;
+  Duration replacement_delay_;
+  Events events_;
+  std::map<std::string, Host> hosts_;
+  uint64_t poll_count_ = 0;
+  std::list<SnapshotRead> snapshot_reads_;
+  metadata::RecordCache<proto::HostRecord> records_;
+  metadata::RecordCache<proto::HostPolicy> policies_;
+  rpc::HostChannels channels_;
+};
+
+}  // namespace remora::placement

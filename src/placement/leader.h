@@ -1,0 +1,40 @@
+#pragma once
+
+#include <tuple>
+
+#include "placement/attachment_commands.h"
+#include "placement/host_commands.h"
+#include "placement/reconciler.h"
+#include "placement/volume_commands.h"
+
+namespace remora::placement {
+
+// Everything that exists only while an instance leads. Destruction abandons the commands in
+// progress; the next leader continues from etcd and the hosts' reports.
+class Leader {
+ public:
+  Leader(EventLoop& loop, Network& network, KeyValueStore& store, Duration replacement_delay);
+
+  // Commands need the caches to be loaded.
+  bool is_ready() const { return monitor_.is_loaded() && catalog_.is_loaded(); }
+
+  template <class Commands>
+  Commands& get_commands() {
+    return std::get<Commands&>(std::tie(volume_commands_, attachment_commands_, host_commands_));
+  }
+
+ private:
+  void start_if_ready();
+
+  HostTable hosts_;
+  HostMonitor monitor_;
+  VolumeCatalog catalog_;
+  Context context_;
+  Reconciler reconciler_;
+  VolumeCommands volume_commands_;
+  AttachmentCommands attachment_commands_;
+  HostCommands host_commands_;
+  bool is_started_ = false;
+};
+
+}  // namespace remora::placement

@@ -1,0 +1,91 @@
+#include "placement/placement_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "placement/leader.h"
+#include "placement/leader_election.h"
+#include "rpc/server.h"
+
+namespace remora {
+
+using placement::AttachmentCommands;
+using placement::HostCommands;
+using placement::Leader;
+using placement::VolumeCommands;
+
+class PlacementService::Instance {
+ public:
+  Instance(EventLoop& loop, Network& network, KeyValueStore& store, PlacementOptions options)
+      : loop_(loop), network_(network), store_(store), options_(std::move(options)), server_(loop) {
+    add_command(rpc::kCreateVolume, &VolumeCommands::create_volume);
+    add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
+    add_command(rpc::kShowVolume, &VolumeCommands::show_volume);
+    add_command(rpc::kVerifyVolume, &VolumeCommands::verify_volume);
+    add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);
+    add_command(rpc::kDetachVolume, &AttachmentCommands::detach_volume);
+    add_command(rpc::kPrepareMigration, &AttachmentCommands::prepare_migration);
+    add_command(rpc::kMigrateVolume, &AttachmentCommands::migrate_volume);
+    add_command(rpc::kAbortMigration, &AttachmentCommands::abort_migration);
+    add_command(rpc::kSetHostDraining, &HostCommands::set_draining);
+    add_command(rpc::kListHosts, &HostCommands::list_hosts);
+  }
+
+  absl::Status start() {
+    auto listener = network_.listen(
+        options_.listen_address,
+        [this](std::unique_ptr<Stream> stream) { server_.accept(std::move(stream)); });
+    if (!listener.ok()) return listener.status();
+    listener_ = *std::move(listener);
+    election_.emplace(loop_, store_, get_address(),
+                      [this](bool is_leading) { set_leading(is_leading); });
+    return absl::OkStatus();
+  }
+
+  std::string get_address() const { return listener_->get_address(); }
+
+ private:
+  template <class Request, class Response, class Commands>
+  void add_command(const rpc::Method<Request, Response>& method,
+                   void (Commands::*command)(const Request&, ResultCallback<Response>)) {
+    server_.add_handler(method, [this, command](const Request& request, rpc::Responder responder) {
+      if (!leader_ || !leader_->is_ready()) {
+        return responder.fail(absl::UnavailableError(
+            fmt::format("the placement service at {} is not the leader", get_address())));
+      }
+      (leader_->get_commands<Commands>().*command)(
+          request, [responder = std::move(responder)](absl::StatusOr<Response> result) mutable {
+            result.ok() ? responder.reply(*result) : responder.fail(result.status());
+          });
+    });
+  }
+
+  void set_leading(bool is_leading) {
+    spdlog::info("the placement service at {} {}", get_address(),
+                 is_leading ? "is the leader" : "is no longer the leader");
+    leader_.reset();
+    if (is_leading) leader_.emplace(loop_, network_, store_, options_.host_replacement_delay);
+  }
+
+  EventLoop& loop_;
+  Network& network_;
+  KeyValueStore& store_;
+  PlacementOptions options_;
+  rpc::Server server_;
+  std::unique_ptr<Listener> listener_;
+  std::optional<Leader> leader_;
+  std::optional<placement::LeaderElection> election_;
+};
+
+PlacementService::PlacementService(EventLoop& loop, Network& network, KeyValueStore& store,
+                                   PlacementOptions options)
+    : instance_(std::make_unique<Instance>(loop, network, store, std::move(options))) {}
+
+PlacementService::~PlacementService() = default;
+
+absl::Status PlacementService::start() { return instance_->start(); }
+
+std::string PlacementService::get_address() const { return instance_->get_address(); }
+
+}  // namespace remora

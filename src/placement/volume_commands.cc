@@ -1,0 +1,165 @@
+#include "placement/volume_commands.h"
+
+#include "metadata/names.h"
+#include "placement/attachment_commands.h"
+#include "placement/continuation.h"
+#include "placement/volume_health.h"
+#include "placement/volume_inspection.h"
+#include "placement/volume_verification.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr int kMaxCreationAttempts = 3;
+// An internal owner can change the record between the read and the deletion.
+constexpr int kMaxDeletionAttempts = 8;
+
+absl::Status validate_request(const proto::CreateVolumeRequest& request) {
+  const uint64_t size_bytes = request.size_bytes();
+  if (size_bytes == 0 || size_bytes % kSectorBytes != 0 || size_bytes > kMaxVolumeBytes) {
+    return absl::InvalidArgumentError(fmt::format(
+        "invalid volume size of {} bytes: expected a multiple of {} from {} bytes to {} GiB",
+        size_bytes, kSectorBytes, kSectorBytes, kMaxVolumeBytes / kGiB));
+  }
+  return metadata::validate_volume_name(request.name());
+}
+
+proto::VolumeRecord make_record(Context context, const proto::CreateVolumeRequest& request,
+                                const std::vector<Addition>& members) {
+  proto::VolumeRecord record;
+  record.set_id(context.draw_id());
+  record.set_name(request.name());
+  record.set_size_bytes(request.size_bytes());
+  for (const auto& [host, role] : members) {
+    *record.add_members() = make_member(*host, role, ReplicaId(context.draw_id()));
+  }
+  return record;
+}
+
+}  // namespace
+
+void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request, StatusReply done) {
+  if (absl::Status status = validate_request(request); !status.ok()) return done(status);
+  if (request.host().empty()) return choose_hosts(request, nullptr, std::move(done));
+  context_.monitor.refresh_host(
+      request.host(),
+      on_success(std::move(done), [this, request](const HostView* host, StatusReply done) {
+        choose_hosts(request, host, std::move(done));
+      }));
+}
+
+// Hosts that have only just started matter only if the known ones do not suffice.
+void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
+                                  const HostView* first_host, StatusReply done) {
+  const auto members = plan_initial_members(context_.hosts, first_host);
+  if (members.ok() && std::ssize(*members) > kCopyCount) {
+    return commit_creation(request, *members, {}, std::move(done));
+  }
+  context_.monitor.refresh_all_hosts([this, request, first_host, done = std::move(done)]() mutable {
+    const auto members = plan_initial_members(context_.hosts, first_host);
+    if (!members.ok()) return done(members.status());
+    commit_creation(request, *members, {}, std::move(done));
+  });
+}
+
+// Each attempt has new ids. A delayed attempt that etcd applies after the volume was deleted then
+// cannot bring back replica ids that have tombstones.
+void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
+                                     const std::vector<Addition>& members,
+                                     std::set<VolumeId> attempted_ids, StatusReply done) {
+  const proto::VolumeRecord record = make_record(context_, request, members);
+  attempted_ids.emplace(record.id());
+  context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
+  auto handle_result = [this, request, members, record, attempted_ids, done = std::move(done)](
+                           const absl::StatusOr<TransactionResult>& result) mutable {
+    context_.hosts.count_members(record, -1);
+    if (!result.ok() && std::ssize(attempted_ids) < kMaxCreationAttempts) {
+      return commit_creation(request, members, attempted_ids, std::move(done));
+    }
+    if (!result.ok()) {
+      return done(absl::UnknownError(fmt::format("volume '{}' may or may not have been created: {}",
+                                                 record.name(), result.status().ToString())));
+    }
+    if (result->is_applied) return reply_to_creation({record, result->revision}, std::move(done));
+    const auto name = metadata::decode_value<proto::VolumeName>(result->current.at(1));
+    if (!name.ok() || !attempted_ids.contains(VolumeId(name->volume_id()))) {
+      return done(
+          absl::AlreadyExistsError(fmt::format("volume '{}' already exists", record.name())));
+    }
+    context_.catalog.read_volume(
+        VolumeId(name->volume_id()),
+        on_success(std::move(done), std::bind_front(&VolumeCommands::reply_to_creation, this)));
+  };
+  context_.store.commit(metadata::make_volume_transaction({}, &record),
+                        lifetime_.guard(std::move(handle_result)));
+}
+
+void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusReply done) {
+  context_.catalog.merge_volume(volume);
+  Inspections inspections;
+  for (const proto::Member& member : volume.record.members()) {
+    inspections[ReplicaId(member.replica_id())] = {};
+  }
+  done(compute_volume_status(volume.record, inspections, Sequence()));
+}
+
+void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done) {
+  auto start_deletion = [this](const VersionedVolume& volume, EmptyCallback done) {
+    const VolumeId id(volume.record.id());
+    end_internal_attachment(
+        context_, volume.record,
+        [this, id, done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
+          attempt_deletion(id, 0, std::move(done));
+        });
+  };
+  read_settled_volume(context_, request.name(), on_success(std::move(done), start_deletion));
+}
+
+// An internal attachment that did not end is no obstacle: its host sees its key disappear.
+void VolumeCommands::attempt_deletion(VolumeId volume, int attempt_count, EmptyCallback done) {
+  context_.catalog.read_volume(volume, [this, volume, attempt_count, done = std::move(done)](
+                                           const absl::StatusOr<VersionedVolume>& current) mutable {
+    if (absl::IsNotFound(current.status())) return done(proto::Empty());
+    if (!current.ok()) return done(current.status());
+    const proto::VolumeRecord& record = current->record;
+    if (has_guest(record)) {
+      return done(absl::FailedPreconditionError(
+          fmt::format("volume '{}' is attached to host '{}'; detach it first", record.name(),
+                      record.attachment().host())));
+    }
+    if (attempt_count == kMaxDeletionAttempts) {
+      return done(
+          absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
+                                         record.name(), attempt_count)));
+    }
+    context_.store.commit(metadata::make_volume_transaction(*current, nullptr),
+                          lifetime_.guard([this, volume, attempt_count,
+                                           done = std::move(done)](const auto& result) mutable {
+                            if (result.ok() && result->is_applied) return done(proto::Empty());
+                            attempt_deletion(volume, attempt_count + 1, std::move(done));
+                          }));
+  });
+}
+
+void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, StatusReply done) {
+  auto inspect = [this](VersionedVolume volume, StatusReply done) {
+    auto add_wait_reason = [this, id = VolumeId(volume.record.id())](proto::VolumeStatus status,
+                                                                     StatusReply done) {
+      status.set_wait_reason(reconciler_.get_wait_reason(id));
+      done(std::move(status));
+    };
+    inspect_volume(context_, std::move(volume.record),
+                   on_success(std::move(done), add_wait_reason));
+  };
+  read_settled_volume(context_, request.name(), on_success(std::move(done), inspect));
+}
+
+void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
+                                   ResultCallback<proto::VerifyVolumeResponse> done) {
+  read_settled_volume(context_, request.name(),
+                      on_success(std::move(done), [this](VersionedVolume volume, auto done) {
+                        verify_copies(context_, std::move(volume.record), std::move(done));
+                      }));
+}
+
+}  // namespace remora::placement

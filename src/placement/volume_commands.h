@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "placement/context.h"
+#include "placement/planner.h"
+#include "placement/reconciler.h"
+#include "proto/admin.pb.h"
+
+namespace remora::placement {
+
+// The commands that create, delete and examine volumes. `done` may run inside the call.
+class VolumeCommands {
+ public:
+  using StatusReply = ResultCallback<proto::VolumeStatus>;
+  using EmptyCallback = ResultCallback<proto::Empty>;
+
+  VolumeCommands(Context context, Reconciler& reconciler)
+      : context_(context), reconciler_(reconciler) {}
+
+  // Writes only the record. Hosts create the replicas at the first attachment.
+  void create_volume(const proto::CreateVolumeRequest& request, StatusReply done);
+  void delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done);
+  void show_volume(const proto::NamedVolumeRequest& request, StatusReply done);
+  void verify_volume(const proto::NamedVolumeRequest& request,
+                     ResultCallback<proto::VerifyVolumeResponse> done);
+
+ private:
+  void choose_hosts(const proto::CreateVolumeRequest& request, const HostView* first_host,
+                    StatusReply done);
+  // `attempted_ids` are those of earlier attempts whose outcome is unknown.
+  void commit_creation(const proto::CreateVolumeRequest& request,
+                       const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,
+                       StatusReply done);
+  void reply_to_creation(const VersionedVolume& volume, StatusReply done);
+  void attempt_deletion(VolumeId volume, int attempt_count, EmptyCallback done);
+
+  Context context_;
+  Reconciler& reconciler_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement

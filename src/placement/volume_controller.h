@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/context.h"
+#include "placement/member_tracker.h"
+#include "placement/planner.h"
+
+namespace remora::placement {
+
+// Sends one volume's planned steps to its owner, and attaches the volume internally while it has
+// no guest and needs an owner. Level-triggered: run() derives its action from the current state,
+// so a lost reply or a new leader only causes another run.
+class VolumeController {
+ public:
+  // `request_run` asks for a later call of run().
+  VolumeController(Context context, VolumeId id, Duration replacement_delay,
+                   Callback<void()> request_run);
+  ~VolumeController();
+
+  // Starts at most one action. A step that starts a copy is sent only if `may_start_copy`.
+  // Returns the plan, which is empty if no step can be sent now.
+  Plan run(const VersionedVolume& volume, bool may_start_copy);
+
+  // Reports that an internal attachment may achieve more than the last one did.
+  void allow_internal_attachment() { is_exhausted_ = false; }
+  // While suspended, internal attachments are neither started nor ended. Calls nest.
+  void suspend() { ++suspension_count_; }
+  void resume() { --suspension_count_; }
+
+  // Why writes, repair or a drain cannot progress, or empty.
+  const std::string& get_wait_reason() const { return wait_reason_; }
+
+ private:
+  // At most one call at a time, with exponential backoff after a call that changed nothing.
+  struct CallState {
+    explicit CallState(EventLoop& loop) : retry_timer(loop) {}
+    bool is_ready(Revision revision) const {
+      return !is_pending && (!retry_timer.is_running() || revision != sent_revision);
+    }
+
+    bool is_pending = false;
+    Revision sent_revision = 0;
+    int failure_count = 0;
+    Timer retry_timer;
+  };
+
+  MemberHistory update_history(const proto::VolumeRecord& record,
+                               const proto::OwnedVolumeReport* report);
+  void update_copy_targets(const proto::VolumeRecord& record,
+                           const proto::OwnedVolumeReport* report, const MemberHistory& history);
+  void set_copy_targets(std::vector<std::string> targets);
+  void change_members(const VersionedVolume& volume, const Plan& plan,
+                      const MemberHistory& history);
+  bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
+  bool is_settled(const proto::VolumeRecord& record, const proto::OwnedVolumeReport* report) const;
+  void attach_internally(const VersionedVolume& volume);
+  void detach_internally(const VersionedVolume& volume);
+  void delay_next_attachment(const proto::VolumeRecord& record);
+  template <class Request, class Response>
+  void call_host(CallState& call, Revision revision, const std::string& host,
+                 const rpc::Method<Request, Response>& method, const Request& request);
+  void finish_call(CallState& call, bool has_record_changed);
+
+  Context context_;
+  VolumeId id_;
+  Callback<void()> request_run_;
+  MemberTracker tracker_;
+  Timer history_timer_;
+  CallState member_call_;
+  CallState attachment_call_;  // Separate, because a takeover can wait for additional members.
+  std::string requested_copy_target_;      // Of the pending `member_call_`, or empty.
+  std::vector<std::string> copy_targets_;  // Counted in the HostTable.
+  // The last internal attachment achieved what was possible.
+  bool is_exhausted_ = false;
+  int fruitless_attachment_count_ = 0;
+  Timer exhaustion_timer_;
+  int suspension_count_ = 0;
+  std::string wait_reason_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement

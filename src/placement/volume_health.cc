@@ -1,0 +1,178 @@
+#include "placement/volume_health.h"
+
+#include <algorithm>
+#include <limits>
+#include <vector>
+
+#include "placement/planner.h"
+#include "proto/conversions.h"
+#include "store/coverage.h"
+
+namespace remora::placement {
+namespace {
+
+// What one reachable member holds.
+struct Holding {
+  const proto::Member* member;
+  Coverage coverage;  // Including the tail.
+  ChunkSet damaged_chunks;
+  ChunkSet written_chunks;
+  ChunkSet complete_chunks;
+
+  // Returns the run of chunks, from `chunk`, in which the member holds the same sequences.
+  Coverage::Run get_run(ChunkIndex chunk) const {
+    if (damaged_chunks.contains(chunk)) return {damaged_chunks.find_first_missing(chunk), {}};
+    Coverage::Run run = coverage.get_run(chunk);
+    const auto intervals = damaged_chunks.intervals();
+    const auto next = std::ranges::upper_bound(intervals, chunk, {}, &ChunkSet::Interval::begin);
+    if (next != intervals.end()) run.end_chunk = std::min(run.end_chunk, next->begin);
+    return run;
+  }
+};
+
+// Tail records past their epoch's end were never committed, and a later epoch reuses the sequences.
+absl::StatusOr<SequenceSet> decode_tail(const proto::VolumeRecord& record,
+                                        const proto::EpochTail& tail) {
+  absl::StatusOr<SequenceSet> sequences = decode_intervals<Sequence>(tail.sequences());
+  const auto end = std::ranges::find(record.ends(), tail.epoch(), &proto::EpochEnd::epoch);
+  if (sequences.ok() && end != record.ends().end()) {
+    sequences->intersect(SequenceSet(Sequence(1), Sequence(end->sequence()) + 1));
+  }
+  return sequences;
+}
+
+absl::StatusOr<Holding> decode_holding(const proto::VolumeRecord& record,
+                                       const proto::Member& member,
+                                       const proto::InspectReplicaResponse& inspection,
+                                       Sequence commit_point) {
+  const uint64_t chunk_count = get_chunk_count(record.size_bytes());
+  const proto::ReplicaReport& report = inspection.report();
+  auto coverage = Coverage::decode(report.coverage(), chunk_count);
+  auto damaged_chunks = decode_intervals<ChunkIndex>(report.damaged_chunks());
+  auto written_chunks = decode_intervals<ChunkIndex>(inspection.written_chunks());
+  if (!coverage.ok()) return coverage.status();
+  if (!damaged_chunks.ok()) return damaged_chunks.status();
+  if (!written_chunks.ok()) return written_chunks.status();
+  for (const proto::EpochTail& tail : report.tails()) {
+    const auto sequences = decode_tail(record, tail);
+    if (!sequences.ok()) return sequences.status();
+    coverage->add(ChunkIndex(0), ChunkIndex(chunk_count), *sequences);
+  }
+  ChunkSet complete_chunks{ChunkIndex(0), ChunkIndex(chunk_count)};
+  complete_chunks.remove(coverage->find_incomplete_chunks(commit_point));
+  complete_chunks.remove(*damaged_chunks);
+  return Holding{&member, *std::move(coverage), *std::move(damaged_chunks),
+                 *std::move(written_chunks), std::move(complete_chunks)};
+}
+
+// Returns the lowest number of `sets` that contain one sequence in [1, through].
+int count_min_overlap(const std::vector<SequenceSet>& sets, Sequence through) {
+  std::map<Sequence, int> count_changes{{Sequence(1), 0}};
+  for (const SequenceSet& set : sets) {
+    for (const auto& [begin, end] : set.intervals()) {
+      ++count_changes[std::max(begin, Sequence(1))];
+      --count_changes[end];
+    }
+  }
+  int count = 0;
+  int min_count = std::numeric_limits<int>::max();
+  for (const auto& [sequence, change] : count_changes) {
+    if (sequence > through) break;
+    count += change;
+    min_count = std::min(min_count, count);
+  }
+  return min_count;
+}
+
+// Each holding is on a distinct host: a host has one store, and a store holds one member.
+int count_min_copies(const std::vector<Holding>& holdings, uint64_t chunk_count,
+                     Sequence commit_point) {
+  if (commit_point == Sequence()) {
+    return static_cast<int>(std::ranges::count_if(holdings, [](const Holding& holding) {
+      return holding.member->role() != proto::ROLE_SPARE;
+    }));
+  }
+  int min_count = std::numeric_limits<int>::max();
+  for (ChunkIndex chunk; chunk < ChunkIndex(chunk_count);) {
+    ChunkIndex end_chunk(chunk_count);
+    std::vector<SequenceSet> sets;
+    for (const Holding& holding : holdings) {
+      Coverage::Run run = holding.get_run(chunk);
+      end_chunk = std::min(end_chunk, run.end_chunk);
+      sets.push_back(std::move(run.sequences));
+    }
+    min_count = std::min(min_count, count_min_overlap(sets, commit_point));
+    chunk = end_chunk;
+  }
+  return min_count;
+}
+
+double compute_completeness(const Holding& holding, const ChunkSet& allocated_chunks) {
+  if (allocated_chunks.empty()) return holding.member->role() == proto::ROLE_SPARE ? 0 : 1;
+  ChunkSet complete_chunks = holding.complete_chunks;
+  complete_chunks.intersect(allocated_chunks);
+  return static_cast<double>(complete_chunks.count_values()) /
+         static_cast<double>(allocated_chunks.count_values());
+}
+
+proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
+  proto::VolumeStatus status;
+  status.set_name(record.name());
+  status.set_size_bytes(record.size_bytes());
+  status.set_epoch(record.epoch());
+  if (has_guest(record)) {
+    status.set_owner(record.attachment().host());
+    status.set_migration_destination(record.successor().attachment().host());
+  }
+  return status;
+}
+
+}  // namespace
+
+Sequence find_commit_point(const proto::VolumeRecord& record, const Inspections& inspections) {
+  uint64_t commit_point = record.last_end();
+  for (const auto& [replica, inspection] : inspections) {
+    commit_point = std::max(commit_point, inspection.report().commit_point());
+  }
+  return Sequence(commit_point);
+}
+
+absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRecord& record,
+                                                          const Inspections& inspections,
+                                                          Sequence commit_point) {
+  std::vector<Holding> holdings;
+  ChunkSet allocated_chunks;
+  for (const proto::Member& member : record.members()) {
+    const auto inspection = inspections.find(ReplicaId(member.replica_id()));
+    if (inspection == inspections.end()) continue;
+    auto holding = decode_holding(record, member, inspection->second, commit_point);
+    if (!holding.ok()) {
+      return absl::InternalError(fmt::format("host '{}' sent a malformed replica report: {}",
+                                             member.host(), holding.status().ToString()));
+    }
+    allocated_chunks.add(holding->written_chunks);
+    holdings.push_back(*std::move(holding));
+  }
+
+  proto::VolumeStatus status = describe_record(record);
+  status.set_allocated_bytes(allocated_chunks.count_values() * kChunkBytes);
+  status.set_min_durable_copies(
+      count_min_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));
+  for (const proto::Member& member : record.members()) {
+    proto::VolumeStatus::MemberStatus& entry = *status.add_members();
+    entry.set_host(member.host());
+    entry.set_role(member.role());
+    const auto holding = std::ranges::find(holdings, &member, &Holding::member);
+    if (holding == holdings.end()) continue;
+    const auto& inspection = inspections.at(ReplicaId(member.replica_id()));
+    entry.set_is_reachable(true);
+    entry.set_completeness(compute_completeness(*holding, allocated_chunks));
+    entry.set_damaged_chunk_count(holding->damaged_chunks.count_values());
+    entry.set_filled_bytes(inspection.filled_bytes());
+    entry.set_filled_chunk_count(inspection.filled_chunk_count());
+    if (member.host() == status.owner()) status.set_locality(entry.completeness());
+  }
+  return status;
+}
+
+}  // namespace remora::placement
