@@ -21,6 +21,7 @@ constexpr double kMaxSeconds = 1e6;
 constexpr double kMaxRate = 1e7;
 constexpr int kMaxCount = 1'000'000;
 constexpr int kMaxNeighbourCount = 100;
+constexpr int kMaxConnectionCount = 16;
 constexpr double kMaxZipfExponent = 10;
 
 int count_usable_cores() {
@@ -138,6 +139,8 @@ void add_migration_options(CLI::App& app, MigrationOptions& migration) {
 void add_scenario_options(CLI::App& app, LoadOptions& options, SessionOptions&) {
   add_target_options(app, options.target);
   add_workload_options(app, options.workload, 0);
+  add_number(app, "--connections", options.connection_count, 1, kMaxConnectionCount,
+             "Connections, each with a thread, its own --depth and a share of the rates");
   add_seconds_option(app, "--duration", options.duration, "Length of the workload");
   app.add_flag("--prefill", options.is_prefilled, "Write the whole range first");
   app.add_flag("--no-read-back", options.is_read_back_skipped, "Skip the final read of the range");

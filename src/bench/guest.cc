@@ -14,8 +14,8 @@ constexpr int kMaxArrivalsPerIteration = 4;
 
 }  // namespace
 
-Guest::Guest(Connection connection, const VolumeSnapshot& snapshot, Seconds timeout)
-    : model_(snapshot),
+Guest::Guest(Connection connection, VolumeModel& model, Seconds timeout)
+    : model_(model),
       timeout_(timeout),
       uri_(connection.get_uri()),
       connection_(std::move(connection)) {

@@ -1,6 +1,6 @@
 // The block driver of one simulated VM: sends a workload's requests, checks and times the replies,
 // and resends after a lost connection. Never blocks.
-// Thread ownership: only the I/O thread, except for has_failed().
+// Thread ownership: only its I/O thread, except for has_failed().
 #pragma once
 
 #include <absl/status/status.h>
@@ -28,7 +28,7 @@ struct GuestCounters {
 class Guest {
  public:
   // The guest fails if it has pending requests and none completes for `timeout`.
-  Guest(Connection connection, const VolumeSnapshot& snapshot, Seconds timeout);
+  Guest(Connection connection, VolumeModel& model, Seconds timeout);
 
   void set_workload(std::optional<Workload> workload) { workload_ = std::move(workload); }
   // A paused guest completes its pending requests and takes no arrival, so they accumulate.
@@ -43,7 +43,6 @@ class Guest {
   bool has_failed() const { return has_failed_; }
   const absl::Status& get_failure() const { return failure_; }
   const GuestCounters& get_counters() const { return counters_; }
-  const VolumeModel& get_model() const { return model_; }
   // When the first write completed on the newest connection.
   std::optional<Clock::time_point> get_first_write_time() const { return first_write_time_; }
 
@@ -82,7 +81,7 @@ class Guest {
   void fail_request(const absl::Status& status);
   void record_failure(const absl::Status& status);
 
-  VolumeModel model_;
+  VolumeModel& model_;
   Seconds timeout_;
   std::optional<Workload> workload_;
   bool is_paused_ = false;

@@ -1,4 +1,4 @@
-// The one thread that drives all guests. Other threads reach a guest only through call() and
+// A thread that drives some guests. Other threads reach a guest only through call() and
 // wait_until(), which block the caller but never the I/O thread.
 #pragma once
 

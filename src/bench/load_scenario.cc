@@ -16,6 +16,9 @@ namespace {
 
 constexpr int kInputPollTimeoutMs = 10;
 
+// One per connection.
+using Machines = std::vector<VirtualMachine*>;
+
 absl::StatusOr<Connection> connect_target(const Session& session, const Target& target) {
   if (!target.uri.empty()) return session.connect(target.uri);
   const Cluster& cluster = session.get_cluster();
@@ -62,28 +65,40 @@ absl::Status execute_command(const Session& session, VirtualMachine& machine,
   return machine.get_status();
 }
 
-absl::Status serve_commands(Session& session, VirtualMachine& machine) {
+absl::Status serve_commands(Session& session, const Machines& machines) {
   while (true) {
     std::cout << "ok\n" << std::flush;
     REMORA_ASSIGN_OR_RETURN(const std::string command, read_command(session));
-    REMORA_RETURN_IF_ERROR(execute_command(session, machine, command));
+    for (VirtualMachine* machine : machines) {
+      REMORA_RETURN_IF_ERROR(execute_command(session, *machine, command));
+    }
   }
 }
 
-absl::Status run_workload(Session& session, VirtualMachine& machine, const LoadOptions& options) {
+absl::Status start_workloads(const Machines& machines, WorkloadOptions workload) {
+  workload.write_rate /= static_cast<double>(machines.size());
+  workload.read_rate /= static_cast<double>(machines.size());
+  for (VirtualMachine* machine : machines) {
+    REMORA_RETURN_IF_ERROR(machine->start_workload(workload));
+    ++workload.seed;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status run_workload(Session& session, const Machines& machines, const LoadOptions& options) {
   if (options.is_prefilled) {
     session.get_monitor().start_unmeasured_phase("prefill");
-    REMORA_RETURN_IF_ERROR(machine.sweep(Operation::kWrite, options.workload.range));
+    REMORA_RETURN_IF_ERROR(machines.front()->sweep(Operation::kWrite, options.workload.range));
   }
   session.get_monitor().start_measured_phase("load");
-  REMORA_RETURN_IF_ERROR(machine.start_workload(options.workload));
-  const absl::Status status = options.is_interactive ? serve_commands(session, machine)
+  REMORA_RETURN_IF_ERROR(start_workloads(machines, options.workload));
+  const absl::Status status = options.is_interactive ? serve_commands(session, machines)
                                                      : session.sleep_for(options.duration);
   if (!absl::IsCancelled(status)) REMORA_RETURN_IF_ERROR(status);
   clear_interrupt();
   REMORA_RETURN_IF_ERROR(session.stop_workloads());
   if (options.is_read_back_skipped) return absl::OkStatus();
-  return session.read_back(machine, options.workload.range);
+  return session.read_back(*machines.front(), options.workload.range);
 }
 
 }  // namespace
@@ -100,10 +115,16 @@ absl::Status run_load(Session& session, const LoadOptions& options) {
     // An unwritable path must fail before the volume changes.
     REMORA_RETURN_IF_ERROR(write_state_file(state_path, snapshot));
   }
-  VirtualMachine& machine = session.add_machine(kDatabaseGroup, std::move(connection), snapshot);
-  absl::Status status = run_workload(session, machine, options);
+  VolumeModel& model = session.add_model(snapshot);
+  const std::string uri = connection.get_uri();
+  Machines machines = {&session.add_machine(kDatabaseGroup, std::move(connection), model)};
+  for (int index = 1; index < options.connection_count; ++index) {
+    REMORA_ASSIGN_OR_RETURN(connection, session.connect(uri));
+    machines.push_back(&session.add_machine(kDatabaseGroup, std::move(connection), model, index));
+  }
+  absl::Status status = run_workload(session, machines, options);
   status.Update(session.stop_workloads());
-  if (!state_path.empty()) status.Update(write_state_file(state_path, machine.take_snapshot()));
+  if (!state_path.empty()) status.Update(write_state_file(state_path, model.take_snapshot()));
   return status;
 }
 
@@ -111,8 +132,9 @@ absl::Status run_verify(Session& session, const VerifyOptions& options) {
   REMORA_ASSIGN_OR_RETURN(Connection connection, connect_target(session, options.target));
   REMORA_ASSIGN_OR_RETURN(const VolumeSnapshot snapshot,
                           read_state_file(options.target.state_path, connection.get_size_bytes()));
-  return session.read_back(session.add_machine(kDatabaseGroup, std::move(connection), snapshot),
-                           options.range);
+  VirtualMachine& machine =
+      session.add_machine(kDatabaseGroup, std::move(connection), session.add_model(snapshot));
+  return session.read_back(machine, options.range);
 }
 
 }  // namespace remora::bench

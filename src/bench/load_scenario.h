@@ -17,6 +17,7 @@ struct Target {
 struct LoadOptions {
   Target target;
   WorkloadOptions workload;
+  int connection_count = 1;
   Seconds duration{10};
   bool is_prefilled = false;
   bool is_read_back_skipped = false;

@@ -8,13 +8,13 @@
 namespace remora::bench {
 namespace {
 
-constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+// The constants and the output function of the wyrand generator: one multiplication per word.
+constexpr uint64_t kIncrement = 0xa0761d6478bd642f;
+constexpr uint64_t kMultiplierMask = 0xe7037ed1a0b428db;
 
-// The SplitMix64 finalizer.
 uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
+  const __uint128_t product = __uint128_t{value} * (value ^ kMultiplierMask);
+  return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
 }
 
 }  // namespace
@@ -29,7 +29,7 @@ void generate_sector(const SectorIdentity& identity, MutableBytes sector) {
   uint64_t counter = mix_bits(mix_bits(mix_bits(identity.volume_tag) + identity.sector_index) +
                               identity.write_number.value());
   for (size_t offset = sizeof(identity); offset < kSectorBytes; offset += sizeof(uint64_t)) {
-    counter += kGoldenRatio;
+    counter += kIncrement;
     const uint64_t word = mix_bits(counter);
     std::memcpy(&sector[offset], &word, sizeof(word));
   }

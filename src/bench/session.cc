@@ -18,7 +18,7 @@ Session::Session(const SessionOptions& options)
     : options_(options),
       cluster_(options.cli_path, options.cluster_directory, options.timeout),
       volume_name_prefix_(fmt::format("bench-{:08x}-", std::random_device()())),
-      io_thread_(options.is_polling),
+
       monitor_(options.is_quiet) {}
 
 absl::StatusOr<Connection> Session::connect(const std::string& uri) const {
@@ -26,9 +26,10 @@ absl::StatusOr<Connection> Session::connect(const std::string& uri) const {
 }
 
 VirtualMachine& Session::add_machine(const std::string& group, Connection connection,
-                                     const VolumeSnapshot& snapshot) {
+                                     VolumeModel& model, size_t thread_index) {
+  IoThread& io_thread = io_threads_.try_emplace(thread_index, options_.is_polling).first->second;
   VirtualMachine& machine =
-      machines_.emplace_back(io_thread_, std::move(connection), snapshot, options_.timeout);
+      machines_.emplace_back(io_thread, std::move(connection), model, options_.timeout);
   monitor_.add_machine(group, machine);
   return machine;
 }
@@ -45,8 +46,8 @@ absl::StatusOr<Instance> Session::create_instance(const std::string& group, cons
                           cluster_.request_uri({"volume", "attach", name, "--host", host}));
   add_cleanup_command({"volume", "detach", name});
   REMORA_ASSIGN_OR_RETURN(Connection connection, connect(uri));
-  const VolumeSnapshot snapshot = make_empty_snapshot(connection.get_size_bytes());
-  VirtualMachine& machine = add_machine(group, std::move(connection), snapshot);
+  VolumeModel& model = add_model(make_empty_snapshot(connection.get_size_bytes()));
+  VirtualMachine& machine = add_machine(group, std::move(connection), model);
   REMORA_RETURN_IF_ERROR(machine.sweep(Operation::kWrite, workload.range));
   return Instance{name, host, workload, &machine};
 }
@@ -127,6 +128,7 @@ absl::Status Session::release_resources() {
     totals_.reconnect_count += counters.reconnect_count;
   }
   machines_.clear();
+  models_.clear();
   for (; !cleanup_commands_.empty(); cleanup_commands_.pop_back()) {
     status.Update(cluster_.run_command(cleanup_commands_.back()));
   }

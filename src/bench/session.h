@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,9 +46,11 @@ class Session {
   Json& get_result() { return result_; }
 
   absl::StatusOr<Connection> connect(const std::string& uri) const;
-  // The machine lives until release_resources().
-  VirtualMachine& add_machine(const std::string& group, Connection connection,
-                              const VolumeSnapshot& snapshot);
+  // Models and machines live until release_resources(). Machines with the same `thread_index`
+  // share an I/O thread.
+  VolumeModel& add_model(const VolumeSnapshot& snapshot) { return models_.emplace_back(snapshot); }
+  VirtualMachine& add_machine(const std::string& group, Connection connection, VolumeModel& model,
+                              size_t thread_index = 0);
   // Creates, attaches and prefills a volume. release_resources() deletes it.
   absl::StatusOr<Instance> create_instance(const std::string& group, const std::string& host,
                                            uint64_t size_bytes, const WorkloadOptions& workload);
@@ -84,7 +87,8 @@ class Session {
   int volume_count_ = 0;
   std::vector<std::vector<std::string>> cleanup_commands_;
 
-  IoThread io_thread_;
+  std::map<size_t, IoThread> io_threads_;
+  std::list<VolumeModel> models_;
   std::list<VirtualMachine> machines_;
   std::optional<VolumeWatcher> watcher_;
   Monitor monitor_;

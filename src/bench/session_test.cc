@@ -34,8 +34,9 @@ class NbdServer {
             std::vector<std::string> arguments = {})
       : uri_("nbd+unix:///?socket=" + socket_path) {
     std::filesystem::remove(socket_path);
-    arguments.insert(arguments.begin(), {"nbdkit", "--exit-with-parent", "--log=null", "--unix",
-                                         socket_path, "--filter=noparallel", "file", image_path});
+    arguments.insert(arguments.begin(),
+                     {"nbdkit", "--exit-with-parent", "--log=null", "--unix", socket_path,
+                      "--filter=noparallel", "file", image_path, "serialize=all-requests"});
     std::vector<char*> pointers(arguments.size() + 1);
     std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
     REMORA_CHECK_EQ(posix_spawnp(&pid_, pointers[0], nullptr, nullptr, pointers.data(), environ),
@@ -81,10 +82,11 @@ class SessionTest : public ::testing::Test {
     return session.make_report("test", status);
   }
 
-  Json load_volume() {
+  Json load_volume(int connection_count = 1) {
     Session session(options);
     return finish_session(session, run_load(session, {.target = target,
                                                       .workload = kContendedWorkload,
+                                                      .connection_count = connection_count,
                                                       .duration = Seconds(0.2),
                                                       .is_prefilled = true}));
   }
@@ -95,8 +97,7 @@ class SessionTest : public ::testing::Test {
   }
 
   VirtualMachine& start_machine(Session& session, const WorkloadOptions& workload) {
-    VirtualMachine& machine = session.add_machine("database", *session.connect(target.uri),
-                                                  make_empty_snapshot(kVolumeBytes));
+    VirtualMachine& machine = session.add_machine("database", *session.connect(target.uri), model);
     session.get_monitor().start_measured_phase("load");
     REMORA_CHECK(machine.start_workload(workload).ok());
     REMORA_CHECK(machine.wait_for_first_write(Clock::time_point()).ok());
@@ -125,6 +126,7 @@ class SessionTest : public ::testing::Test {
   SessionOptions options = {.timeout = kTimeout, .is_polling = false, .is_quiet = true};
   std::optional<NbdServer> server;
   Target target;
+  VolumeModel model{make_empty_snapshot(kVolumeBytes)};
 };
 
 TEST_F(SessionTest, AcceptsACorrectServerAcrossRuns) {
@@ -135,6 +137,11 @@ TEST_F(SessionTest, AcceptsACorrectServerAcrossRuns) {
     EXPECT_EQ(report.at("error"), "");
     EXPECT_EQ(report.at("read_back_bytes"), kVolumeBytes);
   }
+}
+
+TEST_F(SessionTest, AcceptsOverlappingRequestsOnSeveralConnections) {
+  EXPECT_EQ(load_volume(3).at("error"), "");
+  EXPECT_EQ(verify_volume().at("error"), "");
 }
 
 TEST_F(SessionTest, DetectsStaleData) {
@@ -206,15 +213,15 @@ TEST_F(SessionTest, CountsArrivalsDuringAPauseAndContinuesOnAnotherServer) {
 TEST_F(SessionTest, FailsAfterTheTimeoutAndStillDescribesTheContent) {
   options.timeout = Seconds(1);
   Session session(options);
-  VirtualMachine& machine = start_machine(session, kContendedWorkload);
+  start_machine(session, kContendedWorkload);
   server.reset();
   EXPECT_TRUE(absl::IsDeadlineExceeded(session.sleep_for(kTimeout)));
-  const VolumeSnapshot snapshot = machine.take_snapshot();
+  const VolumeSnapshot snapshot = model.take_snapshot();
   EXPECT_EQ(finish_session(session, absl::OkStatus()).at("io_error_count"), 1);
 
   server.emplace(image_path, socket_path);
   VirtualMachine& verifier =
-      session.add_machine("verifier", *session.connect(target.uri), snapshot);
+      session.add_machine("verifier", *session.connect(target.uri), session.add_model(snapshot));
   EXPECT_EQ(session.read_back(verifier, {}), absl::OkStatus());
 }
 

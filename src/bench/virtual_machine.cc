@@ -9,11 +9,11 @@
 
 namespace remora::bench {
 
-VirtualMachine::VirtualMachine(IoThread& io_thread, Connection connection,
-                               const VolumeSnapshot& snapshot, Seconds timeout)
+VirtualMachine::VirtualMachine(IoThread& io_thread, Connection connection, VolumeModel& model,
+                               Seconds timeout)
     : io_thread_(io_thread),
-      size_bytes_(snapshot.size_bytes),
-      guest_(std::move(connection), snapshot, timeout) {
+      size_bytes_(model.get_size_bytes()),
+      guest_(std::move(connection), model, timeout) {
   io_thread_.add_guest(guest_);
 }
 
@@ -104,12 +104,6 @@ std::unique_ptr<Statistics> VirtualMachine::take_statistics() {
   auto statistics = std::make_unique<Statistics>();
   io_thread_.call([&] { guest_.swap_statistics(statistics); });
   return statistics;
-}
-
-VolumeSnapshot VirtualMachine::take_snapshot() {
-  VolumeSnapshot snapshot;
-  io_thread_.call([&] { snapshot = guest_.get_model().take_snapshot(); });
-  return snapshot;
 }
 
 absl::Status VirtualMachine::wait_until(absl::FunctionRef<bool()> predicate) {

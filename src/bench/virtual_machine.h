@@ -15,8 +15,7 @@ namespace remora::bench {
 
 class VirtualMachine {
  public:
-  VirtualMachine(IoThread& io_thread, Connection connection, const VolumeSnapshot& snapshot,
-                 Seconds timeout);
+  VirtualMachine(IoThread& io_thread, Connection connection, VolumeModel& model, Seconds timeout);
   ~VirtualMachine();
   VirtualMachine(const VirtualMachine&) = delete;
   VirtualMachine& operator=(const VirtualMachine&) = delete;
@@ -45,8 +44,6 @@ class VirtualMachine {
   GuestCounters get_counters();
   // Returns the statistics since the last call.
   std::unique_ptr<Statistics> take_statistics();
-  // The guest must be stopped. Stalls the other guests.
-  VolumeSnapshot take_snapshot();
 
  private:
   // Also ends when the guest fails or the process is interrupted, and then returns the cause.

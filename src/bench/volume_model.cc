@@ -3,9 +3,24 @@
 #include <fmt/format.h>
 
 #include <random>
+#include <thread>
 
 namespace remora::bench {
 namespace {
+
+// The lock is held for about a microsecond, and waking a thread that slept takes forty.
+class SpinLockGuard {
+ public:
+  explicit SpinLockGuard(std::atomic<bool>& is_locked) : is_locked_(is_locked) {
+    while (is_locked_.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
+  }
+  ~SpinLockGuard() { is_locked_.store(false, std::memory_order_release); }
+  SpinLockGuard(const SpinLockGuard&) = delete;
+  SpinLockGuard& operator=(const SpinLockGuard&) = delete;
+
+ private:
+  std::atomic<bool>& is_locked_;
+};
 
 WriteNumber get_write_number(Tick start) { return WriteNumber(start.value()); }
 
@@ -72,15 +87,23 @@ VolumeModel::VolumeModel(const VolumeSnapshot& snapshot)
 }
 
 Tick VolumeModel::begin_write(ByteRange range, MutableBytes data) {
-  const WriteNumber number = get_write_number(++now_);
-  update_sectors(range, [&](uint64_t index, RegisterHistory& history) {
-    history.begin_write(number, now_);
-    generate_sector({volume_tag_, index, number}, get_sector_data(data, range, index));
-  });
-  return now_;
+  Tick start;
+  {
+    const SpinLockGuard lock(is_locked_);
+    start = ++now_;
+    update_sectors(range, [&](uint64_t, RegisterHistory& history) {
+      history.begin_write(get_write_number(start), start);
+    });
+  }
+  for (uint64_t index = range.get_first_sector(); index < range.get_end_sector(); ++index) {
+    generate_sector({volume_tag_, index, get_write_number(start)},
+                    get_sector_data(data, range, index));
+  }
+  return start;
 }
 
 void VolumeModel::end_write(ByteRange range, Tick start, WriteOutcome outcome) {
+  const SpinLockGuard lock(is_locked_);
   ++now_;
   update_sectors(range, [&](uint64_t, RegisterHistory& history) {
     history.end_write(get_write_number(start), outcome, now_);
@@ -88,12 +111,14 @@ void VolumeModel::end_write(ByteRange range, Tick start, WriteOutcome outcome) {
 }
 
 Tick VolumeModel::begin_read(ByteRange range) {
+  const SpinLockGuard lock(is_locked_);
   ++now_;
   update_sectors(range, [&](uint64_t, RegisterHistory& history) { history.begin_read(now_); });
   return now_;
 }
 
 absl::Status VolumeModel::check_read(ByteRange range, Tick start, Bytes data) {
+  const SpinLockGuard lock(is_locked_);
   ++now_;
   absl::Status status;
   update_sectors(range, [&](uint64_t index, RegisterHistory& history) {
@@ -106,10 +131,12 @@ absl::Status VolumeModel::check_read(ByteRange range, Tick start, Bytes data) {
 }
 
 void VolumeModel::cancel_read(ByteRange range, Tick start) {
+  const SpinLockGuard lock(is_locked_);
   update_sectors(range, [&](uint64_t, RegisterHistory& history) { history.end_read(start); });
 }
 
 VolumeSnapshot VolumeModel::take_snapshot() const {
+  const SpinLockGuard lock(is_locked_);
   VolumeSnapshot snapshot{size_bytes_, volume_tag_, now_.value(), {}};
   std::vector<WriteNumber> write_numbers;
   for (uint64_t page_index = 0; page_index < pages_.size(); ++page_index) {

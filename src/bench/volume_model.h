@@ -1,10 +1,12 @@
 // The expected content of a volume: generates the data of writes and checks the data of reads.
-// Each sector is an independent linearizable register. Performs no I/O; not thread-safe.
+// Each sector is an independent linearizable register. Performs no I/O.
+// Thread-safe, so that requests on different connections are checked against each other.
 #pragma once
 
 #include <absl/status/status.h>
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -46,6 +48,8 @@ class VolumeModel {
  public:
   explicit VolumeModel(const VolumeSnapshot& snapshot);
 
+  uint64_t get_size_bytes() const { return size_bytes_; }
+
   // Call begin_* before a request is sent, and one of the others after its reply, with the tick
   // that begin_* returned. `data` has range.length_bytes.
   Tick begin_write(ByteRange range, MutableBytes data);
@@ -71,8 +75,10 @@ class VolumeModel {
   absl::Status check_sector(uint64_t sector_index, RegisterHistory& history, Tick start,
                             Bytes sector) const;
 
-  uint64_t size_bytes_;
-  uint64_t volume_tag_;
+  const uint64_t size_bytes_;
+  const uint64_t volume_tag_;
+
+  mutable std::atomic<bool> is_locked_ = false;  // Guards the members below.
   Tick now_;
   std::vector<std::unique_ptr<Page>> pages_;
   std::deque<RegisterHistory> histories_;

@@ -23,11 +23,11 @@ class VolumeModelTest : public ::testing::Test {
  protected:
   StartedWrite begin_write(ByteRange range) {
     Data data(range.length_bytes);
-    const Tick start = model.begin_write(range, data);
+    const Tick start = model->begin_write(range, data);
     return {range, start, std::move(data)};
   }
   void end_write(const StartedWrite& write, WriteOutcome outcome = WriteOutcome::kAcknowledged) {
-    model.end_write(write.range, write.start, outcome);
+    model->end_write(write.range, write.start, outcome);
   }
   Data write_range(ByteRange range, WriteOutcome outcome = WriteOutcome::kAcknowledged) {
     StartedWrite write = begin_write(range);
@@ -36,10 +36,10 @@ class VolumeModelTest : public ::testing::Test {
   }
   // Returns the error message, or an empty string.
   std::string check_read(ByteRange range, const Data& data) {
-    return std::string(model.check_read(range, model.begin_read(range), data).message());
+    return std::string(model->check_read(range, model->begin_read(range), data).message());
   }
 
-  VolumeModel model{make_empty_snapshot(kMiB)};
+  std::optional<VolumeModel> model{std::in_place, make_empty_snapshot(kMiB)};
   const Data zeros = Data(kBlockBytes);
 };
 
@@ -107,10 +107,10 @@ TEST_F(VolumeModelTest, SnapshotKeepsBothOutcomesOfAnUnacknowledgedWrite) {
   const Data overwritten = write_range(kFirstBlock);
   const Data acknowledged = write_range(kFirstBlock);
   const Data unacknowledged = write_range(kFirstBlock, WriteOutcome::kUnknown);
-  const VolumeSnapshot snapshot = model.take_snapshot();
+  const VolumeSnapshot snapshot = model->take_snapshot();
   EXPECT_EQ(snapshot.extents.size(), 1);
   for (const Data& data : {acknowledged, unacknowledged}) {
-    model = VolumeModel(snapshot);
+    model.emplace(snapshot);
     EXPECT_THAT(check_read(kFirstBlock, overwritten), HasSubstr("stale"));
     EXPECT_EQ(check_read(kFirstBlock, data), "");
     EXPECT_THAT(check_read(kFirstBlock, data == acknowledged ? unacknowledged : acknowledged),

@@ -1,5 +1,6 @@
 #include "bench/workload.h"
 
+#include <absl/random/distributions.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -89,7 +90,7 @@ Clock::time_point Workload::get_next_arrival_time(int pending_count) const {
 
 Arrival Workload::take_arrival(Clock::time_point now) {
   const double write_fraction = options_.write_rate / (options_.write_rate + options_.read_rate);
-  const bool is_write = std::bernoulli_distribution(write_fraction)(random_);
+  const bool is_write = absl::Bernoulli(random_, write_fraction);
   const Arrival arrival{.operation = is_write ? Operation::kWrite : Operation::kRead,
                         .range = choose_range(),
                         .intended_time = options_.depth > 0 ? now : next_arrival_time_};
@@ -121,8 +122,8 @@ ByteRange Workload::choose_range() {
 
 void Workload::schedule_next_arrival() {
   if (options_.depth > 0) return;
-  std::exponential_distribution<double> gap_distribution(options_.write_rate + options_.read_rate);
-  next_arrival_time_ = add_seconds(next_arrival_time_, Seconds(gap_distribution(random_)));
+  const Seconds gap(absl::Exponential(random_, options_.write_rate + options_.read_rate));
+  next_arrival_time_ = add_seconds(next_arrival_time_, gap);
 }
 
 }  // namespace remora::bench

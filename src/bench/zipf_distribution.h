@@ -1,6 +1,8 @@
 // Zipf's distribution for any exponent; Abseil's requires one above 1.
 #pragma once
 
+#include <absl/random/uniform_real_distribution.h>
+
 #include <cstdint>
 #include <random>
 
@@ -21,7 +23,7 @@ class ZipfDistribution {
 
   double rank_count_;
   double exponent_;
-  std::uniform_real_distribution<double> area_distribution_;
+  absl::uniform_real_distribution<double> area_distribution_;
 };
 
 }  // namespace remora::bench
