@@ -88,7 +88,7 @@ absl::StatusOr<bool> Connection::probe(Operation operation, Seconds timeout) {
   if (!send(operation, 0, sector, {.callback = record_error, .user_data = &error_number}).ok()) {
     return false;
   }
-  const absl::Status status = poll_while([&] { return !error_number.has_value(); }, timeout);
+  absl::Status status = poll_while([&] { return !error_number.has_value(); }, timeout);
   if (absl::IsDeadlineExceeded(status)) return status;
   return error_number == 0;
 }

@@ -17,9 +17,11 @@
 #define REMORA_CONCATENATE(left, right) REMORA_CONCATENATE_TOKENS(left, right)
 
 // `target` is a declaration or an lvalue; `expression` is an absl::StatusOr.
+// NOLINTBEGIN(bugprone-macro-parentheses)
 #define REMORA_ASSIGN_OR_RETURN(target, expression)                \
   auto REMORA_CONCATENATE(macro_result_, __LINE__) = (expression); \
   if (!REMORA_CONCATENATE(macro_result_, __LINE__).ok()) {         \
     return REMORA_CONCATENATE(macro_result_, __LINE__).status();   \
   }                                                                \
   target = *std::move(REMORA_CONCATENATE(macro_result_, __LINE__))
+// NOLINTEND(bugprone-macro-parentheses)
