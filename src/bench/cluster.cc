@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
 #include "bench/json.h"
-#include "bench/status_macros.h"
 #include "bench/subprocess.h"
 
 namespace remora::bench {

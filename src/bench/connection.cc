@@ -5,7 +5,7 @@
 #include <array>
 
 #include "base/check.h"
-#include "bench/status_macros.h"
+#include "base/status_macros.h"
 
 namespace remora::bench {
 

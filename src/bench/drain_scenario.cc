@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "bench/status_macros.h"
+#include "base/status_macros.h"
 #include "bench/text_report.h"
 
 namespace remora::bench {

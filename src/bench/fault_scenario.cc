@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "bench/status_macros.h"
+#include "base/status_macros.h"
 #include "bench/text_report.h"
 
 namespace remora::bench {

@@ -6,9 +6,9 @@
 #include <filesystem>
 #include <iostream>
 
+#include "base/status_macros.h"
 #include "bench/interrupt.h"
 #include "bench/state_file.h"
-#include "bench/status_macros.h"
 #include "bench/text_report.h"
 
 namespace remora::bench {

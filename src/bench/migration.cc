@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "bench/status_macros.h"
+#include "base/status_macros.h"
 
 namespace remora::bench {
 namespace {

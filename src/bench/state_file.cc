@@ -7,8 +7,8 @@
 #include <fstream>
 #include <limits>
 
+#include "base/status_macros.h"
 #include "bench/json.h"
-#include "bench/status_macros.h"
 
 namespace remora::bench {
 namespace {

@@ -15,7 +15,7 @@
 #include <csignal>
 
 #include "base/check.h"
-#include "bench/status_macros.h"
+#include "base/status_macros.h"
 
 namespace remora::bench {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
 #include "bench/interrupt.h"
-#include "bench/status_macros.h"
 
 namespace remora::bench {
 

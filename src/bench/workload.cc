@@ -7,7 +7,7 @@
 #include <numbers>
 #include <numeric>
 
-#include "bench/status_macros.h"
+#include "base/status_macros.h"
 
 namespace remora::bench {
 namespace {

@@ -1,4 +1,4 @@
-// Early returns for the sequential, blocking code of the scenarios.
+// Early returns for sequential, blocking code such as commands and benchmark scenarios.
 #pragma once
 
 #include <absl/status/status.h>
