@@ -32,7 +32,7 @@ lock, instead of taking disjoint ranges, so that reads are checked across connec
 | Connections | Closed loop, requests/s | Open loop at 150,000 writes/s |
 |---|---|---|
 | 1 | 94,000 | not sustained |
-| 2 | 215,000 | sustained; p50 25 µs, p99 17 ms (one stall, cause not found) |
+| 2 | 215,000 | marginal: p99 of 0.8, 17 and 190 ms in three runs, the last at 142,000/s |
 | 4 | 362,000 | sustained; p50 17 µs, p99 98 µs |
 
 ## Keeping the I/O thread free

@@ -20,14 +20,15 @@ void print_failure(const absl::Status& status) {
 ExitStatus run_invocation(const Invocation& invocation) {
   install_interrupt_handler();
   Session session(invocation.session);
-  absl::Status status = invocation.run_scenario(session);
-  print_failure(status);
+  const absl::Status status = invocation.run_scenario(session);
   const absl::Status release_status = session.release_resources();
-  if (release_status != status) print_failure(release_status);
-  status.Update(release_status);
 
-  const Json report = session.make_report(invocation.scenario_name, status);
+  const Json report =
+      session.make_report(invocation.scenario_name, status.ok() ? release_status : status);
   std::cout << (invocation.is_json ? format_json(report) + '\n' : format_report(report));
+  print_failure(status);
+  if (release_status != status) print_failure(release_status);
+
   const ExitStatus exit_status = get_exit_status(report);
   if (invocation.output_path.empty()) return exit_status;
   const absl::Status output_status = write_json_file(invocation.output_path, report);
