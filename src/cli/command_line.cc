@@ -1,0 +1,291 @@
+#include "cli/command_line.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/config_file.h"
+#include "cli/daemons.h"
+#include "cli/dev_commands.h"
+#include "cli/host_commands.h"
+#include "cli/sizes.h"
+#include "cli/status_macros.h"
+#include "cli/volume_commands.h"
+#include "metadata/names.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Arguments {
+  std::string cluster_directory;
+  bool is_json = false;
+  std::string config_path;
+  VolumeArguments volume;
+  HostArguments host;
+  DevArguments dev;
+  std::function<CommandResult()> run_command;
+};
+
+absl::StatusOr<Duration> parse_seconds(const std::string& text) {
+  double seconds = 0;
+  if (absl::SimpleAtod(text, &seconds)) return convert_seconds(seconds);
+  return absl::InvalidArgumentError("expected a number of seconds, found '" + text + "'");
+}
+
+// CLI11's own conversion would read "010" as octal.
+absl::StatusOr<int> parse_count(const std::string& text) {
+  int count = 0;
+  if (absl::SimpleAtoi(text, &count)) return count;
+  return absl::InvalidArgumentError("expected a whole number, found '" + text + "'");
+}
+
+absl::StatusOr<std::string> parse_volume_name(const std::string& text) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(text));
+  return text;
+}
+
+absl::StatusOr<std::string> parse_host_name(const std::string& text) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_host_name(text));
+  return text;
+}
+
+template <class Value, class Parser>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const char* type_name,
+                               Value& value, Parser parse, const std::string& description) {
+  const auto store_value = [&value, name, parse](const std::string& text) {
+    const auto result = parse(text);
+    if (!result.ok()) throw CLI::ValidationError(name, std::string(result.status().message()));
+    value = *result;
+  };
+  return command.add_option_function<std::string>(name, store_value, description)
+      ->type_name(type_name);
+}
+
+CLI::App& add_command(CLI::App& group, Arguments& arguments, const char* name,
+                      const char* description, const std::function<CommandResult()>& run_command) {
+  CLI::App& command = *group.add_subcommand(name, description);
+  command.callback([&arguments, run_command] { arguments.run_command = run_command; });
+  return command;
+}
+
+absl::StatusOr<fs::path> get_cluster_directory(const Arguments& arguments) {
+  if (!arguments.cluster_directory.empty()) return arguments.cluster_directory;
+  return absl::InvalidArgumentError(
+      "no cluster directory: pass --cluster DIR or set REMORA_CLUSTER");
+}
+
+template <class CommandArguments>
+CommandResult run_client_command(CommandResult (*run)(PlacementClient&, const CommandArguments&),
+                                 const Arguments& arguments,
+                                 const CommandArguments& command_arguments) {
+  REMORA_ASSIGN_OR_RETURN(const fs::path directory, get_cluster_directory(arguments));
+  REMORA_ASSIGN_OR_RETURN(PlacementClient client, PlacementClient::create(directory));
+  return run(client, command_arguments);
+}
+
+void add_volume_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App& group = *app.add_subcommand("volume", "Create, attach, migrate and inspect volumes");
+  VolumeArguments& volume = arguments.volume;
+  const auto add_volume_command = [&](const char* name, auto run,
+                                      const char* description) -> auto& {
+    CLI::App& command = add_command(group, arguments, name, description, [&arguments, run] {
+      return run_client_command(run, arguments, arguments.volume);
+    });
+    add_parsed_option(command, "NAME", "", volume.name, parse_volume_name, "The volume")
+        ->required();
+    return command;
+  };
+  const auto add_host_option = [&](CLI::App& command, const char* name, const char* description) {
+    return add_parsed_option(command, name, "HOST", volume.host, parse_host_name, description);
+  };
+
+  auto& create =
+      add_volume_command("create", create_volume, "Create a thin volume that reads as zeros");
+  add_parsed_option(create, "--size", "SIZE", volume.size_bytes, parse_size,
+                    "Such as 512MiB, 2G or plain bytes")
+      ->required();
+  add_host_option(create, "--host", "Place one copy on this host");
+
+  auto& attach =
+      add_volume_command("attach", attach_volume, "Make a host the owner, and print the NBD URI");
+  add_host_option(attach, "--host", "The new owner")->required();
+  attach.add_flag("--force", volume.is_forced, "Fence the owner if it is another host");
+
+  add_volume_command("detach", detach_volume, "End the attachment")
+      .add_flag("--force", volume.is_forced, "Fence an owner that does not answer");
+
+  auto& prepare = add_volume_command(
+      "prepare-migration", prepare_migration,
+      "Start copying to a host; the first write on its NBD URI completes the switchover");
+  add_host_option(prepare, "--to", "The destination")->required();
+
+  auto& migrate = add_volume_command("migrate", migrate_volume,
+                                     "Complete the switchover, with or without preparation");
+  add_host_option(migrate, "--to", "The destination")->required();
+
+  add_volume_command("abort-migration", abort_migration,
+                     "Return the volume to the source, unless the destination has written");
+  add_volume_command("delete", delete_volume, "Delete a detached volume and free its space");
+  add_volume_command("show", show_volume, "Show the owner, the locality and the copies");
+  add_volume_command("verify", verify_volume,
+                     "Read and compare the stored copies; fail if they differ");
+}
+
+void add_host_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App& group = *app.add_subcommand("host", "List and drain hosts");
+  const auto add_host_command = [&](const char* name, auto run, const char* description) -> auto& {
+    return add_command(group, arguments, name, description, [&arguments, run] {
+      return run_client_command(run, arguments, arguments.host);
+    });
+  };
+  const auto add_name_option = [&](CLI::App& command, const char* description) {
+    return add_parsed_option(command, "HOST", "", arguments.host.name, parse_host_name,
+                             description);
+  };
+
+  add_name_option(add_host_command("list", list_hosts, "Show each host's state and use"),
+                  "List only this host");
+  auto& drain = add_host_command("drain", drain_host,
+                                 "Place nothing new on a host, and move its replicas away");
+  add_name_option(drain, "The host")->required();
+  drain.add_flag("--wait", arguments.host.waits,
+                 "Return when no replica remains; the hypervisor must move the VMs");
+  add_name_option(add_host_command("undrain", undrain_host, "Return a host to service"), "The host")
+      ->required();
+}
+
+void add_dev_options(CLI::App& command, DevOptions& options) {
+  add_parsed_option(command, "--nodes", "N", options.node_count, parse_count,
+                    "Number of hosts, at least 3; required for a new cluster");
+  add_parsed_option(command, "--capacity", "SIZE", options.capacity_bytes, parse_size,
+                    "Each host's capacity, allocated on use (default 64GiB)");
+  add_parsed_option(command, "--copy-rate", "SIZE", options.copy_bytes_per_second, parse_size,
+                    "Each host's limit for background copies, per second");
+  add_parsed_option(command, "--replacement-delay", "SECONDS", options.replacement_delay,
+                    parse_seconds,
+                    "Replace the replicas of a host that is down this long (default 5)");
+  add_parsed_option(command, "--scrub-period", "SECONDS", options.scrub_period, parse_seconds,
+                    "Verify each host's stored data once per period");
+}
+
+void add_dev_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App& group =
+      *app.add_subcommand("dev", "Run a cluster of local processes, and inject faults");
+  const auto add_dev_command = [&](const char* name, auto run, const char* description) -> auto& {
+    return add_command(group, arguments, name, description, [&arguments, run]() -> CommandResult {
+      REMORA_ASSIGN_OR_RETURN(const fs::path directory, get_cluster_directory(arguments));
+      return run(directory, arguments.dev);
+    });
+  };
+  const auto add_process_command = [&](const char* name, auto run, const char* description) {
+    add_dev_command(name, run, description)
+        .add_option("NAME", arguments.dev.names, "host0, host1, ..., placement or etcd")
+        ->type_name("")
+        ->required();
+  };
+
+  add_dev_options(add_dev_command("up", start_cluster,
+                                  "Start a new or stopped cluster, and wait until it is ready"),
+                  arguments.dev.options);
+  add_dev_command("down", stop_cluster, "Stop every process, and keep the data");
+  add_dev_command("status", show_cluster, "List the processes");
+  add_process_command("kill", kill_processes, "Send SIGKILL, and wait for the exit");
+  add_process_command("pause", pause_processes, "Send SIGSTOP");
+  add_process_command("resume", resume_processes, "Send SIGCONT");
+  add_process_command("restart", restart_processes,
+                      "Stop a process if it runs, start it, and wait until it is ready");
+  add_process_command("wipe", wipe_hosts, "Delete a stopped host's data");
+
+  auto& init = add_dev_command("init", initialize_cluster,
+                               "Create certificates and configuration files, and start nothing");
+  add_dev_options(init, arguments.dev.options);
+  init.add_option("--address", arguments.dev.options.addresses,
+                  "A process's listen address; repeat for each that is not on loopback")
+      ->type_name("NAME=IP:PORT");
+}
+
+void add_daemon_commands(CLI::App& app, Arguments& arguments) {
+  const auto add_daemon_command = [&](const char* name, auto run, const char* description) {
+    add_command(app, arguments, name, description,
+                [&arguments, run]() -> CommandResult {
+                  REMORA_RETURN_IF_ERROR(run(arguments.config_path));
+                  return Output{.json = Json::object()};
+                })
+        .add_option("--config", arguments.config_path, "TOML configuration file")
+        ->type_name("FILE")
+        ->required();
+  };
+  add_daemon_command("node", run_node, "Run a host's daemon in the foreground");
+  add_daemon_command("placement", run_placement, "Run the placement service in the foreground");
+}
+
+// Commands use the throwing overloads of std::filesystem, whose errors name the path and the cause.
+CommandResult run_given_command(const Arguments& arguments) {
+  try {
+    return arguments.run_command();
+  } catch (const fs::filesystem_error& error) {
+    return absl::UnknownError(error.what());
+  }
+}
+
+// Returns the innermost command that was given, and the words that select it.
+std::pair<const CLI::App*, std::string> find_given_command(const CLI::App& app) {
+  const CLI::App* command = &app;
+  std::string words = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    words += " " + command->get_name();
+  }
+  return {command, words};
+}
+
+int print_usage_error(const CLI::App& app, const std::string& cause) {
+  print_diagnostic(
+      fmt::format("remora: {}\nRun `{} --help` for usage.", cause, find_given_command(app).second));
+  return kUsageExitCode;
+}
+
+std::string describe_missing_command(const CLI::App& app) {
+  std::vector<std::string> names;
+  for (const CLI::App* command : find_given_command(app).first->get_subcommands({})) {
+    names.push_back(command->get_name());
+  }
+  return "expected a command: " + absl::StrJoin(names, ", ");
+}
+
+}  // namespace
+
+std::variant<Invocation, int> parse_command_line(int argument_count, const char* const* arguments) {
+  const auto values = std::make_shared<Arguments>();
+  CLI::App app("A replicated block store whose data follows each VM to its host.", "remora");
+  app.set_version_flag("--version", "remora " REMORA_VERSION);
+  app.add_option("--cluster", values->cluster_directory, "The cluster's directory")
+      ->type_name("DIR")
+      ->envname("REMORA_CLUSTER");
+  app.add_flag("--json", values->is_json, "Print one JSON value on stdout");
+  // Commands inherit these three settings. Fallthrough passes the two options above to `app`.
+  app.fallthrough()->require_subcommand(0, 1);
+  app.footer("Every command accepts --cluster DIR (default: $REMORA_CLUSTER) and --json.");
+  app.get_formatter()->column_width(32);
+  add_volume_commands(app, *values);
+  add_host_commands(app, *values);
+  add_dev_commands(app, *values);
+  add_daemon_commands(app, *values);
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return print_usage_error(app, error.what());
+  }
+  if (!values->run_command) return print_usage_error(app, describe_missing_command(app));
+  return Invocation{[values] { return run_given_command(*values); }, values->is_json};
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,101 @@
+#include "cli/config.h"
+
+#include <fmt/core.h>
+#include <sys/un.h>
+
+#include "cli/addresses.h"
+#include "cli/config_file.h"
+#include "cli/sizes.h"
+#include "cli/status_macros.h"
+#include "metadata/names.h"
+
+namespace remora::cli {
+namespace {
+
+using enum ConfigFile::Presence;
+
+// Twice what the store reserves for itself on a small disk.
+constexpr uint64_t kMinCapacityBytes = 32 * kMiB;
+constexpr size_t kMaxSocketDirectoryBytes =
+    sizeof(sockaddr_un::sun_path) - sizeof("/0123456789abcdef.sock");
+
+absl::Status validate_log_level(const std::string& level) {
+  if (level == "debug" || level == "info" || level == "warning" || level == "error") {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError("expected debug, info, warning or error, found '" + level +
+                                    "'");
+}
+
+absl::Status validate_domain(const std::string& domain) {
+  return domain.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
+}
+
+void read_tls_files(ConfigFile& file, TlsFiles& tls) {
+  file.read_path("ca_file", tls.ca_path);
+  file.read_path("certificate_file", tls.certificate_path);
+  file.read_path("key_file", tls.key_path);
+}
+
+void read_daemon_config(ConfigFile& file, DaemonConfig& config) {
+  file.read_strings("etcd_endpoints", config.etcd_endpoints, validate_etcd_endpoint);
+  read_tls_files(file, config.tls);
+  file.read_string("log_level", kOptional, config.log_level, validate_log_level);
+}
+
+}  // namespace
+
+absl::StatusOr<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  ClientConfig config;
+  ConfigFile file(path);
+  file.read_strings("placement_endpoints", config.placement_endpoints, validate_endpoint);
+  read_tls_files(file, config.tls);
+  REMORA_RETURN_IF_ERROR(file.finish());
+  return config;
+}
+
+absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
+  NodeConfig config;
+  ConfigFile file(path);
+  file.read_string("name", kRequired, config.node.host_name, metadata::validate_host_name);
+  file.read_string("domain", kRequired, config.node.domain, validate_domain);
+  file.read_string("listen_address", kRequired, config.node.listen_address,
+                   validate_listen_address);
+  file.read_path("data_directory", config.data_directory);
+  file.read_size("capacity", kRequired, config.capacity_bytes, validate_capacity);
+  file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
+  file.read_size("copy_rate_busy", kOptional, config.node.copy_bytes_per_second_busy);
+  file.read_size("copy_rate_idle", kOptional, config.node.copy_bytes_per_second_idle);
+  file.read_size("map_cache", kOptional, config.store.map_cache_bytes);
+  file.read_seconds("scrub_period_seconds", config.store.scrub_period);
+  read_daemon_config(file, config.daemon);
+  REMORA_RETURN_IF_ERROR(file.finish());
+  config.store.host_name = config.node.host_name;
+  return config;
+}
+
+absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path) {
+  PlacementConfig config;
+  ConfigFile file(path);
+  file.read_string("listen_address", kRequired, config.placement.listen_address, validate_endpoint);
+  file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
+  read_daemon_config(file, config.daemon);
+  REMORA_RETURN_IF_ERROR(file.finish());
+  return config;
+}
+
+absl::Status validate_capacity(uint64_t capacity_bytes) {
+  if (capacity_bytes >= kMinCapacityBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("a capacity of {} is below the minimum of {}",
+                                                format_exact_size(capacity_bytes),
+                                                format_exact_size(kMinCapacityBytes)));
+}
+
+absl::Status validate_socket_directory(const std::string& directory) {
+  if (directory.size() <= kMaxSocketDirectoryBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} has {} bytes, but the limit of Unix socket paths leaves at most {}",
+                  directory, directory.size(), kMaxSocketDirectoryBytes));
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,56 @@
+// The configuration files of clients and daemons. docs/cli.md lists their keys.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "node/node.h"
+#include "placement/placement_service.h"
+#include "reactor/certificates.h"
+#include "store/store_options.h"
+
+namespace remora::cli {
+
+// The file in a cluster directory that clients read.
+inline constexpr const char* kClientConfigName = "client.toml";
+// The name in the placement service's certificate.
+inline constexpr const char* kPlacementName = "placement";
+
+struct ClientConfig {
+  std::vector<std::string> placement_endpoints;
+  TlsFiles tls;
+};
+
+struct DaemonConfig {
+  std::vector<std::string> etcd_endpoints;
+  TlsFiles tls;
+  std::string log_level = "info";
+};
+
+struct NodeConfig {
+  DaemonConfig daemon;
+  NodeOptions node;
+  StoreOptions store;
+  std::string data_directory;
+  uint64_t capacity_bytes = 0;
+  std::string socket_directory;
+};
+
+struct PlacementConfig {
+  DaemonConfig daemon;
+  PlacementOptions placement;
+};
+
+// Paths in the results are absolute. Errors name the file, the line and the expected form.
+absl::StatusOr<ClientConfig> load_client_config(const std::filesystem::path& path);
+absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path);
+absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path);
+
+absl::Status validate_capacity(uint64_t capacity_bytes);
+// Fails if the path of an attachment's socket in `directory` would not fit in a sockaddr_un.
+absl::Status validate_socket_directory(const std::string& directory);
+
+}  // namespace remora::cli

@@ -1,0 +1,182 @@
+#include "cli/config_file.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "cli/files.h"
+#include "cli/sizes.h"
+#include "cli/status_macros.h"
+
+namespace remora::cli {
+namespace {
+
+absl::Status make_type_error(const toml::node& node, std::string_view expected) {
+  std::ostringstream type;
+  type << node.type();
+  return absl::InvalidArgumentError(fmt::format("expected {}, found {}", expected, type.str()));
+}
+
+absl::StatusOr<std::string> convert_string(const toml::node& node,
+                                           const ConfigFile::Validator& validate) {
+  const auto text = node.value_exact<std::string>();
+  if (!text) return make_type_error(node, "a quoted string");
+  if (validate) REMORA_RETURN_IF_ERROR(validate(*text));
+  return *text;
+}
+
+absl::StatusOr<uint64_t> convert_size(const toml::node& node) {
+  if (const auto count = node.value_exact<int64_t>()) return parse_size(std::to_string(*count));
+  if (const auto text = node.value_exact<std::string>()) return parse_size(*text);
+  return make_type_error(node, "a size such as \"2GiB\" or a whole number of bytes");
+}
+
+absl::Status validate_path(const std::string& path) {
+  if (!path.empty() && path.find('\0') == std::string::npos) return absl::OkStatus();
+  return absl::InvalidArgumentError("expected a non-empty path without NUL characters");
+}
+
+}  // namespace
+
+class ConfigFile::Document {
+ public:
+  explicit Document(const std::filesystem::path& path) : path_(path) {
+    const absl::StatusOr<std::string> text = read_file(path);
+    if (!text.ok()) {
+      error_ = text.status();
+      return;
+    }
+    try {
+      table_ = toml::parse(*text);
+    } catch (const toml::parse_error& error) {
+      error_ = make_error(error.source(), error.description());
+    }
+  }
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+  template <class Value, class Converter>
+  void read_value(const std::string& key, Presence presence, Value& value, Converter convert) {
+    known_keys_.push_back(key);
+    const toml::node* node = table_.get(key);
+    if (node == nullptr) {
+      if (presence == Presence::kRequired) missing_keys_.push_back(key);
+      return;
+    }
+    absl::StatusOr<Value> result = convert(*node);
+    if (result.ok()) {
+      value = *std::move(result);
+    } else {
+      error_.Update(
+          make_error(node->source(), key + ": " + std::string(result.status().message())));
+    }
+  }
+
+  absl::Status finish() const {
+    if (!error_.ok()) return error_;
+    for (const auto& [key, node] : table_) {
+      if (std::ranges::find(known_keys_, key.str()) != known_keys_.end()) continue;
+      return make_error(key.source(), fmt::format("unknown key '{}'; expected one of: {}",
+                                                  key.str(), absl::StrJoin(known_keys_, ", ")));
+    }
+    if (missing_keys_.empty()) return absl::OkStatus();
+    return absl::InvalidArgumentError(fmt::format("{}: missing required keys: {}", path_.string(),
+                                                  absl::StrJoin(missing_keys_, ", ")));
+  }
+
+ private:
+  absl::Status make_error(const toml::source_region& source, std::string_view cause) const {
+    return absl::InvalidArgumentError(
+        fmt::format("{}:{}: {}", path_.string(), source.begin.line, cause));
+  }
+
+  std::filesystem::path path_;
+  toml::table table_;
+  std::vector<std::string> known_keys_;
+  std::vector<std::string> missing_keys_;
+  absl::Status error_;
+};
+
+ConfigFile::ConfigFile(const std::filesystem::path& path)
+    : document_(std::make_unique<Document>(path)) {}
+
+ConfigFile::~ConfigFile() = default;
+
+void ConfigFile::read_string(const std::string& key, Presence presence, std::string& value,
+                             const Validator& validate) {
+  document_->read_value(key, presence, value,
+                        [&](const toml::node& node) { return convert_string(node, validate); });
+}
+
+void ConfigFile::read_strings(const std::string& key, std::vector<std::string>& value,
+                              const Validator& validate) {
+  using Result = absl::StatusOr<std::vector<std::string>>;
+  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) -> Result {
+    const toml::array* array = node.as_array();
+    if (array == nullptr) return make_type_error(node, R"(an array such as ["a", "b"])");
+    if (array->empty()) return absl::InvalidArgumentError("expected at least one element");
+    std::vector<std::string> strings;
+    for (const toml::node& element : *array) {
+      REMORA_ASSIGN_OR_RETURN(strings.emplace_back(), convert_string(element, validate));
+    }
+    return strings;
+  });
+}
+
+void ConfigFile::read_path(const std::string& key, std::string& value, const Validator& validate) {
+  using Result = absl::StatusOr<std::string>;
+  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) -> Result {
+    REMORA_ASSIGN_OR_RETURN(const std::string path, convert_string(node, validate_path));
+    // Only the directory is resolved: a symbolic link in `path` may be there to keep it short.
+    const auto directory = std::filesystem::absolute(document_->get_path()).parent_path();
+    std::string resolved = (std::filesystem::canonical(directory) / path).lexically_normal();
+    if (validate) REMORA_RETURN_IF_ERROR(validate(resolved));
+    return resolved;
+  });
+}
+
+void ConfigFile::read_count(const std::string& key, int& value) {
+  using Result = absl::StatusOr<int>;
+  document_->read_value(key, Presence::kRequired, value, [](const toml::node& node) -> Result {
+    if (!node.is_integer()) return make_type_error(node, "a whole number");
+    const int count = node.value_or(0);
+    if (count <= 0) return absl::InvalidArgumentError("expected a positive 32-bit number");
+    return count;
+  });
+}
+
+void ConfigFile::read_size(const std::string& key, Presence presence, uint64_t& value,
+                           const SizeValidator& validate) {
+  using Result = absl::StatusOr<uint64_t>;
+  document_->read_value(key, presence, value, [&](const toml::node& node) -> Result {
+    REMORA_ASSIGN_OR_RETURN(const uint64_t size_bytes, convert_size(node));
+    if (size_bytes == 0) return absl::InvalidArgumentError("expected a size above zero");
+    if (validate) REMORA_RETURN_IF_ERROR(validate(size_bytes));
+    return size_bytes;
+  });
+}
+
+void ConfigFile::read_seconds(const std::string& key, Duration& value) {
+  using Result = absl::StatusOr<Duration>;
+  document_->read_value(key, Presence::kOptional, value, [](const toml::node& node) -> Result {
+    if (!node.is_number()) return make_type_error(node, "an unquoted number of seconds");
+    return convert_seconds(node.value_or(0.0));
+  });
+}
+
+absl::Status ConfigFile::finish() const { return document_->finish(); }
+
+absl::StatusOr<Duration> convert_seconds(double seconds) {
+  const std::chrono::duration<double> duration(seconds);
+  // A NaN fails the first comparison.
+  if (seconds > 0 && duration >= 1ms && duration <= std::chrono::years(10)) {
+    return std::chrono::round<Duration>(duration);
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("expected seconds between 0.001 and 10 years, found {}", seconds));
+}
+
+}  // namespace remora::cli

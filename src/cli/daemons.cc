@@ -1,0 +1,130 @@
+#include "cli/daemons.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "cli/config.h"
+#include "cli/readiness.h"
+#include "cli/status_macros.h"
+#include "etcd/etcd_store.h"
+#include "frontend/nbd/nbd_exporter.h"
+#include "reactor/file_disk.h"
+#include "reactor/tls_network.h"
+#include "store/rocksdb_store.h"
+
+namespace remora::cli {
+namespace {
+
+// While it exists, SIGTERM and SIGINT stop `reactor`. Afterwards they end the process at once.
+class TerminationHandler {
+ public:
+  explicit TerminationHandler(Reactor& reactor) {
+    stopped_reactor = &reactor;
+    set_handler([](int /*signal_number*/) { stopped_reactor.load()->stop(); });
+  }
+  TerminationHandler(const TerminationHandler&) = delete;
+  TerminationHandler& operator=(const TerminationHandler&) = delete;
+  ~TerminationHandler() { set_handler(SIG_DFL); }
+
+ private:
+  static void set_handler(void (*handler)(int)) {
+    for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, handler);
+  }
+
+  static inline std::atomic<Reactor*> stopped_reactor;
+};
+
+// What every daemon has. Objects that use it are destroyed first.
+class Daemon {
+ public:
+  static absl::StatusOr<std::unique_ptr<Daemon>> create(const std::string& name,
+                                                        const DaemonConfig& config,
+                                                        ReactorOptions reactor_options) {
+    // Both conditions are handled as errors of the write that caused them.
+    for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
+    spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+    spdlog::set_level(spdlog::level::from_str(config.log_level));
+    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
+    spdlog::info("starting remora {} with pid {}", REMORA_VERSION, getpid());
+
+    REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(reactor_options));
+    auto daemon = std::make_unique<Daemon>(std::move(reactor));
+    REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls));
+    daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.tls);
+    return daemon;
+  }
+
+  explicit Daemon(std::unique_ptr<Reactor> reactor)
+      : reactor_(std::move(reactor)), termination_handler_(*reactor_) {}
+
+  Reactor& get_reactor() { return *reactor_; }
+  Network& get_network() { return *network_; }
+  KeyValueStore& get_etcd() { return *etcd_; }
+
+  // Reports readiness if `status` is OK. Otherwise run() returns it.
+  void finish_start(absl::Status status) {
+    if (status.ok()) {
+      spdlog::info("ready");
+      status = notify_readiness();
+    }
+    start_status_ = status;
+    if (!status.ok()) reactor_->stop();
+  }
+
+  absl::Status run() {
+    reactor_->run();
+    if (start_status_.ok()) spdlog::info("stopping on a signal");
+    return start_status_;
+  }
+
+ private:
+  std::unique_ptr<Reactor> reactor_;
+  TerminationHandler termination_handler_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<KeyValueStore> etcd_;
+  absl::Status start_status_;
+};
+
+}  // namespace
+
+absl::Status run_node(const std::filesystem::path& config_path) {
+  REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon,
+                          Daemon::create(config.node.host_name, config.daemon, {}));
+  Reactor& reactor = daemon->get_reactor();
+  std::filesystem::create_directories(config.data_directory);
+  std::filesystem::create_directories(config.socket_directory);
+  const auto exporter =
+      create_nbd_exporter(reactor, daemon->get_network(), config.socket_directory);
+  REMORA_ASSIGN_OR_RETURN(const auto disk,
+                          open_disk(reactor, config.data_directory + "/log",
+                                    config.capacity_bytes / kBlockBytes * kBlockBytes));
+
+  std::unique_ptr<Store> store;
+  std::unique_ptr<Node> node;
+  const auto start_node = [&](const absl::Status& store_status) {
+    if (!store_status.ok()) return daemon->finish_start(store_status);
+    node = std::make_unique<Node>(reactor, daemon->get_network(), daemon->get_etcd(), *store,
+                                  *exporter, config.node);
+    node->start([&](const absl::Status& status) { daemon->finish_start(status); });
+  };
+  const auto post = [&](Callback<void()> callback) { reactor.post(std::move(callback)); };
+  REMORA_ASSIGN_OR_RETURN(store, open_rocksdb_store(reactor, *disk, config.data_directory + "/map",
+                                                    post, config.store, start_node));
+  return daemon->run();
+}
+
+absl::Status run_placement(const std::filesystem::path& config_path) {
+  REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon,
+                                                            {.poll_duration = Duration::zero()}));
+  PlacementService service(daemon->get_reactor(), daemon->get_network(), daemon->get_etcd(),
+                           config.placement);
+  daemon->finish_start(service.start());
+  return daemon->run();
+}
+
+}  // namespace remora::cli

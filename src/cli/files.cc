@@ -1,0 +1,70 @@
+#include "cli/files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+
+#include "cli/status_macros.h"
+#include "reactor/durable_file.h"
+#include "reactor/system_error.h"
+
+namespace remora::cli {
+
+absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open()) return make_errno_status("cannot open {}", path.string());
+  return file;
+}
+
+absl::StatusOr<std::string> read_file(const std::filesystem::path& path, uint64_t offset_bytes) {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  std::string content;
+  std::array<char, 4096> buffer;
+  while (true) {
+    const ssize_t size_bytes =
+        pread(file.get(), buffer.data(), buffer.size(), offset_bytes + content.size());
+    if (size_bytes < 0) return make_errno_status("cannot read {}", path.string());
+    if (size_bytes == 0) return content;
+    content.append(buffer.data(), size_bytes);
+  }
+}
+
+absl::Status create_file(const std::filesystem::path& path, const std::string& content) {
+  std::filesystem::create_directories(path.parent_path());
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  for (std::string_view remaining = content; !remaining.empty();) {
+    const ssize_t size_bytes = write(file.get(), remaining.data(), remaining.size());
+    if (size_bytes < 0) return make_errno_status("cannot write {}", path.string());
+    remaining.remove_prefix(size_bytes);
+  }
+  return sync_file_and_directory(file, path);
+}
+
+absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path) {
+  REMORA_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
+  if (flock(file.get(), LOCK_EX) != 0) {
+    return make_errno_status("cannot lock {}", path.string());
+  }
+  return file;
+}
+
+absl::Status create_private_directory(const std::filesystem::path& path) {
+  struct stat attributes{};
+  if ((mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
+      lstat(path.c_str(), &attributes) != 0) {
+    return make_errno_status("cannot create {}", path.string());
+  }
+  if (!S_ISDIR(attributes.st_mode) || (attributes.st_mode & ACCESSPERMS) != S_IRWXU ||
+      attributes.st_uid != geteuid()) {
+    return absl::PermissionDeniedError(fmt::format(
+        "{} exists, and is not a directory of uid {} with mode 0700", path.string(), geteuid()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,29 @@
+// Blocking access to small files. Errors name the path.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <string>
+
+#include "reactor/file_descriptor.h"
+
+namespace remora::cli {
+
+// open() with O_CLOEXEC added to `flags`, and mode 0600.
+absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
+
+// Returns the content from `offset_bytes` to the end.
+absl::StatusOr<std::string> read_file(const std::filesystem::path& path, uint64_t offset_bytes = 0);
+
+// Creates the file, and its directory if needed. The content is durable on return.
+absl::Status create_file(const std::filesystem::path& path, const std::string& content);
+
+// Waits for an exclusive flock() on an existing file or directory. The descriptor holds it.
+absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path);
+
+// Creates a directory with mode 0700. An existing one must belong to this user with that mode, so
+// the parent may be writable by others.
+absl::Status create_private_directory(const std::filesystem::path& path);
+
+}  // namespace remora::cli

@@ -1,0 +1,31 @@
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include "cli/command_line.h"
+
+namespace remora::cli {
+namespace {
+
+// The default soft limit of 1024 is below a host's connection count in a large cluster.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_main(int argument_count, const char* const* arguments) {
+  umask(S_IRWXG | S_IRWXO);
+  raise_descriptor_limit();
+  const std::variant<Invocation, int> parsed = parse_command_line(argument_count, arguments);
+  if (const int* exit_code = std::get_if<int>(&parsed)) return *exit_code;
+  const auto& invocation = std::get<Invocation>(parsed);
+  return print_result(invocation.run_command(), invocation.is_json);
+}
+
+}  // namespace
+}  // namespace remora::cli
+
+int main(int argument_count, char** arguments) {
+  return remora::cli::run_main(argument_count, arguments);
+}

@@ -1,0 +1,37 @@
+// What a command prints.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace remora::cli {
+
+using Json = nlohmann::ordered_json;
+
+struct Output {
+  Json json;         // For --json.
+  std::string text;  // For people. Every line ends with a newline.
+  // Not OK if the command has a result to print and must fail nonetheless.
+  absl::Status status = absl::OkStatus();
+};
+
+using CommandResult = absl::StatusOr<Output>;
+using Table = std::vector<std::vector<std::string>>;
+
+// Returns null for an empty string.
+Json make_string_or_null(const std::string& text);
+
+// Aligns the columns on the left, two spaces apart. No line has trailing spaces.
+std::string format_table(const Table& rows);
+
+// Prints the output to stdout and any error to stderr. Returns the exit code.
+int print_result(const CommandResult& result, bool is_json);
+
+// These print a line to stderr.
+void print_diagnostic(const std::string& message);
+void print_error(const absl::Status& status);
+
+}  // namespace remora::cli

@@ -1,0 +1,87 @@
+// Blocking calls to the placement service's leader.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/admin.pb.h"
+#include "reactor/reactor.h"
+#include "rpc/channel.h"
+
+namespace remora::cli {
+
+class PlacementClient {
+ public:
+  // Longer than an election.
+  static constexpr Duration kRetryPeriod = 5s;
+  // Longer than the service's own timeouts, whose errors are more specific.
+  static constexpr Duration kCallTimeout = 120s;
+
+  // Reads client.toml in `cluster_directory`. Does not connect yet.
+  static absl::StatusOr<PlacementClient> create(const std::filesystem::path& cluster_directory,
+                                                Duration retry_period = kRetryPeriod);
+
+  // While the call fails with kUnavailable, resends it to each endpoint in turn: at least once to
+  // each, and until the retry period has passed.
+  template <class Request, class Response>
+  absl::StatusOr<Response> call_idempotent(const rpc::Method<Request, Response>& method,
+                                           const Request& request,
+                                           Duration timeout = kCallTimeout) {
+    absl::StatusOr<Response> response;
+    const absl::Status status = retry_while_unavailable([&] {
+      response = call_current_endpoint(method, request, timeout);
+      return response.status();
+    });
+    if (!status.ok()) return status;
+    return response;
+  }
+
+  // Sends `request` at most once. A lost connection does not tell whether a request was applied, so
+  // the leader is found beforehand, with a read-only call.
+  template <class Request, class Response>
+  absl::StatusOr<Response> call_once(const rpc::Method<Request, Response>& method,
+                                     const Request& request) {
+    if (const auto hosts = list_hosts(); !hosts.ok()) return hosts.status();
+    absl::StatusOr<Response> response = call_current_endpoint(method, request, kCallTimeout);
+    if (!response.ok()) return annotate_unknown_outcome(response.status());
+    return response;
+  }
+
+  // Lists all hosts if `host` is empty.
+  absl::StatusOr<proto::ListHostsResponse> list_hosts(const std::string& host = "");
+
+ private:
+  struct Endpoint {
+    std::string address;
+    std::unique_ptr<rpc::Channel> channel;
+  };
+
+  PlacementClient() = default;
+
+  template <class Request, class Response>
+  absl::StatusOr<Response> call_current_endpoint(const rpc::Method<Request, Response>& method,
+                                                 const Request& request, Duration timeout) {
+    absl::StatusOr<Response> response;
+    endpoints_[current_index_].channel->call(method, request, timeout,
+                                             [&](absl::StatusOr<Response> reply) {
+                                               response = std::move(reply);
+                                               reactor_->stop();
+                                             });
+    reactor_->run();
+    return response;
+  }
+
+  absl::Status retry_while_unavailable(const std::function<absl::Status()>& attempt);
+  static absl::Status annotate_unknown_outcome(const absl::Status& status);
+
+  std::unique_ptr<Reactor> reactor_;
+  std::unique_ptr<Network> network_;
+  std::vector<Endpoint> endpoints_;
+  size_t current_index_ = 0;
+  Duration retry_period_{};
+};
+
+}  // namespace remora::cli

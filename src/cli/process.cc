@@ -1,0 +1,221 @@
+#include "cli/process.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+#include <span>
+
+#include "cli/files.h"
+#include "cli/readiness.h"
+#include "cli/status_macros.h"
+#include "reactor/system_error.h"
+
+namespace remora::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Only a process in uninterruptible sleep delays SIGKILL or SIGSTOP.
+constexpr Duration kSignalTimeout = 60s;
+constexpr size_t kQuotedLogLineCount = 10;
+// The lowest descriptor above stdin, stdout and stderr.
+constexpr int kLockDescriptor = 3;
+constexpr struct flock kWholeFileLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+
+// Returns zero if nobody holds the lock.
+absl::StatusOr<pid_t> get_lock_holder(const std::filesystem::path& lock_path) {
+  const absl::StatusOr<FileDescriptor> file = open_file(lock_path, O_RDONLY);
+  if (absl::IsNotFound(file.status())) return 0;
+  REMORA_RETURN_IF_ERROR(file.status());
+  struct flock lock = kWholeFileLock;
+  if (fcntl(file->get(), F_GETLK, &lock) != 0) {
+    return make_errno_status("cannot query the lock on {}", lock_path.string());
+  }
+  if (lock.l_type == F_UNLCK) return 0;
+  if (lock.l_pid > 0) return lock.l_pid;
+  return absl::FailedPreconditionError(lock_path.string() +
+                                       " is locked by a process in another pid namespace");
+}
+
+// glibc 2.36 declares its wrapper without C linkage.
+absl::StatusOr<Process> open_process(pid_t pid) {
+  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  if (!pidfd.is_open()) return make_errno_status("cannot open pid {}", pid);
+  return Process(pid, std::move(pidfd));
+}
+
+// Returns false after `timeout`.
+bool wait_until_readable(std::span<pollfd> descriptors, Duration timeout) {
+  const int timeout_ms = static_cast<int>(std::max(timeout, Duration::zero()) / 1ms);
+  return TEMP_FAILURE_RETRY(poll(descriptors.data(), descriptors.size(), timeout_ms)) > 0;
+}
+
+std::vector<std::string> make_environment(const std::string& notification_address) {
+  const std::string prefix = std::string(kNotificationVariable) + "=";
+  std::vector<std::string> environment{prefix + notification_address};
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    // etcd refuses to start if one of its variables conflicts with its configuration.
+    const std::string_view variable = *entry;
+    if (!variable.starts_with(prefix) && !variable.starts_with("ETCD_")) {
+      environment.emplace_back(variable);
+    }
+  }
+  return environment;
+}
+
+std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// This function and the next run between fork() and exec(), so they are async-signal-safe.
+[[noreturn]] void exit_with_error(const char* action, const char* object) {
+  for (const char* text : {action, object, ": ", strerrordesc_np(errno), "\n"}) {
+    if (write(STDERR_FILENO, text, strlen(text)) < 0) break;
+  }
+  _exit(EXIT_FAILURE);
+}
+
+[[noreturn]] void execute_child(const LaunchOptions& options, int log_descriptor,
+                                char* const* arguments, char* const* environment) {
+  setsid();
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  dup2(log_descriptor, STDOUT_FILENO);
+  dup2(log_descriptor, STDERR_FILENO);
+  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  close_range(kLockDescriptor, ~0U, 0);
+  if (open(options.lock_path.c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR) != kLockDescriptor ||
+      fcntl(kLockDescriptor, F_SETLK, &kWholeFileLock) != 0) {
+    exit_with_error("cannot lock ", options.lock_path.c_str());
+  }
+  if (chdir(options.working_directory.c_str()) != 0) {
+    exit_with_error("cannot enter ", options.working_directory.c_str());
+  }
+  execvpe(arguments[0], arguments, environment);
+  exit_with_error("cannot run ", arguments[0]);
+}
+
+}  // namespace
+
+absl::StatusOr<std::optional<Process>> Process::find(const std::filesystem::path& lock_path) {
+  REMORA_ASSIGN_OR_RETURN(pid_t pid, get_lock_holder(lock_path));
+  while (pid != 0) {
+    absl::StatusOr<Process> process = open_process(pid);
+    // The pidfd refers to the holder only if that pid still holds the lock afterwards.
+    const pid_t opened_pid = pid;
+    REMORA_ASSIGN_OR_RETURN(pid, get_lock_holder(lock_path));
+    if (pid == opened_pid) return process;
+  }
+  return std::nullopt;
+}
+
+bool Process::is_paused() const {
+  const absl::StatusOr<std::string> status = read_file(fmt::format("/proc/{}/status", pid_));
+  return status.ok() && status->find("\nState:\tT") != std::string::npos;
+}
+
+absl::Status Process::send_signal(int signal_number) const {
+  if (syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0) == 0 ||
+      errno == ESRCH) {
+    return absl::OkStatus();
+  }
+  return make_errno_status("cannot send signal {} to pid {}", signal_number, pid_);
+}
+
+bool Process::wait_for_exit(Duration timeout) const {
+  std::array descriptors{pollfd{.fd = pidfd_.get(), .events = POLLIN}};
+  return wait_until_readable(descriptors, timeout);
+}
+
+absl::Status Process::pause() const {
+  REMORA_RETURN_IF_ERROR(send_signal(SIGSTOP));
+  for (const auto deadline = Clock::now() + kSignalTimeout; !is_paused();) {
+    if (wait_for_exit(1ms) || Clock::now() > deadline) {
+      return absl::AbortedError(fmt::format("pid {} did not stop after SIGSTOP", pid_));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Process::kill() const {
+  REMORA_RETURN_IF_ERROR(send_signal(SIGKILL));
+  if (wait_for_exit(kSignalTimeout)) return absl::OkStatus();
+  return absl::DeadlineExceededError(
+      fmt::format("pid {} still exists {} s after SIGKILL", pid_, kSignalTimeout / 1s));
+}
+
+absl::Status terminate_processes(const std::vector<Process>& processes, Duration grace_period) {
+  absl::Status status;
+  for (const Process& process : processes) {
+    status.Update(process.send_signal(SIGTERM));
+    status.Update(process.send_signal(SIGCONT));
+  }
+  const auto deadline = Clock::now() + grace_period;
+  for (const Process& process : processes) {
+    if (!process.wait_for_exit(deadline - Clock::now())) status.Update(process.kill());
+  }
+  return status;
+}
+
+absl::StatusOr<LaunchedProcess> LaunchedProcess::launch(const LaunchOptions& options) {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor log,
+                          open_file(options.log_path, O_WRONLY | O_CREAT | O_APPEND));
+  const uint64_t log_offset_bytes = std::filesystem::file_size(options.log_path);
+  REMORA_ASSIGN_OR_RETURN(NotificationSocket notification, create_notification_socket());
+  const std::vector<std::string> environment = make_environment(notification.address);
+  const std::vector<char*> environment_pointers = make_pointer_array(environment);
+  const std::vector<char*> argument_pointers = make_pointer_array(options.arguments);
+
+  const pid_t pid = fork();
+  if (pid < 0) return make_errno_status("cannot fork");
+  if (pid == 0) {
+    execute_child(options, log.get(), argument_pointers.data(), environment_pointers.data());
+  }
+  REMORA_ASSIGN_OR_RETURN(Process process, open_process(pid));
+  return LaunchedProcess(std::move(process), std::move(notification.descriptor), options.log_path,
+                         log_offset_bytes);
+}
+
+LaunchedProcess::LaunchedProcess(Process process, FileDescriptor notification_socket,
+                                 std::filesystem::path log_path, uint64_t log_offset_bytes)
+    : process_(std::move(process)),
+      notification_socket_(std::move(notification_socket)),
+      log_path_(std::move(log_path)),
+      log_offset_bytes_(log_offset_bytes) {}
+
+absl::Status LaunchedProcess::wait_until_ready(Duration timeout) const {
+  std::array descriptors{pollfd{.fd = process_.get_pidfd(), .events = POLLIN},
+                         pollfd{.fd = notification_socket_.get(), .events = POLLIN}};
+  if (!wait_until_readable(descriptors, timeout)) {
+    return absl::DeadlineExceededError(
+        fmt::format("is not ready after {} s{}", timeout / 1s, quote_log()));
+  }
+  if (descriptors[0].revents != 0) return absl::AbortedError("exited at start-up" + quote_log());
+  return absl::OkStatus();
+}
+
+std::string LaunchedProcess::quote_log() const {
+  const std::string text = read_file(log_path_, log_offset_bytes_).value_or("");
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
+  if (lines.empty()) return "; it wrote nothing to " + log_path_.string();
+  const auto last_lines = std::span(lines).last(std::min(lines.size(), kQuotedLogLineCount));
+  return fmt::format("; {} ends with:\n  {}", log_path_.string(),
+                     absl::StrJoin(last_lines, "\n  "));
+}
+
+}  // namespace remora::cli
