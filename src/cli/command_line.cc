@@ -7,12 +7,12 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "base/status_macros.h"
 #include "cli/config_file.h"
 #include "cli/daemons.h"
 #include "cli/dev_commands.h"
 #include "cli/host_commands.h"
 #include "cli/sizes.h"
-#include "cli/status_macros.h"
 #include "cli/volume_commands.h"
 #include "metadata/names.h"
 

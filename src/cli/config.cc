@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 #include <sys/un.h>
 
+#include "base/status_macros.h"
 #include "cli/addresses.h"
 #include "cli/config_file.h"
 #include "cli/sizes.h"
-#include "cli/status_macros.h"
 #include "metadata/names.h"
 
 namespace remora::cli {

@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/status_macros.h"
 #include "cli/files.h"
 #include "cli/sizes.h"
-#include "cli/status_macros.h"
 
 namespace remora::cli {
 namespace {

@@ -6,9 +6,9 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/status_macros.h"
 #include "cli/config.h"
 #include "cli/readiness.h"
-#include "cli/status_macros.h"
 #include "etcd/etcd_store.h"
 #include "frontend/nbd/nbd_exporter.h"
 #include "reactor/file_disk.h"

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
 #include "cli/config.h"
 #include "cli/config_file.h"
-#include "cli/status_macros.h"
 
 namespace remora::cli {
 namespace {

@@ -7,10 +7,10 @@
 #include <functional>
 #include <set>
 
+#include "base/status_macros.h"
 #include "cli/config.h"
 #include "cli/dev_supervisor.h"
 #include "cli/files.h"
-#include "cli/status_macros.h"
 
 namespace remora::cli {
 namespace {

@@ -6,11 +6,11 @@
 #include <map>
 #include <random>
 
+#include "base/status_macros.h"
 #include "cli/addresses.h"
 #include "cli/config.h"
 #include "cli/files.h"
 #include "cli/sizes.h"
-#include "cli/status_macros.h"
 
 namespace remora::cli {
 namespace {

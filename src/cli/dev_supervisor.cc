@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/status_macros.h"
 #include "cli/config.h"
 #include "cli/files.h"
 #include "cli/placement_client.h"
-#include "cli/status_macros.h"
 #include "etcd/access_control.h"
 
 namespace remora::cli {

@@ -9,7 +9,7 @@
 #include <array>
 #include <cerrno>
 
-#include "cli/status_macros.h"
+#include "base/status_macros.h"
 #include "reactor/durable_file.h"
 #include "reactor/system_error.h"
 

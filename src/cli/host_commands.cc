@@ -4,8 +4,8 @@
 
 #include <thread>
 
+#include "base/status_macros.h"
 #include "cli/sizes.h"
-#include "cli/status_macros.h"
 #include "proto/host_control.pb.h"
 
 namespace remora::cli {

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/status_macros.h"
 #include "cli/config.h"
-#include "cli/status_macros.h"
 #include "reactor/tls_network.h"
 
 namespace remora::cli {

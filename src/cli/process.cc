@@ -15,9 +15,9 @@
 #include <cstring>
 #include <span>
 
+#include "base/status_macros.h"
 #include "cli/files.h"
 #include "cli/readiness.h"
-#include "cli/status_macros.h"
 #include "reactor/system_error.h"
 
 namespace remora::cli {

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/status_macros.h"
 #include "cli/sizes.h"
-#include "cli/status_macros.h"
 #include "proto/host_control.pb.h"
 
 namespace remora::cli {
