@@ -76,7 +76,7 @@ Buffer::Buffer(size_t size_bytes)
 
 Buffer Buffer::copy_from(Bytes bytes) {
   Buffer buffer(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  copy_bytes(bytes, buffer.data());
   return buffer;
 }
 

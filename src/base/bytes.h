@@ -1,6 +1,7 @@
 // Views of raw memory, and their checksum. Wire and disk formats are little-endian structs.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -32,6 +33,11 @@ std::optional<T> consume_struct(Bytes& bytes) {
   std::memcpy(&value, bytes.data(), sizeof(T));
   bytes = bytes.subspan(sizeof(T));
   return value;
+}
+
+// With libstdc++ 12, std::ranges::copy of const bytes is a loop instead of a memmove.
+inline void copy_bytes(Bytes source, std::byte* destination) {
+  std::copy(source.begin(), source.end(), destination);
 }
 
 // CRC32C. Pass an earlier result as `previous` to continue it.

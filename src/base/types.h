@@ -1,7 +1,7 @@
 // Distinct integer types and the geometry of a volume.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <compare>
 #include <cstdint>
