@@ -27,6 +27,9 @@ add_subdirectory(src/metadata)
 
 add_subdirectory(src/store)
 
+add_subdirectory(src/replication/protocol)
+add_subdirectory(src/replication/member)
+
 add_subdirectory(src/frontend/nbd)
 
 add_subdirectory(src/placement)

@@ -135,6 +135,8 @@ struct StoreWatermark {
 struct StoreUsage {
   uint64_t capacity_bytes = 0;
   uint64_t live_bytes = 0;  // May count overwritten blocks until the next checkpoint.
+  // Appends with data will soon be refused. Owners stop sequencing them, and fills stop.
+  bool is_nearly_full = false;
 };
 
 // A store that is empty, or damaged below a position that it recorded as durable, opens empty with

@@ -1,0 +1,155 @@
+#include "replication/member/fill_source.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "proto/conversions.h"
+#include "replication/protocol/replica_report.h"
+#include "replication/protocol/wire.h"
+
+namespace remora {
+
+struct FillSource::Slice {
+  rpc::Responder responder;
+  SequenceSet known_versions;
+  BlockSet damaged_blocks;
+  bool omits_data = false;
+  CopyThrottle::Priority priority{};
+  SequenceSet noted_coverage;
+  BlockIndex end_block;
+  std::vector<BlockRun> runs;
+  std::vector<BlockIndex> data_blocks;
+
+  bool is_damaged_at_target(const BlockRun& run) const {
+    BlockSet blocks(run.first_block, run.first_block + run.block_count);
+    blocks.intersect(damaged_blocks);
+    return !blocks.empty();
+  }
+
+  // Adds `block`, or ends the slice before it and returns false. Data comes from one chunk.
+  bool add_data_block(BlockIndex block) {
+    if (!data_blocks.empty() && get_chunk(block) != get_chunk(data_blocks.front())) {
+      end_block = get_first_block(get_chunk(data_blocks.front()) + 1);
+      std::erase_if(runs, [&](const BlockRun& run) { return run.first_block >= end_block; });
+      for (BlockRun& run : runs) {
+        run.block_count = std::min(run.block_count, end_block - run.first_block);
+      }
+      return false;
+    }
+    if (data_blocks.size() == kMaxTransferBlocks) {
+      end_block = block;
+      return false;
+    }
+    data_blocks.push_back(block);
+    return true;
+  }
+
+  void select_runs(const BlockListing& listing) {
+    end_block = listing.end_block;
+    for (const BlockRun& run : listing.runs) {
+      const bool is_known = known_versions.contains(run.version);
+      if (is_known && !is_damaged_at_target(run)) continue;
+      if (run.is_zero) {
+        runs.push_back(run);
+        continue;
+      }
+      for (BlockIndex block = run.first_block; block < run.first_block + run.block_count; ++block) {
+        if (is_known && !damaged_blocks.contains(block)) continue;
+        if (!add_data_block(block)) return;
+      }
+    }
+  }
+};
+
+void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder responder) {
+  const BlockIndex first_block(request.first_block());
+  const BlockIndex end_block(request.end_block());
+  const BlockIndex volume_end = get_first_block(ChunkIndex(replica_.get_info().chunk_count));
+  if (first_block >= end_block || end_block > volume_end) {
+    return responder.fail(absl::InvalidArgumentError(
+        fmt::format("first_block={} and end_block={} are not a range of the volume's {} blocks",
+                    first_block, end_block, volume_end)));
+  }
+  auto known_versions = decode_intervals<Sequence>(request.known_versions());
+  if (!known_versions.ok()) return responder.fail(known_versions.status());
+  auto damaged_blocks = decode_intervals<BlockIndex>(request.damaged_blocks());
+  if (!damaged_blocks.ok()) return responder.fail(damaged_blocks.status());
+
+  // Coverage is noted first: blocks that are listed afterwards reflect at least that much.
+  Coverage::Run noted = replica_.get_coverage().get_run(get_chunk(first_block));
+  const Sequence min_version =
+      damaged_blocks->empty() ? known_versions->find_first_missing(Sequence(1)) : Sequence(1);
+  auto slice =
+      std::make_unique<Slice>(Slice{.responder = std::move(responder),
+                                    .known_versions = *std::move(known_versions),
+                                    .damaged_blocks = *std::move(damaged_blocks),
+                                    .omits_data = request.omit_data(),
+                                    .priority = first_block.value() % kBlocksPerChunk == 0
+                                                    ? CopyThrottle::Priority::kNewChunk
+                                                    : CopyThrottle::Priority::kStartedChunk,
+                                    .noted_coverage = std::move(noted.sequences)});
+  replica_.list_blocks(first_block, std::min(end_block, get_first_block(noted.end_chunk)),
+                       min_version,
+                       lifetime_.guard([this, slice = std::move(slice)](
+                                           IoError error, const BlockListing& listing) mutable {
+                         if (error != IoError::kNone)
+                           return slice->responder.fail(convert_to_status(error));
+                         select_blocks(std::move(slice), listing);
+                       }));
+}
+
+void FillSource::select_blocks(std::unique_ptr<Slice> slice, const BlockListing& listing) {
+  slice->select_runs(listing);
+  if (slice->data_blocks.empty()) return send_slice(*slice, {});
+  const uint64_t size_bytes = slice->data_blocks.size() * kBlockBytes;
+  const CopyThrottle::Priority priority = slice->priority;
+  throttle_.acquire(size_bytes, priority,
+                    lifetime_.guard([this, slice = std::move(slice)]() mutable {
+                      read_blocks(std::move(slice));
+                    }));
+}
+
+void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
+  const std::span<const BlockIndex> data_blocks = slice->data_blocks;
+  replica_.read_blocks(
+      data_blocks, Sequence(),
+      lifetime_.guard([this, slice = std::move(slice)](IoError error, const BlockData& blocks) {
+        if (error != IoError::kNone) return slice->responder.fail(convert_to_status(error));
+        send_slice(*slice, blocks);
+      }));
+}
+
+void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
+  proto::FillResponse response;
+  // A block may have been overwritten or zeroed since it was listed, so the read's version counts.
+  const Buffer data(slice.omits_data ? 0 : std::popcount(blocks.stored_mask) * kBlockBytes);
+  for (size_t index = 0; index < slice.data_blocks.size(); ++index) {
+    const bool is_stored = (blocks.stored_mask >> index & 1) != 0;
+    if (blocks.versions[index] == Sequence()) continue;  // Dropped by an earlier trim.
+    slice.runs.push_back({slice.data_blocks[index], 1, blocks.versions[index], !is_stored});
+    if (!is_stored) continue;
+    if (!slice.omits_data) {
+      copy_bytes(blocks.data.subspan(index * kBlockBytes, kBlockBytes),
+                 data.data() + response.checksums_size() * kBlockBytes);
+    }
+    response.add_checksums(blocks.checksums[index]);
+  }
+  std::ranges::sort(slice.runs, {}, &BlockRun::first_block);
+  proto::BlockRun* last = nullptr;
+  for (const BlockRun& run : slice.runs) {
+    if (last == nullptr || last->first_block() + last->block_count() != run.first_block.value() ||
+        last->version() != run.version.value()) {
+      last = response.add_runs();
+      last->set_first_block(run.first_block.value());
+      last->set_version(run.version.value());
+      last->set_is_zero(run.is_zero);
+    }
+    last->set_block_count(last->block_count() + run.block_count);
+  }
+  response.set_end_block(slice.end_block.value());
+  *response.mutable_coverage() = encode_intervals(slice.noted_coverage);
+  *response.mutable_release() = encode_release(replica_.get_release());
+  slice.responder.reply(response, data.bytes());
+}
+
+}  // namespace remora

@@ -1,0 +1,196 @@
+#include "replication/member/member.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "proto/conversions.h"
+
+namespace remora {
+namespace {
+
+void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool is_hole) {
+  if (block_count == 0) return;
+  if (extents.empty() || (extents.back().is_hole != 0) != is_hole) extents.push_back({0, is_hole});
+  extents.back().block_count += block_count;
+}
+
+}  // namespace
+
+Member::Member(MemberContext& context, Replica& replica, bool is_unconfirmed)
+    : context_(context),
+      replica_(replica),
+      is_unconfirmed_(is_unconfirmed),
+      fill_source_(replica, context.send_throttle),
+      fill_target_(context.host, replica, context.receive_throttle) {}
+
+absl::Status Member::admit_sender(Epoch sender_epoch) {
+  if (sender_epoch < replica_.get_promised_epoch()) {
+    return absl::AbortedError(fmt::format("epoch={} is below promised_epoch={}", sender_epoch,
+                                          replica_.get_promised_epoch()));
+  }
+  replica_.raise_promised_epoch(sender_epoch);
+  return absl::OkStatus();
+}
+
+void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
+                           rpc::Responder responder) {
+  const auto record = RecordDescriptor::decode(payload.body, payload.data, get_info().chunk_count);
+  if (!record.ok()) return responder.fail(record.status());
+  if (record->header.epoch > header.sender_epoch) {
+    return responder.fail(absl::InvalidArgumentError(fmt::format(
+        "record epoch={} is above sender_epoch={}", record->header.epoch, header.sender_epoch)));
+  }
+  // The commit point becomes durable with the record, which bounds the tail that a takeover reads.
+  replica_.commit(header.sender_epoch, header.commit_point);
+  const auto slot = pending_appends_.insert(std::move(responder));
+  const IoError error =
+      replica_.append(record->make_view(payload.data),
+                      lifetime_.guard([this, slot](IoError error) { finish_append(slot, error); }));
+  if (error != IoError::kNone) return finish_append(slot, error);
+  // A slow member receives records that the others have already committed.
+  if (record->header.sequence <= header.commit_point) {
+    replica_.commit(header.sender_epoch, header.commit_point);
+  }
+}
+
+void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error) {
+  rpc::Responder responder = pending_appends_.remove(slot);
+  if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+  responder.reply({view_struct(AppendReply{context_.store.get_usage().is_nearly_full})});
+}
+
+void Member::handle_read(const RequestHeader& header, Bytes encoded_query,
+                         rpc::Responder responder) {
+  const auto query = ReadQuery::decode(encoded_query, get_info().chunk_count);
+  if (!query.ok()) return responder.fail(query.status());
+  replica_.commit(header.sender_epoch, header.commit_point);
+  if (query->kind == ReadKind::kData) {
+    read_data(*query, header.commit_point, std::move(responder));
+  } else {
+    read_extents(*query, header.commit_point, std::move(responder));
+  }
+}
+
+void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder) {
+  std::array<BlockIndex, kMaxTransferBlocks> storage;
+  const std::span blocks = std::span(storage).first(query.block_count);
+  std::iota(blocks.begin(), blocks.end(), query.first_block);
+  // A block is current if the chunk covers every sequence between its version and the commit point.
+  const ChunkIndex chunk = get_chunk(query.first_block);
+  const Sequence min_version = replica_.get_coverage().find_last_gap(chunk, commit_point);
+  if (min_version != Sequence()) fill_target_.prioritize_chunk(chunk);
+  replica_.read_blocks(
+      blocks, min_version,
+      [responder = std::move(responder)](IoError error, const BlockData& result) mutable {
+        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+        responder.reply({view_struct(ReadReply{std::ranges::max(result.versions)}), result.data});
+      });
+}
+
+void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder) {
+  const Coverage::Run covered = replica_.get_coverage().get_run(get_chunk(query.first_block));
+  if (!covered.sequences.contains(Sequence(1), commit_point + 1)) {
+    return responder.fail(convert_to_status(IoError::kOutdated));
+  }
+  replica_.list_blocks(
+      query.first_block,
+      std::min(query.first_block + query.block_count, get_first_block(covered.end_chunk)),
+      Sequence(1),
+      [responder = std::move(responder), next_block = query.first_block](
+          IoError error, const BlockListing& listing) mutable {
+        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+        ReadReply reply;
+        std::vector<BlockExtent> extents;
+        for (const BlockRun& run : listing.runs) {
+          append_extent(extents, run.first_block - next_block, true);
+          append_extent(extents, run.block_count, run.is_zero);
+          next_block = run.first_block + run.block_count;
+          reply.max_version = std::max(reply.max_version, run.version);
+        }
+        append_extent(extents, listing.end_block - next_block, true);
+        responder.reply({view_struct(reply), std::as_bytes(std::span(extents))});
+      });
+}
+
+void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder responder) {
+  close_epochs(request);
+  replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));
+  // Once promoted, the replica's reports count toward removals, so a delayed trim must not apply.
+  if (request.role() != proto::ROLE_SPARE) replica_.mark_promoted();
+  if (replica_.is_promoted()) {
+    fill_target_.set_order(request.fill());
+  } else {
+    trim_spare(Sequence(request.trim_through()));
+  }
+  const Sequence confirm_through(request.confirm_through());
+  if (request.confirm_boot_count() == context_.host.boot_count &&
+      (replica_.get_coverage().get_complete_through() >= confirm_through ||
+       trimmed_through_ >= confirm_through)) {
+    is_unconfirmed_ = false;
+  }
+  reply_when_durable(make_report().encode(), std::move(responder));
+}
+
+void Member::close_epochs(const proto::SyncRequest& request) {
+  for (const EpochTail& tail : replica_.get_tails()) {
+    if (tail.epoch >= Epoch(request.opened_epoch())) continue;
+    // An end is pruned after every member applied it. What such an epoch still has in a tail is a
+    // delayed duplicate or the effect of a rollback, and a fill restores it if it was committed.
+    const auto end = std::ranges::find(request.ends(), tail.epoch.value(), &proto::EpochEnd::epoch);
+    replica_.end_epoch(tail.epoch, Sequence(end == request.ends().end() ? 0 : end->sequence()));
+  }
+}
+
+void Member::trim_spare(Sequence through) {
+  trimmed_through_ = std::max(trimmed_through_, through);
+  if (through == Sequence() || make_report().is_empty()) return;
+  fill_source_.cancel_slices();
+  replica_.trim(through);
+}
+
+void Member::handle_read_tail(const proto::ReadTailRequest& request, rpc::Responder responder) {
+  replica_.read_tail(
+      Epoch(request.epoch()), Sequence(request.sequence()),
+      [responder = std::move(responder)](IoError error, const RecordView& record) mutable {
+        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+        const RecordDescriptor descriptor = RecordDescriptor::copy_from(record);
+        proto::ReadTailResponse response;
+        response.set_record(descriptor.encode().data(), descriptor.encode().size());
+        responder.reply(response, record.data);
+      });
+}
+
+void Member::handle_fill(const proto::FillRequest& request, rpc::Responder responder) {
+  fill_source_.serve_slice(request, std::move(responder));
+}
+
+void Member::handle_inspect(rpc::Responder responder) {
+  proto::InspectReplicaResponse response;
+  *response.mutable_report() = make_report().encode();
+  *response.mutable_written_chunks() = encode_intervals(replica_.get_written_chunks());
+  response.set_filled_bytes(fill_target_.get_totals().byte_count);
+  response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
+  reply_when_durable(std::move(response), std::move(responder));
+}
+
+ReplicaReport Member::make_report() const {
+  return {.coverage = replica_.get_coverage(),
+          .commit_point = replica_.get_commit_point(),
+          .tails = replica_.get_tails(),
+          .release = replica_.get_release(),
+          .damaged_chunks = get_chunks(replica_.get_damaged_blocks()),
+          .is_unconfirmed = is_unconfirmed_,
+          .is_nearly_full = context_.store.get_usage().is_nearly_full,
+          .boot_count = context_.host.boot_count};
+}
+
+template <class Message>
+void Member::reply_when_durable(Message message, rpc::Responder responder) {
+  replica_.flush(
+      [message = std::move(message), responder = std::move(responder)](IoError error) mutable {
+        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+        responder.reply(message);
+      });
+}
+
+}  // namespace remora

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "base/slot_pool.h"
+#include "replication/member/fill_source.h"
+#include "replication/member/fill_target.h"
+#include "replication/protocol/replica_report.h"
+#include "replication/protocol/wire.h"
+
+namespace remora {
+
+// What the members of one host share.
+struct MemberContext {
+  HostContext& host;
+  Store& store;
+  CopyThrottle receive_throttle;
+  CopyThrottle send_throttle;
+};
+
+// One replica's side of the protocol. A request with a sender epoch must pass admit_sender() first.
+// A reply that reports state or acknowledges a record is sent only once that is durable.
+class Member {
+ public:
+  Member(MemberContext& context, Replica& replica, bool is_unconfirmed);
+
+  const ReplicaInfo& get_info() const { return replica_.get_info(); }
+  // True while the replica is unconfirmed or damaged, which only an owner can resolve.
+  bool needs_owner() const { return is_unconfirmed_ || !replica_.get_damaged_blocks().empty(); }
+
+  // Fails with kAborted if `sender_epoch` is fenced. Otherwise fences every lower epoch.
+  absl::Status admit_sender(Epoch sender_epoch);
+
+  void handle_append(const RequestHeader& header, rpc::Payload payload, rpc::Responder responder);
+  void handle_read(const RequestHeader& header, Bytes encoded_query, rpc::Responder responder);
+  void handle_sync(const proto::SyncRequest& request, rpc::Responder responder);
+  void handle_read_tail(const proto::ReadTailRequest& request, rpc::Responder responder);
+  void handle_fill(const proto::FillRequest& request, rpc::Responder responder);
+  void handle_inspect(rpc::Responder responder);
+
+ private:
+  void finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error);
+  void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
+  void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
+  void close_epochs(const proto::SyncRequest& request);
+  void trim_spare(Sequence through);
+  ReplicaReport make_report() const;
+  template <class Message>
+  void reply_when_durable(Message message, rpc::Responder responder);
+
+  MemberContext& context_;
+  Replica& replica_;
+  // The store may have been rolled back unnoticed, so a takeover does not trust this replica alone.
+  bool is_unconfirmed_;
+  Sequence trimmed_through_;
+  SlotPool<rpc::Responder> pending_appends_;
+  FillSource fill_source_;
+  FillTarget fill_target_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora

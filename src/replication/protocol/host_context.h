@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "io/event_loop.h"
+#include "io/key_value_store.h"
+#include "metadata/host_directory.h"
+#include "rpc/host_channels.h"
+
+namespace remora {
+
+// What the replication state machines use of their host. It outlives all of them.
+struct HostContext {
+  EventLoop& loop;
+  KeyValueStore& key_values;
+  rpc::HostChannels& channels;
+  const metadata::HostDirectory& directory;
+  std::string host_name;
+  StoreId store_id;
+  uint64_t boot_count = 0;
+};
+
+// How long a state machine waits before it repeats a failed request to etcd or to a peer.
+inline constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace remora
