@@ -1,0 +1,1 @@
+remora_library(owner DEPENDS remora_protocol TEST_DEPENDS remora_sim_io)

@@ -1,0 +1,164 @@
+#include "replication/owner/epoch_closer.h"
+
+#include "replication/owner/record_changes.h"
+
+namespace remora {
+namespace {
+
+// The successor fences this owner's records that are still on their way to a member, which leaves
+// that member a gap. So the handover waits this long for members that are slightly behind.
+constexpr Duration kHandoverDrainTimeout = 2ms;
+constexpr Duration kHandoverPollInterval = 50us;
+// A detach waits this long for the members to settle, which spares a later internal attachment.
+constexpr Duration kDetachSettleTimeout = 300ms;
+constexpr Duration kDetachPollInterval = 5ms;
+
+absl::Status make_released_error() {
+  return absl::AbortedError("the owner has begun to release the volume");
+}
+
+}  // namespace
+
+absl::Status EpochCloser::check_abort(const proto::Successor& successor,
+                                      const proto::VolumeRecord& record) const {
+  if (!successor.is_abort()) return absl::OkStatus();
+  if (record.predecessor().attachment().id() != successor.attachment().id()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} has no migration to abort", record.name()));
+  }
+  if (stream_.get_last_sequence() > Sequence(record.predecessor().release_sequence())) {
+    return absl::FailedPreconditionError(
+        fmt::format("the destination {} has already written to volume {}",
+                    record.attachment().host(), record.name()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest& request,
+                                            const proto::VolumeRecord& record) const {
+  const proto::Attachment& attachment = request.successor().attachment();
+  if (attachment.id() == 0 || attachment.host().empty()) {
+    return absl::InvalidArgumentError("the successor needs an attachment id and a host");
+  }
+  if (release_) return absl::UnavailableError(make_released_error().message());
+  if (request.is_renewal() && record.successor().attachment().id() != attachment.id()) {
+    return absl::FailedPreconditionError("the migration is no longer prepared");
+  }
+  return check_abort(request.successor(), record);
+}
+
+void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
+                                   StatusCallback done) {
+  writer_.submit_change(
+      [this, request](proto::VolumeRecord& record) {
+        absl::Status status = check_preparation(request, record);
+        if (status.ok()) {
+          status = record_preparation(record, request.successor(),
+                                      request.has_member() ? &request.member() : nullptr);
+        }
+        if (status.ok()) successor_.reset();
+        return status;
+      },
+      [this, done = std::move(done)](const absl::Status& status) mutable {
+        if (status.ok()) successor_ = writer_.get_volume().record.successor();
+        done(status);
+      });
+}
+
+void EpochCloser::cancel_handover(StatusCallback done) {
+  writer_.submit_change(
+      [this](proto::VolumeRecord& record) {
+        if (release_) return make_released_error();
+        successor_.reset();
+        record.clear_successor();
+        return absl::OkStatus();
+      },
+      std::move(done));
+}
+
+void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
+                                       ResultCallback<proto::ReleaseResponse> done) {
+  if (release_) return done(absl::UnavailableError(make_released_error().message()));
+  // A destination that restarted may already have opened the reserved epoch in its earlier boot.
+  if (!successor_ || successor_->attachment().id() != request.successor_id() ||
+      successor_->boot_count() != request.boot_count()) {
+    return done(absl::FailedPreconditionError("the migration is no longer prepared"));
+  }
+  if (absl::Status status = check_abort(*successor_, writer_.get_volume().record); !status.ok()) {
+    return cancel_handover(
+        [status, done = std::move(done)](const absl::Status&) mutable { done(status); });
+  }
+  on_handover_ = std::move(done);
+  append_release(AttachmentId(request.successor_id()));
+}
+
+void EpochCloser::detach(StatusCallback done) {
+  // The empty change waits until the record shows this epoch, as a takeover needs it to.
+  writer_.submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); },
+                        [this, done = std::move(done)](const absl::Status& status) mutable {
+                          if (!status.ok()) return done(status);
+                          if (release_) return done(make_released_error());
+                          on_detach_ = std::move(done);
+                          append_release(AttachmentId());
+                        });
+}
+
+void EpochCloser::append_release(AttachmentId successor_id) {
+  listener_.handle_release_start();
+  const Sequence sequence =
+      stream_.append_new({.kind = RecordKind::kRelease, .successor_id = successor_id}, {});
+  release_ = Release{stream_.get_epoch(), sequence, successor_id};
+}
+
+void EpochCloser::advance() {
+  if (!release_ || is_release_committed_ || stream_.get_commit_point() < release_->sequence) return;
+  is_release_committed_ = true;
+  if (on_handover_) {
+    finish_handover(loop_.get_time() + kHandoverDrainTimeout);
+  } else {
+    sync_.start_round();
+    timer_.start(kDetachPollInterval, [this, deadline = loop_.get_time() + kDetachSettleTimeout] {
+      finish_detach(deadline);
+    });
+  }
+}
+
+void EpochCloser::finish_handover(Instant deadline) {
+  const MemberMask lagging = links_.select([&](const MemberLink& link) {
+    return link.is_streaming() && !link.is_spare() &&
+           link.session.acknowledged_sequence < release_->sequence;
+  });
+  if (lagging != 0 && loop_.get_time() < deadline) {
+    return timer_.start(kHandoverPollInterval, [this, deadline] { finish_handover(deadline); });
+  }
+  proto::ReleaseResponse response;
+  *response.mutable_record() = writer_.get_volume().record;
+  response.set_record_revision(writer_.get_volume().revision);
+  response.set_release_sequence(release_->sequence.value());
+  for (const auto& link : links_) {
+    if (!link->is_counted) response.set_uncounted_replica_id(link->address.replica_id.value());
+  }
+  on_handover_(std::move(response));
+  listener_.handle_release_end(release_->successor_id);
+}
+
+void EpochCloser::finish_detach(Instant deadline) {
+  const bool needs_repair =
+      !sync_.is_settled() || sync_.get_complete_through() < release_->sequence ||
+      links_.select([](const MemberLink& link) { return !link.is_streaming(); }) != 0;
+  if (needs_repair && loop_.get_time() < deadline) {
+    sync_.start_round();
+    return timer_.start(kDetachPollInterval, [this, deadline] { finish_detach(deadline); });
+  }
+  writer_.submit_change(
+      [this, needs_repair](proto::VolumeRecord& record) {
+        record_detach(record, release_->sequence, needs_repair);
+        return absl::OkStatus();
+      },
+      [this](const absl::Status& status) {
+        on_detach_(status);
+        listener_.handle_release_end(AttachmentId());
+      });
+}
+
+}  // namespace remora

@@ -1,0 +1,53 @@
+#include "replication/owner/member_links.h"
+
+#include <bit>
+
+#include "base/check.h"
+
+namespace remora {
+
+MemberMask MemberLinks::update(const proto::VolumeRecord& record) {
+  REMORA_CHECK_LE(record.members_size(), metadata::kMaxMembers);
+  const MemberMask removed = select([&](const MemberLink& link) {
+    return metadata::find_member(record, link.address.replica_id) == nullptr;
+  });
+  std::erase_if(links_, [&](const auto& link) { return (link->bit & removed) != 0; });
+  for (const proto::Member& member : record.members()) {
+    if (MemberLink* link = find_link(ReplicaId(member.replica_id()))) {
+      link->member = member;
+      continue;
+    }
+    const MemberMask used = select([](const MemberLink&) { return true; });
+    links_.emplace_back(new MemberLink{
+        .member = member,
+        .address = decode_address(metadata::make_replica_address(VolumeId(record.id()), member)),
+        .channel = host_.channels.get_channel(member.host()),
+        .bit = static_cast<MemberMask>(1U << std::countr_one(used)),
+        .is_local = member.host() == host_.host_name});
+  }
+  host_masks_.clear();
+  for (const auto& link : links_) {
+    host_masks_.push_back(select(
+        [&](const MemberLink& other) { return other.member.host() == link->member.host(); }));
+  }
+  return removed;
+}
+
+MemberLink* MemberLinks::find_link(ReplicaId id) const {
+  const auto entry = std::ranges::find_if(
+      links_, [&](const auto& link) { return link->address.replica_id == id; });
+  return entry == links_.end() ? nullptr : entry->get();
+}
+
+bool MemberLinks::has_quorum(MemberMask mask) const {
+  if (std::popcount(mask) < kCopyCount) return false;
+  int host_count = 0;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if ((mask & links_[index]->bit) == 0 || !links_[index]->is_counted) continue;
+    ++host_count;
+    mask &= ~host_masks_[index];
+  }
+  return host_count >= kCopyCount;
+}
+
+}  // namespace remora

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "metadata/volume_records.h"
+#include "replication/protocol/host_context.h"
+#include "replication/protocol/replica_report.h"
+#include "replication/protocol/wire.h"
+
+namespace remora {
+
+// A set of an owner's members, by MemberLink::bit.
+using MemberMask = uint16_t;
+static_assert(metadata::kMaxMembers <= 16);
+
+// What an owner knows about one member.
+struct MemberLink {
+  enum class State : uint8_t {
+    kNew,        // Has not answered yet.
+    kStreaming,  // Is sent every record from `next_sequence` on, in order.
+    kFailed,     // A request failed. Is sent no record until it answers a sync.
+  };
+
+  // Valid from the member's last failure, or the link's creation, until its next failure.
+  struct Session {
+    Sequence next_sequence;
+    Sequence acknowledged_sequence;  // The highest one; a spare skips some below it.
+    uint32_t unanswered_count = 0;
+    uint64_t unanswered_bytes = 0;
+
+    std::optional<ReplicaReport> report;
+    uint64_t report_round = 0;  // The round in which `report` was requested.
+    // `report` shows every sequence that the stream had passed when it was requested.
+    bool is_complete = false;
+    bool has_applied_ends = false;  // Of all epochs before the owner's.
+    bool is_sync_running = false;
+    bool is_sync_requested = false;
+    // The last sequence that had been issued when the member reconnected.
+    Sequence confirm_through;
+  };
+
+  bool is_streaming() const { return state == State::kStreaming; }
+  bool is_spare() const { return member.role() == proto::ROLE_SPARE; }
+  bool is_full() const { return member.role() == proto::ROLE_FULL; }
+  bool is_accepting_writes() const { return state != State::kFailed && !is_nearly_full; }
+
+  proto::Member member;
+  ReplicaAddress address;
+  rpc::Channel& channel;
+  MemberMask bit = 0;
+  bool is_local = false;
+  bool is_counted = true;  // False while the member is being removed.
+  bool is_nearly_full = false;
+  State state = State::kNew;
+  Instant lease_start = Instant::min();  // When the last sync that it accepted was sent.
+  Session session;
+  Lifetime session_lifetime;  // Guards the completions of this session's requests.
+};
+
+// One link for each member that the volume record lists, in the record's order.
+class MemberLinks {
+ public:
+  explicit MemberLinks(HostContext& host) : host_(host) {}
+
+  // Adds, changes and removes links. Returns the removed ones, whose bits later calls may reuse.
+  MemberMask update(const proto::VolumeRecord& record);
+  MemberLink* find_link(ReplicaId id) const;
+
+  auto begin() const { return links_.begin(); }
+  auto end() const { return links_.end(); }
+
+  template <class Predicate>
+  MemberMask select(Predicate predicate) const {
+    MemberMask mask = 0;
+    for (const auto& link : links_) {
+      if (predicate(*link)) mask |= link->bit;
+    }
+    return mask;
+  }
+
+  // Returns whether the counted members of `mask` are on at least kCopyCount hosts. A host can
+  // have two members, one of them on a store that it has lost.
+  bool has_quorum(MemberMask mask) const;
+  template <std::predicate<const MemberLink&> Predicate>
+  bool has_quorum(Predicate predicate) const {
+    return has_quorum(select(predicate));
+  }
+
+  // Returns the highest value that a quorum reaches, or `lowest`.
+  template <class Value, class Function>
+  Value find_quorum_value(Value lowest, Function get_value) const {
+    Value result = lowest;
+    for (const auto& candidate : links_) {
+      const Value value = get_value(*candidate);
+      if (value > result &&
+          has_quorum([&](const MemberLink& link) { return get_value(link) >= value; })) {
+        result = value;
+      }
+    }
+    return result;
+  }
+
+ private:
+  HostContext& host_;
+  std::vector<std::unique_ptr<MemberLink>> links_;
+  // For the link at each index, the bits of all links on its host.
+  std::vector<MemberMask> host_masks_;
+};
+
+}  // namespace remora

@@ -1,0 +1,130 @@
+#include "replication/owner/member_sync.h"
+
+namespace remora {
+namespace {
+
+constexpr Duration kSyncTimeout = 3s;
+constexpr size_t kMaxHotChunkCount = 256;
+
+}  // namespace
+
+uint64_t MemberSync::start_round() {
+  ++round_;
+  for (const auto& link : links_) request_sync(*link);
+  return round_;
+}
+
+Sequence MemberSync::get_complete_through() const {
+  return links_.find_quorum_value(Sequence(), [](const MemberLink& link) {
+    return link.is_full() && link.session.report ? link.session.report->get_complete_through()
+                                                 : Sequence();
+  });
+}
+
+bool MemberSync::is_settled() const {
+  return links_.select([](const MemberLink& link) {
+    if (link.state == MemberLink::State::kFailed) return false;
+    const auto& report = link.session.report;
+    return !report || report->is_unconfirmed ||
+           !(link.is_spare() ? report->is_empty() : link.session.is_complete);
+  }) == 0;
+}
+
+void MemberSync::request_sync(MemberLink& link) {
+  link.session.is_sync_requested = link.session.is_sync_running;
+  if (std::exchange(link.session.is_sync_running, true)) return;
+  const proto::SyncRequest request = make_request(link);
+  link.channel.call(
+      rpc::kSync, request, kSyncTimeout,
+      link.session_lifetime.guard(
+          [this, &link, request, round = round_,
+           send_time = loop_.get_time()](absl::StatusOr<proto::ReplicaReport> message) {
+            if (!message.ok()) return listener_.handle_link_failure(link, message.status());
+            auto report = ReplicaReport::decode(*message, get_chunk_count(record_.size_bytes()));
+            if (!report.ok()) return listener_.handle_link_failure(link, report.status());
+            link.lease_start = send_time;
+            link.session.report_round = round;
+            handle_reply(link, request, *std::move(report));
+          }));
+}
+
+proto::SyncRequest MemberSync::make_request(const MemberLink& link) const {
+  const RequestHeader header = stream_.make_header(link);
+  proto::SyncRequest request;
+  *request.mutable_replica() = metadata::make_replica_address(link.address.volume_id, link.member);
+  request.set_sender_epoch(header.sender_epoch.value());
+  request.set_commit_point(header.commit_point.value());
+  request.set_opened_epoch(record_.opened_epoch());
+  *request.mutable_ends() = record_.ends();
+  request.set_role(link.member.role());
+  // A takeover only seals. It cannot know yet what a member should have.
+  if (Epoch(record_.opened_epoch()) != header.sender_epoch) return request;
+  if (link.session.has_applied_ends) {
+    request.set_confirm_boot_count(link.session.report->boot_count);
+    request.set_confirm_through(link.session.confirm_through.value());
+  }
+  if (link.is_spare()) {
+    request.set_trim_through(get_complete_through().value());
+  } else if (link.is_streaming()) {
+    *request.mutable_fill() = make_fill_order(link);
+  }
+  return request;
+}
+
+proto::FillOrder MemberSync::make_fill_order(const MemberLink& target) const {
+  proto::FillOrder order;
+  // Whatever the stream will send of these sequences precedes the order on the same connection.
+  const Sequence through = std::min(stream_.get_commit_point(), target.session.next_sequence - 1);
+  order.set_through_sequence(through.value());
+  // Far copies come first, which spares the disk that serves the guest's reads.
+  enum class Rank : uint8_t { kCompleteRemote, kCompleteLocal, kPartial };
+  for (const Rank rank : {Rank::kCompleteRemote, Rank::kCompleteLocal, Rank::kPartial}) {
+    for (const auto& link : links_) {
+      const auto& report = link->session.report;
+      if (link.get() == &target || !report || (link->is_spare() && report->is_empty())) continue;
+      const Rank complete_rank = link->is_local ? Rank::kCompleteLocal : Rank::kCompleteRemote;
+      if (rank == (link->session.is_complete ? complete_rank : Rank::kPartial)) {
+        *order.add_sources() = link->member;
+      }
+    }
+    if (order.preferred_source_count() == 0) order.set_preferred_source_count(order.sources_size());
+  }
+  if (target.session.report && !target.session.is_complete) {
+    const ChunkSet missing = target.session.report->coverage.find_incomplete_chunks(
+        std::min(through, target.session.report->commit_point));
+    for (const ChunkIndex chunk : heat_.find_hottest(missing, kMaxHotChunkCount)) {
+      order.add_hot_chunks(chunk.value());
+    }
+  }
+  return order;
+}
+
+void MemberSync::handle_reply(MemberLink& link, const proto::SyncRequest& request,
+                              ReplicaReport report) {
+  MemberLink::Session& session = link.session;
+  const bool is_first_report = !session.report;
+  if (!session.has_applied_ends || session.report->boot_count != report.boot_count) {
+    session.confirm_through = stream_.get_last_sequence();
+  }
+  session.has_applied_ends = request.opened_epoch() == request.sender_epoch();
+  // Only a request with a fill order shows that the member has durably stopped accepting trims.
+  session.is_complete =
+      request.has_fill() && report.damaged_chunks.empty() &&
+      report.get_complete_through() >= Sequence(request.fill().through_sequence());
+  link.is_nearly_full = report.is_nearly_full;
+  session.report = std::move(report);
+  session.is_sync_running = false;
+  if (!link.is_streaming()) {
+    stream_.start_link(link);
+    stream_.handle_link_change();
+  }
+  if (is_first_report) {
+    // The member now has a fill order to receive, and the others have another source.
+    start_round();
+  } else if (session.is_sync_requested) {
+    request_sync(link);
+  }
+  listener_.handle_report();
+}
+
+}  // namespace remora

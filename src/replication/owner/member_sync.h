@@ -1,0 +1,53 @@
+#pragma once
+
+#include "replication/owner/read_heat.h"
+#include "replication/owner/write_stream.h"
+
+namespace remora {
+
+// Exchanges state between an owner and its members. A sync tells a member the epoch, commit point,
+// epoch ends, its role, and what to fill or trim. The reply is a durable report, renews the read
+// lease, and resumes the stream after a failure. A member has one sync running at a time.
+class MemberSync {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void handle_report() = 0;
+    virtual void handle_link_failure(MemberLink& link, const absl::Status& status) = 0;
+  };
+
+  MemberSync(EventLoop& loop, const proto::VolumeRecord& record, MemberLinks& links,
+             WriteStream& stream, const ReadHeat& heat, Listener& listener)
+      : loop_(loop),
+        record_(record),
+        links_(links),
+        stream_(stream),
+        heat_(heat),
+        listener_(listener) {}
+
+  // Syncs every member as soon as possible. Returns the round's number: a report with at least
+  // that MemberLink::Session::report_round was requested after this call.
+  uint64_t start_round();
+
+  // Returns the sequence through which three full members are durably complete.
+  Sequence get_complete_through() const;
+  // True if every reachable member is complete or trimmed, and confirmed.
+  bool is_settled() const;
+
+ private:
+  void request_sync(MemberLink& link);
+  proto::SyncRequest make_request(const MemberLink& link) const;
+  proto::FillOrder make_fill_order(const MemberLink& target) const;
+  void handle_reply(MemberLink& link, const proto::SyncRequest& request, ReplicaReport report);
+
+  EventLoop& loop_;
+  const proto::VolumeRecord& record_;
+  MemberLinks& links_;
+  WriteStream& stream_;
+  const ReadHeat& heat_;
+  Listener& listener_;
+  uint64_t round_ = 0;
+};
+
+}  // namespace remora

@@ -1,0 +1,112 @@
+#include "replication/owner/membership.h"
+
+#include "replication/owner/record_changes.h"
+
+namespace remora {
+namespace {
+
+// How long a removal waits for fresh reports before the member counts again.
+constexpr Duration kRemovalTimeout = 2s;
+
+absl::Status make_incomplete_error() {
+  return absl::FailedPreconditionError("three other full members are not complete");
+}
+
+}  // namespace
+
+void Membership::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
+  if (!writer_.is_idle() || removal_) {
+    return done(absl::FailedPreconditionError("another change of the volume record is running"));
+  }
+  if (request.record_revision() != writer_.get_volume().revision) {
+    return done(
+        absl::AbortedError(fmt::format("record_revision={} is not the current one, {}",
+                                       request.record_revision(), writer_.get_volume().revision)));
+  }
+  if (request.removed_replica_id() != 0) {
+    return start_removal(ReplicaId(request.removed_replica_id()), std::move(done));
+  }
+  writer_.submit_change(
+      [additions = request.additions()](proto::VolumeRecord& record) {
+        absl::Status status;
+        for (const proto::Member& member : additions) status.Update(add_member(record, member));
+        return status;
+      },
+      std::move(done));
+}
+
+void Membership::start_removal(ReplicaId id, StatusCallback done) {
+  MemberLink* removed = links_.find_link(id);
+  if (removed == nullptr) {
+    return done(absl::NotFoundError(fmt::format("replica {:016x} is not a member", id)));
+  }
+  if (!links_.has_quorum([&](const MemberLink& link) {
+        return &link != removed && link.is_full() && link.session.is_complete;
+      })) {
+    return done(make_incomplete_error());
+  }
+  // Counting stops first, so that no later commit depends on the member.
+  removed->is_counted = false;
+  stream_.handle_link_change();
+  removal_ = Removal{id, stream_.get_commit_point(), sync_.start_round(), std::move(done)};
+  removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
+}
+
+void Membership::advance_removal() {
+  if (removal_->is_swap_submitted || !links_.has_quorum([&](const MemberLink& link) {
+        return link.is_full() && link.session.report &&
+               link.session.report_round >= removal_->round &&
+               link.session.report->damaged_chunks.empty() &&
+               link.session.report->get_complete_through() >= removal_->commit_point;
+      })) {
+    return;
+  }
+  removal_->is_swap_submitted = true;
+  removal_timer_.cancel();
+  writer_.submit_change(
+      [id = removal_->id](proto::VolumeRecord& record) {
+        remove_member(record, id);
+        return absl::OkStatus();
+      },
+      [this](const absl::Status& status) { finish_removal(status); });
+}
+
+void Membership::finish_removal(const absl::Status& status) {
+  Removal removal = *std::exchange(removal_, std::nullopt);
+  // A submitted swap fails only in a superseded epoch, and may have been applied before that.
+  if (!removal.is_swap_submitted) {
+    links_.find_link(removal.id)->is_counted = true;
+    stream_.handle_link_change();
+  }
+  removal.done(status);
+}
+
+MemberMask Membership::find_promotable_members() const {
+  return links_.select([](const MemberLink& link) {
+    return link.member.role() == proto::ROLE_INCOMING && link.session.is_complete;
+  });
+}
+
+bool Membership::can_prune_ends() const {
+  return !writer_.get_volume().record.ends().empty() &&
+         links_.select([](const MemberLink& link) { return !link.session.has_applied_ends; }) == 0;
+}
+
+void Membership::advance() {
+  if (removal_) return advance_removal();
+  if (!writer_.is_idle() || (find_promotable_members() == 0 && !can_prune_ends())) return;
+  writer_.submit_change(
+      [this](proto::VolumeRecord& record) {
+        const MemberMask promotable = find_promotable_members();
+        for (proto::Member& member : *record.mutable_members()) {
+          if ((links_.find_link(ReplicaId(member.replica_id()))->bit & promotable) != 0) {
+            member.set_role(proto::ROLE_FULL);
+          }
+        }
+        if (can_prune_ends()) record.clear_ends();
+        return absl::OkStatus();
+      },
+      [](const absl::Status&) {});
+}
+
+}  // namespace remora

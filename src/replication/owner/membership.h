@@ -1,0 +1,45 @@
+#pragma once
+
+#include "proto/host_control.pb.h"
+#include "replication/owner/member_sync.h"
+#include "replication/owner/record_writer.h"
+
+namespace remora {
+
+// An owner's changes to its member list. The placement service chooses what to add and remove; this
+// class decides whether that is safe, so a wrong or stale plan cannot cost a copy.
+class Membership {
+ public:
+  Membership(EventLoop& loop, RecordWriter& writer, MemberLinks& links, WriteStream& stream,
+             MemberSync& sync)
+      : writer_(writer), links_(links), stream_(stream), sync_(sync), removal_timer_(loop) {}
+
+  void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
+  // Call after every report in an opened epoch. Continues a removal, promotes complete members, and
+  // prunes the epoch ends that every member has applied.
+  void advance();
+
+ private:
+  struct Removal {
+    ReplicaId id;
+    Sequence commit_point;  // When the member stopped counting.
+    uint64_t round = 0;     // Of the first reports that were requested afterwards.
+    StatusCallback done;
+    bool is_swap_submitted = false;
+  };
+
+  void start_removal(ReplicaId id, StatusCallback done);
+  void advance_removal();
+  void finish_removal(const absl::Status& status);
+  MemberMask find_promotable_members() const;
+  bool can_prune_ends() const;
+
+  RecordWriter& writer_;
+  MemberLinks& links_;
+  WriteStream& stream_;
+  MemberSync& sync_;
+  std::optional<Removal> removal_;
+  Timer removal_timer_;
+};
+
+}  // namespace remora

@@ -1,0 +1,269 @@
+#include "replication/owner/owner.h"
+
+#include <spdlog/spdlog.h>
+
+namespace remora {
+namespace {
+
+// Short enough to keep the read lease valid.
+constexpr Duration kActiveSyncInterval = 250ms;
+// After kIdleRoundCount settled rounds without a guest request. The next read waits for a lease.
+constexpr Duration kIdleSyncInterval = 2s;
+constexpr int kIdleRoundCount = 120;
+constexpr Duration kReconnectDelay = 10ms;
+// If the members have left less of the lease than this, etcd renews it.
+constexpr Duration kLeaseRenewalMargin = 400ms;
+
+}  // namespace
+
+Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::VersionedVolume volume,
+             Owner::Listener& listener)
+    : host_(host),
+      attachment_(std::move(attachment)),
+      listener_(listener),
+      record_(volume.record),
+      writer_(host, std::move(volume), [this] { handle_record_change(); }),
+      links_(host),
+      stream_(host.loop, links_, *this),
+      sync_(host.loop, record_, links_, stream_, heat_, *this),
+      lease_(host.loop),
+      membership_(host.loop, writer_, links_, stream_, sync_),
+      closer_(host.loop, writer_, links_, stream_, sync_, *this),
+      sync_timer_(host.loop),
+      lease_expiry_timer_(host.loop) {}
+
+void Owner::start_takeover(ClaimKind kind) {
+  writer_.submit_change(
+      [this, kind](proto::VolumeRecord& record) {
+        can_earlier_epoch_hold_lease_ = record.has_attachment();
+        return claim_epoch(record, attachment_, kind);
+      },
+      [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
+}
+
+void Owner::start_seal() {
+  const Epoch epoch(writer_.get_volume().record.epoch());
+  spdlog::info("volume {}: claimed epoch {}", record_.name(), epoch);
+  writer_.require_epoch(epoch);
+  stream_.start(epoch, Sequence());
+  takeover_.emplace(host_, record_, links_, stream_, [this] { record_end_if_finished(); });
+  set_phase(Phase::kTakingOver);
+  adopt_record(writer_.get_volume().record);
+}
+
+void Owner::record_end_if_finished() {
+  if (phase_ != Phase::kTakingOver || !takeover_->is_finished()) return;
+  set_phase(Phase::kRecordingEnd);
+  writer_.submit_change(
+      [this](proto::VolumeRecord& record) {
+        record_takeover(record, takeover_->get_end().get_end(), takeover_->get_end().release);
+        return absl::OkStatus();
+      },
+      [this](const absl::Status& status) { status.ok() ? open_epoch() : end_epoch(status); });
+}
+
+void Owner::open_epoch() {
+  if (phase_ == Phase::kEnded) return;
+  if (record_.attachment().id() != attachment_.id()) {
+    return end_epoch(absl::AbortedError("the volume had already been released"));
+  }
+  stream_.publish_commits();
+  sync_.start_round();
+  set_phase(Phase::kAwaitingLeaseExpiry);
+  const Duration wait =
+      can_earlier_epoch_hold_lease_
+          ? takeover_->get_seal_time() + ReadLease::kExpiryWait - host_.loop.get_time()
+          : Duration::zero();
+  lease_expiry_timer_.start(std::max(wait, Duration::zero()),
+                            [this] { set_phase(Phase::kServing); });
+}
+
+void Owner::start_after_handover(Sequence release_sequence, ReplicaId uncounted_id) {
+  const uint64_t source_epoch = record_.epoch();
+  record_handover(record_, release_sequence);
+  const Epoch epoch(record_.epoch());
+  links_.update(record_);
+  if (MemberLink* link = links_.find_link(uncounted_id)) link->is_counted = false;
+  stream_.start(epoch, release_sequence);
+  stream_.publish_commits();
+  // The first writes follow the first sync without waiting for its reply.
+  for (const auto& link : links_) stream_.start_link(*link);
+  sync_members();
+  writer_.submit_change(
+      [source_epoch, release_sequence](proto::VolumeRecord& record) {
+        if (record.epoch() != source_epoch) return absl::AbortedError("a takeover has begun");
+        record_handover(record, release_sequence);
+        return absl::OkStatus();
+      },
+      [this, epoch](const absl::Status& status) {
+        writer_.require_epoch(epoch);
+        if (!status.ok()) return end_epoch(status);
+        // No swap of the source can be applied any more, so every listed member counts.
+        for (const auto& link : links_) link->is_counted = true;
+        adopt_record(writer_.get_volume().record);
+      });
+  set_phase(Phase::kServing);
+}
+
+void Owner::handle_record_change() {
+  const proto::VolumeRecord& stored = writer_.get_volume().record;
+  if (writer_.is_superseded()) {
+    end_epoch(absl::AbortedError(fmt::format("epoch {} has begun", stored.epoch())));
+  } else if (phase_ != Phase::kClaiming && Epoch(stored.epoch()) == get_epoch() &&
+             stored.swap_token() != record_.swap_token()) {
+    adopt_record(stored);
+  }
+}
+
+void Owner::adopt_record(const proto::VolumeRecord& record) {
+  record_ = record;
+  stream_.forget_members(links_.update(record_));
+  stream_.handle_link_change();
+  sync_members();
+}
+
+void Owner::set_phase(Phase phase) {
+  if (phase_ == Phase::kEnded) return;
+  const bool was_serving = is_serving();
+  phase_ = phase;
+  if (is_serving() == was_serving) return;
+  if (is_serving()) {
+    spdlog::info("volume {}: serving epoch {} from sequence {}", record_.name(), get_epoch(),
+                 stream_.get_commit_point());
+    reads_.emplace(host_.loop, links_, stream_, lease_, heat_, [this] { sync_.start_round(); });
+  } else {
+    reads_.reset();
+  }
+  listener_.handle_serving_change();
+}
+
+void Owner::end_epoch(const absl::Status& status, AttachmentId successor_id) {
+  if (phase_ == Phase::kEnded) return;
+  spdlog::info("volume {}: epoch {} ended: {}", record_.name(), get_epoch(),
+               status.ok() ? "released" : status.ToString());
+  set_phase(Phase::kEnded);
+  host_.loop.defer(lifetime_.guard(
+      [this, status, successor_id] { listener_.handle_epoch_end(status, successor_id); }));
+}
+
+void Owner::handle_release_start() { set_phase(Phase::kReleasing); }
+
+void Owner::handle_release_end(AttachmentId successor_id) {
+  end_epoch(absl::OkStatus(), successor_id);
+}
+
+void Owner::read(const ReadQuery& query, Completion done) {
+  note_guest_request();
+  reads_->read(query, std::move(done));
+}
+
+bool Owner::can_append(RecordKind kind) const {
+  // Data that no three members have room for would hold up the discards behind it.
+  return stream_.has_capacity() &&
+         (kind != RecordKind::kData ||
+          links_.has_quorum([](const MemberLink& link) { return link.is_accepting_writes(); }));
+}
+
+Sequence Owner::append(const RecordHeader& header, Buffer data) {
+  note_guest_request();
+  return stream_.append_new(header, std::move(data));
+}
+
+void Owner::handle_commit(Instant issue_time) {
+  lease_.extend(issue_time);
+  record_end_if_finished();
+  if (is_serving() || phase_ == Phase::kReleasing) listener_.handle_write_progress();
+  closer_.advance();
+}
+
+void Owner::handle_report() {
+  lease_.extend(links_.find_quorum_value(Instant::min(),
+                                         [](const MemberLink& link) { return link.lease_start; }));
+  if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
+  if (phase_ == Phase::kAwaitingLeaseExpiry || is_serving()) membership_.advance();
+  if (!is_serving()) return;
+  reads_->retry_waiting_reads();
+  listener_.handle_write_progress();
+}
+
+void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
+  if (absl::IsAborted(status)) return end_epoch(status);
+  const bool is_full = absl::IsResourceExhausted(status);
+  if (link.state != MemberLink::State::kFailed && !(is_full && link.is_nearly_full)) {
+    spdlog::warn("volume {}: member on {} failed: {}", record_.name(), link.member.host(),
+                 status.ToString());
+    sync_timer_.start(kReconnectDelay, [this] { sync_members(); });
+  }
+  link.state = MemberLink::State::kFailed;
+  link.is_nearly_full |= is_full;
+  link.session = {};
+  link.session_lifetime.reset();
+  idle_round_count_ = std::min(idle_round_count_, kIdleRoundCount - 1);
+  stream_.forget_members(link.bit);
+  stream_.handle_link_change();
+  if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
+}
+
+void Owner::note_guest_request() {
+  if (std::exchange(idle_round_count_, 0) >= kIdleRoundCount) sync_members();
+}
+
+void Owner::sync_members() {
+  sync_.start_round();
+  const bool is_idle =
+      is_serving() && sync_.is_settled() && idle_round_count_ >= kIdleRoundCount - 1;
+  idle_round_count_ =
+      is_idle ? kIdleRoundCount : std::min(idle_round_count_ + 1, kIdleRoundCount - 1);
+  sync_timer_.start(is_idle ? kIdleSyncInterval : kActiveSyncInterval, [this] {
+    if (is_serving() && idle_round_count_ < kIdleRoundCount - 1 &&
+        !lease_.is_valid_for(kLeaseRenewalMargin)) {
+      renew_lease_from_etcd();
+    }
+    sync_members();
+  });
+}
+
+void Owner::renew_lease_from_etcd() {
+  if (std::exchange(is_reading_record_, true)) return;
+  metadata::read_volume(host_.key_values, VolumeId(record_.id()),
+                        lifetime_.guard([this, send_time = host_.loop.get_time()](
+                                            absl::StatusOr<metadata::VersionedVolume> volume) {
+                          is_reading_record_ = false;
+                          if (volume.ok() && Epoch(volume->record.epoch()) == get_epoch()) {
+                            lease_.extend(send_time);
+                          }
+                        }));
+}
+
+void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
+  if (phase_ == Phase::kClaiming || phase_ == Phase::kEnded ||
+      (request.removed_replica_id() != 0 && !is_serving())) {
+    return done(absl::FailedPreconditionError("the volume is changing its owner"));
+  }
+  membership_.change_members(request, std::move(done));
+}
+
+void Owner::await_record(StatusCallback done) {
+  writer_.submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); }, std::move(done));
+}
+
+proto::OwnedVolumeReport Owner::make_report() const {
+  proto::OwnedVolumeReport report;
+  report.set_volume_id(record_.id());
+  report.set_epoch(get_epoch().value());
+  for (const auto& link : links_) {
+    proto::OwnedVolumeReport::MemberState& member = *report.add_members();
+    member.set_replica_id(link->address.replica_id.value());
+    member.set_is_accepting_writes(link->is_accepting_writes());
+    member.set_is_complete(link->session.is_complete);
+  }
+  // More members cannot help a seal: it needs the replies of those that may hold the data.
+  const bool is_sealed = phase_ != Phase::kClaiming && (!takeover_ || takeover_->is_copying());
+  report.set_is_stalled(is_sealed && !links_.has_quorum([](const MemberLink& link) {
+    return link.is_accepting_writes();
+  }));
+  report.set_is_settled(is_serving() && sync_.is_settled());
+  return report;
+}
+
+}  // namespace remora

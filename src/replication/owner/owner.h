@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/owner/epoch_closer.h"
+#include "replication/owner/membership.h"
+#include "replication/owner/read_router.h"
+#include "replication/owner/record_changes.h"
+#include "replication/owner/takeover.h"
+
+namespace remora {
+
+// One epoch of one attachment, from its claim or handover until it is released or fenced. Owns the
+// epoch's state machines and routes the events between them.
+class Owner final : public BlockReader,
+                    private WriteStream::Listener,
+                    private MemberSync::Listener,
+                    private EpochCloser::Listener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // is_serving() has changed.
+    virtual void handle_serving_change() = 0;
+    // The commit point advanced, or can_append() may have become true.
+    virtual void handle_write_progress() = 0;
+    // The epoch is over. Only this call may destroy the owner. `status` is ok if it ended by a
+    // release, which names `successor_id`.
+    virtual void handle_epoch_end(const absl::Status& status, AttachmentId successor_id) = 0;
+  };
+
+  // One of the two start methods must follow.
+  Owner(HostContext& host, proto::Attachment attachment, metadata::VersionedVolume volume,
+        Listener& listener);
+  void start_takeover(ClaimKind kind);
+  // `volume` was the record in the source's reply to the release. Serves at once.
+  void start_after_handover(Sequence release_sequence, ReplicaId uncounted_id);
+
+  bool is_serving() const { return phase_ == Phase::kServing; }
+  // Zero until the claim has succeeded.
+  Epoch get_epoch() const { return stream_.get_epoch(); }
+  Revision get_record_revision() const { return writer_.get_volume().revision; }
+  uint64_t get_chunk_count() const { return remora::get_chunk_count(record_.size_bytes()); }
+  const WriteStream& get_stream() const { return stream_; }
+  proto::OwnedVolumeReport make_report() const;
+
+  // Only while serving.
+  void read(const ReadQuery& query, Completion done) override;
+  bool can_append(RecordKind kind) const;
+  Sequence append(const RecordHeader& header, Buffer data);
+  EpochCloser& get_closer() { return closer_; }
+
+  void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
+  // Runs `done` once the record shows this epoch, or never will.
+  void await_record(StatusCallback done);
+
+ private:
+  enum class Phase : uint8_t {
+    kClaiming,
+    kTakingOver,
+    kRecordingEnd,
+    kAwaitingLeaseExpiry,
+    kServing,
+    kReleasing,
+    kEnded,
+  };
+
+  void handle_commit(Instant issue_time) override;
+  void handle_report() override;
+  void handle_link_failure(MemberLink& link, const absl::Status& status) override;
+  void handle_release_start() override;
+  void handle_release_end(AttachmentId successor_id) override;
+
+  void handle_record_change();
+  void adopt_record(const proto::VolumeRecord& record);
+  void start_seal();
+  void record_end_if_finished();
+  void open_epoch();
+  void set_phase(Phase phase);
+  void end_epoch(const absl::Status& status, AttachmentId successor_id = {});
+  void note_guest_request();
+  void sync_members();
+  void renew_lease_from_etcd();
+
+  HostContext& host_;
+  const proto::Attachment attachment_;
+  Listener& listener_;
+  Phase phase_ = Phase::kClaiming;
+  bool can_earlier_epoch_hold_lease_ = true;
+
+  // Equals the stored record, except between a handover and the swap that records it.
+  proto::VolumeRecord record_;
+  RecordWriter writer_;
+  MemberLinks links_;
+  WriteStream stream_;
+  ReadHeat heat_;
+  MemberSync sync_;
+  ReadLease lease_;
+  std::optional<ReadRouter> reads_;  // While serving.
+  Membership membership_;
+  EpochCloser closer_;
+  std::optional<Takeover> takeover_;
+
+  int idle_round_count_ = 0;
+  bool is_reading_record_ = false;
+  Timer sync_timer_;
+  Timer lease_expiry_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora

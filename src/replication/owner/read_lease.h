@@ -1,0 +1,29 @@
+#pragma once
+
+#include <algorithm>
+
+#include "io/event_loop.h"
+
+namespace remora {
+
+// Proof that no later epoch serves writes yet. It runs from the sending of a request that members
+// on three hosts accepted, or of an etcd read that showed the epoch as current. This is the only
+// use of time for safety.
+class ReadLease {
+ public:
+  static constexpr Duration kDuration = 1s;
+  // How long a takeover waits after its seal. Allows for clock rates that differ by under 10%.
+  static constexpr Duration kExpiryWait = kDuration * 11 / 10;
+
+  explicit ReadLease(EventLoop& loop) : loop_(loop) {}
+
+  void extend(Instant send_time) { expiry_ = std::max(expiry_, send_time + kDuration); }
+  bool is_valid_for(Duration margin) const { return loop_.get_time() + margin < expiry_; }
+  bool is_valid() const { return is_valid_for(Duration::zero()); }
+
+ private:
+  EventLoop& loop_;
+  Instant expiry_ = Instant::min();
+};
+
+}  // namespace remora

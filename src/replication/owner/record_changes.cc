@@ -1,0 +1,136 @@
+#include "replication/owner/record_changes.h"
+
+#include <algorithm>
+
+#include "metadata/volume_records.h"
+
+namespace remora {
+namespace {
+
+uint64_t get_unused_epoch(const proto::VolumeRecord& record) {
+  return std::max(record.epoch(), record.successor().reserved_epoch()) + 1;
+}
+
+void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {
+  record.set_last_end(end.value());
+  if (epoch == 0 || std::ranges::count(record.ends(), epoch, &proto::EpochEnd::epoch) != 0) return;
+  proto::EpochEnd& entry = *record.add_ends();
+  entry.set_epoch(epoch);
+  entry.set_sequence(end.value());
+}
+
+void pass_to_successor(proto::VolumeRecord& record, Sequence release_sequence) {
+  *record.mutable_attachment() = record.successor().attachment();
+  record.clear_predecessor();
+  if (!record.successor().is_abort()) {
+    *record.mutable_predecessor()->mutable_attachment() = record.successor().source();
+    record.mutable_predecessor()->set_release_sequence(release_sequence.value());
+  }
+}
+
+void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
+  record.clear_attachment();
+  record.clear_predecessor();
+  record.set_needs_repair(needs_repair);
+}
+
+}  // namespace
+
+absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
+                         ClaimKind kind) {
+  if (record.attachment().id() != attachment.id()) {
+    if (kind == ClaimKind::kRecovery) {
+      if (record.successor().attachment().id() != attachment.id() || record.is_forced()) {
+        return absl::AbortedError(fmt::format("volume {} is no longer attached to host {}",
+                                              record.name(), attachment.host()));
+      }
+    } else if (kind == ClaimKind::kAttach && record.has_attachment() &&
+               !record.attachment().is_internal()) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume {} is attached to host {}; use --force to fence that host",
+                      record.name(), record.attachment().host()));
+    } else {
+      // Survives a restart of the claimant, so that its next takeover also ignores any release.
+      record.set_is_forced(true);
+    }
+  }
+  *record.mutable_attachment() = attachment;
+  record.set_epoch(get_unused_epoch(record));
+  return absl::OkStatus();
+}
+
+void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& release) {
+  close_epoch(record, record.opened_epoch(), end);
+  close_epoch(record, record.successor().reserved_epoch(), end);
+  record.set_needs_repair(false);
+  if (record.is_forced()) {
+    record.clear_predecessor();
+  } else if (release.epoch != Epoch()) {
+    if (record.has_successor() &&
+        release.successor_id == AttachmentId(record.successor().attachment().id())) {
+      pass_to_successor(record, release.sequence);
+    } else {
+      clear_attachment(record, /*needs_repair=*/true);
+    }
+  } else if (record.successor().attachment().id() == record.attachment().id()) {
+    // The successor took the volume from a source that never released it.
+    record.clear_predecessor();
+  }
+  record.set_opened_epoch(record.epoch());
+  record.clear_successor();
+  record.set_is_forced(false);
+}
+
+absl::Status record_preparation(proto::VolumeRecord& record, proto::Successor successor,
+                                const proto::Member* member) {
+  successor.set_reserved_epoch(get_unused_epoch(record));
+  *record.mutable_successor() = std::move(successor);
+  // A full member list must not prevent a migration. The planner adds the replica later.
+  if (member == nullptr || record.members_size() == metadata::kMaxMembers) return absl::OkStatus();
+  return add_member(record, *member);
+}
+
+void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {
+  close_epoch(record, record.epoch(), release_sequence);
+  record.set_epoch(record.successor().reserved_epoch());
+  record.set_opened_epoch(record.epoch());
+  pass_to_successor(record, release_sequence);
+  record.clear_successor();
+}
+
+void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool needs_repair) {
+  close_epoch(record, record.epoch(), release_sequence);
+  clear_attachment(record, needs_repair);
+  record.clear_successor();
+}
+
+absl::Status add_member(proto::VolumeRecord& record, const proto::Member& member) {
+  if (member.replica_id() == 0 || member.store_id() == 0 || member.host().empty() ||
+      (member.role() != proto::ROLE_INCOMING && member.role() != proto::ROLE_SPARE)) {
+    return absl::InvalidArgumentError(
+        "a new member needs replica_id, store_id, host, and the role incoming or spare");
+  }
+  for (proto::Member& listed : *record.mutable_members()) {
+    if (listed.store_id() == member.store_id()) {
+      if (listed.role() == proto::ROLE_SPARE) listed.set_role(member.role());
+      return absl::OkStatus();
+    }
+  }
+  if (metadata::find_member(record, ReplicaId(member.replica_id())) != nullptr) {
+    return absl::InvalidArgumentError(
+        fmt::format("replica_id={:016x} is already listed", member.replica_id()));
+  }
+  if (record.members_size() == metadata::kMaxMembers) {
+    return absl::ResourceExhaustedError(
+        fmt::format("volume {} already has {} members", record.name(), metadata::kMaxMembers));
+  }
+  *record.add_members() = member;
+  return absl::OkStatus();
+}
+
+void remove_member(proto::VolumeRecord& record, ReplicaId id) {
+  auto& members = *record.mutable_members();
+  members.erase(std::ranges::find(members, id.value(), &proto::Member::replica_id));
+}
+
+}  // namespace remora

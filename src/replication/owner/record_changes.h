@@ -1,0 +1,36 @@
+// The transitions of a volume record, as pure functions.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "proto/records.pb.h"
+#include "store/store.h"
+
+namespace remora {
+
+// Why an attachment starts a takeover, which decides what it may take the volume from.
+enum class ClaimKind : uint8_t {
+  kAttach,        // From no attachment, or an internal one.
+  kForcedAttach,  // From any attachment.
+  kRecovery,      // From itself, or as the recorded successor.
+};
+
+// Step 1 of a takeover: names `attachment`, with an epoch above every recorded and reserved one.
+absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
+                         ClaimKind kind);
+// Step 4 of a takeover. `release` is the last opened epoch's release, or has epoch zero. Unless the
+// takeover is forced, a release passes the volume on as the released owner would have.
+void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& release);
+
+// Names `successor`, and gives `member`'s host an incoming replica if `member` is not null.
+absl::Status record_preparation(proto::VolumeRecord& record, proto::Successor successor,
+                                const proto::Member* member);
+// Opens the reserved epoch for the successor.
+void record_handover(proto::VolumeRecord& record, Sequence release_sequence);
+void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool needs_repair);
+
+// Lists `member`. If its store is listed already, only promotes a spare there to incoming.
+absl::Status add_member(proto::VolumeRecord& record, const proto::Member& member);
+void remove_member(proto::VolumeRecord& record, ReplicaId id);
+
+}  // namespace remora

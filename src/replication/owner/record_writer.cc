@@ -1,0 +1,52 @@
+#include "replication/owner/record_writer.h"
+
+#include "metadata/encoding.h"
+
+namespace remora {
+
+void RecordWriter::submit_change(Change change, StatusCallback done) {
+  requests_.push_back({std::move(change), std::move(done)});
+  if (requests_.size() == 1) timer_.start(Duration::zero(), [this] { start_change(); });
+}
+
+void RecordWriter::start_change() {
+  if (is_superseded()) return finish_change(absl::AbortedError("a later epoch has begun"));
+  proposed_ = volume_.record;
+  const absl::Status status = requests_.front().change(proposed_);
+  if (!status.ok() || proposed_.SerializeAsString() == volume_.record.SerializeAsString()) {
+    return finish_change(status);
+  }
+  proposed_.set_swap_token(host_.loop.draw_random());
+  send_swap();
+}
+
+void RecordWriter::send_swap() {
+  host_.key_values.commit(metadata::make_volume_transaction(volume_, &proposed_),
+                          lifetime_.guard([this](absl::StatusOr<TransactionResult> result) {
+                            if (result.ok()) return handle_result(*result);
+                            timer_.start(kRetryDelay, [this] { send_swap(); });
+                          }));
+}
+
+void RecordWriter::handle_result(const TransactionResult& result) {
+  if (result.is_applied) {
+    volume_ = {proposed_, result.revision};
+    return finish_change(absl::OkStatus());
+  }
+  const KeyValue& entry = result.current.at(0);
+  auto record = metadata::decode_value<proto::VolumeRecord>(entry);
+  if (!record.ok()) return finish_change(record.status());
+  volume_ = {*std::move(record), entry.revision};
+  if (volume_.record.swap_token() == proposed_.swap_token()) return finish_change(absl::OkStatus());
+  start_change();
+}
+
+void RecordWriter::finish_change(const absl::Status& status) {
+  StatusCallback done = std::move(requests_.front().done);
+  requests_.pop_front();
+  if (!requests_.empty()) timer_.start(Duration::zero(), [this] { start_change(); });
+  on_finish_();
+  done(status);
+}
+
+}  // namespace remora

@@ -1,0 +1,37 @@
+#include "replication/owner/stream_end.h"
+
+#include <algorithm>
+
+namespace remora {
+
+StreamEnd find_stream_end(const proto::VolumeRecord& record,
+                          std::span<const ReplicaReport* const> reports) {
+  const Epoch opened_epoch(record.opened_epoch());
+  StreamEnd end{.committed = Sequence(record.last_end())};
+  Release release;
+  for (const ReplicaReport* report : reports) {
+    end.committed =
+        std::max({end.committed, report->commit_point, report->coverage.get_highest_sequence()});
+    if (report->release.epoch == opened_epoch) release = report->release;
+  }
+  while (true) {
+    if (release.epoch != Epoch() && release.sequence <= end.get_end()) end.release = release;
+    // Past the release, the successor may have written before it updated the record.
+    const StreamEnd::TailRecord next{
+        end.release.epoch == Epoch() ? opened_epoch : Epoch(record.successor().reserved_epoch()),
+        end.get_end() + 1};
+    if (std::ranges::none_of(reports,
+                             [&](const auto* report) { return has_tail_record(*report, next); })) {
+      return end;
+    }
+    end.adopted.push_back(next);
+  }
+}
+
+bool has_tail_record(const ReplicaReport& report, StreamEnd::TailRecord record) {
+  return std::ranges::any_of(report.tails, [&](const EpochTail& tail) {
+    return tail.epoch == record.epoch && tail.sequences.contains(record.sequence);
+  });
+}
+
+}  // namespace remora

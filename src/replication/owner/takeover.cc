@@ -1,0 +1,130 @@
+#include "replication/owner/takeover.h"
+
+#include <spdlog/spdlog.h>
+
+namespace remora {
+namespace {
+
+// How long a seal that has enough replies waits for members that have neither replied nor failed.
+constexpr Duration kStragglerTimeout = 200ms;
+constexpr Duration kFetchTimeout = 5s;
+
+}  // namespace
+
+Takeover::Takeover(HostContext& host, const proto::VolumeRecord& record, const MemberLinks& links,
+                   WriteStream& stream, Callback<void()> on_copy_start)
+    : host_(host),
+      record_(record),
+      links_(links),
+      stream_(stream),
+      on_copy_start_(std::move(on_copy_start)),
+      timer_(host.loop) {}
+
+bool Takeover::has_replied(const MemberLink& link) const {
+  return link.session.report && !ignored_members_.contains(link.address.replica_id);
+}
+
+bool Takeover::is_store_lost(const proto::Member& member) const {
+  const proto::HostRecord* host = host_.directory.find_host(member.host());
+  return host != nullptr && host->boot_count() > member.boot_count() &&
+         host->store_id() != member.store_id();
+}
+
+bool Takeover::has_enough_replies() const {
+  // Each committed record is on three members, so one of them replies unless three are missing.
+  // An unconfirmed reply may come from a rolled-back store, and counts as one more missing member.
+  int missing_count = 0;
+  bool is_reply_unconfirmed = false;
+  bool can_missing_member_reply = false;
+  for (const auto& link : links_) {
+    if (has_replied(*link)) {
+      is_reply_unconfirmed |= link->session.report->is_unconfirmed;
+    } else {
+      ++missing_count;
+      can_missing_member_reply |= !is_store_lost(link->member);
+    }
+  }
+  return missing_count + (is_reply_unconfirmed && can_missing_member_reply ? 1 : 0) < kCopyCount;
+}
+
+void Takeover::advance_seal() {
+  if (end_ || !has_enough_replies()) return;
+  if (!seal_time_) {
+    seal_time_ = host_.loop.get_time();
+    timer_.start(kStragglerTimeout, [this] { advance_seal(); });
+  }
+  const MemberMask stragglers =
+      links_.select([](const MemberLink& link) { return link.state == MemberLink::State::kNew; });
+  if (stragglers != 0 && timer_.is_running()) return;
+  fetch_records();
+}
+
+void Takeover::fetch_records() {
+  std::vector<const ReplicaReport*> reports;
+  for (const auto& link : links_) {
+    if (has_replied(*link)) reports.push_back(&*link->session.report);
+  }
+  end_ = find_stream_end(record_, reports);
+  // The owner's limit on uncommitted records bounds these.
+  fetched_records_.assign(end_->adopted.size(), {});
+  fetched_count_ = 0;
+  for (size_t index = 0; index < end_->adopted.size(); ++index) fetch_record(index);
+  if (end_->adopted.empty()) start_copying();
+}
+
+void Takeover::fetch_record(size_t index) {
+  const StreamEnd::TailRecord record = end_->adopted[index];
+  const MemberLink& holder = **std::ranges::find_if(links_, [&](const auto& link) {
+    return has_replied(*link) && has_tail_record(*link->session.report, record);
+  });
+  proto::ReadTailRequest request;
+  *request.mutable_replica() =
+      metadata::make_replica_address(holder.address.volume_id, holder.member);
+  request.set_sender_epoch(stream_.get_epoch().value());
+  request.set_epoch(record.epoch.value());
+  request.set_sequence(record.sequence.value());
+  holder.channel.call_with_data(
+      rpc::kReadTail, request, kFetchTimeout,
+      fetch_lifetime_.guard([this, index, holder_id = holder.address.replica_id](
+                                absl::StatusOr<proto::ReadTailResponse> response, Bytes data) {
+        const absl::Status status =
+            response.ok() ? store_record(index, *response, data) : response.status();
+        if (status.ok()) {
+          if (++fetched_count_ == fetched_records_.size()) start_copying();
+          return;
+        }
+        // Any sufficient set of replies is a valid seal, so choose the end again.
+        spdlog::warn("volume {}: reading the tail of replica {:016x} failed: {}", record_.name(),
+                     holder_id, status.ToString());
+        if (absl::IsDataLoss(status)) ignored_members_.insert(holder_id);
+        fetch_lifetime_.reset();
+        timer_.start(kRetryDelay, [this] {
+          end_.reset();
+          advance_seal();
+        });
+      }));
+}
+
+absl::Status Takeover::store_record(size_t index, const proto::ReadTailResponse& response,
+                                    Bytes data) {
+  const auto descriptor = RecordDescriptor::decode(rpc::view_text(response.record()), data,
+                                                   get_chunk_count(record_.size_bytes()));
+  if (!descriptor.ok()) return descriptor.status();
+  if (descriptor->header.epoch != end_->adopted[index].epoch ||
+      descriptor->header.sequence != end_->adopted[index].sequence) {
+    return absl::InvalidArgumentError("the member returned another record");
+  }
+  fetched_records_[index] = {*descriptor, Buffer::copy_from(data)};
+  return absl::OkStatus();
+}
+
+void Takeover::start_copying() {
+  is_copying_ = true;
+  stream_.start(stream_.get_epoch(), end_->committed);
+  for (FetchedRecord& record : std::exchange(fetched_records_, {})) {
+    stream_.append(record.descriptor, std::move(record.data));
+  }
+  on_copy_start_();
+}
+
+}  // namespace remora

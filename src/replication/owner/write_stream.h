@@ -1,0 +1,93 @@
+#pragma once
+
+#include "base/buffer.h"
+#include "base/ring_buffer.h"
+#include "replication/owner/member_links.h"
+
+namespace remora {
+
+// Sends one owner's records to its members and commits each on any three hosts, in order.
+//
+// Full and incoming members get every record. Spares get the uncommitted ones while fewer than
+// three of the others keep up, so a slow or dead member costs milliseconds and needs no failure
+// detector. A member that falls too far behind skips records, and a fill repairs the gap.
+class WriteStream {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // The commit point advanced. Three hosts accepted a request sent at or after `issue_time`.
+    virtual void handle_commit(Instant issue_time) = 0;
+    virtual void handle_link_failure(MemberLink& link, const absl::Status& status) = 0;
+  };
+
+  WriteStream(EventLoop& loop, MemberLinks& links, Listener& listener)
+      : loop_(loop), links_(links), listener_(listener), hedge_timer_(loop) {}
+
+  // Continues after `commit_point`. Until publish_commits() members are told no commit point,
+  // because a takeover's copies are not final before it has recorded its end.
+  void start(Epoch epoch, Sequence commit_point);
+  void publish_commits() { is_publishing_commits_ = true; }
+
+  Epoch get_epoch() const { return epoch_; }
+  Sequence get_commit_point() const { return commit_point_; }
+  Sequence get_last_sequence() const { return first_sequence_ + entries_.size() - 1; }
+  RequestHeader make_header(const MemberLink& link) const;
+
+  // False while the uncommitted records are at their limit. append() does not enforce it.
+  bool has_capacity() const;
+  // Appends a record whose sequence follows the last one.
+  void append(const RecordDescriptor& record, Buffer data);
+  // Appends a record of this epoch, and returns its sequence.
+  Sequence append_new(RecordHeader header, Buffer data);
+  // Returns find_block() of the newest uncommitted record that writes `block`.
+  std::optional<Buffer> find_uncommitted_block(BlockIndex block) const;
+
+  // Starts sending the uncommitted and all later records to `link`.
+  void start_link(MemberLink& link);
+  // Discards acknowledgements: these members were removed, or may have lost what they had.
+  void forget_members(MemberMask members);
+  // Call after a link's role, state or is_counted has changed.
+  void handle_link_change();
+
+ private:
+  struct Entry {
+    RecordDescriptor record;
+    Buffer data;
+    Instant issue_time;
+    MemberMask acknowledged = 0;
+  };
+
+  Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
+  bool is_receiving(const MemberLink& link) const;
+  void send_records(MemberLink& link);
+  void handle_reply(MemberLink& link, Sequence sequence, const absl::Status& status, Bytes body);
+  void advance_commit_point();
+  void discard_entries();
+  void schedule_hedge_check();
+  void check_for_late_members();
+
+  EventLoop& loop_;
+  MemberLinks& links_;
+  Listener& listener_;
+  Epoch epoch_;
+  bool is_publishing_commits_ = false;
+  Sequence commit_point_;
+
+  // The uncommitted records, after the committed ones that a slow member has yet to be sent.
+  RingBuffer<Entry> entries_;
+  Sequence first_sequence_{1};
+  uint64_t entry_bytes_ = 0;
+  uint64_t uncommitted_bytes_ = 0;
+
+  bool is_member_missing_ = false;
+  bool is_member_late_ = false;
+  Sequence hedge_check_sequence_;  // Members that have not acknowledged it at the check are late.
+  Duration mean_commit_latency_ = 1ms;
+  Timer hedge_timer_;
+};
+
+// Returns what a record writes to `block`: empty for zeros, and nothing if it writes elsewhere.
+std::optional<Buffer> find_block(const RecordHeader& header, const Buffer& data, BlockIndex block);
+
+}  // namespace remora
