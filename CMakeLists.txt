@@ -30,6 +30,7 @@ add_subdirectory(src/store)
 add_subdirectory(src/replication/protocol)
 add_subdirectory(src/replication/member)
 add_subdirectory(src/replication/owner)
+add_subdirectory(src/replication/attachment)
 
 add_subdirectory(src/frontend/nbd)
 

@@ -1,0 +1,1 @@
+remora_library(attachment DEPENDS remora_owner TEST_DEPENDS remora_sim_io)

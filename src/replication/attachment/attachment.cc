@@ -1,0 +1,282 @@
+#include "replication/attachment/attachment.h"
+
+#include <spdlog/spdlog.h>
+
+namespace remora {
+namespace {
+
+constexpr Duration kPrepareTimeout = 10s;
+// After this long without an answer, the destination takes the volume over.
+constexpr Duration kReleaseTimeout = 2s;
+
+}  // namespace
+
+Attachment::Attachment(HostContext& host, proto::Attachment identity,
+                       const proto::VolumeRecord& record, Callback<void()> request_record)
+    : host_(host),
+      identity_(std::move(identity)),
+      volume_id_(record.id()),
+      volume_name_(record.name()),
+      size_bytes_(record.size_bytes()),
+      request_record_(std::move(request_record)),
+      retry_timer_(host.loop),
+      failure_timer_(host.loop) {}
+
+void Attachment::read(uint64_t offset_bytes, Buffer destination, BlockDevice::Completion done) {
+  reads_.read(offset_bytes, destination, std::move(done));
+  fail_requests_if_ended();
+}
+
+void Attachment::write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) {
+  writes_.write(offset_bytes, data.size(), data, std::move(done));
+  request_handover();
+  fail_requests_if_ended();
+}
+
+void Attachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
+                              BlockDevice::Completion done) {
+  writes_.write(offset_bytes, size_bytes, {}, std::move(done));
+  request_handover();
+  fail_requests_if_ended();
+}
+
+void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) {
+  reads_.get_extents(offset_bytes, size_bytes, std::move(done));
+  fail_requests_if_ended();
+}
+
+void Attachment::fail_requests_if_ended() {
+  if (!is_ended() || failure_timer_.is_running()) return;
+  failure_timer_.start(Duration::zero(), [this] {
+    reads_.fail_requests();
+    writes_.fail_requests();
+  });
+}
+
+void Attachment::set_state(State state) {
+  // Requests that were made to the ended attachment must not run in its next epoch.
+  if (failure_timer_.is_running()) {
+    reads_.fail_requests();
+    writes_.fail_requests();
+    failure_timer_.cancel();
+  }
+  state_ = state;
+  state_lifetime_.reset();
+  retry_timer_.cancel();
+  reads_.set_reader(nullptr);
+  writes_.set_owner(nullptr);
+  forwarding_reader_.reset();
+  if (owner_) known_revision_ = std::max(known_revision_, owner_->get_record_revision());
+  owner_.reset();
+}
+
+void Attachment::end_attachment(const absl::Status& reason) {
+  set_state(State::kEnded);
+  last_failure_ = reason;
+  is_handover_requested_ = may_claim_ = false;
+  fail_requests_if_ended();
+  notify_waiters(preparation_waiters_, reason);
+  notify_waiters(serving_waiters_, reason);
+}
+
+void Attachment::handle_volume_deletion() {
+  is_recorded_ = false;
+  end_attachment(absl::NotFoundError(fmt::format("volume {} was deleted", volume_name_)));
+}
+
+void Attachment::reconcile(const metadata::VersionedVolume& volume) {
+  if (volume.revision < known_revision_ || state_ == State::kPreparing) return;
+  const proto::VolumeRecord& record = volume.record;
+  if (owner_ && (owner_->get_epoch() == Epoch() || Epoch(record.epoch()) <= owner_->get_epoch())) {
+    return;
+  }
+  known_revision_ = volume.revision;
+  const bool is_current = record.attachment().id() == identity_.id();
+  const bool is_successor = record.successor().attachment().id() == identity_.id();
+  is_recorded_ = is_current || is_successor;
+  if (is_current) {
+    // The record shows a released epoch until its successor updates it.
+    if (Epoch(record.epoch()) > released_epoch_) start_takeover(volume, ClaimKind::kRecovery);
+  } else if (is_successor) {
+    if (state_ != State::kPrepared && state_ != State::kCommitting) resume_as_successor(volume);
+  } else if (!is_ended()) {
+    spdlog::info("volume {}: attachment {:016x} has ended", volume_name_, identity_.id());
+    end_attachment(absl::IsFailedPrecondition(last_failure_)
+                       ? last_failure_
+                       : absl::FailedPreconditionError(fmt::format(
+                             "the attachment of volume {} to host {} was ended by another command",
+                             volume_name_, host_.host_name)));
+  }
+}
+
+void Attachment::start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind) {
+  set_state(State::kOwning);
+  is_recorded_ = true;
+  released_to_ = {};
+  owner_ = std::make_unique<Owner>(host_, identity_, volume, static_cast<Owner::Listener&>(*this));
+  owner_->start_takeover(kind);
+}
+
+void Attachment::resume_as_successor(const metadata::VersionedVolume& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  if (may_claim_ && !record.is_forced()) return start_takeover(volume, ClaimKind::kRecovery);
+  if (record.is_forced()) return set_state(State::kResolving);
+  proto::PrepareHandoverRequest request;
+  *request.mutable_successor() = record.successor();
+  request.set_is_renewal(true);
+  send_preparation(record, std::move(request));
+}
+
+void Attachment::start_preparation(const proto::VolumeRecord& record, bool is_abort,
+                                   bool adds_replica) {
+  proto::PrepareHandoverRequest request;
+  *request.mutable_successor()->mutable_attachment() = identity_;
+  *request.mutable_successor()->mutable_source() = record.attachment();
+  request.mutable_successor()->set_is_abort(is_abort);
+  if (adds_replica) {
+    proto::Member& member = *request.mutable_member();
+    member.set_replica_id(host_.loop.draw_random() | 1);
+    member.set_host(host_.host_name);
+    member.set_store_id(host_.store_id.value());
+    member.set_role(proto::ROLE_INCOMING);
+    member.set_boot_count(host_.boot_count);
+  }
+  send_preparation(record, std::move(request));
+}
+
+void Attachment::send_preparation(const proto::VolumeRecord& record,
+                                  proto::PrepareHandoverRequest request) {
+  set_state(State::kPreparing);
+  is_recorded_ = true;
+  request.mutable_successor()->set_boot_count(host_.boot_count);
+  successor_ = request.successor();
+  is_handover_requested_ |= successor_.is_abort();
+  host_.channels.get_channel(successor_.source().host())
+      .call(rpc::kPrepareHandover, request, kPrepareTimeout,
+            state_lifetime_.guard([this, is_renewal = request.is_renewal()](const auto& response) {
+              handle_preparation(is_renewal, response);
+            }));
+  // Keeps the TLS handshakes out of the pause.
+  for (const proto::Member& member : record.members()) {
+    host_.channels.get_channel(member.host()).connect();
+  }
+}
+
+void Attachment::handle_preparation(
+    bool is_renewal, const absl::StatusOr<proto::PrepareHandoverResponse>& response) {
+  if (!response.ok()) {
+    if (is_renewal) return handle_source_failure(response.status());
+    end_attachment(response.status());
+    return request_record_();
+  }
+  set_state(State::kPrepared);
+  known_revision_ = std::max(known_revision_, response->record_revision());
+  request_record_();  // Changes of the record were ignored while preparing.
+  if (is_handover_requested_) return send_release_request();
+  forwarding_reader_.emplace(host_, successor_, [this] {
+    retry_timer_.start(Duration::zero(), [this] { handle_source_failure(absl::AbortedError("")); });
+  });
+  reads_.set_reader(&*forwarding_reader_);
+  notify_waiters(preparation_waiters_, absl::OkStatus());
+}
+
+void Attachment::request_handover() {
+  if (state_ == State::kOwning || is_ended()) return;
+  is_handover_requested_ = true;
+  if (state_ == State::kPrepared) send_release_request();
+}
+
+void Attachment::send_release_request() {
+  set_state(State::kCommitting);
+  proto::ReleaseRequest request;
+  request.set_source_id(successor_.source().id());
+  request.set_successor_id(identity_.id());
+  request.set_boot_count(host_.boot_count);
+  host_.channels.get_channel(successor_.source().host())
+      .call(rpc::kRelease, request, kReleaseTimeout,
+            state_lifetime_.guard([this](absl::StatusOr<proto::ReleaseResponse> response) {
+              if (!response.ok()) return handle_source_failure(response.status());
+              set_state(State::kOwning);
+              may_claim_ = true;  // If this epoch is fenced, it is never opened again.
+              released_to_ = {};
+              owner_ = std::make_unique<Owner>(
+                  host_, identity_,
+                  metadata::VersionedVolume{response->record(), response->record_revision()},
+                  static_cast<Owner::Listener&>(*this));
+              owner_->start_after_handover(Sequence(response->release_sequence()),
+                                           ReplicaId(response->uncounted_replica_id()));
+            }));
+}
+
+void Attachment::handle_source_failure(const absl::Status& status) {
+  spdlog::warn("volume {}: handover from {} failed: {}", volume_name_, successor_.source().host(),
+               status.ToString());
+  set_state(State::kResolving);
+  last_failure_ = status;
+  // kAborted proves that the source has released. Without that proof an abort must not take over,
+  // because the source may have written.
+  may_claim_ |= absl::IsAborted(status) || (is_handover_requested_ && !successor_.is_abort());
+  retry_timer_.start(may_claim_ || absl::IsFailedPrecondition(status) ? 1ms : kRetryDelay,
+                     [this] { request_record_(); });
+}
+
+void Attachment::handle_serving_change() {
+  Owner* owner = owner_->is_serving() ? owner_.get() : nullptr;
+  reads_.set_reader(owner);
+  writes_.set_owner(owner);
+  if (owner == nullptr) return;
+  last_failure_ = absl::OkStatus();
+  notify_waiters(preparation_waiters_, absl::OkStatus());
+  notify_waiters(serving_waiters_, absl::OkStatus());
+}
+
+void Attachment::handle_write_progress() {
+  writes_.handle_progress(owner_->get_stream().get_commit_point());
+}
+
+void Attachment::handle_epoch_end(const absl::Status& status, AttachmentId successor_id) {
+  if (status.ok()) {
+    released_epoch_ = owner_->get_epoch();
+    released_to_ = successor_id;
+    end_attachment(absl::FailedPreconditionError(
+        fmt::format("host {} has released volume {}", host_.host_name, volume_name_)));
+    return request_record_();
+  }
+  set_state(State::kResolving);
+  last_failure_ = status;
+  retry_timer_.start(1ms, [this] { request_record_(); });
+}
+
+absl::StatusOr<Owner*> Attachment::get_serving_owner(AttachmentId successor_id) {
+  if (owner_ && owner_->is_serving()) return owner_.get();
+  if (successor_id != AttachmentId() && successor_id == released_to_) {
+    return absl::AbortedError("the volume has been released to this attachment");
+  }
+  return absl::UnavailableError(
+      fmt::format("volume {} is changing its owner on host {}", volume_name_, host_.host_name));
+}
+
+void Attachment::await_preparation(StatusCallback done) {
+  if (state_ == State::kPrepared) return done(absl::OkStatus());
+  if (is_ended() || get_serving_owner({}).ok()) return await_serving(std::move(done));
+  preparation_waiters_.push_back(std::move(done));
+}
+
+void Attachment::await_serving(StatusCallback done) {
+  if (is_ended()) return done(last_failure_);
+  if (get_serving_owner({}).ok()) return done(absl::OkStatus());
+  serving_waiters_.push_back(std::move(done));
+}
+
+void Attachment::await_switchover(StatusCallback done) {
+  if (is_ended() || (!is_handover_requested_ && !may_claim_)) return done(absl::OkStatus());
+  await_serving([this, done = std::move(done)](const absl::Status& status) mutable {
+    status.ok() && owner_ ? owner_->await_record(std::move(done)) : done(absl::OkStatus());
+  });
+}
+
+void Attachment::notify_waiters(std::vector<StatusCallback>& waiters, const absl::Status& status) {
+  for (StatusCallback& waiter : std::exchange(waiters, {})) waiter(status);
+}
+
+}  // namespace remora

@@ -1,0 +1,30 @@
+#include "replication/attachment/forwarding_reader.h"
+
+namespace remora {
+
+ForwardingReader::ForwardingReader(HostContext& host, const proto::Successor& successor,
+                                   Callback<void()> on_released)
+    : loop_(host.loop),
+      channel_(host.channels.get_channel(successor.source().host())),
+      on_released_(std::move(on_released)) {
+  request_.set_source_id(successor.source().id());
+  request_.set_successor_id(successor.attachment().id());
+}
+
+void ForwardingReader::read(const ReadQuery& query, Completion done) {
+  request_.set_query(&query, sizeof query);
+  channel_.call_with_data(
+      rpc::kForwardRead, request_, rpc::kNoTimeout,
+      lifetime_.guard([this, query, done = std::move(done)](absl::StatusOr<proto::Empty> reply,
+                                                            Bytes result) mutable {
+        if (reply.ok() && query.is_valid_result(result)) return done(IoError::kNone, result);
+        if (absl::IsDataLoss(reply.status())) return done(IoError::kDamaged, {});
+        loop_.start_timer(loop_.get_time() + kRetryDelay,
+                          lifetime_.guard([this, query, done = std::move(done)]() mutable {
+                            read(query, std::move(done));
+                          }));
+        if (absl::IsAborted(reply.status())) on_released_();
+      }));
+}
+
+}  // namespace remora

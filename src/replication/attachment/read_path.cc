@@ -1,0 +1,81 @@
+#include "replication/attachment/read_path.h"
+
+#include <algorithm>
+
+namespace remora {
+namespace {
+
+// Converts whole-block extents to the part of them that lies in the byte range.
+std::vector<AllocationExtent> clip_extents(Bytes result, uint64_t offset_bytes,
+                                           uint64_t size_bytes) {
+  std::vector<AllocationExtent> extents;
+  uint64_t skipped_bytes = offset_bytes % kBlockBytes;
+  while (const auto extent = consume_struct<BlockExtent>(result)) {
+    const uint64_t extent_bytes =
+        std::min(extent->block_count * kBlockBytes - std::exchange(skipped_bytes, 0), size_bytes);
+    extents.push_back({extent_bytes, extent->is_hole != 0});
+    size_bytes -= extent_bytes;
+  }
+  return extents;
+}
+
+}  // namespace
+
+void ReadPath::read(uint64_t offset_bytes, const Buffer& destination,
+                    BlockDevice::Completion done) {
+  const GuestRequests::Id request = requests_.start_request(std::move(done));
+  for (uint64_t position = 0; position < destination.size();) {
+    const uint64_t size_bytes =
+        get_transfer_bytes(offset_bytes + position, destination.size() - position);
+    requests_.add_part(request);
+    start_part(parts_.insert({offset_bytes + position,
+                              size_bytes,
+                              request,
+                              destination.slice(position, size_bytes),
+                              {}}));
+    position += size_bytes;
+  }
+  requests_.finish_part(request, IoError::kNone);
+}
+
+void ReadPath::get_extents(uint64_t offset_bytes, uint64_t size_bytes,
+                           BlockDevice::ExtentsCompletion done) {
+  start_part(parts_.insert(
+      {.offset_bytes = offset_bytes, .size_bytes = size_bytes, .on_extents = std::move(done)}));
+}
+
+void ReadPath::set_reader(BlockReader* reader) {
+  reader_ = reader;
+  reader_lifetime_.reset();
+  for (const Slot slot : parts_.list_slots()) start_part(slot);
+}
+
+void ReadPath::fail_requests() {
+  for (const Slot slot : parts_.list_slots()) finish_part(slot, IoError::kNotOwner, {});
+}
+
+void ReadPath::start_part(Slot slot) {
+  if (reader_ == nullptr) return;
+  const Part& part = parts_[slot];
+  const ReadQuery query{
+      BlockIndex(part.offset_bytes / kBlockBytes),
+      divide_rounding_up(part.offset_bytes % kBlockBytes + part.size_bytes, kBlockBytes),
+      part.on_extents ? ReadKind::kExtents : ReadKind::kData};
+  reader_->read(query, reader_lifetime_.guard([this, slot](IoError error, Bytes result) {
+    finish_part(slot, error, result);
+  }));
+}
+
+void ReadPath::finish_part(Slot slot, IoError error, Bytes result) {
+  Part part = parts_.remove(slot);
+  if (part.on_extents) {
+    return part.on_extents(error, clip_extents(result, part.offset_bytes, part.size_bytes));
+  }
+  if (error == IoError::kNone) {
+    copy_bytes(result.subspan(part.offset_bytes % kBlockBytes, part.size_bytes),
+               part.destination.data());
+  }
+  requests_.finish_part(part.request, error);
+}
+
+}  // namespace remora

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "replication/attachment/guest_requests.h"
+#include "replication/owner/block_reader.h"
+
+namespace remora {
+
+// A guest's reads. They outlive any one epoch: they wait while there is no reader, and start again
+// when the reader changes.
+class ReadPath {
+ public:
+  void read(uint64_t offset_bytes, const Buffer& destination, BlockDevice::Completion done);
+  void get_extents(uint64_t offset_bytes, uint64_t size_bytes, BlockDevice::ExtentsCompletion done);
+
+  // `reader` may be null, and must be replaced before it is destroyed or drops its reads.
+  void set_reader(BlockReader* reader);
+  // Fails every request with kNotOwner. There must be no reader.
+  void fail_requests();
+
+ private:
+  struct Part {
+    uint64_t offset_bytes = 0;
+    uint64_t size_bytes = 0;
+    GuestRequests::Id request = 0;
+    Buffer destination;
+    BlockDevice::ExtentsCompletion on_extents;  // If set, the part is a whole extents request.
+  };
+  using Slot = SlotPool<Part>::Slot;
+
+  void start_part(Slot slot);
+  void finish_part(Slot slot, IoError error, Bytes result);
+
+  BlockReader* reader_ = nullptr;
+  GuestRequests requests_;
+  SlotPool<Part> parts_;
+  Lifetime reader_lifetime_;
+};
+
+}  // namespace remora

@@ -1,0 +1,140 @@
+#include "replication/attachment/write_path.h"
+
+#include <algorithm>
+
+namespace remora {
+namespace {
+
+// Every appended record is compared with each running merge.
+constexpr size_t kMaxMergeCount = 128;
+
+uint64_t get_part_bytes(uint64_t offset_bytes, uint64_t size_bytes, bool is_zero) {
+  if (offset_bytes % kBlockBytes != 0 || size_bytes < kBlockBytes) {
+    return std::min(size_bytes, kBlockBytes - offset_bytes % kBlockBytes);
+  }
+  size_bytes -= size_bytes % kBlockBytes;
+  return is_zero ? std::min(size_bytes, kMaxZeroBlocks * kBlockBytes)
+                 : get_transfer_bytes(offset_bytes, size_bytes);
+}
+
+void copy_or_zero(Bytes source, MutableBytes destination) {
+  if (source.empty()) {
+    std::ranges::fill(destination, std::byte{});
+  } else {
+    copy_bytes(source, destination.data());
+  }
+}
+
+}  // namespace
+
+void WritePath::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
+                      BlockDevice::Completion done) {
+  const GuestRequests::Id request = requests_.start_request(std::move(done));
+  const bool is_zero = data.size() == 0;
+  for (uint64_t position = 0; position < size_bytes;) {
+    const uint64_t part_bytes =
+        get_part_bytes(offset_bytes + position, size_bytes - position, is_zero);
+    requests_.add_part(request);
+    enqueue_part({offset_bytes + position, part_bytes,
+                  is_zero ? Buffer() : data.slice(position, part_bytes), request});
+    position += part_bytes;
+  }
+  requests_.finish_part(request, IoError::kNone);
+  append_waiting_parts();
+}
+
+void WritePath::set_owner(Owner* owner) {
+  owner_lifetime_.reset();
+  owner_ = nullptr;
+  if (owner == nullptr) return;
+  // No other attachment has written since the earlier epoch, so its records up to here are ours.
+  const Sequence end = owner->get_stream().get_commit_point();
+  handle_progress(end);
+  requeue_parts();
+  owner_ = owner;
+  append_waiting_parts();
+}
+
+void WritePath::handle_progress(Sequence commit_point) {
+  while (!sequenced_.empty() && sequenced_.front().sequence <= commit_point) {
+    requests_.finish_part(sequenced_.pop_front().part.request, IoError::kNone);
+  }
+  append_waiting_parts();
+}
+
+void WritePath::fail_requests() {
+  requeue_parts();
+  for (RingBuffer<Part>* queue : {&waiting_zeros_, &waiting_data_}) {
+    // A completion may submit another write, which must wait for the next call.
+    for (size_t count = queue->size(); count > 0; --count) {
+      requests_.finish_part(queue->pop_front().request, IoError::kNotOwner);
+    }
+  }
+}
+
+void WritePath::enqueue_part(Part part) {
+  (part.get_kind() == RecordKind::kZero ? waiting_zeros_ : waiting_data_)
+      .push_back(std::move(part));
+}
+
+void WritePath::requeue_parts() {
+  while (!sequenced_.empty()) enqueue_part(sequenced_.pop_front().part);
+  for (Merge& merge : std::exchange(merges_, {})) enqueue_part(std::move(merge.part));
+}
+
+void WritePath::append_waiting_parts() {
+  if (owner_ == nullptr) return;
+  for (RingBuffer<Part>* queue : {&waiting_zeros_, &waiting_data_}) {
+    while (!queue->empty() && owner_->can_append(queue->front().get_kind()) &&
+           (!queue->front().is_partial() || merges_.size() < kMaxMergeCount)) {
+      Part part = queue->pop_front();
+      if (part.is_partial()) {
+        start_merge(std::move(part));
+      } else {
+        append_record(part, part.size_bytes / kBlockBytes, part.data);
+      }
+    }
+  }
+}
+
+// The write is merged onto the latest sequenced content of its block, committed or not.
+void WritePath::start_merge(Part part) {
+  const BlockIndex block = part.get_first_block();
+  if (const auto content = owner_->get_stream().find_uncommitted_block(block)) {
+    return append_merged_block(std::move(part), content->bytes());
+  }
+  const auto merge = merges_.insert(merges_.end(), {.part = std::move(part)});
+  owner_->read({block, 1}, owner_lifetime_.guard([this, merge](IoError error, Bytes content) {
+    Merge finished = std::move(*merge);
+    merges_.erase(merge);
+    if (finished.newer_content) {
+      append_merged_block(std::move(finished.part), finished.newer_content->bytes());
+    } else if (error == IoError::kNone) {
+      append_merged_block(std::move(finished.part), content);
+    } else {
+      requests_.finish_part(finished.part.request, error);
+    }
+    append_waiting_parts();
+  }));
+}
+
+void WritePath::append_merged_block(Part part, Bytes content) {
+  const Buffer block(kBlockBytes);
+  copy_or_zero(content, block.bytes());
+  copy_or_zero(part.data.bytes(),
+               block.bytes().subspan(part.offset_bytes % kBlockBytes, part.size_bytes));
+  append_record(std::move(part), 1, block);
+}
+
+void WritePath::append_record(Part part, uint32_t block_count, const Buffer& data) {
+  const RecordHeader header{
+      .first_block = part.get_first_block(), .block_count = block_count, .kind = part.get_kind()};
+  for (Merge& merge : merges_) {
+    if (auto content = find_block(header, data, merge.part.get_first_block())) {
+      merge.newer_content = std::move(content);
+    }
+  }
+  sequenced_.push_back({owner_->append(header, data), std::move(part)});
+}
+
+}  // namespace remora

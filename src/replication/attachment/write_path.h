@@ -1,0 +1,71 @@
+#pragma once
+
+#include <list>
+
+#include "base/ring_buffer.h"
+#include "replication/attachment/guest_requests.h"
+#include "replication/owner/owner.h"
+
+namespace remora {
+
+// Turns a guest's writes into stream records, and completes them when those are committed.
+//
+// Writes outlive any one epoch. If the attachment is fenced and takes the volume back, the records
+// that its takeover adopted are complete and the others are written again, so each write takes
+// effect exactly once.
+class WritePath {
+ public:
+  // An empty `data` writes zeros.
+  void write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
+             BlockDevice::Completion done);
+
+  // `owner` is null or has just started to serve. Without one, new writes wait.
+  void set_owner(Owner* owner);
+  // Completes the writes up to `commit_point`, and appends those that wait.
+  void handle_progress(Sequence commit_point);
+  // Fails every request with kNotOwner. There must be no owner.
+  void fail_requests();
+
+ private:
+  // Whole blocks that fit one record, or less than one block.
+  struct Part {
+    uint64_t offset_bytes = 0;
+    uint64_t size_bytes = 0;
+    Buffer data;
+    GuestRequests::Id request = 0;
+
+    BlockIndex get_first_block() const { return BlockIndex(offset_bytes / kBlockBytes); }
+    bool is_partial() const { return size_bytes < kBlockBytes; }
+    RecordKind get_kind() const {
+      return data.size() == 0 && !is_partial() ? RecordKind::kZero : RecordKind::kData;
+    }
+  };
+  struct SequencedPart {
+    Sequence sequence;
+    Part part;
+  };
+  // A partial write that is reading the rest of its block.
+  struct Merge {
+    Part part;
+    // Replaces the result of the read if the block is written meanwhile. Empty for zeros.
+    std::optional<Buffer> newer_content;
+  };
+
+  void enqueue_part(Part part);
+  void append_waiting_parts();
+  void start_merge(Part part);
+  void append_merged_block(Part part, Bytes content);
+  void append_record(Part part, uint32_t block_count, const Buffer& data);
+  void requeue_parts();
+
+  Owner* owner_ = nullptr;
+  GuestRequests requests_;
+  // Discards have their own queue, since they may proceed while the members are full.
+  RingBuffer<Part> waiting_zeros_;
+  RingBuffer<Part> waiting_data_;
+  std::list<Merge> merges_;
+  RingBuffer<SequencedPart> sequenced_;
+  Lifetime owner_lifetime_;
+};
+
+}  // namespace remora
