@@ -34,6 +34,8 @@ add_subdirectory(src/replication/attachment)
 
 add_subdirectory(src/frontend/nbd)
 
+add_subdirectory(src/node)
+
 add_subdirectory(src/placement)
 
 add_subdirectory(src/bench)

@@ -7,6 +7,7 @@
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
 #include "io/network.h"
+#include "node/store_boot.h"
 #include "store/store.h"
 
 namespace remora {
@@ -31,6 +32,24 @@ class Node {
   // Checks the store against its watermark, registers the host and takes its attachments back.
   // Waits for as long as etcd is unavailable. `done` runs when the host answers requests.
   void start(StatusCallback done);
+
+ private:
+  struct Services;
+
+  void start_services();
+  void notify_if_ready();
+
+  EventLoop& loop_;
+  Network& network_;
+  KeyValueStore& key_values_;
+  Store& store_;
+  Exporter& exporter_;
+  const NodeOptions options_;
+  StatusCallback on_ready_;
+  StoreBoot boot_;
+  std::unique_ptr<Services> services_;
+  bool is_registered_ = false;
+  bool are_attachments_loaded_ = false;
 };
 
 }  // namespace remora

@@ -1,0 +1,1 @@
+remora_library(node DEPENDS remora_attachment remora_member TEST_DEPENDS remora_sim_io)

@@ -1,0 +1,137 @@
+#include "node/attachment_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/keys.h"
+
+namespace remora {
+namespace {
+
+constexpr Duration kSweepInterval = 5s;
+
+}  // namespace
+
+AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback<void()> on_loaded)
+    : host_(host),
+      exporter_(exporter),
+      on_loaded_(std::move(on_loaded)),
+      sweep_timer_(host.loop),
+      watch_(host.key_values.watch(
+          metadata::get_attachment_prefix(host.host_name),
+          [this](const WatchUpdate& update) { handle_watch_update(update); })) {
+  sweep_entries();
+}
+
+void AttachmentTable::handle_watch_update(const WatchUpdate& update) {
+  if (update.is_snapshot) {
+    for (const auto& [id, entry] : entries_) refresh_volume(entry.attachment->get_volume_id());
+  }
+  for (const KeyValue& change : update.changes) {
+    if (const auto id = metadata::parse_trailing_id(change.key)) refresh_volume(VolumeId(*id));
+  }
+  notify_if_loaded();
+}
+
+void AttachmentTable::notify_if_loaded() {
+  if (on_loaded_ && refreshes_.empty()) std::exchange(on_loaded_, {})();
+}
+
+void AttachmentTable::refresh_volume(VolumeId id) {
+  const auto [entry, is_new] = refreshes_.try_emplace(id);
+  entry->second = true;
+  if (is_new) start_refresh(id);
+}
+
+void AttachmentTable::start_refresh(VolumeId id) {
+  refreshes_[id] = false;
+  load_volume(id, [this, id](const absl::StatusOr<metadata::VersionedVolume>& volume) {
+    if (absl::IsDataLoss(volume.status())) {
+      spdlog::error("{}", volume.status().ToString());
+    } else if (!volume.ok() && !absl::IsNotFound(volume.status())) {
+      host_.loop.start_timer(host_.loop.get_time() + kRetryDelay,
+                             lifetime_.guard([this, id] { start_refresh(id); }));
+      return;
+    }
+    if (refreshes_[id]) return start_refresh(id);
+    refreshes_.erase(id);
+    notify_if_loaded();
+  });
+}
+
+void AttachmentTable::load_volume(VolumeId id, ResultCallback<metadata::VersionedVolume> done) {
+  metadata::read_volume(
+      host_.key_values, id,
+      lifetime_.guard([this, id, done = std::move(done)](
+                          absl::StatusOr<metadata::VersionedVolume> volume) mutable {
+        reconcile_volume(id, volume);
+        done(std::move(volume));
+      }));
+}
+
+void AttachmentTable::reconcile_volume(VolumeId id,
+                                       const absl::StatusOr<metadata::VersionedVolume>& volume) {
+  if (volume.ok()) {
+    const proto::VolumeRecord& record = volume->record;
+    for (const proto::Attachment* named :
+         {&record.attachment(), &record.successor().attachment()}) {
+      if (named->host() != host_.host_name) continue;
+      if (const auto attachment = open_attachment(*named, record); !attachment.ok()) {
+        spdlog::error("volume {}: {}", record.name(), attachment.status().ToString());
+      }
+    }
+  }
+  for (const auto& [attachment_id, entry] : entries_) {
+    if (entry.attachment->get_volume_id() != id) continue;
+    if (volume.ok()) entry.attachment->reconcile(*volume);
+    if (absl::IsNotFound(volume.status())) entry.attachment->handle_volume_deletion();
+  }
+}
+
+absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attachment& identity,
+                                                             const proto::VolumeRecord& record) {
+  const AttachmentId id(identity.id());
+  if (Attachment* attachment = find_attachment(id)) return attachment;
+  Entry entry{.attachment = std::make_unique<Attachment>(
+                  host_, identity, record,
+                  [this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); })};
+  if (!identity.is_internal()) {
+    auto guest_export = exporter_.create_export(record.name(), id, *entry.attachment);
+    if (!guest_export.ok()) return guest_export.status();
+    entry.guest_export = *std::move(guest_export);
+  }
+  return entries_.emplace(id, std::move(entry)).first->second.attachment.get();
+}
+
+Attachment* AttachmentTable::find_attachment(AttachmentId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : entry->second.attachment.get();
+}
+
+std::string AttachmentTable::get_uri(AttachmentId id) const {
+  const Entry& entry = entries_.at(id);
+  return entry.guest_export ? entry.guest_export->get_uri() : "";
+}
+
+void AttachmentTable::fill_report(proto::HostReport& report) const {
+  for (const auto& [id, entry] : entries_) {
+    const Owner* owner = entry.attachment->get_owner();
+    if (owner != nullptr && owner->get_epoch() != Epoch()) {
+      *report.add_owned_volumes() = owner->make_report();
+    }
+  }
+}
+
+// A former owner keeps its socket while its guest is connected: QEMU's source flushes after the
+// switchover, and an abort resumes the guest on the same connection.
+void AttachmentTable::sweep_entries() {
+  for (auto iterator = entries_.begin(); iterator != entries_.end();) {
+    Entry& entry = iterator->second;
+    const bool is_unused = entry.attachment->is_obsolete() &&
+                           (!entry.guest_export || entry.guest_export->get_connection_count() == 0);
+    iterator = std::exchange(entry.was_unused, is_unused) && is_unused ? entries_.erase(iterator)
+                                                                       : std::next(iterator);
+  }
+  sweep_timer_.start(kSweepInterval, [this] { sweep_entries(); });
+}
+
+}  // namespace remora

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "replication/attachment/attachment.h"
+
+namespace remora {
+
+// This host's attachments and their sockets, kept in agreement with the volume records: one that a
+// record names exists, also after a restart, and one that no record names ends.
+class AttachmentTable {
+ public:
+  // `on_loaded` runs once every attachment that the records named at the start has its socket.
+  AttachmentTable(HostContext& host, Exporter& exporter, Callback<void()> on_loaded);
+
+  // Reads the record, linearizably, and reconciles the volume's attachments with it.
+  void load_volume(VolumeId id, ResultCallback<metadata::VersionedVolume> done);
+  // Returns the attachment with `identity`, which is created if it does not exist.
+  absl::StatusOr<Attachment*> open_attachment(const proto::Attachment& identity,
+                                              const proto::VolumeRecord& record);
+
+  Attachment* find_attachment(AttachmentId id) const;
+  // Returns an attachment of the volume for which `predicate` holds, or null.
+  template <class Predicate>
+  Attachment* find_attachment(VolumeId volume_id, Predicate predicate) const {
+    for (const auto& [id, entry] : entries_) {
+      Attachment& attachment = *entry.attachment;
+      if (attachment.get_volume_id() == volume_id && predicate(attachment)) return &attachment;
+    }
+    return nullptr;
+  }
+  // Empty for an internal attachment.
+  std::string get_uri(AttachmentId id) const;
+  void fill_report(proto::HostReport& report) const;
+
+ private:
+  struct Entry {
+    std::unique_ptr<Attachment> attachment;
+    std::unique_ptr<Export> guest_export;
+    bool was_unused = false;  // At the previous sweep.
+  };
+
+  void handle_watch_update(const WatchUpdate& update);
+  void refresh_volume(VolumeId id);
+  void start_refresh(VolumeId id);
+  void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
+  void notify_if_loaded();
+  void sweep_entries();
+
+  HostContext& host_;
+  Exporter& exporter_;
+  Callback<void()> on_loaded_;
+  std::map<AttachmentId, Entry> entries_;
+  // Volumes whose record is being read, and whether it must then be read again.
+  std::map<VolumeId, bool> refreshes_;
+  Timer sweep_timer_;
+  Lifetime lifetime_;
+  std::unique_ptr<KeyValueStore::Watch> watch_;
+};
+
+}  // namespace remora

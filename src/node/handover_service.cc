@@ -1,0 +1,76 @@
+#include "node/handover_service.h"
+
+namespace remora {
+namespace {
+
+// Fails `responder` if it returns null.
+Owner* find_source(AttachmentTable& attachments, uint64_t source_id, uint64_t successor_id,
+                   rpc::Responder& responder) {
+  Attachment* source = attachments.find_attachment(AttachmentId(source_id));
+  const absl::StatusOr<Owner*> owner =
+      source != nullptr
+          ? source->get_serving_owner(AttachmentId(successor_id))
+          : absl::UnavailableError(fmt::format("the source has no attachment {:016x}", source_id));
+  if (owner.ok()) return *owner;
+  responder.fail(owner.status());
+  return nullptr;
+}
+
+// A destination takes kAborted as proof that the volume was released to it.
+absl::Status convert_owner_error(const absl::Status& status) {
+  return absl::IsAborted(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+void prepare_handover(Owner& owner, const proto::PrepareHandoverRequest& request,
+                      rpc::Responder responder) {
+  owner.get_closer().prepare_handover(
+      request, [&owner, responder = std::move(responder)](const absl::Status& status) mutable {
+        if (!status.ok()) return responder.fail(convert_owner_error(status));
+        proto::PrepareHandoverResponse response;
+        response.set_record_revision(owner.get_record_revision());
+        responder.reply(response);
+      });
+}
+
+void release_volume(Owner& owner, const proto::ReleaseRequest& request, rpc::Responder responder) {
+  owner.get_closer().release_to_successor(
+      request,
+      [responder = std::move(responder)](absl::StatusOr<proto::ReleaseResponse> response) mutable {
+        if (!response.ok()) return responder.fail(convert_owner_error(response.status()));
+        responder.reply(*response);
+      });
+}
+
+void forward_read(Owner& owner, const proto::ForwardedReadRequest& request,
+                  rpc::Responder responder) {
+  const auto query = ReadQuery::decode(rpc::view_text(request.query()), owner.get_chunk_count());
+  if (!query.ok()) return responder.fail(query.status());
+  owner.read(*query, [responder = std::move(responder)](IoError error, Bytes result) mutable {
+    if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+    responder.reply({.data = result});
+  });
+}
+
+}  // namespace
+
+void add_handover_handlers(AttachmentTable& attachments, rpc::Server& server) {
+  server.add_handler(rpc::kPrepareHandover, [&](const auto& request, rpc::Responder responder) {
+    if (Owner* owner = find_source(attachments, request.successor().source().id(),
+                                   request.successor().attachment().id(), responder)) {
+      prepare_handover(*owner, request, std::move(responder));
+    }
+  });
+  const auto add_handler = [&](const auto& method, auto handler) {
+    server.add_handler(method,
+                       [&attachments, handler](const auto& request, rpc::Responder responder) {
+                         if (Owner* owner = find_source(attachments, request.source_id(),
+                                                        request.successor_id(), responder)) {
+                           handler(*owner, request, std::move(responder));
+                         }
+                       });
+  };
+  add_handler(rpc::kRelease, release_volume);
+  add_handler(rpc::kForwardRead, forward_read);
+}
+
+}  // namespace remora

@@ -1,0 +1,118 @@
+#include "node/store_boot.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "metadata/volume_records.h"
+#include "replication/protocol/host_context.h"
+
+namespace remora {
+namespace {
+
+// A rollback of more than this is detected. 600 busy hosts write 60 watermarks a second.
+constexpr Duration kWatermarkInterval = 10s;
+
+}  // namespace
+
+void StoreBoot::verify_store(StatusCallback done) {
+  on_verified_ = std::move(done);
+  read_watermark();
+}
+
+void StoreBoot::read_watermark() {
+  key_values_.read(
+      metadata::get_watermark_key(host_name_),
+      lifetime_.guard([this](absl::StatusOr<KeyValue> entry) {
+        if (!entry.ok()) {
+          spdlog::warn("waiting for etcd: {}", entry.status().ToString());
+          return timer_.start(kRetryDelay, [this] { read_watermark(); });
+        }
+        const StoreWatermark stored = store_.get_watermark();
+        watermark_revision_ = entry->revision;
+        if (entry->revision == 0) return count_boot(stored.boot_count + 1);
+        const auto recorded = metadata::decode_value<proto::StoreWatermark>(*entry);
+        if (!recorded.ok()) return on_verified_(recorded.status());
+        const uint64_t boot_count = std::max(stored.boot_count, recorded->boot_count()) + 1;
+        if (stored.store_id == StoreId(recorded->store_id()) &&
+            stored.boot_count >= recorded->boot_count() &&
+            stored.log_position >= recorded->log_position()) {
+          return count_boot(boot_count);
+        }
+        spdlog::warn(
+            "the store (id {:016x}, boot {}, log position {}) is behind its watermark (id {:016x}, "
+            "boot {}, log position {}); it starts empty and its replicas will be replaced",
+            stored.store_id, stored.boot_count, stored.log_position, recorded->store_id(),
+            recorded->boot_count(), recorded->log_position());
+        store_.erase(lifetime_.guard([this, boot_count](const absl::Status& status) {
+          status.ok() ? count_boot(boot_count) : on_verified_(status);
+        }));
+      }));
+}
+
+void StoreBoot::count_boot(uint64_t boot_count) {
+  store_.set_boot_count(boot_count, lifetime_.guard([this](const absl::Status& status) {
+    const std::vector<Replica*> replicas = store_.get_replicas();
+    if (!status.ok() || replicas.empty()) return on_verified_(status);
+    unraised_count_ = replicas.size();
+    for (const Replica* replica : replicas) raise_promise(replica->get_info().id);
+  }));
+}
+
+// An undetected rollback may have lowered the promise, which would let a fenced owner write.
+void StoreBoot::raise_promise(ReplicaId id) {
+  metadata::read_volume(
+      key_values_, store_.find_replica(id)->get_info().volume_id,
+      lifetime_.guard([this, id](absl::StatusOr<metadata::VersionedVolume> volume) {
+        if (volume.ok()) {
+          store_.find_replica(id)->raise_promised_epoch(Epoch(volume->record.epoch()));
+        } else if (!absl::IsNotFound(volume.status()) && !absl::IsDataLoss(volume.status())) {
+          retried_replicas_.push_back(id);
+          return timer_.start(kRetryDelay, [this] {
+            for (const ReplicaId retried : std::exchange(retried_replicas_, {}))
+              raise_promise(retried);
+          });
+        }
+        if (--unraised_count_ == 0) on_verified_(absl::OkStatus());
+      }));
+}
+
+void StoreBoot::register_host(proto::HostRecord record, Callback<void()> done) {
+  record_ = std::move(record);
+  on_registered_ = std::move(done);
+  write_watermark();
+}
+
+void StoreBoot::write_watermark() {
+  const StoreWatermark stored = store_.get_watermark();
+  if (!on_registered_ && stored.log_position == written_log_position_) {
+    return timer_.start(kWatermarkInterval, [this] { write_watermark(); });
+  }
+  proto::StoreWatermark watermark;
+  watermark.set_store_id(stored.store_id.value());
+  watermark.set_boot_count(stored.boot_count);
+  watermark.set_log_position(stored.log_position);
+  // The condition keeps a delayed write of an earlier boot from replacing this boot's.
+  const std::string key = metadata::get_watermark_key(host_name_);
+  Transaction transaction{.conditions = {{key, watermark_revision_}},
+                          .puts = {{key, metadata::encode_value(watermark)}}};
+  if (on_registered_) {
+    transaction.puts.push_back(
+        {metadata::get_host_key(host_name_), metadata::encode_value(record_)});
+  }
+  key_values_.commit(
+      std::move(transaction),
+      lifetime_.guard([this, stored](absl::StatusOr<TransactionResult> result) {
+        const bool is_written = result.ok() && result->is_applied;
+        if (result.ok()) {
+          watermark_revision_ = is_written ? result->revision : result->current.at(0).revision;
+        }
+        timer_.start(is_written || !on_registered_ ? kWatermarkInterval : kRetryDelay,
+                     [this] { write_watermark(); });
+        if (!is_written) return;
+        written_log_position_ = stored.log_position;
+        if (on_registered_) std::exchange(on_registered_, {})();
+      }));
+}
+
+}  // namespace remora

@@ -1,0 +1,188 @@
+#include "node/volume_commands.h"
+
+namespace remora {
+namespace {
+
+StatusCallback make_status_reply(rpc::Responder responder) {
+  return [responder = std::move(responder)](const absl::Status& status) mutable {
+    responder.finish(status);
+  };
+}
+
+}  // namespace
+
+VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, rpc::Server& server)
+    : host_(host), attachments_(attachments) {
+  const auto add_handler = [&](const auto& method, auto handler) {
+    server.add_handler(method, [this, handler](const auto& request, rpc::Responder responder) {
+      this->run_with_record(request, std::move(responder), handler);
+    });
+  };
+  add_handler(rpc::kHostAttach, &VolumeCommands::attach_volume);
+  add_handler(rpc::kHostDetach, &VolumeCommands::detach_volume);
+  add_handler(rpc::kHostPrepareMigration, &VolumeCommands::prepare_migration);
+  add_handler(rpc::kHostCancelMigration, &VolumeCommands::cancel_migration);
+  add_handler(rpc::kAwaitSwitchover, &VolumeCommands::await_switchover);
+  server.add_handler(rpc::kHostCommitMigration, [this](const auto& request,
+                                                       rpc::Responder responder) {
+    // A prepared migration's pause does not include etcd.
+    Attachment* prepared = attachments_.find_attachment(
+        VolumeId(request.volume_id()), [](const Attachment& other) { return other.is_prepared(); });
+    if (prepared != nullptr && !request.is_abort()) {
+      return commit_handover(*prepared, std::move(responder));
+    }
+    run_with_record(request, std::move(responder), &VolumeCommands::commit_migration);
+  });
+  server.add_handler(rpc::kChangeMembers, [this](const auto& request, rpc::Responder responder) {
+    change_members(request, std::move(responder));
+  });
+}
+
+template <class Request, class Handler>
+void VolumeCommands::run_with_record(const Request& request, rpc::Responder responder,
+                                     Handler handler) {
+  attachments_.load_volume(VolumeId(request.volume_id()),
+                           [this, request, handler, responder = std::move(responder)](
+                               const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
+                             if (!volume.ok()) return responder.fail(volume.status());
+                             (this->*handler)(request, *volume, std::move(responder));
+                           });
+}
+
+void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
+                                   const metadata::VersionedVolume& volume,
+                                   rpc::Responder responder) {
+  Attachment* attachment = find_live_attachment(volume.record.attachment());
+  if (attachment == nullptr || attachment->get_identity().is_internal() != request.is_internal()) {
+    const auto opened =
+        attachments_.open_attachment(make_identity(request.is_internal()), volume.record);
+    if (!opened.ok()) return responder.fail(opened.status());
+    attachment = *opened;
+    attachment->start_takeover(volume,
+                               request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach);
+  }
+  attachment->await_serving(make_attachment_reply(*attachment, std::move(responder)));
+}
+
+void VolumeCommands::detach_volume(const proto::HostDetachRequest& request,
+                                   const metadata::VersionedVolume& volume,
+                                   rpc::Responder responder) {
+  Attachment* attachment = find_live_attachment(volume.record.attachment());
+  if (attachment == nullptr || attachment->get_identity().id() != request.attachment_id()) {
+    return responder.fail(absl::FailedPreconditionError(fmt::format(
+        "volume {} is no longer attached to host {}", volume.record.name(), host_.host_name)));
+  }
+  attachment->await_serving([attachment, done = make_status_reply(std::move(responder))](
+                                const absl::Status& status) mutable {
+    status.ok() ? attachment->get_owner()->get_closer().detach(std::move(done)) : done(status);
+  });
+}
+
+void VolumeCommands::prepare_migration(const proto::HostMigrationRequest& request,
+                                       const metadata::VersionedVolume& volume,
+                                       rpc::Responder responder) {
+  const auto attachment = open_destination(request, volume.record);
+  if (!attachment.ok()) return responder.fail(attachment.status());
+  (*attachment)->await_preparation(make_attachment_reply(**attachment, std::move(responder)));
+}
+
+void VolumeCommands::commit_migration(const proto::HostMigrationRequest& request,
+                                      const metadata::VersionedVolume& volume,
+                                      rpc::Responder responder) {
+  Attachment* current = find_live_attachment(volume.record.attachment());
+  if (current != nullptr && !current->get_identity().is_internal()) {
+    return current->await_serving(make_attachment_reply(*current, std::move(responder)));
+  }
+  const auto attachment = open_destination(request, volume.record);
+  if (!attachment.ok()) return responder.fail(attachment.status());
+  commit_handover(**attachment, std::move(responder));
+}
+
+void VolumeCommands::commit_handover(Attachment& attachment, rpc::Responder responder) {
+  attachment.request_handover();
+  attachment.await_serving(make_attachment_reply(attachment, std::move(responder)));
+}
+
+absl::StatusOr<Attachment*> VolumeCommands::open_destination(
+    const proto::HostMigrationRequest& request, const proto::VolumeRecord& record) {
+  if (!record.has_attachment() || record.attachment().is_internal()) {
+    return absl::FailedPreconditionError(fmt::format("volume {} is not attached", record.name()));
+  }
+  if (record.attachment().host() == host_.host_name) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is already attached to host {}", record.name(), host_.host_name));
+  }
+  Attachment* successor = find_live_attachment(record.successor().attachment());
+  if (successor != nullptr && record.successor().is_abort() == request.is_abort()) return successor;
+  if (request.is_abort() && record.predecessor().attachment().host() != host_.host_name) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} has no migration to abort", record.name()));
+  }
+  const auto attachment = attachments_.open_attachment(
+      request.is_abort() ? record.predecessor().attachment() : make_identity(false), record);
+  if (attachment.ok()) {
+    (*attachment)->start_preparation(record, request.is_abort(), request.adds_replica());
+  }
+  return attachment;
+}
+
+void VolumeCommands::cancel_migration(const proto::VolumeRequest& /*request*/,
+                                      const metadata::VersionedVolume& volume,
+                                      rpc::Responder responder) {
+  Attachment* attachment = find_live_attachment(volume.record.attachment());
+  if (attachment == nullptr) {
+    return responder.fail(absl::AbortedError(fmt::format("host {} has already released volume {}",
+                                                         host_.host_name, volume.record.name())));
+  }
+  attachment->await_serving([attachment, done = make_status_reply(std::move(responder))](
+                                const absl::Status& status) mutable {
+    if (!status.ok()) return done(absl::AbortedError(status.message()));
+    attachment->get_owner()->get_closer().cancel_handover(std::move(done));
+  });
+}
+
+void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
+                                      const metadata::VersionedVolume& volume,
+                                      rpc::Responder responder) {
+  Attachment* attachment = find_live_attachment(volume.record.successor().attachment());
+  if (attachment == nullptr) return responder.reply();
+  attachment->await_switchover(make_status_reply(std::move(responder)));
+}
+
+void VolumeCommands::change_members(const proto::ChangeMembersRequest& request,
+                                    rpc::Responder responder) {
+  Attachment* attachment =
+      attachments_.find_attachment(VolumeId(request.volume_id()),
+                                   [](Attachment& other) { return other.get_owner() != nullptr; });
+  if (attachment == nullptr) {
+    return responder.fail(absl::FailedPreconditionError(
+        fmt::format("host {} does not own volume {:016x}", host_.host_name, request.volume_id())));
+  }
+  attachment->get_owner()->change_members(request, make_status_reply(std::move(responder)));
+}
+
+Attachment* VolumeCommands::find_live_attachment(const proto::Attachment& identity) const {
+  Attachment* attachment = attachments_.find_attachment(AttachmentId(identity.id()));
+  return attachment != nullptr && !attachment->is_ended() ? attachment : nullptr;
+}
+
+proto::Attachment VolumeCommands::make_identity(bool is_internal) const {
+  proto::Attachment identity;
+  identity.set_id(host_.loop.draw_random() | 1);
+  identity.set_host(host_.host_name);
+  identity.set_is_internal(is_internal);
+  return identity;
+}
+
+StatusCallback VolumeCommands::make_attachment_reply(Attachment& attachment,
+                                                     rpc::Responder responder) const {
+  return [this, &attachment, responder = std::move(responder)](const absl::Status& status) mutable {
+    if (!status.ok()) return responder.fail(status);
+    proto::AttachmentInfo info;
+    info.set_nbd_uri(attachments_.get_uri(AttachmentId(attachment.get_identity().id())));
+    if (const Owner* owner = attachment.get_owner()) info.set_epoch(owner->get_epoch().value());
+    responder.reply(info);
+  };
+}
+
+}  // namespace remora

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "node/attachment_table.h"
+#include "rpc/server.h"
+
+namespace remora {
+
+// Serves the placement service's requests about this host's attachments. proto/host_control.proto
+// has their contracts.
+class VolumeCommands {
+ public:
+  VolumeCommands(HostContext& host, AttachmentTable& attachments, rpc::Server& server);
+
+ private:
+  template <class Request, class Handler>
+  void run_with_record(const Request& request, rpc::Responder responder, Handler handler);
+
+  void attach_volume(const proto::HostAttachRequest& request,
+                     const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void detach_volume(const proto::HostDetachRequest& request,
+                     const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void prepare_migration(const proto::HostMigrationRequest& request,
+                         const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void commit_migration(const proto::HostMigrationRequest& request,
+                        const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void cancel_migration(const proto::VolumeRequest& request,
+                        const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void await_switchover(const proto::VolumeRequest& request,
+                        const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void change_members(const proto::ChangeMembersRequest& request, rpc::Responder responder);
+
+  absl::StatusOr<Attachment*> open_destination(const proto::HostMigrationRequest& request,
+                                               const proto::VolumeRecord& record);
+  void commit_handover(Attachment& attachment, rpc::Responder responder);
+  Attachment* find_live_attachment(const proto::Attachment& identity) const;
+  proto::Attachment make_identity(bool is_internal) const;
+  StatusCallback make_attachment_reply(Attachment& attachment, rpc::Responder responder) const;
+
+  HostContext& host_;
+  AttachmentTable& attachments_;
+};
+
+}  // namespace remora
