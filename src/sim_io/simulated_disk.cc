@@ -51,6 +51,10 @@ void SimulatedDisk::crash_at_mutation(uint64_t count, CrashKind kind) {
   crash_point_ = CrashPoint{counters_.count_mutations() + count, kind};
 }
 
+void SimulatedDisk::cancel_crash() {
+  if (crash_point_ && !crash_point_->is_reached) crash_point_.reset();
+}
+
 void SimulatedDisk::submit_operation(Operation operation) {
   REMORA_CHECK_EQ(operation.offset_bytes % kBlockBytes, uint64_t{0});
   REMORA_CHECK_EQ(operation.size_bytes % kBlockBytes, uint64_t{0});

@@ -53,6 +53,8 @@ class SimulatedDisk final : public Disk {
   // Crashes the process while the `count`th write, sync or deallocation from now (from 1) is in
   // flight. Later operations have no effect. Wait for Process::is_crashed(). Any crash disarms it.
   void crash_at_mutation(uint64_t count, CrashKind kind);
+  // Disarms crash_at_mutation(), unless its operation was already submitted.
+  void cancel_crash();
 
  private:
   enum class OperationKind : uint8_t { kRead, kWrite, kSyncedWrite, kSync, kDeallocate };
