@@ -1,0 +1,93 @@
+#include "replication/owner/record_changes.h"
+
+#include <gmock/gmock.h>
+
+namespace remora {
+namespace {
+
+proto::Attachment make_attachment(uint64_t id) {
+  proto::Attachment attachment;
+  attachment.set_id(id);
+  attachment.set_host(fmt::format("host{}", id));
+  return attachment;
+}
+
+proto::Member make_member(uint64_t replica_id, uint64_t store_id, proto::Role role) {
+  proto::Member member;
+  member.set_replica_id(replica_id);
+  member.set_store_id(store_id);
+  member.set_host("host");
+  member.set_role(role);
+  return member;
+}
+
+// Attachment 1 owns epoch 4, and has prepared a handover to attachment 2 in epoch 5.
+class RecordChangesTest : public testing::Test {
+ protected:
+  RecordChangesTest() {
+    record_.set_epoch(4);
+    record_.set_opened_epoch(4);
+    *record_.mutable_attachment() = make_attachment(1);
+    proto::Successor successor;
+    *successor.mutable_attachment() = make_attachment(2);
+    *successor.mutable_source() = make_attachment(1);
+    EXPECT_TRUE(record_preparation(record_, successor, nullptr).ok());
+  }
+
+  absl::Status claim_as(uint64_t id, ClaimKind kind) {
+    return claim_epoch(record_, make_attachment(id), kind);
+  }
+
+  proto::VolumeRecord record_;
+  const Release release_{Epoch(4), Sequence(9), AttachmentId(2)};
+};
+
+TEST_F(RecordChangesTest, ClaimSkipsTheReservedEpochAndKeepsTheSuccessor) {
+  ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
+  EXPECT_EQ(record_.epoch(), 6);
+  EXPECT_EQ(record_.opened_epoch(), 4);
+  EXPECT_EQ(record_.successor().reserved_epoch(), 5);
+}
+
+TEST_F(RecordChangesTest, OnlyAForcedClaimTakesTheVolumeFromAGuest) {
+  EXPECT_THAT(claim_as(3, ClaimKind::kAttach).ToString(), testing::HasSubstr("host1"));
+  EXPECT_FALSE(claim_as(3, ClaimKind::kRecovery).ok());
+  EXPECT_TRUE(claim_as(3, ClaimKind::kForcedAttach).ok());
+  EXPECT_FALSE(claim_as(2, ClaimKind::kRecovery).ok());
+}
+
+TEST_F(RecordChangesTest, RestartedSourcePassesAReleasedVolumeToItsSuccessor) {
+  ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
+  record_takeover(record_, Sequence(12), release_);
+  EXPECT_EQ(record_.attachment().id(), 2);
+  EXPECT_EQ(record_.predecessor().attachment().id(), 1);
+  EXPECT_EQ(record_.predecessor().release_sequence(), 9);
+  EXPECT_EQ(record_.ends_size(), 2);
+}
+
+TEST_F(RecordChangesTest, ForcedTakeoverIgnoresTheReleaseEvenAfterARestart) {
+  ASSERT_TRUE(claim_as(3, ClaimKind::kForcedAttach).ok());
+  ASSERT_TRUE(claim_as(3, ClaimKind::kRecovery).ok());
+  record_takeover(record_, Sequence(12), release_);
+  EXPECT_EQ(record_.attachment().id(), 3);
+  EXPECT_FALSE(record_.is_forced());
+}
+
+TEST_F(RecordChangesTest, DetachedAttachmentIsNotRevived) {
+  ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
+  record_takeover(record_, Sequence(9), {Epoch(4), Sequence(9), AttachmentId()});
+  EXPECT_FALSE(record_.has_attachment());
+}
+
+TEST_F(RecordChangesTest, AddingToAListedStorePromotesItsSpareAndNeverDemotes) {
+  ASSERT_TRUE(add_member(record_, make_member(1, 100, proto::ROLE_SPARE)).ok());
+  ASSERT_TRUE(add_member(record_, make_member(2, 100, proto::ROLE_INCOMING)).ok());
+  ASSERT_TRUE(add_member(record_, make_member(3, 100, proto::ROLE_SPARE)).ok());
+  ASSERT_EQ(record_.members_size(), 1);
+  EXPECT_EQ(record_.members(0).replica_id(), 1);
+  EXPECT_EQ(record_.members(0).role(), proto::ROLE_INCOMING);
+  EXPECT_FALSE(add_member(record_, make_member(4, 101, proto::ROLE_FULL)).ok());
+}
+
+}  // namespace
+}  // namespace remora

@@ -1,0 +1,160 @@
+#include "replication/owner/write_stream.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "rpc/server.h"
+#include "sim_io/simulated_key_value_store.h"
+#include "sim_io/simulated_network.h"
+
+namespace remora {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Acknowledges appends, or holds them while it is stalled.
+class ScriptedMember {
+ public:
+  ScriptedMember(sim::NetworkFabric& fabric, const std::string& name)
+      : process_(fabric.get_scheduler(), name),
+        network_(fabric, process_, PeerRole::kHost),
+        server_(process_),
+        listener_(*network_.listen(name + ":1", [this](std::unique_ptr<Stream> stream) {
+          server_.accept(std::move(stream));
+        })) {
+    server_.add_raw_handler(rpc::kAppend, [this](rpc::Payload request, rpc::Responder responder) {
+      (void)consume_struct<RequestHeader>(request.body);
+      sequences_.push_back(consume_struct<RecordHeader>(request.body)->sequence.value());
+      held_responders_.push_back(std::move(responder));
+      set_stalled(is_stalled_);
+    });
+  }
+
+  void set_stalled(bool is_stalled) {
+    is_stalled_ = is_stalled;
+    if (is_stalled) return;
+    for (auto& responder : std::exchange(held_responders_, {})) {
+      responder.reply({view_struct(AppendReply{})});
+    }
+  }
+  const std::vector<uint64_t>& get_sequences() const { return sequences_; }
+
+ private:
+  sim::Process process_;
+  sim::SimulatedNetwork network_;
+  rpc::Server server_;
+  std::unique_ptr<Listener> listener_;
+  bool is_stalled_ = false;
+  std::vector<uint64_t> sequences_;
+  std::vector<rpc::Responder> held_responders_;
+};
+
+// Members 0 to 2 are full, and member 3 is the spare.
+class WriteStreamTest : public testing::Test, private WriteStream::Listener {
+ protected:
+  WriteStreamTest() {
+    for (int index = 0; index < 4; ++index) {
+      proto::Member& member = *record_.add_members();
+      member.set_replica_id(index + 1);
+      member.set_host(fmt::format("member{}", index));
+      member.set_role(index < 3 ? proto::ROLE_FULL : proto::ROLE_SPARE);
+      members_.emplace_back(fabric_, member.host());
+    }
+  }
+
+  void start_stream() {
+    links_.update(record_);
+    stream_.start(Epoch(1), Sequence());
+    for (const auto& link : links_) stream_.start_link(*link);
+    stream_.handle_link_change();
+  }
+
+  // Returns the commit point after `duration`.
+  uint64_t append_records(int count, Duration duration = 50ms) {
+    for (int index = 0; index < count; ++index) {
+      stream_.append_new({.block_count = 1, .kind = RecordKind::kZero}, {});
+    }
+    scheduler_.run_for(duration);
+    return stream_.get_commit_point().value();
+  }
+
+  sim::Scheduler scheduler_{1};
+  sim::NetworkFabric fabric_{scheduler_};
+  sim::KeyValueService etcd_{scheduler_};
+  sim::Process process_{scheduler_, "owner"};
+  sim::SimulatedNetwork network_{fabric_, process_, PeerRole::kHost};
+  sim::SimulatedKeyValueStore key_values_{etcd_, process_};
+  metadata::HostDirectory directory_{key_values_, [] {}};
+  rpc::HostChannels channels_{process_, network_,
+                              [](const std::string& host) { return host + ":1"; }};
+  HostContext host_{process_, key_values_, channels_, directory_, "owner", StoreId(1), 1};
+  std::deque<ScriptedMember> members_;
+  proto::VolumeRecord record_;
+  MemberLinks links_{host_};
+  WriteStream stream_{process_, links_, *this};
+
+ private:
+  void handle_commit(Instant /*issue_time*/) override {}
+  void handle_link_failure(MemberLink& link, const absl::Status& status) override {
+    ADD_FAILURE() << link.member.host() << ": " << status;
+  }
+};
+
+TEST_F(WriteStreamTest, CommitsOnThreeFullMembersWithoutTheSpare) {
+  start_stream();
+  EXPECT_EQ(append_records(3), 3);
+  EXPECT_THAT(members_[0].get_sequences(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(members_[3].get_sequences(), IsEmpty());
+}
+
+TEST_F(WriteStreamTest, UsesTheSpareOnlyWhileAMemberIsLate) {
+  start_stream();
+  members_[1].set_stalled(true);
+  EXPECT_EQ(append_records(2, 10ms), 2);
+  members_[1].set_stalled(false);
+  EXPECT_EQ(append_records(1), 3);
+  EXPECT_EQ(append_records(1), 4);
+  EXPECT_THAT(members_[3].get_sequences(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(WriteStreamTest, DoesNotCommitOnTwoHosts) {
+  start_stream();
+  members_[0].set_stalled(true);
+  members_[1].set_stalled(true);
+  EXPECT_EQ(append_records(1, 1s), 0);
+  members_[0].set_stalled(false);
+  EXPECT_EQ(append_records(0), 1);
+}
+
+TEST_F(WriteStreamTest, CountsTwoMembersOfOneHostOnce) {
+  record_.mutable_members(1)->set_host("member0");
+  start_stream();
+  members_[3].set_stalled(true);
+  EXPECT_EQ(append_records(1, 1s), 0);
+}
+
+TEST_F(WriteStreamTest, DoesNotCountAMemberThatIsBeingRemoved) {
+  start_stream();
+  links_.find_link(ReplicaId(1))->is_counted = false;
+  members_[3].set_stalled(true);
+  EXPECT_EQ(append_records(1, 1s), 0);
+}
+
+TEST_F(WriteStreamTest, LeavesOneGapToAMemberThatFallsTooFarBehind) {
+  start_stream();
+  members_[1].set_stalled(true);
+  for (int batch = 0; batch < 30; ++batch) append_records(1000);
+  members_[1].set_stalled(false);
+  ASSERT_EQ(append_records(1), 30001);
+  SequenceSet received;
+  for (const uint64_t sequence : members_[1].get_sequences()) {
+    received.add(Sequence(sequence), Sequence(sequence + 1));
+  }
+  EXPECT_EQ(received.intervals().size(), 2);
+  EXPECT_TRUE(received.contains(Sequence(30001)));
+}
+
+}  // namespace
+}  // namespace remora
