@@ -1,0 +1,43 @@
+# Hand over through the stream; take over through etcd
+
+## Problem
+
+The owner changes inside the VM's pause, which storage may lengthen by at most 50 ms. Local reads
+need a lease, and waiting for a 1 s lease to expire is twenty times too slow.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Two writers during migration (DRBD, Longhorn) | Leaves exclusion to the hypervisor. |
+| Every change of owner is a takeover | 1.1 s for the lease. |
+| The source stops, then swaps the record in etcd | Puts etcd's fsync and its outages inside the pause. |
+| The source commits a `release` record to the members; etcd follows later | Chosen. It costs one replicated write. |
+
+## Rules that the first design lacked
+
+- **A claim records that it is forced.** Otherwise a claimant that restarts finds the old release and
+  revives the attachment that `--force` ended, and a successor could claim over the operator. Every
+  `attach` is forced in this sense: the epoch before it may have ended with a detach's release, which
+  would otherwise detach the new attachment at once.
+- **An abort never takes over on a timeout.** Its claim would overwrite the attachment and win even
+  if the destination had written. It claims only when the source says that it has released.
+- **A restarted destination renews its preparation.** The source either binds it to the new boot or
+  answers that it has already released, and then the destination takes over. The alternative, a source
+  that takes over when the record stays unchanged for a while, races with a healthy destination at the
+  end of an etcd outage and stalls its guest for 1.1 s.
+- **The release is answered once.** A duplicate request learns only that the release happened. So no
+  retry can open the reserved epoch twice.
+- **A damaged tail counts as a missing reply.** The takeover then chooses the end from the other
+  members, since any sufficient set of replies is a valid seal. Waiting for the record would block the
+  volume for good on a write that was never acknowledged.
+- **Requests outlive the epoch.** After a fenced attachment takes the volume back, records up to the
+  new end are its own and complete. Writing them all again would let a reader see an overwritten
+  value return.
+
+## A stricter removal rule
+
+The first design removes a spare or an incoming member when the invariant holds without it, per
+sequence and chunk. The implementation requires three other complete full members for every removal.
+It is one rule instead of two, and the weaker one gains little: when a full member is dead, the
+others cannot show three copies without it in either case.
