@@ -1,0 +1,86 @@
+import pytest
+
+from tests.support.cluster import MIB, CommandError
+from tests.support.disk_faults import corrupt_stored_data, fail_disk_writes
+from tests.support.guest import BLOCK_BYTES, create_filled_guest, run_tool
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.sanitized
+
+
+def corrupt_block(guest, host, offset):
+    guest.volume.wait_until_converged()
+    corrupt_stored_data(guest.volume.cluster, host, guest.expected[offset:offset + BLOCK_BYTES])
+
+
+def test_verify_fails_for_a_corrupt_copy(cluster):
+    guest = create_filled_guest(cluster)
+    host = guest.volume.get_remote_hosts()[0]
+    corrupt_block(guest, host, MIB)
+    with pytest.raises(CommandError, match=host):
+        guest.volume.run("verify")
+    guest.check_content()
+
+
+def test_read_of_a_corrupt_local_block_uses_another_copy_and_repairs_it(cluster):
+    guest = create_filled_guest(cluster)
+    corrupt_block(guest, "host0", MIB)
+    guest.check_content()
+    wait_until(lambda: guest.volume.get_member("host0")["filled_bytes"])
+    guest.volume.wait_until_converged()
+
+
+@pytest.mark.cluster(scrub_period=1)
+@pytest.mark.parametrize("is_attached", [True, False])
+def test_scrub_repairs_bit_rot(cluster, is_attached):
+    guest = create_filled_guest(cluster)
+    host = guest.volume.get_remote_hosts()[0]
+    if not is_attached:
+        guest.volume.run("detach")
+    corrupt_block(guest, host, MIB)
+    wait_until(lambda: guest.volume.get_member(host), lambda member: member["filled_bytes"])
+    guest.volume.wait_until_converged()
+    guest.connect(guest.volume.attach(host, is_forced=True))
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_old_disk_serves_no_stale_data(cluster):
+    guest = create_filled_guest(cluster)
+    data_directory = cluster.get_data_directory("host0")
+    old_directory = data_directory.with_name("old")
+    cluster.kill("host0")
+    run_tool("cp", "--archive", data_directory, old_directory)
+    cluster.restart("host0")
+    guest.connect(guest.uri)
+    guest.write(0, 2 * MIB)
+
+    cluster.kill("host0")
+    cluster.run("dev wipe host0")
+    old_directory.rename(data_directory)
+    cluster.restart("host0")
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
+@pytest.mark.cluster(replacement_delay=2)
+@pytest.mark.parametrize("is_owner", [True, False])
+def test_failed_disk_is_reported_replaced_and_avoided(cluster, is_owner):
+    guest = create_filled_guest(cluster)
+    host = "host0" if is_owner else guest.volume.get_remote_hosts()[0]
+    fail_disk_writes(cluster, host)
+    guest.fill()
+    guest.check_content()
+    assert wait_until(lambda: cluster.get_host(host), lambda host: host["store_failure"])["is_up"]
+
+    guest.volume.wait_for_status(
+        lambda status: host not in status["replica_hosts"] and status["min_durable_copies"] >= 3,
+        "the replacement")
+    guest.volume.run("verify")
+    guest.write()
+    guest.check_content()
+    for index in range(5):
+        members = cluster.run(f"volume create v{index} --size 1GiB")["members"]
+        assert host not in [member["host"] for member in members]

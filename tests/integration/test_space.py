@@ -1,0 +1,103 @@
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import MIB
+from tests.support.guest import Guest, create_filled_guest, is_command_complete
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+
+def wait_for_disk_usage(cluster, host, limit_bytes):
+    wait_until(lambda: cluster.get_disk_usage_bytes(host), lambda usage: usage <= limit_bytes,
+               f"{host} to use at most {limit_bytes} bytes")
+
+
+def write_until_stalled(guest):
+    """Returns the offset and the cookie of the first 1 MiB write that waits for space."""
+    for offset in range(0, guest.volume.size_bytes, MIB):
+        cookie = guest.start_write(offset, MIB)
+        while not guest.handle.aio_command_completed(cookie):
+            if not guest.handle.poll(2000) and guest.volume.get_status()["wait_reason"]:
+                return offset, cookie
+    raise AssertionError("the volume never stalled")
+
+
+@pytest.mark.cluster(nodes=8)
+def test_empty_hosts_use_little_disk_and_memory(cluster):
+    for host in cluster.get_host_names():
+        assert cluster.get_disk_usage_bytes(host) < 200 * MIB
+        status = Path(f"/proc/{cluster.get_processes()[host]['pid']}/status").read_text()
+        assert int(re.search(r"VmRSS:\s+(\d+) kB", status)[1]) < 64 * 1024
+
+
+@pytest.mark.sanitized
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_overwrites_of_several_times_the_capacity_are_cleaned(cluster):
+    guest = create_filled_guest(cluster, 64 * MIB)
+    # Each pass leaves live blocks in every segment, so cleaning has to move data.
+    for pass_index in range(8):
+        for offset in range(0, 64 * MIB, MIB):
+            guest.write(offset + pass_index * 32 * 1024, 3 * MIB // 4)
+    for host in cluster.get_host_names():
+        assert cluster.get_disk_usage_bytes(host) < 160 * MIB
+    guest.check_content()
+    cluster.kill(*cluster.get_host_names())
+    cluster.restart(*cluster.get_host_names())
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.volume.wait_until_converged()
+
+
+@pytest.mark.cluster(nodes=3, capacity="1GiB")
+@pytest.mark.parametrize("action", ["delete", "trim"])
+def test_freed_space_returns_to_the_file_system(cluster, action):
+    guest = create_filled_guest(cluster, 128 * MIB)
+    usage_bytes = {host: cluster.get_disk_usage_bytes(host) for host in cluster.get_host_names()}
+    if action == "trim":
+        guest.trim(0, 128 * MIB)
+        guest.check_content()
+    else:
+        guest.volume.run("detach")
+        guest.volume.run("delete")
+    for host in cluster.get_host_names():
+        wait_until(lambda: cluster.get_host(host), lambda status: status["live_bytes"] < MIB)
+        wait_for_disk_usage(cluster, host, usage_bytes[host] - 96 * MIB)
+
+
+@pytest.mark.cluster(nodes=4, capacity="1GiB", replacement_delay=1)
+def test_retired_copy_is_deleted_after_a_cluster_restart(cluster):
+    guest = create_filled_guest(cluster, 128 * MIB)
+    host = guest.volume.get_remote_hosts()[0]
+    usage_bytes = cluster.get_disk_usage_bytes(host)
+    cluster.kill(host)
+    cluster.run(f"host drain {host}")
+    guest.volume.wait_until_converged(excluded_host=host)
+    cluster.kill(*cluster.get_processes())
+    cluster.start()
+    cluster.wait_until_empty(host)
+    wait_for_disk_usage(cluster, host, usage_bytes - 96 * MIB)
+    guest.connect(guest.uri)
+    guest.check_content()
+
+
+@pytest.mark.sanitized
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+@pytest.mark.parametrize("action", ["delete other", "trim other", "trim same"])
+def test_full_cluster_reads_and_frees_space_while_writes_wait(cluster, action):
+    other_guest = create_filled_guest(cluster, 32 * MIB, "other")
+    guest = Guest(Volume(cluster, "db", 128 * MIB))
+    offset, cookie = write_until_stalled(guest)
+    assert re.search("full|space", guest.volume.get_status()["wait_reason"])
+    guest.check_range(offset - MIB, MIB)
+    other_guest.check_content()
+
+    if action == "delete other":
+        other_guest.volume.run("detach")
+        other_guest.volume.run("delete")
+    else:
+        (other_guest if action == "trim other" else guest).trim(0, 32 * MIB)
+    wait_until(lambda: is_command_complete(guest.handle, cookie), description="the stalled write")
+    guest.check_content()
+    guest.volume.wait_until_converged()

@@ -1,0 +1,40 @@
+"""Faults of a running host's disk."""
+
+import errno
+import os
+import resource
+from collections.abc import Iterator
+
+from tests.support.cluster import MIB, Cluster
+
+
+def fail_disk_writes(cluster: Cluster, host: str) -> None:
+    """Until the daemon restarts, its writes past the first MiB of any file fail with EFBIG."""
+    resource.prlimit(cluster.get_processes()[host]["pid"], resource.RLIMIT_FSIZE, (MIB, MIB))
+
+
+def corrupt_stored_data(cluster: Cluster, host: str, data: bytes) -> None:
+    """Flips one bit in each occurrence of `data` in the host's log file."""
+    path = max(cluster.get_data_directory(host).iterdir(), key=lambda path: path.stat().st_size)
+    corrupted_count = 0
+    with path.open("r+b", buffering=0) as file:
+        for offset, content in _read_data_extents(file.fileno()):
+            index = -1
+            while (index := content.find(data, index + 1)) >= 0:
+                os.pwrite(file.fileno(), bytes([data[0] ^ 1]), offset + index)
+                corrupted_count += 1
+        os.fsync(file.fileno())
+    assert corrupted_count > 0, f"{path} does not contain the data"
+
+
+def _read_data_extents(descriptor: int) -> Iterator[tuple[int, bytes]]:
+    end = 0
+    while True:
+        try:
+            start = os.lseek(descriptor, end, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno == errno.ENXIO:
+                return
+            raise
+        end = os.lseek(descriptor, start, os.SEEK_HOLE)
+        yield start, os.pread(descriptor, end - start, start)
