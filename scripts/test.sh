@@ -60,6 +60,7 @@ run_model_stage() {
 run_faults_stage() {
   build_preset release remora
   run_pytest release tests/faults
+  /usr/bin/python3 -m tests.faults.harness --duration 60
 }
 
 run_asan_stage() {

@@ -1,0 +1,91 @@
+"""Checks the history of a volume that began as zeros.
+
+1. Each sector is linearizable. A write without a successful reply may have taken effect or not.
+2. Nothing that a client sent takes effect, and none of its reads is served, after its fence.
+3. A write that was cut off by a disconnection does not take effect after a request on a later
+   connection of that client has succeeded.
+4. A request gets an error reply only once a change of ownership has begun.
+"""
+
+import argparse
+import math
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+from tests.faults.history import ZERO_VALUE, History, Operation, load_history
+from tests.faults.linearizability import Access, find_violation
+
+REPORTED_ACCESS_COUNT = 12
+
+
+def check_history(history: History, clock_skew_ns: int = 0) -> list[str]:
+    """Returns a description of each violation. Recorded clocks differ by up to `clock_skew_ns`."""
+    violations = []
+    reconnection_times = _find_reconnection_times(history.operations)
+    accesses_by_sector: dict[int, list[Access]] = defaultdict(list)
+    for operation in history.operations:
+        owned_until_ns = history.owned_until_ns.get(operation.client, math.inf)
+        if operation.outcome == "error" and operation.end_ns + clock_skew_ns < owned_until_ns:
+            violations.append(f"the owner failed a request: {operation}")
+
+        is_successful = operation.outcome == "ok"
+        deadline_ns = clock_skew_ns + min(
+            operation.end_ns if is_successful else math.inf,
+            history.fenced_from_ns.get(operation.client, math.inf),
+            reconnection_times.get((operation.client, operation.connection_index), math.inf))
+        if deadline_ns < operation.start_ns:
+            if is_successful:
+                violations.append(f"a request succeeded after the fence: {operation}")
+            continue
+
+        is_write = operation.written_value is not None
+        values = (operation.read_values if operation.written_value is None
+                  else [operation.written_value] * operation.sector_count)
+        for sector, value in enumerate(values, operation.first_sector):
+            accesses_by_sector[sector].append(
+                Access(operation.start_ns, deadline_ns, is_write, value, not is_successful))
+
+    for sector, accesses in sorted(accesses_by_sector.items()):
+        if read := find_violation(accesses, ZERO_VALUE):
+            violations.append(_describe_violation(sector, read, accesses))
+    return violations
+
+
+def _find_reconnection_times(operations: list[Operation]) -> dict[tuple[str, int], float]:
+    """Maps (client, connection_index) to the first success on a later connection."""
+    times: dict[tuple[str, int], float] = {}
+    for operation in operations:
+        if operation.outcome == "ok":
+            for connection_index in range(operation.connection_index):
+                key = (operation.client, connection_index)
+                times[key] = min(times.get(key, math.inf), operation.end_ns)
+    return times
+
+
+def _describe_violation(sector: int, read: Access, accesses: list[Access]) -> str:
+    earlier_accesses = sorted(access for access in accesses if access.start_ns <= read.end_ns)
+    related_accesses = {*earlier_accesses[-REPORTED_ACCESS_COUNT:],
+                        *[access for access in earlier_accesses
+                          if access.is_write and access.value == read.value][-1:]}
+    return "\n  ".join([f"sector={sector} is not linearizable at {read}",
+                        *map(str, sorted(related_accesses))])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("files", nargs="+", type=Path, help="all history files of one volume")
+    parser.add_argument("--clock-skew-ms", type=float, default=0,
+                        help="bound on the difference between the recording machines' clocks")
+    arguments = parser.parse_args()
+    history = load_history(arguments.files)
+    violations = check_history(history, int(arguments.clock_skew_ms * 1e6))
+    success_count = sum(operation.outcome == "ok" for operation in history.operations)
+    print(*violations, f"{len(history.operations)} requests, {success_count} successful, "
+          f"{len(violations)} violations", sep="\n")
+    sys.exit(1 if violations or success_count == 0 else 0)
+
+
+if __name__ == "__main__":
+    main()
