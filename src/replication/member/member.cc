@@ -14,6 +14,13 @@ void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool
   extents.back().block_count += block_count;
 }
 
+bool has_valid_sequences(const proto::SyncRequest& request) {
+  uint64_t highest = std::max({request.commit_point(), request.trim_through(),
+                               request.confirm_through(), request.fill().through_sequence()});
+  for (const proto::EpochEnd& end : request.ends()) highest = std::max(highest, end.sequence());
+  return Sequence(highest) <= kMaxSequence;
+}
+
 }  // namespace
 
 Member::Member(MemberContext& context, Replica& replica, bool is_unconfirmed)
@@ -113,6 +120,10 @@ void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Re
 }
 
 void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder responder) {
+  if (!has_valid_sequences(request)) {
+    return responder.fail(
+        absl::InvalidArgumentError(fmt::format("sync names a sequence above {}", kMaxSequence)));
+  }
   close_epochs(request);
   replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));
   // Once promoted, the replica's reports count toward removals, so a delayed trim must not apply.
