@@ -1,0 +1,72 @@
+#include "rpc/host_channels.h"
+
+#include <gmock/gmock.h>
+
+#include "rpc/testing/rpc_fixture.h"
+
+namespace remora::rpc {
+namespace {
+
+class HostChannelsTest : public RpcFixture {
+ protected:
+  absl::Status call_and_wait(Channel& target) {
+    std::optional<absl::Status> result;
+    target.call_raw(kRead, {}, kNoTimeout,
+                    [&](const absl::Status& status, Payload) { result = status; });
+    EXPECT_FALSE(result.has_value());
+    EXPECT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
+    return result.value();
+  }
+
+  std::string address;
+  HostChannels channels{client_process, client_network,
+                        [this](const std::string&) { return address; }};
+};
+
+TEST_F(HostChannelsTest, ResolvesAddressAtEachAttempt) {
+  Channel& target = channels.get_channel("host1");
+  EXPECT_EQ(call_and_wait(target),
+            absl::UnavailableError(R"("read" call to host1 failed: address is unknown)"));
+  address = listener->get_address();
+  EXPECT_TRUE(call_and_wait(target).ok());
+}
+
+TEST_F(HostChannelsTest, UsesOneConnectionPerTrafficClass) {
+  address = listener->get_address();
+  for (const TrafficClass traffic_class :
+       {TrafficClass::kForeground, TrafficClass::kCopy, TrafficClass::kForeground}) {
+    EXPECT_TRUE(call_and_wait(channels.get_channel("host1", traffic_class)).ok());
+  }
+  EXPECT_EQ(connection_count, 2);
+}
+
+TEST_F(HostChannelsTest, LocalHostNeedsNoNetwork) {
+  channels.set_local_host("host0", *server);
+  EXPECT_TRUE(call_and_wait(channels.get_channel("host0")).ok());
+  EXPECT_EQ(connection_count, 0);
+}
+
+// Replies exceed Server::kMaxQueuedBytes, so the server pauses and resumes the stream pair, while
+// the handler writes to the stream whose input it is reading.
+TEST_F(HostChannelsTest, LocalHandlerMayCallItsOwnChannelUnderBackpressure) {
+  channels.set_local_host("host0", *server);
+  Channel& local = channels.get_channel("host0");
+  server->add_raw_handler(kSync, [&](Payload request, Responder responder) {
+    local.call_raw(kRead, request, kNoTimeout,
+                   [responder = std::move(responder)](const absl::Status&, Payload reply) mutable {
+                     responder.reply(reply);
+                   });
+  });
+  std::string replies;
+  for (char fill = 'a'; fill <= 'j'; ++fill) {
+    local.call_raw(kSync, {.data = view_text(std::string(kMiB, fill))}, kNoTimeout,
+                   [&](const absl::Status&, Payload reply) {
+                     replies += copy_text(reply.data).substr(kMiB - 1);
+                   });
+  }
+  scheduler.run_for(1ms);
+  EXPECT_EQ(replies, "abcdefghij");
+}
+
+}  // namespace
+}  // namespace remora::rpc
