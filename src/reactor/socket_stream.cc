@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBatchSegmentCount = kBatchBytes / OutputQueue::kSegmentBytes;
 constexpr size_t kMaxShortOutputBytes = 32 * kKiB;
+constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 
 }  // namespace
 
@@ -74,18 +75,30 @@ void SocketStream::adopt_connection(Connection connection) {
 }
 
 void SocketStream::handle_events(uint32_t events) {
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
+    receive_until_closed();
+    return;
+  }
   if ((events & EPOLLOUT) != 0 && output_state_ == OutputState::kBlocked) {
     schedule_flush(Reactor::FlushPhase::kBulkOutput);
   }
-  const bool is_disconnected = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-  if (!is_input_paused_) {
-    // Input that awaits delivery must precede the end of the stream.
-    if (!is_delivery_scheduled_ && (is_disconnected || (events & EPOLLIN) != 0)) receive_input();
-  } else if (is_disconnected) {
-    close_stream(absl::UnavailableError("connection closed by the peer"));
-  } else {
+  if (is_input_paused_) {
     update_watched_events(/*should_watch_input=*/false);
+  } else if ((events & EPOLLIN) != 0) {
+    receive_input();
   }
+}
+
+// Finishes within this iteration, so that the old requests of a peer that reconnects cannot follow
+// its new ones.
+void SocketStream::receive_until_closed() {
+  if (is_input_paused_) {
+    close_stream(absl::UnavailableError(kClosedByPeerMessage));
+    return;
+  }
+  reactor_.defer(lifetime_.guard([this] { receive_until_closed(); }));
+  // Input that awaits delivery precedes the end of the stream.
+  if (!is_delivery_scheduled_) receive_input();
 }
 
 void SocketStream::update_watched_events(bool should_watch_input) {
@@ -104,7 +117,7 @@ void SocketStream::receive_input() {
   const ssize_t size_bytes = recv(socket_.get(), destination, kBatchBytes, 0);
   absl::Status status;
   if (size_bytes == 0) {
-    status = absl::UnavailableError("connection closed by the peer");
+    status = absl::UnavailableError(kClosedByPeerMessage);
   } else if (size_bytes < 0) {
     if (errno != EAGAIN) status = absl::UnavailableError(std::generic_category().message(errno));
   } else if (tls_) {

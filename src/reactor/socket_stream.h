@@ -42,6 +42,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void handle_events(uint32_t events) override;
   void update_watched_events(bool should_watch_input);
 
+  void receive_until_closed();
   void receive_input();
   void deliver_input();
 

@@ -9,6 +9,7 @@
 #include <sys/un.h>
 
 #include <array>
+#include <filesystem>
 #include <limits>
 
 #include "base/check.h"
@@ -88,7 +89,7 @@ bool is_stale_socket(const std::string& path, const SocketAddress& address) {
   struct stat attributes{};
   if (lstat(path.c_str(), &attributes) != 0 || !S_ISSOCK(attributes.st_mode)) return false;
   const FileDescriptor probe = open_socket(address);
-  return connect(probe.get(), &address.generic, sizeof address) != 0 && errno == ECONNREFUSED;
+  return connect(probe.get(), &address.generic, sizeof address.local) != 0 && errno == ECONNREFUSED;
 }
 
 }  // namespace
@@ -124,10 +125,14 @@ absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path) {
                     path, path.size(), kMaxPathBytes));
   }
   path.copy(address.local.sun_path, path.size());
+  const std::string directory = std::filesystem::path(path).parent_path();
+  if (!directory.empty() && mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_errno_status("cannot create directory {}", directory);
+  }
   if (is_stale_socket(path, address)) unlink(path.c_str());
   FileDescriptor socket = open_socket(address);
   // Nobody can connect before listen(), so the mode is restricted in time.
-  if (!socket.is_open() || bind(socket.get(), &address.generic, sizeof address) != 0 ||
+  if (!socket.is_open() || bind(socket.get(), &address.generic, sizeof address.local) != 0 ||
       chmod(path.c_str(), S_IRUSR | S_IWUSR) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
     return make_errno_status("cannot listen on {}", path);
   }

@@ -12,7 +12,8 @@ namespace remora {
 // The socket becomes writable when the attempt has finished.
 absl::StatusOr<FileDescriptor> start_tcp_connection(const std::string& address);
 absl::StatusOr<FileDescriptor> open_tcp_listener(const std::string& address);
-// The socket file has mode 0600. Replaces a socket file on which no process listens.
+// The socket file has mode 0600, and a missing parent directory is created with mode 0700.
+// Replaces a socket file on which no process listens.
 absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path);
 
 // These two take TCP sockets.
