@@ -2,9 +2,9 @@ cmake_minimum_required(VERSION 3.25)
 project(remora VERSION 0.1.0 LANGUAGES CXX)
 
 include(cmake/compiler.cmake)
+include(cmake/static_libraries.cmake)
 include(cmake/targets.cmake)
 
-find_package(absl REQUIRED)
 find_package(GTest REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED)
@@ -37,5 +37,7 @@ add_subdirectory(src/frontend/nbd)
 add_subdirectory(src/node)
 
 add_subdirectory(src/placement)
+
+add_subdirectory(src/etcd)
 
 add_subdirectory(src/bench)

@@ -1,0 +1,14 @@
+# Abseil, protobuf and gRPC are linked statically. As dozens of shared libraries they would dominate
+# the start-up time of a CLI command, which can be part of a migration's pause.
+set(Protobuf_USE_STATIC_LIBS ON)
+
+find_package(absl REQUIRED)
+get_directory_property(absl_targets IMPORTED_TARGETS)
+list(FILTER absl_targets INCLUDE REGEX "^absl::")
+foreach(target ${absl_targets})
+  get_target_property(location ${target} IMPORTED_LOCATION_NONE)
+  if(location)
+    string(REGEX REPLACE "\\.so[.0-9]*$" ".a" location ${location})
+    set_target_properties(${target} PROPERTIES IMPORTED_LOCATION_NONE ${location})
+  endif()
+endforeach()

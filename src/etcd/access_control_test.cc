@@ -1,0 +1,79 @@
+#include "etcd/access_control.h"
+
+#include <gmock/gmock.h>
+
+#include "etcd/test_cluster.h"
+#include "metadata/keys.h"
+
+namespace remora {
+namespace {
+
+class AccessControlTest : public testing::Test {
+ protected:
+  absl::Status enable_access_control(const std::vector<std::string>& host_names) {
+    return enable_etcd_access_control(cluster.get_endpoints(), administrator, host_names);
+  }
+  BlockingStore connect_as(const std::string& name) {
+    return {*reactor, cluster.get_endpoints(), cluster.get_authority().issue({.name = name})};
+  }
+
+  std::unique_ptr<Reactor> reactor = *Reactor::create();
+  TestCluster cluster{1};
+  TlsFiles administrator = cluster.get_authority().issue({.name = "administrator"});
+};
+
+TEST_F(AccessControlTest, ConfinesHostToItsKeysAcrossRestart) {
+  ASSERT_EQ(enable_access_control({"host1", "host10"}), absl::OkStatus());
+  cluster.kill_member(0);
+  cluster.start_member(0);
+  BlockingStore host = connect_as("host1");
+  BlockingStore placement = connect_as("placement");
+  ASSERT_TRUE(host.wait_until_available());
+
+  for (const std::string& key :
+       {metadata::get_volume_key(VolumeId(1)), metadata::get_tombstone_key("host10", ReplicaId(1)),
+        metadata::get_attachment_key("host10", VolumeId(1)), metadata::get_host_key("host1"),
+        metadata::get_watermark_key("host1")}) {
+    EXPECT_EQ(host.commit({.conditions = {{key, 0}}, .puts = {{.key = key}}}).status(),
+              absl::OkStatus());
+    EXPECT_EQ(host.commit({.deletes = {key}}).status(), absl::OkStatus());
+  }
+  for (const std::string& key :
+       {metadata::get_host_key("host10"), metadata::get_watermark_key("host10"),
+        metadata::get_host_policy_key("host1"), metadata::get_volume_name_key("volume"),
+        std::string(metadata::kLeaderKey)}) {
+    EXPECT_TRUE(absl::IsPermissionDenied(host.put(key))) << key;
+    EXPECT_EQ(placement.put(key, "placed"), absl::OkStatus());
+    EXPECT_EQ(host.read(key).value().value, "placed");
+  }
+  EXPECT_TRUE(absl::IsPermissionDenied(host.read("/other").status()));
+  EXPECT_EQ(placement.renew_lease(placement.grant_lease(60s).value()), absl::OkStatus());
+
+  bool has_change = false;
+  const auto watch = host.get_store().watch(metadata::kHostPrefix, [&](const WatchUpdate& update) {
+    has_change = !update.is_snapshot;
+    host.get_store().commit({.puts = {{.key = metadata::get_host_key("host1")}}},
+                            [](const auto&) {});
+  });
+  EXPECT_TRUE(run_until(*reactor, [&] { return has_change; }));
+}
+
+TEST_F(AccessControlTest, DeniesUnlistedCertificateUntilItIsAdded) {
+  ASSERT_EQ(enable_access_control({"host0"}), absl::OkStatus());
+  BlockingStore host = connect_as("host1");
+  const std::string key = metadata::get_host_key("host1");
+  EXPECT_TRUE(absl::IsPermissionDenied(host.read(key).status()));
+  EXPECT_TRUE(absl::IsPermissionDenied(host.put(key)));
+
+  ASSERT_EQ(enable_access_control({"host0", "host1"}), absl::OkStatus());
+  EXPECT_EQ(host.put(key), absl::OkStatus());
+}
+
+TEST_F(AccessControlTest, RejectsHostNamesOfPrivilegedUsers) {
+  for (const char* name : {"root", "placement", "administrator"}) {
+    EXPECT_THAT(enable_access_control({name}).message(), testing::HasSubstr("is reserved"));
+  }
+}
+
+}  // namespace
+}  // namespace remora

@@ -1,0 +1,63 @@
+#include "etcd/etcd_channels.h"
+
+#include <grpcpp/grpcpp.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "reactor/system_error.h"
+
+namespace remora {
+namespace {
+
+absl::Status read_file(const std::string& path, std::string& contents) {
+  const std::ifstream file(path);
+  std::ostringstream stream;
+  if (!file) return make_errno_status("cannot read {}", path);
+  stream << file.rdbuf();
+  contents = stream.str();
+  // Without an authority, gRPC would trust the system's.
+  if (contents.empty()) return absl::InvalidArgumentError(path + " is empty");
+  return absl::OkStatus();
+}
+
+grpc::ChannelArguments make_channel_arguments() {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  // Despite its name, this is the timeout of one connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);
+  // Keepalives end a watch on a silent endpoint. etcd rejects intervals below 5 s.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 6000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 3000);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  // etcd does not bound the size of a watch response.
+  arguments.SetMaxReceiveMessageSize(-1);
+  return arguments;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::shared_ptr<grpc::Channel>>> create_etcd_channels(
+    const std::vector<std::string>& endpoints, const TlsFiles& files) {
+  if (endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoint is configured");
+  grpc::SslCredentialsOptions options;
+  absl::Status status = read_file(files.ca_path, options.pem_root_certs);
+  status.Update(read_file(files.certificate_path, options.pem_cert_chain));
+  status.Update(read_file(files.key_path, options.pem_private_key));
+  // Callers would take kNotFound for a statement about a key or a lease.
+  if (!status.ok()) return absl::FailedPreconditionError(status.message());
+
+  const std::shared_ptr<grpc::ChannelCredentials> credentials = grpc::SslCredentials(options);
+  std::vector<std::shared_ptr<grpc::Channel>> channels;
+  channels.reserve(endpoints.size());
+  for (const std::string& endpoint : endpoints) {
+    channels.push_back(
+        grpc::CreateCustomChannel("dns:///" + endpoint, credentials, make_channel_arguments()));
+  }
+  return channels;
+}
+
+}  // namespace remora

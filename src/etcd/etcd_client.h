@@ -1,0 +1,109 @@
+#pragma once
+
+#include <grpcpp/alarm.h>
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "etcd/grpc_call.h"
+#include "reactor/certificates.h"
+#include "reactor/reactor.h"
+
+namespace remora {
+
+// Sends gRPC calls to one of an etcd cluster's endpoints. A call first waits for a connection to
+// any endpoint, and is then sent once. Calls fail while their endpoint has no leader.
+// Thread ownership: the reactor's thread. gRPC's work runs on a thread that the client owns.
+class EtcdClient {
+ public:
+  using CallId = uint64_t;
+
+  static constexpr Duration kConnectTimeout = 1s;
+  // Longer than an election of etcd's leader, which takes 1 to 2 s.
+  static constexpr Duration kCallTimeout = 3s;
+
+  EtcdClient(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files);
+  ~EtcdClient();
+
+  // `method` is a PrepareAsync method of a generated stub.
+  template <class Stub, class Request, class Response>
+  void call(std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (Stub::*method)(
+                grpc::ClientContext*, const Request&, grpc::CompletionQueue*),
+            Request request, std::type_identity_t<ResultCallback<Response>> done) {
+    submit_call(std::make_unique<UnaryCall<Stub, Request, Response>>(method, std::move(request),
+                                                                     std::move(done)),
+                kCallTimeout);
+  }
+
+  // Runs `on_response` for each response, and then `done`. A zero `timeout` sets no deadline.
+  template <class Stub, class Request, class Response>
+  CallId call_streaming(std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Response>> (
+                            Stub::*method)(grpc::ClientContext*, grpc::CompletionQueue*),
+                        Request request, Duration timeout,
+                        std::type_identity_t<Callback<void(Response)>> on_response,
+                        StatusCallback done) {
+    auto deliver = lifetime_.guard(
+        [shared = std::make_shared<Callback<void(Response)>>(std::move(on_response))](
+            Response response) { (*shared)(std::move(response)); });
+    auto post_response = [this, deliver](Response response) {
+      reactor_.post(std::bind_front(deliver, std::move(response)));
+    };
+    return submit_call(std::make_unique<StreamingCall<Stub, Request, Response>>(
+                           method, std::move(request), std::move(post_response), std::move(done)),
+                       timeout);
+  }
+
+  // Ends the call early, if it is still pending. Its callbacks still run.
+  void cancel_call(CallId id);
+
+ private:
+  // Belongs to the queue's thread from submit_call() until finish_call(). It is the call's tag.
+  struct PendingCall {
+    CallId id = 0;
+    Duration timeout{};
+    Instant connect_deadline;
+    grpc::Alarm connect_alarm;
+    std::optional<size_t> endpoint_index;  // Set when the call starts.
+    grpc::ClientContext context;
+    std::unique_ptr<GrpcCall> call;
+  };
+
+  CallId submit_call(std::unique_ptr<GrpcCall> call, Duration timeout);
+  void wake_queue_thread();
+
+  // These run on the queue's thread.
+  void run_queue();
+  // Returns false if the client is being destroyed.
+  bool start_submitted_calls();
+  void start_when_connected(PendingCall& pending);
+  bool select_connected_endpoint();
+  void advance_call(PendingCall& pending, bool is_ok);
+  void finish_call(CallId id, absl::Status status);
+
+  Reactor& reactor_;
+  const std::vector<std::string> endpoints_;
+  const absl::StatusOr<std::vector<std::shared_ptr<grpc::Channel>>> channels_;
+  grpc::CompletionQueue queue_;
+  std::map<CallId, PendingCall> pending_calls_;
+  CallId last_call_id_ = 0;
+  Lifetime lifetime_;
+
+  std::mutex mutex_;  // Guards the next four members.
+  std::vector<PendingCall*> submitted_calls_;
+  bool is_stop_requested_ = false;
+  bool is_wakeup_pending_ = false;
+  grpc::Alarm wakeup_alarm_;
+
+  size_t current_endpoint_index_ = 0;  // Only the queue's thread uses it.
+  std::thread thread_;
+};
+
+// Returns whether a call failed for lack of a connection, a leader or a timely reply.
+bool is_transient_etcd_error(const absl::Status& status);
+
+}  // namespace remora

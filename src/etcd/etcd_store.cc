@@ -1,0 +1,131 @@
+#include "etcd/etcd_store.h"
+
+#include <fmt/core.h>
+
+#include "etcd/conversions.h"
+#include "etcd/etcd_client.h"
+#include "etcd/etcd_watch.h"
+#include "etcd_api/rpc.grpc.pb.h"
+
+namespace remora {
+namespace {
+
+namespace api = etcdserverpb;
+
+KeyValue convert_range_response(const std::string& key, const api::RangeResponse& response) {
+  return response.kvs().empty() ? KeyValue{.key = key} : convert_key_value(response.kvs(0));
+}
+
+api::TxnRequest convert_transaction(const Transaction& transaction) {
+  api::TxnRequest request;
+  for (const Transaction::Condition& condition : transaction.conditions) {
+    api::Compare& compare = *request.add_compare();
+    compare.set_key(condition.key);
+    compare.set_target(api::Compare::MOD);
+    compare.set_result(api::Compare::EQUAL);
+    compare.set_mod_revision(condition.revision);
+    request.add_failure()->mutable_request_range()->set_key(condition.key);
+  }
+  for (const Transaction::Put& put : transaction.puts) {
+    api::PutRequest& operation = *request.add_success()->mutable_request_put();
+    operation.set_key(put.key);
+    operation.set_value(put.value);
+    operation.set_lease(put.lease);
+  }
+  for (const std::string& key : transaction.deletes) {
+    request.add_success()->mutable_request_delete_range()->set_key(key);
+  }
+  return request;
+}
+
+TransactionResult convert_transaction_response(
+    const std::vector<Transaction::Condition>& conditions, const api::TxnResponse& response) {
+  TransactionResult result{.is_applied = response.succeeded(),
+                           .revision = response.header().revision()};
+  if (result.is_applied) return result;
+  for (const api::ResponseOp& operation : response.responses()) {
+    const std::string& key = conditions.at(result.current.size()).key;
+    result.current.push_back(convert_range_response(key, operation.response_range()));
+  }
+  return result;
+}
+
+// Returns a function that passes `done` an error or the converted response, within `lifetime`.
+template <class Result, class Convert>
+auto adapt_callback(const Lifetime& lifetime, ResultCallback<Result> done, Convert convert) {
+  return lifetime.guard(
+      [done = std::move(done), convert = std::move(convert)](const auto& response) mutable {
+        if (response.ok()) {
+          done(convert(*response));
+        } else {
+          done(response.status());
+        }
+      });
+}
+
+class EtcdStore final : public KeyValueStore {
+ public:
+  EtcdStore(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files)
+      : reactor_(reactor),
+        client_(std::make_shared<EtcdClient>(reactor, std::move(endpoints), files)) {}
+
+  void read(const std::string& key, ResultCallback<KeyValue> done) override {
+    api::RangeRequest request;
+    request.set_key(key);
+    client_->call(
+        &api::KV::Stub::PrepareAsyncRange, std::move(request),
+        adapt_callback(lifetime_, std::move(done), std::bind_front(convert_range_response, key)));
+  }
+
+  void commit(Transaction transaction, ResultCallback<TransactionResult> done) override {
+    client_->call(
+        &api::KV::Stub::PrepareAsyncTxn, convert_transaction(transaction),
+        adapt_callback(lifetime_, std::move(done),
+                       std::bind_front(convert_transaction_response, transaction.conditions)));
+  }
+
+  std::unique_ptr<Watch> watch(const std::string& prefix,
+                               Callback<void(const WatchUpdate&)> on_update) override {
+    return std::make_unique<EtcdWatch>(reactor_, client_, prefix,
+                                       lifetime_.guard(std::move(on_update)));
+  }
+
+  void grant_lease(Duration time_to_live, ResultCallback<LeaseId> done) override {
+    api::LeaseGrantRequest request;
+    request.set_ttl(std::chrono::ceil<std::chrono::seconds>(time_to_live).count());
+    client_->call(
+        &api::Lease::Stub::PrepareAsyncLeaseGrant, std::move(request),
+        adapt_callback(lifetime_, std::move(done), std::mem_fn(&api::LeaseGrantResponse::id)));
+  }
+
+  void renew_lease(LeaseId lease, StatusCallback done) override {
+    api::LeaseKeepAliveRequest request;
+    request.set_id(lease);
+    auto result = std::make_shared<absl::Status>(
+        absl::UnavailableError(fmt::format("etcd did not answer the renewal of lease {}", lease)));
+    client_->call_streaming(
+        &api::Lease::Stub::PrepareAsyncLeaseKeepAlive, std::move(request), EtcdClient::kCallTimeout,
+        [result, lease](const api::LeaseKeepAliveResponse& response) {
+          *result = response.ttl() > 0
+                        ? absl::OkStatus()
+                        : absl::NotFoundError(fmt::format("lease {} has expired", lease));
+        },
+        lifetime_.guard([result, done = std::move(done)](const absl::Status& status) mutable {
+          done(status.ok() ? *result : status);
+        }));
+  }
+
+ private:
+  Reactor& reactor_;
+  std::shared_ptr<EtcdClient> client_;  // Shared with the watches, which may outlive the store.
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValueStore> connect_etcd(Reactor& reactor, std::vector<std::string> endpoints,
+                                            const TlsFiles& files) {
+  return std::make_unique<EtcdStore>(reactor, std::move(endpoints), files);
+}
+
+}  // namespace remora

@@ -1,0 +1,231 @@
+#include "etcd/etcd_store.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "etcd/etcd_client.h"
+#include "etcd/etcd_watch.h"
+#include "etcd/test_cluster.h"
+#include "etcd_api/rpc.grpc.pb.h"
+
+namespace remora {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+// The contents of a prefix, as a watch reports them.
+struct WatchedPrefix {
+  WatchedPrefix(KeyValueStore& store, const std::string& prefix)
+      : watch(store.watch(prefix, [this](const WatchUpdate& update) { apply_update(update); })) {}
+
+  void apply_update(const WatchUpdate& update) {
+    if (update.is_snapshot) {
+      ++snapshot_count;
+      values.clear();
+    } else {
+      changes.insert(changes.end(), update.changes.begin(), update.changes.end());
+    }
+    for (const KeyValue& change : update.changes) {
+      values[change.key] = change.value;
+      if (change.revision == 0) values.erase(change.key);
+    }
+  }
+
+  std::map<std::string, std::string> values;
+  std::vector<KeyValue> changes;
+  int snapshot_count = 0;
+  std::unique_ptr<KeyValueStore::Watch> watch;
+};
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  explicit EtcdStoreTest(size_t member_count = 1) : cluster(member_count) {}
+  void SetUp() override { ASSERT_TRUE(client.wait_until_available()); }
+
+  bool wait_for_key(const WatchedPrefix& prefix, const std::string& key) {
+    return run_until(*reactor, [&] { return prefix.values.contains(key); });
+  }
+
+  std::unique_ptr<Reactor> reactor = *Reactor::create();
+  TestCluster cluster;
+  TlsFiles files = cluster.get_authority().issue({.name = "client"});
+  BlockingStore client{*reactor, cluster.get_endpoints(), files};
+};
+
+TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
+  EXPECT_THAT(client.read("a").value(), FieldsAre("a", "", 0));
+  const TransactionResult creation =
+      client.commit({.conditions = {{"a", 0}}, .puts = {{"a", "1"}, {"b", "2"}}}).value();
+  ASSERT_TRUE(creation.is_applied);
+  EXPECT_THAT(client.read("a").value(), FieldsAre("a", "1", creation.revision));
+
+  const TransactionResult conflict =
+      client.commit({.conditions = {{"absent", 0}, {"a", 0}}, .deletes = {"b"}}).value();
+  EXPECT_FALSE(conflict.is_applied);
+  EXPECT_THAT(conflict.current,
+              ElementsAre(FieldsAre("absent", "", 0), FieldsAre("a", "1", creation.revision)));
+  EXPECT_EQ(client.read("b").value().value, "2");
+
+  EXPECT_TRUE(client.commit({.conditions = {{"a", creation.revision}}, .deletes = {"b"}})
+                  .value()
+                  .is_applied);
+  EXPECT_EQ(client.read("b").value().revision, 0);
+}
+
+TEST_F(EtcdStoreTest, DeletesKeysOfExpiredLease) {
+  const LeaseId lease = client.grant_lease(2s).value();
+  ASSERT_TRUE(client.commit({.puts = {{"leader", "a", lease}}}).ok());
+  EXPECT_EQ(client.renew_lease(lease), absl::OkStatus());
+  ASSERT_TRUE(run_until(*reactor, [&] { return client.read("leader").value().revision == 0; }));
+  EXPECT_TRUE(absl::IsNotFound(client.renew_lease(lease)));
+}
+
+TEST_F(EtcdStoreTest, WatchDeliversPaginatedSnapshotAndThenChanges) {
+  constexpr size_t kKeyCount = 2 * EtcdWatch::kPageKeyCount + 100;
+  for (size_t index = 0; index < kKeyCount;) {
+    Transaction transaction;
+    while (transaction.puts.size() < 100)
+      transaction.puts.push_back({.key = fmt::format("p/{}", index++)});
+    ASSERT_TRUE(client.commit(transaction).ok());
+  }
+  const WatchedPrefix prefix(client.get_store(), "p/");
+  ASSERT_TRUE(wait_for_key(prefix, "p/0"));
+  EXPECT_EQ(prefix.values.size(), kKeyCount);
+
+  ASSERT_TRUE(client.commit({.puts = {{"p0", "outside the prefix"}}, .deletes = {"p/7"}}).ok());
+  const Revision revision = client.commit({.puts = {{"p/new", "1"}}}).value().revision;
+  ASSERT_TRUE(wait_for_key(prefix, "p/new"));
+  EXPECT_THAT(prefix.changes,
+              ElementsAre(FieldsAre("p/7", "", 0), FieldsAre("p/new", "1", revision)));
+  EXPECT_EQ(prefix.snapshot_count, 1);
+}
+
+TEST_F(EtcdStoreTest, WatchResumesAfterRestartWithoutRepeatingChanges) {
+  const WatchedPrefix prefix(client.get_store(), "p/");
+  ASSERT_TRUE(run_until(*reactor, [&] { return prefix.snapshot_count == 1; }));
+  ASSERT_TRUE(client.put("p/before").ok());
+  ASSERT_TRUE(wait_for_key(prefix, "p/before"));
+
+  cluster.kill_member(0);
+  const absl::Status failure = client.read("a").status();
+  EXPECT_TRUE(absl::IsUnavailable(failure)) << failure;
+  EXPECT_THAT(failure.message(), HasSubstr(cluster.get_endpoints()[0]));
+  cluster.start_member(0);
+  ASSERT_TRUE(client.wait_until_available());
+
+  ASSERT_TRUE(client.put("p/after").ok());
+  ASSERT_TRUE(wait_for_key(prefix, "p/after"));
+  EXPECT_EQ(prefix.changes.size(), 2);
+  EXPECT_EQ(prefix.snapshot_count, 1);
+}
+
+TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfNextDeletionWasCompacted) {
+  ASSERT_TRUE(client.commit({.puts = {{"p/kept", "1"}, {"p/deleted", "2"}}}).ok());
+  // The watch has a reactor of its own, which does not run during the deletion and compaction.
+  const std::unique_ptr<Reactor> watch_reactor = *Reactor::create();
+  BlockingStore watch_client(*watch_reactor, cluster.get_endpoints(), files);
+  const WatchedPrefix prefix(watch_client.get_store(), "p/");
+  ASSERT_TRUE(run_until(*watch_reactor, [&] { return prefix.snapshot_count == 1; }));
+  run_for(*watch_reactor, 100ms);
+  cluster.kill_member(0);
+  cluster.start_member(0);
+  ASSERT_TRUE(client.wait_until_available());
+
+  etcdserverpb::CompactionRequest request;
+  request.set_revision(client.commit({.deletes = {"p/deleted"}}).value().revision);
+  request.set_physical(true);
+  EtcdClient compactor(*reactor, cluster.get_endpoints(), files);
+  bool is_compacted = false;
+  compactor.call(&etcdserverpb::KV::Stub::PrepareAsyncCompact, request,
+                 [&](const auto& response) { is_compacted = response.ok(); });
+  ASSERT_TRUE(run_until(*reactor, [&] { return is_compacted; }));
+
+  ASSERT_TRUE(run_until(*watch_reactor, [&] { return prefix.values.size() == 1; }));
+  EXPECT_THAT(prefix.values, ElementsAre(Pair("p/kept", "1")));
+}
+
+TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfRevisionMovesBackward) {
+  for (int count = 0; count < 5; ++count) ASSERT_TRUE(client.put("p/old").ok());
+  const WatchedPrefix prefix(client.get_store(), "p/");
+  ASSERT_TRUE(wait_for_key(prefix, "p/old"));
+  cluster.kill_member(0);
+  std::filesystem::remove_all(cluster.get_data_directory(0));
+  cluster.start_member(0);
+  ASSERT_TRUE(run_until(*reactor, [&] { return prefix.snapshot_count == 2; }));
+  EXPECT_TRUE(prefix.values.empty());
+}
+
+TEST_F(EtcdStoreTest, CallTimesOutWhileEtcdIsPaused) {
+  cluster.signal_member(0, SIGSTOP);
+  run_for(*reactor, 100ms);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(client.put("a")));
+  cluster.signal_member(0, SIGCONT);
+  EXPECT_TRUE(client.wait_until_available());
+}
+
+TEST_F(EtcdStoreTest, DestructionDropsPendingCallbacks) {
+  for (const Duration delay : {0ms, 2ms, 50ms}) {
+    std::unique_ptr<KeyValueStore> store = connect_etcd(*reactor, cluster.get_endpoints(), files);
+    const auto expect_store_exists = [&](const auto&) { EXPECT_NE(store, nullptr); };
+    auto watch = store->watch("p/", expect_store_exists);
+    store->read("a", expect_store_exists);
+    run_for(*reactor, delay);
+    store->renew_lease(1, expect_store_exists);
+    store->commit({.puts = {{.key = "p/a"}}}, expect_store_exists);
+    store.reset();
+    run_for(*reactor, delay);
+  }
+}
+
+TEST_F(EtcdStoreTest, CallbackMayDestroyStore) {
+  std::unique_ptr<KeyValueStore> store = connect_etcd(*reactor, cluster.get_endpoints(), files);
+  int callback_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    store->read("a", [&](const auto&) {
+      ++callback_count;
+      store.reset();
+    });
+  }
+  ASSERT_TRUE(run_until(*reactor, [&] { return store == nullptr; }));
+  run_for(*reactor, 20ms);
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST_F(EtcdStoreTest, ReportsUnusableCertificates) {
+  const TestAuthority other_authority;
+  BlockingStore foreign(*reactor, cluster.get_endpoints(), other_authority.issue({.name = "a"}));
+  EXPECT_TRUE(absl::IsUnavailable(foreign.read("a").status()));
+
+  files.key_path += ".missing";
+  BlockingStore keyless(*reactor, cluster.get_endpoints(), files);
+  EXPECT_THAT(keyless.read("a").status().message(), HasSubstr(files.key_path));
+  EXPECT_TRUE(absl::IsFailedPrecondition(keyless.read("a").status()));
+}
+
+class EtcdFailoverTest : public EtcdStoreTest, public testing::WithParamInterface<int> {
+ protected:
+  EtcdFailoverTest() : EtcdStoreTest(3) {}
+};
+
+// The client and the watch use one of the members, so one of the rounds requires a failover.
+TEST_P(EtcdFailoverTest, CallsAndWatchesSurviveLossOfAnyMember) {
+  const WatchedPrefix prefix(client.get_store(), "p/");
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.signal_member(index, GetParam());
+    const std::string key = fmt::format("p/{}", index);
+    ASSERT_TRUE(run_until(*reactor, [&] { return client.put(key).ok(); }));
+    ASSERT_TRUE(wait_for_key(prefix, key));
+    cluster.kill_member(index);
+    cluster.start_member(index);
+  }
+  EXPECT_EQ(prefix.values.size(), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(KilledOrPaused, EtcdFailoverTest, testing::Values(SIGKILL, SIGSTOP));
+
+}  // namespace
+}  // namespace remora

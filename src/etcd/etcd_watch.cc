@@ -1,0 +1,125 @@
+#include "etcd/etcd_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "etcd/conversions.h"
+#include "etcd_api/rpc.grpc.pb.h"
+
+namespace remora {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+EtcdWatch::EtcdWatch(EventLoop& loop, std::shared_ptr<EtcdClient> client, std::string prefix,
+                     Callback<void(const WatchUpdate&)> on_update)
+    : client_(std::move(client)),
+      prefix_(std::move(prefix)),
+      on_update_(std::move(on_update)),
+      retry_timer_(loop) {
+  resume_watch();
+}
+
+EtcdWatch::~EtcdWatch() { client_->cancel_call(stream_id_); }
+
+void EtcdWatch::resume_watch() {
+  if (delivered_revision_ == 0) {
+    read_page(prefix_, /*revision=*/0, {.is_snapshot = true});
+  } else {
+    open_stream();
+  }
+}
+
+void EtcdWatch::read_page(const std::string& first_key, Revision revision, WatchUpdate snapshot) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(first_key);
+  request.set_range_end(get_prefix_end(prefix_));
+  request.set_revision(revision);
+  request.set_limit(kPageKeyCount);
+  auto handle_result = [this, revision, snapshot = std::move(snapshot)](
+                           const absl::StatusOr<etcdserverpb::RangeResponse>& page) mutable {
+    if (page.ok()) {
+      handle_page(*page, revision != 0 ? revision : page->header().revision(), std::move(snapshot));
+    } else {
+      schedule_retry(page.status());
+    }
+  };
+  client_->call(&etcdserverpb::KV::Stub::PrepareAsyncRange, std::move(request),
+                attempt_lifetime_.guard(std::move(handle_result)));
+}
+
+void EtcdWatch::handle_page(const etcdserverpb::RangeResponse& page, Revision revision,
+                            WatchUpdate snapshot) {
+  for (const mvccpb::KeyValue& entry : page.kvs()) {
+    snapshot.changes.push_back(convert_key_value(entry));
+  }
+  if (page.more()) {
+    const std::string next_key = snapshot.changes.back().key + '\0';
+    read_page(next_key, revision, std::move(snapshot));
+    return;
+  }
+  std::ranges::sort(snapshot.changes, {}, &KeyValue::revision);
+  delivered_revision_ = revision;
+  open_stream();
+  on_update_(snapshot);
+}
+
+void EtcdWatch::open_stream() {
+  etcdserverpb::WatchRequest request;
+  etcdserverpb::WatchCreateRequest& parameters = *request.mutable_create_request();
+  parameters.set_key(prefix_);
+  parameters.set_range_end(get_prefix_end(prefix_));
+  // The stream overlaps by one revision. A watch that starts exactly at the compaction revision is
+  // accepted, although compaction has removed that revision's deletions.
+  parameters.set_start_revision(delivered_revision_);
+  stream_id_ = client_->call_streaming(
+      &etcdserverpb::Watch::Stub::PrepareAsyncWatch, std::move(request), /*timeout=*/0s,
+      attempt_lifetime_.guard(std::bind_front(&EtcdWatch::handle_response, this)),
+      attempt_lifetime_.guard(std::bind_front(&EtcdWatch::schedule_retry, this)));
+}
+
+void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
+  if (response.compact_revision() != 0) {
+    delivered_revision_ = 0;
+    schedule_retry(absl::OutOfRangeError(
+        fmt::format("etcd has compacted its history to revision {}", response.compact_revision())));
+    return;
+  }
+  if (response.canceled()) {
+    schedule_retry(absl::CancelledError(response.cancel_reason()));
+    return;
+  }
+  // The member lags, or the cluster was restored from a backup. A snapshot is correct for both.
+  if (response.created() && response.header().revision() < delivered_revision_) {
+    delivered_revision_ = 0;
+    schedule_retry(absl::OutOfRangeError(
+        fmt::format("etcd is at the earlier revision {}", response.header().revision())));
+    return;
+  }
+  if (std::exchange(is_interrupted_, false)) spdlog::info("watch of {} has resumed", prefix_);
+
+  WatchUpdate update;
+  const Revision previous_revision = delivered_revision_;
+  for (const mvccpb::Event& event : response.events()) {
+    if (event.kv().mod_revision() <= previous_revision) continue;
+    delivered_revision_ = event.kv().mod_revision();
+    update.changes.push_back(event.type() == mvccpb::Event::DELETE
+                                 ? KeyValue{.key = event.kv().key()}
+                                 : convert_key_value(event.kv()));
+  }
+  if (!update.changes.empty()) on_update_(update);
+}
+
+void EtcdWatch::schedule_retry(const absl::Status& cause) {
+  if (!std::exchange(is_interrupted_, true)) {
+    spdlog::warn("watch of {} is interrupted: {}", prefix_, cause.ToString());
+  }
+  attempt_lifetime_.reset();
+  client_->cancel_call(stream_id_);
+  retry_timer_.start(kRetryDelay, [this] { resume_watch(); });
+}
+
+}  // namespace remora
