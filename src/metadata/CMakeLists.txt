@@ -1,1 +1,1 @@
-remora_library(metadata DEPENDS remora_io remora_proto)
+remora_library(metadata DEPENDS remora_io remora_proto TEST_DEPENDS remora_sim_io)

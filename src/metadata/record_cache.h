@@ -15,7 +15,7 @@ namespace remora::metadata {
 
 // A watched copy of the records under one prefix. It can lag without bound; read() and merge()
 // bring one record forward, and an older value never replaces a newer one. A malformed value is
-// logged and treated as absent. Pointers to entries are valid until the next change.
+// logged and treated as absent. An entry's address is stable until its key is deleted.
 template <class Message>
 class RecordCache {
  public:

@@ -1,0 +1,59 @@
+#include "metadata/record_cache.h"
+
+#include <gmock/gmock.h>
+
+#include "proto/records.pb.h"
+#include "sim_io/simulated_key_value_store.h"
+
+namespace remora::metadata {
+namespace {
+
+class RecordCacheTest : public ::testing::Test {
+ protected:
+  RecordCacheTest() { scheduler_.run_until_idle(); }
+
+  void put_host(uint64_t boot_count) {
+    proto::HostRecord host;
+    host.set_boot_count(boot_count);
+    ASSERT_TRUE(etcd_.commit({.puts = {{"p/a", encode_value(host)}}}).ok());
+  }
+
+  sim::Scheduler scheduler_{1};
+  sim::KeyValueService etcd_{scheduler_};
+  sim::Process process_{scheduler_, "process"};
+  sim::SimulatedKeyValueStore store_{etcd_, process_, {.watch_lag = {1s, 1s}}};
+  std::vector<uint64_t> boot_counts_;  // One for each change; zero for a deletion.
+  RecordCache<proto::HostRecord> cache_{
+      store_, "p/",
+      [this](const std::string& /*key*/, const auto* /*previous*/, const auto* current) {
+        boot_counts_.push_back(current != nullptr ? current->record.boot_count() : 0);
+      },
+      [] {}};
+};
+
+TEST_F(RecordCacheTest, LaggingWatchDoesNotUndoARead) {
+  put_host(1);
+  put_host(2);
+  cache_.read("p/a", [](const auto& entry) { EXPECT_EQ(entry->record.boot_count(), 2); });
+  scheduler_.run_until_idle();
+  EXPECT_THAT(boot_counts_, ::testing::ElementsAre(2));
+}
+
+TEST_F(RecordCacheTest, SnapshotRemovesDeletedKeys) {
+  put_host(1);
+  scheduler_.run_until_idle();
+  store_.get_options().compaction_probability = 1;
+  ASSERT_TRUE(etcd_.commit({.deletes = {"p/a"}}).ok());
+  scheduler_.run_until_idle();
+  EXPECT_THAT(boot_counts_, ::testing::ElementsAre(1, 0));
+}
+
+TEST_F(RecordCacheTest, MalformedValueIsAbsent) {
+  put_host(1);
+  ASSERT_TRUE(etcd_.commit({.puts = {{"p/a", "malformed value"}}}).ok());
+  scheduler_.run_until_idle();
+  EXPECT_EQ(cache_.find("p/a"), nullptr);
+}
+
+}  // namespace
+}  // namespace remora::metadata
