@@ -57,8 +57,8 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   std::set<uint64_t> replicas;
   // A failed store cannot delete its replicas.
   if (!host.is_failed) replicas.insert(report.replica_ids().begin(), report.replica_ids().end());
-  for (const VolumeId volume : context_.catalog.get_volumes_on(host.name)) {
-    const proto::VolumeRecord& record = context_.catalog.find_volume(volume)->record;
+  for (const auto& [volume, listed_record] : context_.catalog.get_volumes_on(host.name)) {
+    const proto::VolumeRecord& record = *listed_record;
     if (has_guest(record) && record.attachment().host() == host.name) {
       status.add_attached_volumes(record.name());
     }

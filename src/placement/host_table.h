@@ -39,6 +39,7 @@ struct HostView {
   bool has_lost(const proto::Member& member) const {
     return store_id != StoreId() && store_id != StoreId(member.store_id());
   }
+  bool can_serve(const proto::Member& member) const { return is_healthy() && !has_lost(member); }
   // Orders hosts for balance: the lowest receives the next replica.
   double get_load() const;
   // Returns why the host is not eligible, such as "is draining", or an empty string.

@@ -33,7 +33,7 @@ void Reconciler::handle_volume_report(VolumeId volume, bool is_newly_unsettled) 
 }
 
 void Reconciler::handle_host_change(const HostView& host) {
-  for (const VolumeId volume : context_.catalog.get_volumes_on(host.name)) {
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     get_entry(volume).controller.allow_internal_attachment();
     runnable_volumes_.insert(volume);
   }

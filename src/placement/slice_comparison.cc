@@ -1,5 +1,7 @@
 #include "placement/slice_comparison.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <optional>
 

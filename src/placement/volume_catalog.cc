@@ -1,5 +1,7 @@
 #include "placement/volume_catalog.h"
 
+#include <set>
+
 #include "metadata/keys.h"
 #include "metadata/names.h"
 #include "placement/continuation.h"
@@ -39,8 +41,8 @@ const VersionedVolume* VolumeCatalog::find_volume(const std::string& name) const
   return found == volume_by_name_.end() ? nullptr : find_volume(found->second);
 }
 
-const std::set<VolumeId>& VolumeCatalog::get_volumes_on(const std::string& host) const {
-  static const std::set<VolumeId> kNoVolumes;
+const VolumeCatalog::VolumeIndex& VolumeCatalog::get_volumes_on(const std::string& host) const {
+  static const VolumeIndex kNoVolumes;
   const auto found = volumes_by_host_.find(host);
   return found == volumes_by_host_.end() ? kNoVolumes : found->second;
 }
@@ -91,7 +93,9 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   if (namesake == nullptr || namesake->revision < volume.revision) {
     volume_by_name_[volume.record.name()] = id;
   }
-  for (const std::string& host : collect_hosts(volume.record)) volumes_by_host_[host].insert(id);
+  for (const std::string& host : collect_hosts(volume.record)) {
+    volumes_by_host_[host][id] = &volume.record;
+  }
   hosts_.count_members(volume.record, 1);
 }
 

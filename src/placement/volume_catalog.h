@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "metadata/record_cache.h"
@@ -16,6 +15,8 @@ using metadata::VersionedVolume;
 // counts in the HostTable current.
 class VolumeCatalog {
  public:
+  using VolumeIndex = std::map<VolumeId, const proto::VolumeRecord*>;
+
   // `on_change` runs after a record was created, changed or deleted.
   VolumeCatalog(KeyValueStore& store, HostTable& hosts, Callback<void(VolumeId)> on_change,
                 Callback<void()> on_cache_update);
@@ -26,7 +27,7 @@ class VolumeCatalog {
   const VersionedVolume* find_volume(VolumeId volume) const;
   const VersionedVolume* find_volume(const std::string& name) const;
   // Returns the volumes that have a member, their attachment or their successor on `host`.
-  const std::set<VolumeId>& get_volumes_on(const std::string& host) const;
+  const VolumeIndex& get_volumes_on(const std::string& host) const;
 
   // Linearizable reads that also update the cache. They fail with kNotFound for a deleted volume.
   void read_volume(VolumeId volume, ResultCallback<VersionedVolume> done);
@@ -43,7 +44,7 @@ class VolumeCatalog {
   HostTable& hosts_;
   Callback<void(VolumeId)> on_change_;
   std::map<std::string, VolumeId> volume_by_name_;
-  std::map<std::string, std::set<VolumeId>> volumes_by_host_;
+  std::map<std::string, VolumeIndex> volumes_by_host_;
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };

@@ -8,6 +8,7 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
+constexpr Duration kReadRetryDelay = 500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 6;
 constexpr Duration kMinReattachDelay = 2s;
@@ -20,18 +21,13 @@ Duration advance_backoff(int& attempt_count, Duration min_delay, int max_doublin
   return delay;
 }
 
-int count_reachable_members(const proto::VolumeRecord& record, const HostTable& hosts) {
-  return static_cast<int>(std::ranges::count_if(record.members(), [&](const proto::Member& member) {
-    const HostView& host = hosts.get_host(member.host());
-    return host.is_healthy() && !host.has_lost(member);
-  }));
+bool is_reachable(const proto::Member& member, const HostTable& hosts) {
+  return hosts.get_host(member.host()).can_serve(member);
 }
 
-bool has_reachable_incoming_member(const proto::VolumeRecord& record, const HostTable& hosts) {
-  return std::ranges::any_of(record.members(), [&](const proto::Member& member) {
-    const HostView& host = hosts.get_host(member.host());
-    return member.role() == proto::ROLE_INCOMING && host.is_healthy() && !host.has_lost(member);
-  });
+int count_reachable_members(const proto::VolumeRecord& record, const HostTable& hosts) {
+  return static_cast<int>(std::ranges::count_if(
+      record.members(), [&](const proto::Member& member) { return is_reachable(member, hosts); }));
 }
 
 }  // namespace
@@ -45,7 +41,7 @@ VolumeController::VolumeController(Context context, VolumeId id, Duration replac
       history_timer_(context.loop),
       member_call_(context.loop),
       attachment_call_(context.loop),
-      exhaustion_timer_(context.loop) {}
+      reattach_timer_(context.loop) {}
 
 VolumeController::~VolumeController() { set_copy_targets({}); }
 
@@ -145,18 +141,33 @@ void VolumeController::change_members(const VersionedVolume& volume, const Plan&
             request);
 }
 
+void VolumeController::allow_internal_attachment() {
+  has_attempted_repair_ = false;
+  reattach_timer_.cancel();
+}
+
+// An attachment that leaves work undone must not simply be repeated. If an unreachable member
+// explains the remaining work, only a change of a host justifies another. Otherwise the cause is
+// invisible from here, such as a partition between hosts, and attachments back off exponentially.
 bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& record,
                                                  const Plan& plan) {
   if (!plan.additions.empty()) return true;
-  const bool has_work = plan.removal || record.needs_repair() ||
-                        has_reachable_incoming_member(record, context_.hosts) ||
-                        std::ranges::any_of(record.members(), [this](const proto::Member& member) {
-                          return context_.monitor.is_unsettled(member.host(), id_);
-                        });
-  if (!has_work && !is_exhausted_) fruitless_attachment_count_ = 0;
+  if (reattach_timer_.is_running()) return false;
+  if (plan.removal) return true;
+  const bool needs_repair =
+      record.needs_repair() ||
+      std::ranges::any_of(record.members(), [this](const proto::Member& member) {
+        return context_.monitor.is_unsettled(member.host(), id_) ||
+               (member.role() == proto::ROLE_INCOMING && is_reachable(member, context_.hosts));
+      });
+  if (!needs_repair) {
+    internal_attachment_count_ = 0;
+    return false;
+  }
   // A takeover cannot finish on fewer than three hosts.
-  return has_work && !is_exhausted_ &&
-         count_reachable_members(record, context_.hosts) >= kCopyCount;
+  const int reachable_count = count_reachable_members(record, context_.hosts);
+  return reachable_count == record.members_size() ||
+         (reachable_count >= kCopyCount && !has_attempted_repair_);
 }
 
 // The report must describe this record: it may predate the last change.
@@ -165,9 +176,10 @@ bool VolumeController::is_settled(const proto::VolumeRecord& record,
   return report != nullptr && report->is_settled() && report->epoch() == record.epoch() &&
          std::ranges::all_of(record.members(), [&](const proto::Member& member) {
            const auto* state = find_member_state(report, member);
-           const bool awaits_promotion = member.role() == proto::ROLE_INCOMING &&
-                                         context_.hosts.get_host(member.host()).is_healthy();
-           return state != nullptr && !awaits_promotion;
+           if (state == nullptr) return false;
+           if (member.role() == proto::ROLE_INCOMING) return !is_reachable(member, context_.hosts);
+           return member.role() == proto::ROLE_SPARE || state->is_complete() ||
+                  !state->is_accepting_writes();
          });
 }
 
@@ -189,45 +201,40 @@ void VolumeController::detach_internally(const VersionedVolume& volume) {
   const proto::Attachment& attachment = volume.record.attachment();
   spdlog::info("volume {}: ending the internal attachment on {}", volume.record.name(),
                attachment.host());
-  delay_next_attachment(volume.record);
+  has_attempted_repair_ = true;
+  reattach_timer_.start(
+      advance_backoff(internal_attachment_count_, kMinReattachDelay, kMaxReattachDoublings),
+      [this] { request_run_(); });
   proto::HostDetachRequest request;
   request.set_volume_id(id_.value());
   request.set_attachment_id(attachment.id());
   call_host(attachment_call_, volume.revision, attachment.host(), rpc::kHostDetach, request);
 }
 
-// If a member is unreachable, only a change of a host justifies another attachment. If all are
-// reachable from here and work remains, the cause is invisible, such as a partition between hosts.
-void VolumeController::delay_next_attachment(const proto::VolumeRecord& record) {
-  is_exhausted_ = true;
-  exhaustion_timer_.cancel();
-  if (count_reachable_members(record, context_.hosts) < record.members_size()) return;
-  exhaustion_timer_.start(
-      advance_backoff(fruitless_attachment_count_, kMinReattachDelay, kMaxReattachDoublings),
-      [this] {
-        allow_internal_attachment();
-        request_run_();
-      });
-}
-
-// Whatever the reply, the record decides what happened.
 template <class Request, class Response>
 void VolumeController::call_host(CallState& call, Revision revision, const std::string& host,
                                  const rpc::Method<Request, Response>& method,
                                  const Request& request) {
   call.is_pending = true;
   call.sent_revision = revision;
-  auto read_record = [this, &call, name = method.name](const absl::StatusOr<Response>& response) {
+  auto handle_reply = [this, &call, name = method.name](const absl::StatusOr<Response>& response) {
     if (!response.ok()) {
       spdlog::info("volume {:016x}: {} failed: {}", id_.value(), name,
                    response.status().ToString());
     }
-    context_.catalog.read_volume(
-        id_, lifetime_.guard([this, &call](const absl::StatusOr<VersionedVolume>& volume) {
-          finish_call(call, volume.ok() && volume->revision != call.sent_revision);
-        }));
+    read_outcome(call);
   };
-  context_.monitor.call_host(host, method, request, kCallTimeout, lifetime_.guard(read_record));
+  context_.monitor.call_host(host, method, request, kCallTimeout, lifetime_.guard(handle_reply));
+}
+
+// Whatever the reply, the record decides what happened. The call stays pending until it is read, so
+// a leader that is cut off from etcd stops acting on its stale cache.
+void VolumeController::read_outcome(CallState& call) {
+  context_.catalog.read_volume(
+      id_, lifetime_.guard([this, &call](const absl::StatusOr<VersionedVolume>& volume) {
+        if (volume.ok()) return finish_call(call, volume->revision != call.sent_revision);
+        call.retry_timer.start(kReadRetryDelay, [this, &call] { read_outcome(call); });
+      }));
 }
 
 void VolumeController::finish_call(CallState& call, bool has_record_changed) {

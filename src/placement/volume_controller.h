@@ -25,7 +25,7 @@ class VolumeController {
   Plan run(const VersionedVolume& volume, bool may_start_copy);
 
   // Reports that an internal attachment may achieve more than the last one did.
-  void allow_internal_attachment() { is_exhausted_ = false; }
+  void allow_internal_attachment();
   // While suspended, internal attachments are neither started nor ended. Calls nest.
   void suspend() { ++suspension_count_; }
   void resume() { --suspension_count_; }
@@ -58,10 +58,10 @@ class VolumeController {
   bool is_settled(const proto::VolumeRecord& record, const proto::OwnedVolumeReport* report) const;
   void attach_internally(const VersionedVolume& volume);
   void detach_internally(const VersionedVolume& volume);
-  void delay_next_attachment(const proto::VolumeRecord& record);
   template <class Request, class Response>
   void call_host(CallState& call, Revision revision, const std::string& host,
                  const rpc::Method<Request, Response>& method, const Request& request);
+  void read_outcome(CallState& call);
   void finish_call(CallState& call, bool has_record_changed);
 
   Context context_;
@@ -73,10 +73,9 @@ class VolumeController {
   CallState attachment_call_;  // Separate, because a takeover can wait for additional members.
   std::string requested_copy_target_;      // Of the pending `member_call_`, or empty.
   std::vector<std::string> copy_targets_;  // Counted in the HostTable.
-  // The last internal attachment achieved what was possible.
-  bool is_exhausted_ = false;
-  int fruitless_attachment_count_ = 0;
-  Timer exhaustion_timer_;
+  bool has_attempted_repair_ = false;      // Since the members' hosts last changed.
+  int internal_attachment_count_ = 0;      // Since the volume last needed none.
+  Timer reattach_timer_;
   int suspension_count_ = 0;
   std::string wait_reason_;
   Lifetime lifetime_;

@@ -41,8 +41,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   void reach_member(const proto::Member& member, Callback<void()> done) {
     context_.monitor.refresh_host(
         member.host(), [this, &member, done = std::move(done)](const auto& /*result*/) mutable {
-          const HostView& host = context_.hosts.get_host(member.host());
-          if (!host.is_healthy() || host.has_lost(member)) return done();
+          if (!context_.hosts.get_host(member.host()).can_serve(member)) return done();
           inspect_member(member, std::move(done));
         });
   }

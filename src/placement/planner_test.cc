@@ -1,0 +1,202 @@
+#include "placement/planner.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include "metadata/volume_records.h"
+
+namespace remora::placement {
+namespace {
+
+using ::testing::HasSubstr;
+
+std::vector<std::string> split_words(const std::string& text) {
+  return absl::StrSplit(text, ' ', absl::SkipEmpty());
+}
+
+// A host is a letter, optionally followed by '=' and its domain, then by ":" and a state. Hosts
+// that are listed earlier have a lower load.
+void add_host(HostTable& hosts, const std::string& description, uint64_t live_bytes) {
+  const auto has = [&](const char* text) { return description.find(text) != std::string::npos; };
+  hosts.update_host(description.substr(0, 1), [&](HostView& host) {
+    host.domain = description.substr(has("=") ? 2 : 0, 1);
+    host.store_id = StoreId(has(":wiped") ? 2 : 1);
+    host.is_absent = has(":absent");
+    host.is_up = !host.is_absent && !has(":down");
+    host.is_draining = has(":draining");
+    host.is_failed = has(":failed");
+    host.capacity_bytes = 100 * kGiB;
+    host.live_bytes = has(":full") ? 80 * kGiB : live_bytes;
+    host.copy_count = has(":busy") ? 4 : has(":saturated") ? 6 : 0;
+  });
+}
+
+struct Scenario {
+  std::string name;
+  std::string hosts;
+  // A host's letter, then '+' for an incoming member or '?' for a spare, then ":" and a state.
+  std::string members;
+  std::string guest;  // Empty for a detached volume.
+  std::string step;   // "+X" adds an incoming member, "?X" adds a spare, "-X" removes a member.
+  std::string successor = {};
+  std::string wait_reason = {};
+};
+
+struct Inputs {
+  explicit Inputs(const Scenario& scenario) {
+    uint64_t live_bytes = 0;
+    for (const std::string& host : split_words(scenario.hosts))
+      add_host(hosts, host, live_bytes += kGiB);
+    if (!scenario.guest.empty()) record.mutable_attachment()->set_host(scenario.guest);
+    if (!scenario.successor.empty()) {
+      record.mutable_successor()->mutable_attachment()->set_host(scenario.successor);
+    }
+    for (const std::string& member : split_words(scenario.members)) add_member(member);
+    report.set_is_stalled(std::ranges::count_if(report.members(), [](const auto& state) {
+                            return state.is_accepting_writes();
+                          }) < kCopyCount);
+  }
+
+  void add_member(const std::string& description) {
+    const auto has = [&](const char* text) { return description.find(text) != std::string::npos; };
+    const ReplicaId id(record.members_size() + 1);
+    const HostView& host = hosts.get_host(description.substr(0, 1));
+    const proto::Role role = has("+")   ? proto::ROLE_INCOMING
+                             : has("?") ? proto::ROLE_SPARE
+                                        : proto::ROLE_FULL;
+    proto::Member& member = *record.add_members() = make_member(host, role, id);
+    if (!has(":new-store")) member.set_store_id(1);
+    if (has(":unwritable")) history.unwritable_members.insert(id);
+    if (has(":connecting")) history.connecting_members.insert(id);
+    auto& state = *report.add_members();
+    state.set_replica_id(id.value());
+    state.set_is_accepting_writes(host.is_healthy() && !host.has_lost(member) &&
+                                  !has(":unwritable") && !has(":connecting") &&
+                                  !has(":partitioned"));
+    state.set_is_complete(role == proto::ROLE_FULL && !has(":behind"));
+  }
+
+  Plan make_plan() const {
+    return plan_members(record, hosts, record.has_attachment() ? &report : nullptr, history);
+  }
+
+  HostTable hosts;
+  proto::VolumeRecord record;
+  proto::OwnedVolumeReport report;
+  MemberHistory history;
+};
+
+std::string describe_step(const proto::VolumeRecord& record, const Plan& plan) {
+  if (plan.removal) return "-" + metadata::find_member(record, *plan.removal)->host();
+  return absl::StrJoin(plan.additions, " ", [](std::string* text, const Addition& addition) {
+    *text += (addition.role == proto::ROLE_SPARE ? "?" : "+") + addition.host->name;
+  });
+}
+
+// clang-format off
+const std::vector<Scenario> kScenarios = {
+    {"GoalNeedsNoStep", "A B C D E", "A B C D?", "A", ""},
+    {"ThreeHostsNeedNoSpare", "A B C", "A B C", "A", ""},
+    {"AddsSpareInFourthDomain", "A B C D=A E", "A B C", "A", "?E"},
+    {"ReplacesSpareInUsedDomain", "A B C D=A E", "A B C D?", "A", "?E"},
+    {"RemovesSecondSpare", "A B C D E", "A B C D? E?", "A", "-E"},
+
+    {"AddsCopyOnGuestHost", "A B C D E", "A B C D?", "E", "+E"},
+    {"PromotesSpareOnGuestHost", "A B C D E", "A B C D?", "D", "+D"},
+    {"AddsNoCopyOnDrainingGuestHost", "A B C D E:draining", "A B C D?", "E", ""},
+    {"AddsNoCopyOnFullGuestHost", "A B C D E:full", "A B C D?", "E", ""},
+    {"RetiresNothingBeforeLocalCopyIsFull", "A B C D E", "A B C D? E+", "E", ""},
+    {"RetiresMostLoadedCopy", "A C B D E", "A B C D? E", "E", "-B"},
+    {"RetiresCopyInOwnerDomainFirst", "A B C:draining D E=A", "A B C D E", "E", "-A"},
+    {"RetiresDrainingCopyBeforeBalance", "A:draining B C D E", "A B C D? E", "E", "-A"},
+    {"RetiresUnreachableCopy", "A:down B C D E", "A B C D? E", "E", "-A"},
+    {"RetiresCopyThatIsBehind", "A B C D E", "A:behind B C D? E", "E", "-A"},
+    {"RemovesUnfinishedCopyAfterGuestMoves", "A B C D E F", "A B C D? E+ F+", "F", "-E"},
+    {"RemovesUnfinishedCopyAfterAbort", "A B C D E", "A B C D? E+", "A", "-E"},
+
+    {"KeepsIncomingDestination", "A B C D E", "A B C D? E+", "A", "", "E"},
+    {"RetiresNothingForFullDestination", "E A B C D", "A B C D? E", "A", "", "E"},
+    {"DestinationDoesNotStandInForLocalCopy", "E A B C D F", "A B C D? E F+", "F", "", "E"},
+    {"DestinationCountsAmongThree", "A B C D", "A B C D?", "A", "", "B"},
+    {"RemovesDeadDestination", "A B C D E:absent", "A B C D? E+", "A", "-E", "E"},
+    {"DestinationInUsedDomainDoesNotFreeDrainingCopy", "A B C:draining E=B", "A B C E", "A", "", "E", "no eligible host"},
+
+    {"WaitsForHostThatIsBrieflyDown", "A B C:down D E", "A B C D?", "A", ""},
+    {"PromotesSpareForAbsentHost", "E A B C:absent D", "A B C D?", "A", "+D"},
+    {"ReplacesFailedStore", "A B C:failed D", "A B C D?", "A", "+D"},
+    {"ReplacesUnwritableMember", "A B C D", "A B C:unwritable D?", "A", "+D"},
+    {"ReplacesPromotedSpareDuringRepair", "A B C:absent D E", "A B C D+", "A", "?E"},
+    {"KeepsDeadMemberUntilRepairEnds", "A B C:absent D", "A B C D+", "A", "", "", "three other copies"},
+    {"RemovesDeadMemberAfterRepair", "A B C:absent D", "A B C D", "A", "-C"},
+    {"CancelsRepairIfMemberReturns", "A B C D", "A B C D+", "A", "-D"},
+    {"ReplacesDeadTarget", "A B C:absent D:absent E F", "A B C D+ E?", "A", "+E"},
+    {"RepairsOnGuestHost", "A B C:absent D E", "A B C D?", "E", "+E"},
+    {"ReusesWipedHostOfThree", "A B C:wiped", "A B C", "", "+C"},
+    {"RemovesLostMemberOfReusedHost", "A B C:wiped", "A B C C:new-store", "A", "-C"},
+    {"RepairsInUsedDomainAsLastResort", "A B C:absent D=B", "A B C", "", "+D"},
+    {"RestoresDomainsAfterwards", "A B C D=B", "A B D", "A", "+C"},
+    {"RepairStopsAtAdmissionLimit", "A B C:absent D:full", "A B C D?", "A", "", "", "no eligible host"},
+    {"RemovesSpareOnlyIfThreeAreComplete", "A B C:down D E", "A B C D? E?", "A", ""},
+
+    {"StallAddsOneSpare", "A B:down C:down D E F", "A B C D?", "A", "?E"},
+    {"StallAddsTwoSpares", "A B:down C:down D:down E F G", "A B C D?", "A", "?E ?F"},
+    {"StallCountsConnectingMember", "A B:down C:down D E F", "A B C D? E?:connecting", "A", ""},
+    {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
+    {"StallDoesNotUseDrainingHost", "A B C:down D:draining", "A B C", "A", "", "", "no other host"},
+    {"IsolatedOwnerGetsBoundedMembers", "A B C D E F G H I",
+     "A B:partitioned C:partitioned D?:partitioned E?:partitioned F?:partitioned G?:partitioned H?:partitioned", "A", ""},
+
+    {"DrainPromotesSpare", "A B C:draining D E", "A B C D?", "A", "+D"},
+    {"DrainKeepsLocalCopyOfGuest", "A:draining B C D E", "A B C D?", "A", ""},
+    {"DrainMovesCopyOfDetachedVolume", "A:draining B C D E", "A B C D?", "", "+D"},
+    {"DrainAddsSpareFirst", "A B C D:draining E", "A B C D?", "A", "?E"},
+    {"DrainRemovesSpareWithoutReplacement", "A B C D:draining", "A B C D?", "A", "-D"},
+    {"DrainNeedsUnusedDomain", "A B C:draining D=B", "A B C", "A", "", "", "unused domain"},
+
+    {"DrainAvoidsBusyTarget", "A B C:draining D:busy E", "A B C D?", "A", "+E"},
+    {"LocalityWaitsForBusyGuestHost", "A B C D E:busy", "A B C D?", "E", "", "", "other copies"},
+    {"RepairHasHigherLimit", "A B C:absent D:busy", "A B C D?", "A", "+D"},
+    {"RepairWaitsForUnusedDomain", "A B C:absent D:saturated E=A", "A B C D?", "A", "", "", "other copies"},
+};
+// clang-format on
+
+class PlannerScenarioTest : public ::testing::TestWithParam<Scenario> {};
+
+TEST_P(PlannerScenarioTest, ChoosesExpectedStep) {
+  const Inputs inputs(GetParam());
+  const Plan plan = inputs.make_plan();
+  EXPECT_EQ(describe_step(inputs.record, plan), GetParam().step);
+  EXPECT_THAT(plan.wait_reason, HasSubstr(GetParam().wait_reason));
+}
+
+INSTANTIATE_TEST_SUITE_P(, PlannerScenarioTest, ::testing::ValuesIn(kScenarios),
+                         [](const auto& info) { return info.param.name; });
+
+TEST(PlannerTest, RanksCopiesByPurposeAndRemainingCopies) {
+  const auto rank = [](const char* hosts, const char* guest) {
+    return *Inputs({.hosts = hosts, .members = "A B C D? F?", .guest = guest}).make_plan().copy;
+  };
+  EXPECT_LT(rank("A B:absent C:absent D E F", "A"), rank("A B C:absent D E F", "A"));
+  EXPECT_LT(rank("A B C:absent D E F", "A"), rank("A B C D E F", "E"));
+  EXPECT_LT(rank("A B C D E F", "E"), rank("A B C:draining D E F", "A"));
+}
+
+TEST(PlannerTest, AvoidsHostThatOverflowed) {
+  Inputs inputs({.hosts = "A B C D E", .members = "A B C D?", .guest = "E"});
+  inputs.history.overflowed_hosts = {"E"};
+  EXPECT_FALSE(inputs.make_plan().has_step());
+}
+
+TEST(PlannerTest, InitialMembersAreEligibleAndInDistinctDomains) {
+  const Inputs inputs({.hosts = "A:down B:draining C:failed D:full E=Z F G=F H I Z"});
+  const auto members = plan_initial_members(inputs.hosts, &inputs.hosts.get_host("Z"));
+  EXPECT_EQ(describe_step({}, {.additions = *members}), "+Z +F +H ?I");
+  EXPECT_THAT(plan_initial_members(inputs.hosts, &inputs.hosts.get_host("B")).status().ToString(),
+              HasSubstr("host 'B' is draining"));
+  EXPECT_THAT(plan_initial_members(Inputs({.hosts = "A B C=B"}).hosts, nullptr).status().ToString(),
+              HasSubstr("found 2"));
+}
+
+}  // namespace
+}  // namespace remora::placement
