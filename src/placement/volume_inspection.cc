@@ -33,7 +33,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     inspections_.clear();
     run_in_parallel(
         record_.members(),
-        [this](const proto::Member& member, auto finish) { reach_member(member, finish); },
+        [this](const proto::Member& member, const auto& finish) { reach_member(member, finish); },
         [self = shared_from_this()] { self->inspect_spares(); });
   }
 
@@ -57,7 +57,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   void inspect_again(bool is_spare, Callback<void()> done) {
     run_in_parallel(
         record_.members(),
-        [this, is_spare](const proto::Member& member, auto finish) {
+        [this, is_spare](const proto::Member& member, const auto& finish) {
           const bool is_selected = (member.role() == proto::ROLE_SPARE) == is_spare &&
                                    inspections_.contains(ReplicaId(member.replica_id()));
           is_selected ? inspect_member(member, finish) : finish();

@@ -31,7 +31,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   void start() {
     run_in_parallel(
-        cursors_, [this](Cursor& cursor, auto finish) { advance(cursor, finish); },
+        cursors_, [this](Cursor& cursor, const auto& finish) { advance(cursor, finish); },
         [self = shared_from_this()] { self->finish(); });
   }
 
@@ -51,7 +51,9 @@ class Verification : public std::enable_shared_from_this<Verification> {
     }
     run_in_parallel(
         members_,
-        [&](const proto::Member* member, auto finish) { read_slice(cursor, *member, finish); },
+        [&](const proto::Member* member, const auto& finish) {
+          read_slice(cursor, *member, finish);
+        },
         [this, &cursor, done = std::move(done)]() mutable {
           compare_prefix(cursor);
           advance(cursor, std::move(done));
