@@ -37,7 +37,7 @@ class ClientCommandsTest : public testing::Test {
   rpc::Server& get_leader() { return leader_; }
 
   template <class Request, class Response>
-  void reply_as_leader(const rpc::Method<Request, Response>& method, Response response) {
+  void reply_as_leader(const rpc::Method<Request, Response>& method, const Response& response) {
     leader_.add_handler(method, [response](const Request&, rpc::Responder responder) {
       responder.reply(response);
     });

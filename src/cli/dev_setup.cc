@@ -225,7 +225,7 @@ absl::StatusOr<DevCluster> create_dev_cluster(const fs::path& directory,
   REMORA_RETURN_IF_ERROR(validate_options(options));
   REMORA_RETURN_IF_ERROR(check_directory_is_empty(directory));
   const fs::path canonical_directory = fs::canonical(directory);
-  const DevCluster cluster(
+  DevCluster cluster(
       canonical_directory, *options.node_count,
       choose_external_socket_directory(canonical_directory, *options.node_count));
   REMORA_ASSIGN_OR_RETURN(const AddressMap addresses, choose_addresses(cluster, options));

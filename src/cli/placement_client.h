@@ -31,7 +31,7 @@ class PlacementClient {
                                            const Request& request,
                                            Duration timeout = kCallTimeout) {
     absl::StatusOr<Response> response;
-    const absl::Status status = retry_while_unavailable([&] {
+    absl::Status status = retry_while_unavailable([&] {
       response = call_current_endpoint(method, request, timeout);
       return response.status();
     });
