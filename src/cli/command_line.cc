@@ -250,12 +250,18 @@ int print_usage_error(const CLI::App& app, const std::string& cause) {
   return kUsageExitCode;
 }
 
-std::string describe_missing_command(const CLI::App& app) {
+std::string describe_missing_command(const CLI::App& group) {
   std::vector<std::string> names;
-  for (const CLI::App* command : find_given_command(app).first->get_subcommands({})) {
-    names.push_back(command->get_name());
-  }
+  for (const CLI::App* command : group.get_subcommands({})) names.push_back(command->get_name());
   return "expected a command: " + absl::StrJoin(names, ", ");
+}
+
+// CLI11's own message lists the arguments in reverse, and omits the valid commands.
+std::string describe_extra_argument(const CLI::App& app) {
+  const CLI::App& command = *find_given_command(app).first;
+  const std::string cause = fmt::format("unexpected argument '{}'", app.remaining(true).front());
+  return command.get_subcommands({}).empty() ? cause
+                                             : cause + "; " + describe_missing_command(command);
 }
 
 }  // namespace
@@ -281,10 +287,14 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
     app.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
     return app.exit(request);
+  } catch (const CLI::ExtrasError&) {
+    return print_usage_error(app, describe_extra_argument(app));
   } catch (const CLI::ParseError& error) {
     return print_usage_error(app, error.what());
   }
-  if (!values->run_command) return print_usage_error(app, describe_missing_command(app));
+  if (!values->run_command) {
+    return print_usage_error(app, describe_missing_command(*find_given_command(app).first));
+  }
   return Invocation{[values] { return run_given_command(*values); }, values->is_json};
 }
 

@@ -225,9 +225,8 @@ absl::StatusOr<DevCluster> create_dev_cluster(const fs::path& directory,
   REMORA_RETURN_IF_ERROR(validate_options(options));
   REMORA_RETURN_IF_ERROR(check_directory_is_empty(directory));
   const fs::path canonical_directory = fs::canonical(directory);
-  DevCluster cluster(
-      canonical_directory, *options.node_count,
-      choose_external_socket_directory(canonical_directory, *options.node_count));
+  DevCluster cluster(canonical_directory, *options.node_count,
+                     choose_external_socket_directory(canonical_directory, *options.node_count));
   REMORA_ASSIGN_OR_RETURN(const AddressMap addresses, choose_addresses(cluster, options));
 
   fs::permissions(directory, fs::perms::owner_all);
@@ -251,8 +250,9 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
                                   const std::string& name) {
     if (!given || *given == configured) return;
     status.Update(absl::FailedPreconditionError(
-        fmt::format("{} differs from the existing cluster's value in {}; omit the option", option,
-                    cluster.get_config_path(name).string())));
+        fmt::format("{} differs from the existing cluster's value in {}; omit the option, "
+                    "edit that file, or use an empty directory",
+                    option, cluster.get_config_path(name).string())));
   };
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig placement,
                           load_placement_config(cluster.get_config_path(kPlacementName)));

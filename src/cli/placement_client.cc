@@ -16,6 +16,12 @@ namespace {
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
+std::string describe_cause(const absl::Status& status, const std::string& address) {
+  const std::string message(status.message());
+  if (message.find(address) != std::string::npos) return message;
+  return fmt::format("{} (placement endpoint {})", message, address);
+}
+
 }  // namespace
 
 absl::StatusOr<PlacementClient> PlacementClient::create(
@@ -50,8 +56,7 @@ absl::Status PlacementClient::retry_while_unavailable(
     while (causes.size() < endpoints_.size()) {
       absl::Status status = attempt();
       if (!absl::IsUnavailable(status)) return status;
-      causes.push_back(fmt::format("{} (placement endpoint {})", std::string(status.message()),
-                                   endpoints_[current_index_].address));
+      causes.push_back(describe_cause(status, endpoints_[current_index_].address));
       current_index_ = (current_index_ + 1) % endpoints_.size();
     }
     if (reactor_->get_time() >= deadline) {
