@@ -52,7 +52,7 @@ bool Session::consume_input(Bytes& input) {
     case Phase::kPayload:
       return consume_payload(input);
     case Phase::kDisconnected:
-      input = {};
+      break;
   }
   return false;
 }
@@ -79,9 +79,12 @@ bool Session::consume_header(Bytes& input) {
     return false;
   }
   if (header->command == Command::kDisconnect) {
+    // libnbd now shuts down its sending side and waits for the outstanding replies. Reading that
+    // end of input would close the stream.
+    stream_->pause_input();
     stop_reading();
     close_if_drained();
-    return true;
+    return false;
   }
 
   incoming_.header = *header;
