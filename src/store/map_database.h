@@ -16,6 +16,8 @@
 
 namespace remora {
 
+inline constexpr size_t kMaxMapKeyBytes = 16;
+
 // Reports corruption as kDataLoss.
 class MapReader {
  public:

@@ -9,14 +9,14 @@ namespace remora {
 
 // A segment holds at least two commits of the largest record.
 inline constexpr uint64_t kMinSegmentBytes = 2 * (1 + kMaxTransferBlocks) * kBlockBytes;
-// The disk holds at least this many segments, of which 9 are reserved.
+// The disk holds at least this many segments, of which 10 are reserved.
 inline constexpr uint64_t kMinSegmentCount = 16;
 
 struct StoreOptions {
   // Recorded when the store is formatted. A store with another name refuses to open.
   std::string host_name;
   // Used when the store is formatted: a multiple of kBlockBytes, at least kMinSegmentBytes. Zero
-  // selects 1 to 32 MiB by the disk's size.
+  // selects 512 KiB to 32 MiB by the disk's size.
   uint64_t segment_bytes = 0;
   // A checkpoint starts after this much was written, or 1/32 of the disk if that is less. It bounds
   // the replay after a crash and the memory for recent map changes.

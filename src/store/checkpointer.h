@@ -1,0 +1,74 @@
+#pragma once
+
+#include "store/log_writer.h"
+#include "store/map_merger.h"
+#include "store/replica_table.h"
+
+namespace remora::store {
+
+// Writes the state at one log position to the map database, as one atomic batch, and then frees
+// the segments that neither it nor replay needs. The event loop only freezes the deltas, and
+// afterwards retires them in slices; mutations never wait for a checkpoint.
+class Checkpointer {
+ public:
+  // `on_finished` runs after each successful checkpoint.
+  Checkpointer(Device& device, const Geometry& geometry, SegmentTable& segments,
+               CheckpointTrigger& trigger, PageCache& cache, LogWriter& log, ReplicaTable& replicas,
+               Callback<void()> on_finished);
+
+  void initialize(proto::Superblock superblock, proto::StoreCheckpoint checkpoint);
+  // The store id, boot count and scrub position become durable through the next checkpoint.
+  proto::StoreCheckpoint& get_next_checkpoint() { return next_; }
+  const proto::StoreCheckpoint& get_durable_checkpoint() const { return durable_; }
+
+  // `done` runs when a checkpoint that starts after this call has finished.
+  void request_checkpoint(StatusCallback done);
+  // Called by the trigger.
+  void start_checkpoint();
+
+ private:
+  struct FrozenReplica {
+    ReplicaKey key = 0;
+    const MapDelta* delta = nullptr;
+    std::optional<proto::ReplicaCheckpoint> state;  // Nothing if the replica is now purged.
+  };
+  // Belongs to the update job while that is pending.
+  struct Job {
+    proto::StoreCheckpoint checkpoint;
+    std::vector<FrozenReplica> replicas;
+    LiveBlockCounts live_counts;
+
+    absl::Status fill_batch(const Geometry& geometry, MapReader& reader, MapBatch& batch);
+  };
+
+  void freeze_replicas();
+  // Returns a completion that calls `step`, or abandons the checkpoint after an error.
+  Disk::Completion continue_with(void (Checkpointer::*step)());
+  void write_superblock(uint64_t min_checkpoint, void (Checkpointer::*step)());
+  // The steps, in order.
+  void sync_data();
+  void announce_checkpoint();
+  void write_batch();
+  void confirm_checkpoint();
+  void retire_deltas();
+  void update_segments();
+  void finish_checkpoint();
+
+  Device& device_;
+  Geometry geometry_;
+  SegmentTable& segments_;
+  CheckpointTrigger& trigger_;
+  PageCache& cache_;
+  LogWriter& log_;
+  ReplicaTable& replicas_;
+  Callback<void()> on_finished_;
+  proto::Superblock superblock_;
+  proto::StoreCheckpoint durable_;
+  proto::StoreCheckpoint next_;
+  Job job_;
+  std::vector<StatusCallback> waiters_;       // For the running checkpoint.
+  std::vector<StatusCallback> next_waiters_;  // For the next one.
+  Timer slice_timer_;
+};
+
+}  // namespace remora::store

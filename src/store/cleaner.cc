@@ -1,0 +1,80 @@
+#include "store/cleaner.h"
+
+#include <algorithm>
+
+namespace remora::store {
+namespace {
+
+constexpr uint64_t kUrgentRelocatorCount = 4;
+constexpr Duration kBackgroundPause = 200us;
+constexpr Duration kUrgentPause = 20us;
+
+}  // namespace
+
+Cleaner::Cleaner(Device& device, const Geometry& geometry, SegmentTable& segments,
+                 CheckpointTrigger& trigger, ExtentWriter& writer, ReplicaTable& replicas)
+    : device_(device),
+      geometry_(geometry),
+      segments_(segments),
+      trigger_(trigger),
+      writer_(writer) {
+  for (uint64_t index = 0; index < kUrgentRelocatorCount; ++index) {
+    relocators_.emplace_back(device, geometry, segments, writer, replicas);
+  }
+}
+
+void Cleaner::schedule_cleaning() {
+  if (std::exchange(is_scheduled_, true)) return;
+  device_.defer([this] {
+    is_scheduled_ = false;
+    if (!device_.is_failed()) start_relocators();
+  });
+}
+
+Cleaner::Urgency Cleaner::get_urgency() const {
+  const uint64_t expected_count = cleaned_generations_.size();
+  const uint64_t garbage_blocks = segments_.get_garbage_blocks();
+  const uint64_t live_blocks = segments_.get_live_blocks();
+  const uint64_t interval_blocks = geometry_.checkpoint_interval_blocks;
+  if (segments_.is_free_space_below(2, expected_count) ||
+      garbage_blocks > live_blocks + interval_blocks) {
+    return Urgency::kUrgent;
+  }
+  if (segments_.is_free_space_below(4, expected_count) ||
+      garbage_blocks > (live_blocks * 3 / 4) + (2 * geometry_.segment_blocks)) {
+    return Urgency::kBackground;
+  }
+  return Urgency::kNone;
+}
+
+void Cleaner::start_relocators() {
+  while (!cleaned_generations_.empty() &&
+         cleaned_generations_.front() <= segments_.get_finished_generation()) {
+    cleaned_generations_.pop_front();
+  }
+  writer_.close_segments_if_space_is_low();
+  for (SegmentRelocator& relocator : relocators_) {
+    if (relocator.is_busy()) continue;
+    const Urgency urgency = get_urgency();
+    const std::optional<SegmentIndex> victim = segments_.find_victim();
+    // Each relocator may need a segment before a checkpoint frees its victim.
+    const bool has_space = segments_.get_free_count() > kLogReserveSegments + busy_count_ + 1;
+    if (!victim || !has_space || urgency == Urgency::kNone ||
+        (urgency == Urgency::kBackground && busy_count_ > 0)) {
+      return;
+    }
+    ++busy_count_;
+    relocator.start(*victim, urgency == Urgency::kUrgent ? kUrgentPause : kBackgroundPause,
+                    [this] { handle_cleaned_segment(); });
+  }
+}
+
+void Cleaner::handle_cleaned_segment() {
+  --busy_count_;
+  cleaned_generations_.push_back(segments_.get_generation());
+  trigger_.note_reclaimable_space();
+  if (segments_.is_free_space_below(1)) trigger_.request_checkpoint();
+  schedule_cleaning();
+}
+
+}  // namespace remora::store

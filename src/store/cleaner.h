@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+
+#include "store/segment_relocator.h"
+
+namespace remora::store {
+
+// Decides when to clean and how fast. It cleans the segments with the fewest live blocks, while
+// the garbage is large in relation to the live data or few segments are free.
+class Cleaner {
+ public:
+  Cleaner(Device& device, const Geometry& geometry, SegmentTable& segments,
+          CheckpointTrigger& trigger, ExtentWriter& writer, ReplicaTable& replicas);
+
+  // Called when space was allocated or a checkpoint has finished.
+  void schedule_cleaning();
+
+ private:
+  enum class Urgency : uint8_t { kNone, kBackground, kUrgent };
+
+  Urgency get_urgency() const;
+  void start_relocators();
+  void handle_cleaned_segment();
+
+  Device& device_;
+  Geometry geometry_;
+  SegmentTable& segments_;
+  CheckpointTrigger& trigger_;
+  ExtentWriter& writer_;
+  std::deque<SegmentRelocator> relocators_;
+  uint64_t busy_count_ = 0;
+  // For each cleaned segment that is not yet free, the checkpoint generation that frees it.
+  std::deque<uint64_t> cleaned_generations_;
+  bool is_scheduled_ = false;
+};
+
+}  // namespace remora::store

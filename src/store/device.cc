@@ -1,0 +1,48 @@
+#include "store/device.h"
+
+#include <spdlog/spdlog.h>
+
+namespace remora::store {
+
+void Device::record_status(const absl::Status& status) {
+  if (status.ok() || is_failed()) return;
+  health_ = status;
+  spdlog::error("the store is out of service: {}", status.ToString());
+  if (failure_listener_) defer([this] { failure_listener_(); });
+}
+
+void Device::sync(Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  disk_.sync(wrap_disk_completion(std::move(done)));
+}
+
+void Device::deallocate(Address address, uint64_t block_count, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  disk_.deallocate(address.value() * kBlockBytes, block_count * kBlockBytes,
+                   wrap_disk_completion(std::move(done)));
+}
+
+void Device::read_map(MapDatabase::ReadJob job, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  database_.read(std::move(job), wrap_map_completion(std::move(done)));
+}
+
+void Device::update_map(MapDatabase::UpdateJob job, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  database_.update(std::move(job), wrap_map_completion(std::move(done)));
+}
+
+StatusCallback Device::wrap_map_completion(Disk::Completion done) {
+  return lifetime_.guard([this, done = std::move(done)](const absl::Status& status) mutable {
+    record_status(status);
+    done(get_error());
+  });
+}
+
+bool Device::reject_if_failed(Disk::Completion& done) {
+  if (!is_failed()) return false;
+  defer([done = std::move(done)]() mutable { done(IoError::kDeviceFailed); });
+  return true;
+}
+
+}  // namespace remora::store

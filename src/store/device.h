@@ -1,0 +1,72 @@
+#pragma once
+
+#include "io/disk.h"
+#include "io/event_loop.h"
+#include "store/geometry.h"
+#include "store/map_database.h"
+
+namespace remora::store {
+
+// A store's access to its data file and map database. The first failed mutation takes it out of
+// service: nothing more is written, and every later completion receives kDeviceFailed. Destruction
+// drops all completions. Those of up to 24 bytes cause no allocation.
+class Device {
+ public:
+  Device(EventLoop& loop, Disk& disk, MapDatabase& database)
+      : loop_(loop), disk_(disk), database_(database) {}
+
+  EventLoop& get_loop() const { return loop_; }
+  const absl::Status& get_health() const { return health_; }
+  IoError get_error() const { return health_.ok() ? IoError::kNone : IoError::kDeviceFailed; }
+  bool is_failed() const { return !health_.ok(); }
+  void set_failure_listener(Callback<void()> listener) { failure_listener_ = std::move(listener); }
+  // Keeps the first `status` that is not OK.
+  void record_status(const absl::Status& status);
+
+  template <class Function>
+  void defer(Function function) {
+    loop_.defer(lifetime_.guard(std::move(function)));
+  }
+
+  // A failed read, which may be a bad sector, leaves the device in service.
+  template <class Function>
+  void read(Address address, Buffer buffer, Function done) {
+    disk_.read(address.value() * kBlockBytes, std::move(buffer), lifetime_.guard(std::move(done)));
+  }
+
+  template <class Function>
+  void write(Address address, Buffer buffer, Disk::Durability durability, Function done) {
+    Disk::Completion completion = wrap_disk_completion(std::move(done));
+    if (reject_if_failed(completion)) return;
+    disk_.write(address.value() * kBlockBytes, std::move(buffer), durability,
+                std::move(completion));
+  }
+
+  void sync(Disk::Completion done);
+  void deallocate(Address address, uint64_t block_count, Disk::Completion done);
+  // A job that fails takes the device out of service.
+  void read_map(MapDatabase::ReadJob job, Disk::Completion done);
+  void update_map(MapDatabase::UpdateJob job, Disk::Completion done);
+
+ private:
+  template <class Function>
+  Disk::Completion wrap_disk_completion(Function done) {
+    return lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+      if (error != IoError::kNone) {
+        record_status(absl::UnavailableError("a write or sync of the data file failed"));
+      }
+      done(get_error());
+    });
+  }
+  StatusCallback wrap_map_completion(Disk::Completion done);
+  bool reject_if_failed(Disk::Completion& done);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  MapDatabase& database_;
+  absl::Status health_;
+  Callback<void()> failure_listener_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::store

@@ -1,0 +1,48 @@
+// The division of a data file into segments, and the thresholds that follow from its size.
+#pragma once
+
+#include "base/types.h"
+#include "store/store_options.h"
+
+namespace remora::store {
+
+// A block of the data file. Segment zero holds only the superblock, so zero means "no data".
+using Address = StrongInteger<struct AddressTag>;
+using SegmentIndex = uint32_t;
+// Names a replica inside one store. Never zero and never reused.
+using ReplicaKey = uint32_t;
+
+// Cleaning leaves this many free segments to log records without data.
+inline constexpr uint64_t kLogReserveSegments = 2;
+// New data leaves this many free segments to cleaning and to log records without data.
+inline constexpr uint64_t kDataReserveSegments = 6;
+
+struct Geometry {
+  uint64_t segment_blocks = 0;
+  uint64_t segment_count = 0;
+  uint64_t checkpoint_interval_blocks = 0;
+
+  Address get_address(SegmentIndex segment, uint64_t offset_blocks = 0) const {
+    return Address((segment * segment_blocks) + offset_blocks);
+  }
+  SegmentIndex get_segment(Address address) const { return address.value() / segment_blocks; }
+  uint64_t get_block_count() const { return segment_count * segment_blocks; }
+  uint64_t get_checkpoint_interval_segments() const {
+    return divide_rounding_up(checkpoint_interval_blocks, segment_blocks);
+  }
+  bool is_data_segment(uint64_t segment) const { return segment > 0 && segment < segment_count; }
+  // True if the range lies inside one segment other than the superblock's.
+  bool is_data_extent(Address address, uint64_t block_count) const {
+    return is_data_segment(address.value() / segment_blocks) &&
+           block_count <= segment_blocks - (address.value() % segment_blocks);
+  }
+};
+
+// Returns the segment size for formatting a disk.
+uint64_t choose_segment_bytes(uint64_t disk_bytes, const StoreOptions& options);
+
+// Fails with kInvalidArgument if the segments are too small or too few.
+absl::StatusOr<Geometry> make_geometry(uint64_t disk_bytes, uint64_t segment_bytes,
+                                       const StoreOptions& options);
+
+}  // namespace remora::store

@@ -1,0 +1,199 @@
+#include "store/log_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "store/log_replica.h"
+#include "store/store_components.h"
+#include "store/store_recovery.h"
+
+namespace remora::store {
+namespace {
+
+class LogStore final : public Store {
+ public:
+  LogStore(EventLoop& loop, Disk& disk, std::unique_ptr<MapDatabase> database, StoreOptions options,
+           StatusCallback done)
+      : loop_(loop),
+        disk_(disk),
+        options_(std::move(options)),
+        on_open_(std::move(done)),
+        database_(std::move(database)) {
+    loader_.emplace(loop, disk, *database_, options_, [this](absl::StatusOr<LoadedStore> store) {
+      loader_.reset();
+      const absl::Status status = store.ok() ? recover(*store) : store.status();
+      if (!status.ok()) handle_recovery_failure(status);
+    });
+  }
+
+  StoreWatermark get_watermark() const override {
+    const proto::StoreCheckpoint& checkpoint = parts_->checkpointer.get_durable_checkpoint();
+    return {StoreId(checkpoint.store_id()), checkpoint.boot_count(),
+            parts_->log.get_durable_position()};
+  }
+
+  StoreUsage get_usage() const override {
+    return {.capacity_bytes = parts_->geometry.get_block_count() * kBlockBytes,
+            .live_bytes = parts_->segments.get_live_blocks() * kBlockBytes,
+            .is_nearly_full = parts_->segments.is_nearly_full()};
+  }
+
+  absl::Status get_health() const override { return parts_->device.get_health(); }
+
+  void set_boot_count(uint64_t boot_count, StatusCallback done) override {
+    parts_->checkpointer.get_next_checkpoint().set_boot_count(boot_count);
+    parts_->checkpointer.request_checkpoint(std::move(done));
+  }
+
+  // The deletions are not logged, so they take effect together with the new id.
+  void erase(StatusCallback done) override {
+    for (const auto& [id, replica] : std::exchange(replicas_, {})) {
+      replica->get_state().apply({.entry = DeleteEntry()});
+      parts_->extent_writer.close_segment(replica->get_state().get_key());
+    }
+    parts_->checkpointer.get_next_checkpoint().set_store_id(draw_id());
+    set_boot_count(0, std::move(done));
+  }
+
+  std::vector<Replica*> get_replicas() override {
+    std::vector<Replica*> replicas;
+    replicas.reserve(replicas_.size());
+    for (const auto& [id, replica] : replicas_) replicas.push_back(replica.get());
+    return replicas;
+  }
+
+  Replica* find_replica(ReplicaId id) override {
+    const auto replica = replicas_.find(id);
+    return replica == replicas_.end() ? nullptr : replica->second.get();
+  }
+
+  Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) override {
+    REMORA_CHECK(!replicas_.contains(info.id));
+    ReplicaState& state = parts_->replicas.add_replica(parts_->replicas.get_last_key() + 1, info);
+    parts_->mutations.record(state, CreateEntry{info, promised_epoch});
+    return publish_replica(state);
+  }
+
+  void delete_replica(ReplicaId id, Replica::Completion done) override {
+    if (const auto replica = replicas_.extract(id)) {
+      ReplicaState& state = replica.mapped()->get_state();
+      parts_->mutations.record(state, DeleteEntry());
+      parts_->log.mark_deleted(state.get_key());
+      parts_->extent_writer.close_segment(state.get_key());
+    }
+    parts_->log.wait_until_durable(parts_->log.get_end_position(), 0, std::move(done));
+  }
+
+ private:
+  uint64_t draw_id() { return std::max<uint64_t>(loop_.draw_random(), 1); }
+
+  Replica& publish_replica(ReplicaState& state) {
+    return *(replicas_[state.get_info().id] = std::make_unique<LogReplica>(
+                 state, parts_->mutations, parts_->reader, parts_->lister));
+  }
+
+  absl::Status recover(const LoadedStore& store) {
+    parts_ = std::make_unique<StoreComponents>(loop_, disk_, *database_, store.geometry, options_);
+    absl::Status status = recover_state(store, parts_->segments, parts_->replicas);
+    if (!status.ok()) return status;
+    for (const auto& [key, state] : parts_->replicas.get_states()) {
+      if (!state->is_deleted()) publish_replica(*state);
+    }
+    parts_->checkpointer.initialize(store.superblock, store.checkpoint.header);
+    const Address unused = parts_->geometry.get_address(start_log(store.log.end));
+    deallocate_from(unused, [this](IoError) { write_first_checkpoint(); });
+    return absl::OkStatus();
+  }
+
+  void handle_recovery_failure(const absl::Status& status) {
+    if (absl::IsDataLoss(status)) {
+      spdlog::error("the store is damaged and opens empty: {}", std::string(status.message()));
+    }
+    const uint64_t disk_bytes = disk_.get_size_bytes();
+    const absl::StatusOr<Geometry> geometry =
+        absl::IsDataLoss(status) || absl::IsNotFound(status)
+            ? make_geometry(disk_bytes, choose_segment_bytes(disk_bytes, options_), options_)
+            : status;
+    if (geometry.ok()) {
+      format(*geometry);
+    } else {
+      std::exchange(on_open_, {})(geometry.status());
+    }
+  }
+
+  // An interrupted format leaves an empty map database, so it is repeated.
+  void format(const Geometry& geometry) {
+    parts_ = std::make_unique<StoreComponents>(loop_, disk_, *database_, geometry, options_);
+    initialize_identity();
+    const Address log_end = geometry.get_address(start_log({.segment = 1, .next_segment = 2}));
+    parts_->device.update_map(
+        [](MapReader&, MapBatch& batch) {
+          batch.clears_database = true;
+          return absl::OkStatus();
+        },
+        [this, log_end](IoError) {
+          deallocate_from(Address(), [this, log_end](IoError) {
+            parts_->pool.prewrite(parts_->geometry.get_address(1), log_end, Duration::zero(),
+                                  [this](IoError) { write_first_checkpoint(); });
+          });
+        });
+  }
+
+  void initialize_identity() {
+    proto::Superblock superblock;
+    superblock.set_format_id(draw_id());
+    superblock.set_host_name(options_.host_name);
+    superblock.set_segment_blocks(parts_->geometry.segment_blocks);
+    proto::StoreCheckpoint checkpoint;
+    checkpoint.set_format_id(superblock.format_id());
+    checkpoint.set_host_name(options_.host_name);
+    checkpoint.set_store_id(draw_id());
+    parts_->checkpointer.initialize(std::move(superblock), std::move(checkpoint));
+  }
+
+  // The new nonce invalidates the commits behind a torn one. Returns the first unused segment.
+  SegmentIndex start_log(LogCursor cursor) {
+    cursor.nonce = draw_id();
+    parts_->log.start(cursor);
+    return parts_->segments.finish_recovery();
+  }
+
+  void deallocate_from(Address address, Disk::Completion done) {
+    const Address end(parts_->geometry.get_block_count());
+    if (address == end) {
+      parts_->device.sync(std::move(done));
+    } else {
+      parts_->device.deallocate(address, end - address, std::move(done));
+    }
+  }
+
+  // Also reports the failure of an earlier step, which took the device out of service.
+  void write_first_checkpoint() {
+    parts_->checkpointer.request_checkpoint(std::move(on_open_));
+    parts_->trigger.resume();
+    parts_->scrubber.start();
+  }
+
+  EventLoop& loop_;
+  Disk& disk_;
+  StoreOptions options_;
+  StatusCallback on_open_;
+  std::optional<StoreLoader> loader_;
+  std::unique_ptr<StoreComponents> parts_;
+  absl::btree_map<ReplicaId, std::unique_ptr<LogReplica>> replicas_;
+  std::unique_ptr<MapDatabase> database_;  // Destroyed first: its jobs refer to the members above.
+};
+
+}  // namespace
+}  // namespace remora::store
+
+namespace remora {
+
+std::unique_ptr<Store> open_store(EventLoop& loop, Disk& disk,
+                                  std::unique_ptr<MapDatabase> database, StoreOptions options,
+                                  StatusCallback done) {
+  return std::make_unique<store::LogStore>(loop, disk, std::move(database), std::move(options),
+                                           std::move(done));
+}
+
+}  // namespace remora

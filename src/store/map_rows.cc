@@ -1,0 +1,230 @@
+#include "store/map_rows.h"
+
+#include <endian.h>
+
+#include <algorithm>
+
+#include "store/log_format.h"
+
+namespace remora::store {
+namespace {
+
+constexpr size_t kTablePrefixBytes = sizeof(RowKey::table);
+constexpr size_t kOwnerPrefixBytes = kTablePrefixBytes + sizeof(RowKey::owner);
+
+Bytes view_string(std::string_view text) { return std::as_bytes(std::span(text)); }
+
+template <class T>
+void append_struct(std::string& text, const T& value) {
+  text.resize(text.size() + sizeof(value));
+  std::memcpy(&text[text.size() - sizeof(value)], &value, sizeof(value));
+}
+
+uint32_t compute_row_checksum(std::string_view key, Bytes versioned_message) {
+  return compute_checksum(versioned_message, compute_checksum(view_string(key)));
+}
+
+std::optional<RowKey> decode_key(std::string_view text) {
+  Bytes bytes = view_string(text);
+  const auto table = consume_struct<Table>(bytes);
+  const auto owner = consume_struct<uint32_t>(bytes);
+  const auto index = consume_struct<uint64_t>(bytes);
+  if (!table || !owner || !index || !bytes.empty()) return std::nullopt;
+  return RowKey{*table, be32toh(*owner), be64toh(*index)};
+}
+
+absl::Status decode_value(const RowKey& key, std::string_view value,
+                          google::protobuf::MessageLite& message) {
+  Bytes bytes = view_string(value);
+  const auto checksum = consume_struct<uint32_t>(bytes);
+  if (checksum != compute_row_checksum(encode_key(key), bytes))
+    return make_malformed_row_error(key);
+  const auto version = consume_struct<uint32_t>(bytes);
+  if (version && *version != kFormatVersion) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the map database has format version {}; this build reads {}", *version, kFormatVersion));
+  }
+  if (!version || !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_malformed_row_error(key);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::string encode_key(const RowKey& key) {
+  std::string text;
+  append_struct(text, key.table);
+  append_struct(text, htobe32(key.owner));
+  append_struct(text, htobe64(key.index));
+  return text;
+}
+
+void put_row(MapBatch& batch, const RowKey& key, const google::protobuf::MessageLite& message) {
+  std::string encoded_key = encode_key(key);
+  std::string value(sizeof(uint32_t), '\0');
+  append_struct(value, kFormatVersion);
+  message.AppendToString(&value);
+  const uint32_t checksum =
+      compute_row_checksum(encoded_key, view_string(value).subspan(sizeof(uint32_t)));
+  std::memcpy(value.data(), &checksum, sizeof(checksum));
+  batch.rows.insert_or_assign(std::move(encoded_key), std::move(value));
+}
+
+void delete_row(MapBatch& batch, const RowKey& key) {
+  batch.rows.insert_or_assign(encode_key(key), std::nullopt);
+}
+
+absl::Status read_row(MapReader& reader, const RowKey& key,
+                      google::protobuf::MessageLite& message) {
+  const absl::StatusOr<std::optional<std::string>> row = reader.find_row(encode_key(key));
+  if (!row.ok()) return row.status();
+  message.Clear();
+  const std::optional<std::string>& value = *row;
+  return value ? decode_value(key, *value, message) : absl::OkStatus();
+}
+
+absl::Status scan_table(MapReader& reader, Table table, std::optional<uint32_t> owner,
+                        google::protobuf::MessageLite& message,
+                        absl::FunctionRef<absl::Status(const RowKey&)> visit) {
+  const RowKey first_key{table, owner.value_or(0)};
+  const std::string prefix =
+      encode_key(first_key).substr(0, owner ? kOwnerPrefixBytes : kTablePrefixBytes);
+  return reader.scan_rows(prefix, [&](std::string_view encoded_key, std::string_view value) {
+    const std::optional<RowKey> key = decode_key(encoded_key);
+    if (!key) return make_malformed_row_error(first_key);
+    const absl::Status status = decode_value(*key, value, message);
+    return status.ok() ? visit(*key) : status;
+  });
+}
+
+absl::Status make_malformed_row_error(const RowKey& key) {
+  return absl::DataLossError(fmt::format("map database row {}/{}/{} is malformed",
+                                         static_cast<char>(key.table), key.owner, key.index));
+}
+
+absl::StatusOr<Page> read_page(MapReader& reader, const Geometry& geometry, ReplicaKey replica_key,
+                               PageIndex index) {
+  const RowKey key{Table::kPage, replica_key, index};
+  proto::MapPage message;
+  if (absl::Status status = read_row(reader, key, message); !status.ok()) return status;
+  const int entry_count = message.version_differences_size();
+  if (entry_count != message.address_differences_size() ||
+      std::cmp_greater(entry_count, kBlocksPerPage)) {
+    return make_malformed_row_error(key);
+  }
+  Page page;
+  BlockEntry previous;
+  int checksum_count = 0;
+  for (int offset = 0; offset < entry_count; ++offset) {
+    BlockEntry& entry = page.at(offset);
+    entry.version = previous.version + message.version_differences(offset);
+    entry.address = previous.address + message.address_differences(offset);
+    if (entry.has_data()) {
+      if (checksum_count == message.checksums_size() ||
+          !geometry.is_data_extent(entry.address, 1)) {
+        return make_malformed_row_error(key);
+      }
+      entry.checksum = message.checksums(checksum_count++);
+    }
+    previous = entry;
+  }
+  return page;
+}
+
+bool write_page(MapBatch& batch, ReplicaKey replica_key, PageIndex index, const Page& page) {
+  const RowKey key{Table::kPage, replica_key, index};
+  if (page == Page()) {
+    delete_row(batch, key);
+    return false;
+  }
+  proto::MapPage message;
+  message.mutable_version_differences()->Reserve(kBlocksPerPage);
+  message.mutable_address_differences()->Reserve(kBlocksPerPage);
+  message.mutable_checksums()->Reserve(kBlocksPerPage);
+  BlockEntry previous;
+  for (const BlockEntry& entry : page) {
+    message.add_version_differences(static_cast<int64_t>(entry.version - previous.version));
+    message.add_address_differences(static_cast<int64_t>(entry.address - previous.address));
+    if (entry.has_data()) message.add_checksums(entry.checksum);
+    previous = entry;
+  }
+  put_row(batch, key, message);
+  return true;
+}
+
+absl::StatusOr<ChunkGroup> decode_group(const RowKey& key, const proto::ChunkGroup& message) {
+  const int chunk_count = message.max_versions_size();
+  if (chunk_count != message.zero_versions_size() || chunk_count != message.page_masks_size() ||
+      std::cmp_greater(chunk_count, kChunksPerGroup)) {
+    return make_malformed_row_error(key);
+  }
+  ChunkGroup group;
+  for (int offset = 0; offset < chunk_count; ++offset) {
+    group.at(offset) = {Sequence(message.max_versions(offset)),
+                        Sequence(message.zero_versions(offset)), message.page_masks(offset)};
+  }
+  return group;
+}
+
+void write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group) {
+  if (group == ChunkGroup()) {
+    delete_row(batch, key);
+    return;
+  }
+  proto::ChunkGroup message;
+  for (const ChunkSummary& summary : group) {
+    message.add_max_versions(summary.max_version.value());
+    message.add_zero_versions(summary.zero_version.value());
+    message.add_page_masks(summary.page_mask);
+  }
+  put_row(batch, key, message);
+}
+
+absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& reader,
+                                                                 const Geometry& geometry,
+                                                                 SegmentIndex segment) {
+  std::vector<BlockReference> references;
+  proto::SegmentSummary summary;
+  const auto add_references = [&](const RowKey& key) {
+    const int extent_count = summary.replica_keys_size();
+    if (extent_count != summary.first_blocks_size() || extent_count != summary.addresses_size() ||
+        extent_count != summary.block_counts_size()) {
+      return make_malformed_row_error(key);
+    }
+    for (int extent = 0; extent < extent_count; ++extent) {
+      const Address address(summary.addresses(extent));
+      if (!geometry.is_data_extent(address, summary.block_counts(extent)) ||
+          geometry.get_segment(address) != segment) {
+        return make_malformed_row_error(key);
+      }
+      for (uint64_t offset = 0; offset < summary.block_counts(extent); ++offset) {
+        references.push_back({summary.replica_keys(extent),
+                              BlockIndex(summary.first_blocks(extent) + offset), address + offset});
+      }
+    }
+    return absl::OkStatus();
+  };
+  const absl::Status status =
+      scan_table(reader, Table::kSegmentSummary, segment, summary, add_references);
+  if (!status.ok()) return status;
+  return references;
+}
+
+void add_to_summary(proto::SegmentSummary& summary, const BlockReference& reference) {
+  if (const int last = summary.replica_keys_size() - 1; last >= 0) {
+    const uint32_t block_count = summary.block_counts(last);
+    if (summary.replica_keys(last) == reference.replica_key &&
+        summary.first_blocks(last) + block_count == reference.block.value() &&
+        summary.addresses(last) + block_count == reference.address.value()) {
+      summary.set_block_counts(last, block_count + 1);
+      return;
+    }
+  }
+  summary.add_replica_keys(reference.replica_key);
+  summary.add_first_blocks(reference.block.value());
+  summary.add_addresses(reference.address.value());
+  summary.add_block_counts(1);
+}
+
+}  // namespace remora::store

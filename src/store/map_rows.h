@@ -1,0 +1,66 @@
+// The rows of the map database. A key is a table's letter and two big-endian numbers. A value is a
+// checksum that also covers the key, the format version, and a message of proto/store.proto.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <vector>
+
+#include "proto/store.pb.h"
+#include "store/map_database.h"
+#include "store/map_types.h"
+
+namespace remora::store {
+
+enum class Table : char {
+  kCheckpoint = 'C',      // One StoreCheckpoint.
+  kChunkGroup = 'G',      // By replica key and group.
+  kPage = 'P',            // By replica key and page.
+  kReplica = 'R',         // By replica key.
+  kSegmentSummary = 'S',  // By segment and checkpoint number.
+  kSegmentUsage = 'U',    // By segment. Only segments with live blocks.
+};
+
+struct RowKey {
+  Table table = Table::kCheckpoint;
+  uint32_t owner = 0;
+  uint64_t index = 0;
+};
+
+std::string encode_key(const RowKey& key);
+void put_row(MapBatch& batch, const RowKey& key, const google::protobuf::MessageLite& message);
+void delete_row(MapBatch& batch, const RowKey& key);
+
+// Everything below fails with kDataLoss for a malformed row, and with kFailedPrecondition for an
+// intact row of an unknown format version.
+
+// A row that does not exist reads as an empty message.
+absl::Status read_row(MapReader& reader, const RowKey& key, google::protobuf::MessageLite& message);
+// Parses each row of `table`, or only those of `owner`, into `message` and calls `visit`.
+absl::Status scan_table(MapReader& reader, Table table, std::optional<uint32_t> owner,
+                        google::protobuf::MessageLite& message,
+                        absl::FunctionRef<absl::Status(const RowKey&)> visit);
+absl::Status make_malformed_row_error(const RowKey& key);
+
+absl::StatusOr<Page> read_page(MapReader& reader, const Geometry& geometry, ReplicaKey replica_key,
+                               PageIndex index);
+// Deletes the row of an empty page, and returns whether the row exists.
+bool write_page(MapBatch& batch, ReplicaKey replica_key, PageIndex index, const Page& page);
+
+absl::StatusOr<ChunkGroup> decode_group(const RowKey& key, const proto::ChunkGroup& message);
+// Deletes the row of an empty group.
+void write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group);
+
+// A block that was written to a segment. It is live if the block map still has its address.
+struct BlockReference {
+  ReplicaKey replica_key = 0;
+  BlockIndex block;
+  Address address;
+};
+
+absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& reader,
+                                                                 const Geometry& geometry,
+                                                                 SegmentIndex segment);
+void add_to_summary(proto::SegmentSummary& summary, const BlockReference& reference);
+
+}  // namespace remora::store

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "store/replica_state.h"
+
+namespace remora::store {
+
+// The replicas of a store, including deleted ones whose chunks are still being dropped.
+// Asynchronous operations refer to a replica by key, since it may be deleted while they run.
+class ReplicaTable {
+ public:
+  using States = absl::btree_map<ReplicaKey, std::unique_ptr<ReplicaState>>;
+
+  ReplicaTable(Device& device, const ReplicaState::Context& context)
+      : device_(device), context_(context) {}
+
+  // `key` must be unused.
+  ReplicaState& add_replica(ReplicaKey key, const ReplicaInfo& info);
+  void remove_replica(ReplicaKey key) { states_.erase(key); }
+  const States& get_states() const { return states_; }
+  ReplicaKey get_last_key() const { return last_key_; }
+  void raise_last_key(ReplicaKey key) { last_key_ = std::max(last_key_, key); }
+
+  ReplicaState* find_replica(ReplicaKey key) const;
+  // Returns kDeviceFailed or kDeleted if an operation on the replica must fail, otherwise `error`.
+  IoError check_replica(ReplicaKey key, IoError error = IoError::kNone) const;
+
+  // Calls `done(error, state)` when the entries of `blocks` can be looked up, which is inside this
+  // call if their pages are cached. `state` is null after an error. `blocks` must outlive the call
+  // of `done`.
+  template <class Function>
+  void load_blocks(ReplicaKey key, std::span<const BlockIndex> blocks, Function done) {
+    if (const IoError error = check_replica(key); error != IoError::kNone) {
+      done(error, nullptr);
+      return;
+    }
+    ReplicaState* state = find_replica(key);
+    std::vector<PageIndex> pages = state->get_map().find_pages_to_load(blocks);
+    if (pages.empty()) {
+      done(IoError::kNone, state);
+      return;
+    }
+    context_.cache.load_pages(key, std::move(pages),
+                              [this, key, blocks, done = std::move(done)](IoError) mutable {
+                                load_blocks(key, blocks, std::move(done));
+                              });
+  }
+
+ private:
+  Device& device_;
+  ReplicaState::Context context_;
+  States states_;
+  ReplicaKey last_key_ = 0;
+};
+
+}  // namespace remora::store

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "store/checkpointer.h"
+#include "store/live_block_scan.h"
+
+namespace remora::store {
+
+// Verifies the live blocks of each segment once per period, and marks those that are damaged.
+// Checkpoints record its position, so that restarts do not keep it from the last segments.
+class Scrubber {
+ public:
+  Scrubber(Device& device, const Geometry& geometry, SegmentTable& segments, ReplicaTable& replicas,
+           Checkpointer& checkpointer, Duration period);
+
+  void start();
+
+ private:
+  void scrub_next_segment();
+  void report_damage(SegmentIndex segment, std::span<const LiveBlock> blocks);
+
+  Device& device_;
+  Geometry geometry_;
+  SegmentTable& segments_;
+  ReplicaTable& replicas_;
+  Checkpointer& checkpointer_;
+  Duration segment_period_;
+  LiveBlockScan scan_;
+  Timer timer_;
+  Instant deadline_;  // For the next segment.
+};
+
+}  // namespace remora::store

@@ -1,0 +1,105 @@
+#include "store/segment_pool.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace remora::store {
+namespace {
+
+constexpr uint64_t kPoolBlocks = 24 * kMiB / kBlockBytes;
+constexpr uint64_t kSliceBlocks = 256 * kKiB / kBlockBytes;
+constexpr Duration kPause = 1ms;
+constexpr Duration kIdleTimeout = 2s;
+// Deallocation blocks every write to the file while it runs.
+constexpr uint64_t kMaxDeallocationSegments = 4;
+
+}  // namespace
+
+SegmentPool::SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments)
+    : device_(device),
+      geometry_(geometry),
+      segments_(segments),
+      target_count_(std::min(divide_rounding_up(kPoolBlocks, geometry.segment_blocks),
+                             geometry.segment_count / 16)),
+      zeros_(kSliceBlocks * kBlockBytes),
+      pause_timer_(device.get_loop()),
+      activity_timer_(device.get_loop()) {
+  std::ranges::fill(zeros_.bytes(), std::byte{0});
+}
+
+void SegmentPool::prewrite(Address begin, Address end, Duration pause, Disk::Completion done) {
+  if (begin == end || device_.is_failed()) {
+    device_.sync(std::move(done));
+    return;
+  }
+  const uint64_t block_count = std::min(kSliceBlocks, end - begin);
+  auto write_remainder = [=, this, done = std::move(done)]() mutable {
+    prewrite(begin + block_count, end, pause, std::move(done));
+  };
+  device_.write(begin, zeros_.slice(0, block_count * kBlockBytes), Disk::Durability::kVolatile,
+                [this, pause, write_remainder = std::move(write_remainder)](IoError) mutable {
+                  pause_timer_.start(pause, std::move(write_remainder));
+                });
+}
+
+void SegmentPool::handle_allocation() {
+  activity_timer_.start(kIdleTimeout, [this] { schedule_maintenance(); });
+  schedule_maintenance();
+}
+
+void SegmentPool::schedule_maintenance() {
+  if (std::exchange(is_busy_, true)) return;
+  pause_timer_.start(kPause, [this] { run_maintenance(); });
+}
+
+void SegmentPool::run_maintenance() {
+  const FreeSegments& free = segments_.get_free_segments();
+  const uint64_t written_count = free.count_backed(Backing::kWritten);
+  // Checkpoints free segments in bursts, which a busy log consumes before the next one.
+  const uint64_t retained_count =
+      target_count_ +
+      (activity_timer_.is_running() ? geometry_.get_checkpoint_interval_segments() * 3 / 2 : 0);
+  // A segment cannot be allocated during its maintenance.
+  const bool can_take_segments =
+      !device_.is_failed() && free.count_all() > kDataReserveSegments + kMaxDeallocationSegments;
+  if (can_take_segments && written_count < std::min(target_count_, free.count_all())) {
+    prewrite_segment();
+  } else if (can_take_segments && free.count_backed(Backing::kUnknown) > 0) {
+    deallocate_segments(Backing::kUnknown, kMaxDeallocationSegments);
+  } else if (can_take_segments && written_count > retained_count) {
+    deallocate_segments(Backing::kWritten,
+                        std::min(kMaxDeallocationSegments, written_count - retained_count));
+  } else {
+    is_busy_ = false;
+  }
+}
+
+void SegmentPool::prewrite_segment() {
+  static constexpr std::array kPreference{Backing::kUnknown, Backing::kHole};
+  const SegmentIndex segment = segments_.get_free_segments().take_lowest(kPreference).value_or(0);
+  REMORA_CHECK(segment != 0);
+  prewrite(geometry_.get_address(segment), geometry_.get_address(segment + 1), kPause,
+           [this, segment](IoError) {
+             segments_.get_free_segments().add(segment, Backing::kWritten);
+             finish_operation();
+           });
+}
+
+void SegmentPool::deallocate_segments(Backing backing, uint64_t max_count) {
+  const auto [begin, end] = segments_.get_free_segments().take_highest_range(backing, max_count);
+  device_.deallocate(geometry_.get_address(begin), (end - begin) * geometry_.segment_blocks,
+                     [this, begin, end](IoError) {
+                       for (SegmentIndex segment = begin; segment < end; ++segment) {
+                         segments_.get_free_segments().add(segment, Backing::kHole);
+                       }
+                       finish_operation();
+                     });
+}
+
+void SegmentPool::finish_operation() {
+  is_busy_ = false;
+  schedule_maintenance();
+}
+
+}  // namespace remora::store

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "store/extent_writer.h"
+#include "store/live_block_scan.h"
+
+namespace remora::store {
+
+// Copies the live blocks of one segment at a time to the extent writer's segments. A relocation is
+// not logged: the old copy stays until a checkpoint has recorded the new one. A damaged block is
+// copied as it is, with its original checksum, and stays damaged.
+class SegmentRelocator {
+ public:
+  SegmentRelocator(Device& device, const Geometry& geometry, SegmentTable& segments,
+                   ExtentWriter& writer, ReplicaTable& replicas);
+
+  bool is_busy() const { return static_cast<bool>(done_); }
+  // Pauses after each small step. Stops early if only the log's reserve is free.
+  void start(SegmentIndex victim, Duration pause, Callback<void()> done);
+
+ private:
+  void write_slice();
+  void update_map(ExtentWriter::Addresses addresses);
+  void finish_segment();
+
+  SegmentTable& segments_;
+  ExtentWriter& writer_;
+  ReplicaTable& replicas_;
+  LiveBlockScan scan_;
+  Timer timer_;
+  SegmentIndex victim_ = 0;
+  Duration pause_{};
+  Callback<void()> done_;
+  std::span<const LiveBlock> remainder_;
+  std::vector<BlockIndex> slice_blocks_;  // A prefix of `remainder_`.
+};
+
+}  // namespace remora::store

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "base/callback.h"
+#include "store/free_segments.h"
+
+namespace remora::store {
+
+// Decides when a segment may be reused, and accounts for space. Performs no I/O.
+//
+// Whatever may still add references to a segment to the block map *holds* it: a writer, a tail
+// record, the cleaner. A segment is *settled* once a checkpoint that began after its last release
+// has finished. Its live block count is then exact and can only fall, and recovery does not replay
+// it. A settled segment without live blocks becomes free when no read *pins* it.
+class SegmentTable {
+ public:
+  // `on_allocation` runs inside each allocation.
+  SegmentTable(const Geometry& geometry, Callback<void()> on_allocation);
+
+  // Recovery calls load_segment() and hold(), and then this, which declares the others free.
+  // Returns the first segment of the unused remainder of the file.
+  SegmentIndex finish_recovery();
+  void load_segment(SegmentIndex index, uint32_t live_blocks);
+
+  // Returns a held segment, preferably a written one, or nothing if none is free.
+  std::optional<SegmentIndex> allocate();
+  void hold(SegmentIndex index);
+  void release(SegmentIndex index);
+  void pin(SegmentIndex index) { ++segments_[index].pin_count; }
+  void unpin(SegmentIndex index);
+
+  // Counts blocks as live until a checkpoint has merged them.
+  void add_unmerged_blocks(uint64_t block_count) { unmerged_blocks_ += block_count; }
+  // A checkpoint calls these four in order.
+  void begin_checkpoint();
+  void set_live_blocks(SegmentIndex index, uint32_t live_blocks);
+  bool settle_next_segment();  // Returns false if none is left.
+  void finish_checkpoint();
+  // Of the next checkpoint to begin, and of the last one that finished.
+  uint64_t get_generation() const { return generation_; }
+  uint64_t get_finished_generation() const { return finished_generation_; }
+
+  FreeSegments& get_free_segments() { return free_; }
+  uint64_t get_free_count() const { return free_.count_all(); }
+  // True if the free segments and `expected_count` more do not exceed the reserve by more than
+  // `interval_count` checkpoint intervals.
+  bool is_free_space_below(uint64_t interval_count, uint64_t expected_count = 0) const;
+  bool has_space_for_data() const { return get_free_count() > kDataReserveSegments; }
+  bool has_live_blocks(SegmentIndex index) const;
+  uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
+  bool is_nearly_full() const { return get_live_blocks() >= nearly_full_blocks_; }
+  // Blocks of settled segments that are not live.
+  uint64_t get_garbage_blocks() const { return garbage_blocks_; }
+  // Returns the settled segment with the fewest live blocks, if cleaning it is worthwhile.
+  std::optional<SegmentIndex> find_victim() const;
+
+ private:
+  enum class State : uint8_t { kFree, kUnsettled, kSettled };
+  struct Segment {
+    uint32_t live_blocks = 0;  // At the last checkpoint.
+    uint32_t hold_count = 0;
+    uint32_t pin_count = 0;
+    State state = State::kFree;
+    uint64_t release_generation = 0;
+  };
+
+  Segment& get_segment(SegmentIndex index);
+  void settle(SegmentIndex index);
+  void unsettle(SegmentIndex index);
+
+  Geometry geometry_;
+  Callback<void()> on_allocation_;
+  uint64_t nearly_full_blocks_;
+  std::deque<Segment> segments_;  // Grows to the highest segment ever used.
+  FreeSegments free_;
+  absl::btree_set<std::pair<uint32_t, SegmentIndex>> settled_;  // By live blocks.
+  std::deque<std::pair<uint64_t, SegmentIndex>> released_;      // By generation.
+  uint64_t generation_ = 1;
+  uint64_t finished_generation_ = 0;
+  uint64_t live_blocks_ = 0;
+  uint64_t merging_blocks_ = 0;
+  uint64_t unmerged_blocks_ = 0;
+  uint64_t garbage_blocks_ = 0;
+};
+
+}  // namespace remora::store

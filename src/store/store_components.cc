@@ -1,0 +1,33 @@
+#include "store/store_components.h"
+
+namespace remora::store {
+
+StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& database,
+                                 const Geometry& geometry, const StoreOptions& options)
+    : geometry(geometry),
+      device(loop, disk, database),
+      trigger(loop, options.checkpoint_delay, geometry.checkpoint_interval_blocks,
+              [this] { checkpointer.start_checkpoint(); }),
+      segments(geometry,
+               [this] {
+                 if (segments.is_free_space_below(1)) trigger.request_checkpoint();
+                 pool.handle_allocation();
+                 cleaner.schedule_cleaning();
+               }),
+      pool(device, geometry, segments),
+      cache(device, geometry, options.map_cache_bytes),
+      log(device, geometry, segments, trigger, memory),
+      extent_writer(device, geometry, segments, trigger),
+      replicas(device, {geometry, segments, trigger, cache, memory}),
+      mutations(device, segments, trigger, log, extent_writer, replicas),
+      reader(device, geometry, segments, log, replicas, memory),
+      lister(device, replicas),
+      checkpointer(device, geometry, segments, trigger, cache, log, replicas,
+                   [this] {
+                     pool.schedule_maintenance();
+                     cleaner.schedule_cleaning();
+                   }),
+      cleaner(device, geometry, segments, trigger, extent_writer, replicas),
+      scrubber(device, geometry, segments, replicas, checkpointer, options.scrub_period) {}
+
+}  // namespace remora::store

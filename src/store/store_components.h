@@ -1,0 +1,37 @@
+#pragma once
+
+#include "store/block_lister.h"
+#include "store/block_reader.h"
+#include "store/checkpointer.h"
+#include "store/cleaner.h"
+#include "store/mutation_log.h"
+#include "store/scrubber.h"
+#include "store/segment_pool.h"
+
+namespace remora::store {
+
+// The parts of an open store, connected. Each depends only on those above it. Starts no I/O before
+// the checkpoint trigger is resumed.
+struct StoreComponents {
+  StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& database, const Geometry& geometry,
+                  const StoreOptions& options);
+
+  Geometry geometry;
+  std::pmr::unsynchronized_pool_resource memory;  // For the containers of the data path.
+  Device device;
+  CheckpointTrigger trigger;
+  SegmentTable segments;
+  SegmentPool pool;
+  PageCache cache;
+  LogWriter log;
+  ExtentWriter extent_writer;
+  ReplicaTable replicas;
+  MutationLog mutations;
+  BlockReader reader;
+  BlockLister lister;
+  Checkpointer checkpointer;
+  Cleaner cleaner;
+  Scrubber scrubber;
+};
+
+}  // namespace remora::store

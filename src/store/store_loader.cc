@@ -1,0 +1,148 @@
+#include "store/store_loader.h"
+
+#include "store/superblock.h"
+
+namespace remora::store {
+namespace {
+
+absl::Status read_checkpoint(MapReader& reader, LoadedCheckpoint& checkpoint) {
+  absl::Status status = read_row(reader, {Table::kCheckpoint}, checkpoint.header);
+  if (!status.ok()) return status;
+  proto::ReplicaCheckpoint replica;
+  status.Update(scan_table(reader, Table::kReplica, std::nullopt, replica, [&](const RowKey& key) {
+    checkpoint.replicas.emplace_back(key.owner, replica);
+    return absl::OkStatus();
+  }));
+  proto::ChunkGroup message;
+  status.Update(
+      scan_table(reader, Table::kChunkGroup, std::nullopt, message, [&](const RowKey& key) {
+        const absl::StatusOr<ChunkGroup> group = decode_group(key, message);
+        if (group.ok()) checkpoint.groups.emplace_back(key, *group);
+        return group.status();
+      }));
+  proto::SegmentUsage usage;
+  status.Update(
+      scan_table(reader, Table::kSegmentUsage, std::nullopt, usage, [&](const RowKey& key) {
+        checkpoint.live_counts.emplace_back(key.owner, usage.live_blocks());
+        return key.index == 0 ? absl::OkStatus() : make_malformed_row_error(key);
+      }));
+  return status;
+}
+
+absl::Status check_pairing(const proto::Superblock& superblock,
+                           const proto::StoreCheckpoint& checkpoint) {
+  if (checkpoint.number() == 0 || checkpoint.format_id() != superblock.format_id()) {
+    return absl::DataLossError("the map database is missing or belongs to another data file");
+  }
+  if (checkpoint.number() < superblock.min_checkpoint() ||
+      checkpoint.number() > superblock.max_checkpoint()) {
+    return absl::DataLossError(
+        fmt::format("the map database has checkpoint {}, but the data file requires {} to {}",
+                    checkpoint.number(), superblock.min_checkpoint(), superblock.max_checkpoint()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+StoreLoader::StoreLoader(EventLoop& loop, Disk& disk, MapDatabase& database,
+                         const StoreOptions& options, ResultCallback<LoadedStore> done)
+    : device_(loop, disk, database),
+      disk_bytes_(disk.get_size_bytes()),
+      options_(options),
+      done_(std::move(done)) {
+  const Buffer slots(kSuperblockSlotCount * kBlockBytes);
+  if (disk_bytes_ < slots.size()) {
+    finish_loading(absl::NotFoundError("the data file is too small for a superblock"));
+    return;
+  }
+  device_.read(Address(), slots, [this, slots](IoError error) {
+    load_checkpoint(error == IoError::kNone ? decode_superblock(slots.bytes())
+                                            : absl::UnavailableError("cannot read the superblock"));
+  });
+}
+
+void StoreLoader::load_checkpoint(const absl::StatusOr<proto::Superblock>& superblock) {
+  device_.read_map(
+      [this](MapReader& reader) {
+        checkpoint_status_ = read_checkpoint(reader, store_.checkpoint);
+        return absl::OkStatus();
+      },
+      [this, superblock](IoError) {
+        if (const absl::Status status = check_store(superblock, checkpoint_status_); !status.ok()) {
+          finish_loading(status);
+        } else {
+          scan_log();
+        }
+      });
+}
+
+absl::Status StoreLoader::check_store(const absl::StatusOr<proto::Superblock>& superblock,
+                                      const absl::Status& checkpoint_status) {
+  // Every reason to refuse takes precedence over damage, which leads to formatting.
+  absl::Status status;
+  for (const absl::Status& part : {superblock.status(), checkpoint_status}) {
+    if (!absl::IsDataLoss(part)) status.Update(part);
+  }
+  const proto::StoreCheckpoint& header = store_.checkpoint.header;
+  if (superblock.ok()) {
+    store_.superblock = *superblock;
+    status.Update(check_host_name("data file", superblock->host_name()));
+    status.Update(check_geometry());
+  }
+  if (header.number() != 0) status.Update(check_host_name("map database", header.host_name()));
+  if (!superblock.ok() && header.number() == 0) status.Update(absl::NotFoundError("empty store"));
+  status.Update(superblock.status());
+  status.Update(checkpoint_status);
+  status.Update(check_pairing(store_.superblock, header));
+  return status;
+}
+
+absl::Status StoreLoader::check_host_name(std::string_view component,
+                                          const std::string& host_name) const {
+  if (host_name == options_.host_name) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the {} belongs to host '{}', not to host '{}'; check which directory is mounted",
+                  component, host_name, options_.host_name));
+}
+
+absl::Status StoreLoader::check_geometry() {
+  const uint64_t segment_bytes = store_.superblock.segment_blocks() * kBlockBytes;
+  const uint64_t formatted_bytes = store_.superblock.segment_count() * segment_bytes;
+  if (disk_bytes_ < formatted_bytes) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a capacity of {} bytes is less than the store's {} bytes; a store cannot shrink",
+        disk_bytes_, formatted_bytes));
+  }
+  const absl::StatusOr<Geometry> geometry = make_geometry(disk_bytes_, segment_bytes, options_);
+  if (geometry.ok()) store_.geometry = *geometry;
+  return geometry.status();
+}
+
+void StoreLoader::scan_log() {
+  const proto::StoreCheckpoint& header = store_.checkpoint.header;
+  const LogCursor start{header.log_nonce(), header.log_position(), header.log_segment(),
+                        header.log_offset_blocks(), header.log_next_segment()};
+  if (!store_.geometry.is_data_segment(start.segment) ||
+      !store_.geometry.is_data_segment(start.next_segment)) {
+    finish_loading(make_malformed_row_error({Table::kCheckpoint}));
+    return;
+  }
+  scanner_.emplace(device_, store_.geometry, start, [this](absl::StatusOr<RecoveredLog> log) {
+    if (log.ok()) store_.log = *std::move(log);
+    finish_loading(log.ok() ? absl::OkStatus() : log.status());
+  });
+}
+
+void StoreLoader::finish_loading(const absl::Status& status) {
+  device_.defer([this, status] {
+    ResultCallback<LoadedStore> done = std::move(done_);
+    if (status.ok()) {
+      done(std::move(store_));
+    } else {
+      done(status);
+    }
+  });
+}
+
+}  // namespace remora::store

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "store/log_scanner.h"
+#include "store/map_merger.h"
+
+namespace remora::store {
+
+// The rows of the map database that stay in memory.
+struct LoadedCheckpoint {
+  proto::StoreCheckpoint header;
+  std::vector<std::pair<ReplicaKey, proto::ReplicaCheckpoint>> replicas;
+  std::deque<std::pair<RowKey, ChunkGroup>> groups;
+  LiveBlockCounts live_counts;
+};
+
+struct LoadedStore {
+  proto::Superblock superblock;
+  Geometry geometry;
+  LoadedCheckpoint checkpoint;
+  RecoveredLog log;
+};
+
+// Reads the superblock, the last checkpoint and the log after it, and checks that they belong
+// together and to this host. Changes nothing.
+class StoreLoader {
+ public:
+  // `done` receives kNotFound for an empty store and kDataLoss for a damaged one. Other errors
+  // forbid formatting. It may destroy this object.
+  StoreLoader(EventLoop& loop, Disk& disk, MapDatabase& database, const StoreOptions& options,
+              ResultCallback<LoadedStore> done);
+
+ private:
+  void load_checkpoint(const absl::StatusOr<proto::Superblock>& superblock);
+  absl::Status check_store(const absl::StatusOr<proto::Superblock>& superblock,
+                           const absl::Status& checkpoint_status);
+  absl::Status check_host_name(std::string_view component, const std::string& host_name) const;
+  absl::Status check_geometry();
+  void scan_log();
+  void finish_loading(const absl::Status& status);
+
+  Device device_;
+  uint64_t disk_bytes_;
+  const StoreOptions& options_;
+  ResultCallback<LoadedStore> done_;
+  LoadedStore store_;
+  absl::Status checkpoint_status_;  // With `store_.checkpoint`, belongs to the read job.
+  std::optional<LogScanner> scanner_;
+};
+
+}  // namespace remora::store
