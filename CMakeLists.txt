@@ -40,4 +40,6 @@ add_subdirectory(src/placement)
 
 add_subdirectory(src/etcd)
 
+add_subdirectory(src/cli)
+
 add_subdirectory(src/bench)
