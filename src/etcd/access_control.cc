@@ -1,5 +1,6 @@
 #include "etcd/access_control.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
@@ -30,28 +31,41 @@ class AccessEditor {
 
   // Creates the user and the role. Without a password, only a certificate authenticates the user.
   void add_user_with_role(const std::string& user, const std::string& role) {
-    api::AuthUserAddRequest user_request;
-    user_request.set_name(user);
-    user_request.mutable_options()->set_no_password(true);
-    apply_change(&AuthStub::PrepareAsyncUserAdd, user_request);
-    api::AuthRoleAddRequest role_request;
-    role_request.set_name(role);
-    apply_change(&AuthStub::PrepareAsyncRoleAdd, role_request);
-    api::AuthUserGrantRoleRequest grant_request;
-    grant_request.set_user(user);
-    grant_request.set_role(role);
-    apply_change(&AuthStub::PrepareAsyncUserGrantRole, grant_request);
+    if (!absl::c_linear_search(call(&AuthStub::PrepareAsyncUserList, {}).users(), user)) {
+      api::AuthUserAddRequest request;
+      request.set_name(user);
+      request.mutable_options()->set_no_password(true);
+      call(&AuthStub::PrepareAsyncUserAdd, request);
+    }
+    if (!absl::c_linear_search(call(&AuthStub::PrepareAsyncRoleList, {}).roles(), role)) {
+      api::AuthRoleAddRequest request;
+      request.set_name(role);
+      call(&AuthStub::PrepareAsyncRoleAdd, request);
+    }
+    api::AuthUserGrantRoleRequest request;
+    request.set_user(user);
+    request.set_role(role);
+    call(&AuthStub::PrepareAsyncUserGrantRole, request);
   }
 
   // An empty `range_end` selects `key` alone.
   void grant_range(const std::string& role, authpb::Permission::Type type, const std::string& key,
                    const std::string& range_end) {
+    // Even a repeated grant would fail the requests that other clients have in flight.
+    api::AuthRoleGetRequest query;
+    query.set_role(role);
+    const api::AuthRoleGetResponse existing = call(&AuthStub::PrepareAsyncRoleGet, query);
+    for (const authpb::Permission& granted : existing.perm()) {
+      if (granted.permtype() == type && granted.key() == key && granted.range_end() == range_end) {
+        return;
+      }
+    }
     api::AuthRoleGrantPermissionRequest request;
     request.set_name(role);
     request.mutable_perm()->set_permtype(type);
     request.mutable_perm()->set_key(key);
     request.mutable_perm()->set_range_end(range_end);
-    apply_change(&AuthStub::PrepareAsyncRoleGrantPermission, request);
+    call(&AuthStub::PrepareAsyncRoleGrantPermission, request);
   }
 
   void grant_prefix(const std::string& role, authpb::Permission::Type type,
@@ -60,26 +74,30 @@ class AccessEditor {
   }
 
   absl::Status enable_authentication() {
-    apply_change(&AuthStub::PrepareAsyncAuthEnable, api::AuthEnableRequest());
+    call(&AuthStub::PrepareAsyncAuthEnable, {});
     return status_;
   }
 
  private:
-  template <class Method, class Request>
-  void apply_change(Method method, const Request& request) {
-    if (!status_.ok()) return;
+  // Returns an empty response after a failure.
+  template <class Request, class Response>
+  Response call(UnaryMethod<AuthStub, Request, Response> method, const Request& request) {
+    Response response;
     const Instant deadline = reactor_.get_time() + kRetryTimeout;
-    while (true) {
-      client_.call(method, request, [this](const auto& response) {
-        status_ = response.status();
+    while (status_.ok()) {
+      client_.call(method, request, [&](absl::StatusOr<Response> result) {
+        status_ = result.status();
+        if (result.ok()) response = *std::move(result);
         reactor_.stop();
       });
       reactor_.run();
       if (!is_transient_etcd_error(status_) || reactor_.get_time() >= deadline) break;
+      status_ = absl::OkStatus();
       std::this_thread::sleep_for(kRetryDelay);
     }
-    // etcd reports existing and missing names with the same code.
+    // An attempt that timed out may have added the name. etcd has no status code for this case.
     if (absl::EndsWith(status_.message(), "name already exists")) status_ = absl::OkStatus();
+    return response;
   }
 
   Reactor& reactor_;

@@ -3,12 +3,16 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include <algorithm>
+
 #include "etcd/etcd_channels.h"
 
 namespace remora {
 namespace {
 
-constexpr Duration kConnectPollInterval = 10ms;
+// gRPC cannot cancel a wait for a state change, so a call polls, less often the longer it waits.
+constexpr Duration kMinConnectPollInterval = 2ms;
+constexpr Duration kMaxConnectPollInterval = 50ms;
 
 gpr_timespec make_deadline(Duration delay) {
   return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
@@ -43,7 +47,7 @@ EtcdClient::CallId EtcdClient::submit_call(std::unique_ptr<GrpcCall> call, Durat
   PendingCall& pending = pending_calls_[id];
   pending.id = id;
   pending.timeout = timeout;
-  pending.connect_deadline = std::chrono::steady_clock::now() + kConnectTimeout;
+  pending.submission_time = std::chrono::steady_clock::now();
   pending.call = std::move(call);
   const std::scoped_lock lock(mutex_);
   submitted_calls_.push_back(&pending);
@@ -90,9 +94,11 @@ void EtcdClient::start_when_connected(PendingCall& pending) {
     finish_call(pending.id, channels_.status());
     return;
   }
-  // At the deadline the call starts regardless, so that gRPC reports why it cannot connect.
-  if (!select_connected_endpoint() && std::chrono::steady_clock::now() < pending.connect_deadline) {
-    pending.connect_alarm.Set(&queue_, make_deadline(kConnectPollInterval), &pending);
+  // After the timeout the call starts regardless, so that gRPC reports why it cannot connect.
+  const Duration waited = std::chrono::steady_clock::now() - pending.submission_time;
+  if (!select_connected_endpoint() && waited < kConnectTimeout) {
+    const Duration delay = std::clamp(waited / 2, kMinConnectPollInterval, kMaxConnectPollInterval);
+    pending.connect_alarm.Set(&queue_, make_deadline(delay), &pending);
     return;
   }
   pending.endpoint_index = current_endpoint_index_;

@@ -30,11 +30,9 @@ class EtcdClient {
   EtcdClient(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files);
   ~EtcdClient();
 
-  // `method` is a PrepareAsync method of a generated stub.
   template <class Stub, class Request, class Response>
-  void call(std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (Stub::*method)(
-                grpc::ClientContext*, const Request&, grpc::CompletionQueue*),
-            Request request, std::type_identity_t<ResultCallback<Response>> done) {
+  void call(UnaryMethod<Stub, Request, Response> method, Request request,
+            std::type_identity_t<ResultCallback<Response>> done) {
     submit_call(std::make_unique<UnaryCall<Stub, Request, Response>>(method, std::move(request),
                                                                      std::move(done)),
                 kCallTimeout);
@@ -42,14 +40,13 @@ class EtcdClient {
 
   // Runs `on_response` for each response, and then `done`. A zero `timeout` sets no deadline.
   template <class Stub, class Request, class Response>
-  CallId call_streaming(std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Response>> (
-                            Stub::*method)(grpc::ClientContext*, grpc::CompletionQueue*),
-                        Request request, Duration timeout,
-                        std::type_identity_t<Callback<void(Response)>> on_response,
+  CallId call_streaming(StreamingMethod<Stub, Request, Response> method, Request request,
+                        Duration timeout,
+                        std::type_identity_t<Callback<void(const Response&)>> on_response,
                         StatusCallback done) {
     auto deliver = lifetime_.guard(
-        [shared = std::make_shared<Callback<void(Response)>>(std::move(on_response))](
-            Response response) { (*shared)(std::move(response)); });
+        [shared = std::make_shared<Callback<void(const Response&)>>(std::move(on_response))](
+            const Response& response) { (*shared)(response); });
     auto post_response = [this, deliver](Response response) {
       reactor_.post(std::bind_front(deliver, std::move(response)));
     };
@@ -66,7 +63,7 @@ class EtcdClient {
   struct PendingCall {
     CallId id = 0;
     Duration timeout{};
-    Instant connect_deadline;
+    Instant submission_time;
     grpc::Alarm connect_alarm;
     std::optional<size_t> endpoint_index;  // Set when the call starts.
     grpc::ClientContext context;
@@ -74,7 +71,7 @@ class EtcdClient {
   };
 
   CallId submit_call(std::unique_ptr<GrpcCall> call, Duration timeout);
-  void wake_queue_thread();
+  void wake_queue_thread();  // Requires mutex_.
 
   // These run on the queue's thread.
   void run_queue();

@@ -17,18 +17,23 @@ class GrpcCall {
 
   virtual void start(const std::shared_ptr<grpc::Channel>& channel, grpc::CompletionQueue& queue,
                      grpc::ClientContext& context, void* tag) = 0;
-  // Handles the completion of an operation. Returns the final status, or null if it started
-  // another.
+  // Handles an operation's completion. Returns the final status, or null if the call continues.
   virtual const grpc::Status* advance(bool is_ok, void* tag) = 0;
   virtual void deliver_result(absl::Status status) = 0;
 };
 
-// `Method` is a PrepareAsync method of `Stub`.
+// The PrepareAsync methods of generated stubs.
+template <class Stub, class Request, class Response>
+using UnaryMethod = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (Stub::*)(
+    grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
+template <class Stub, class Request, class Response>
+using StreamingMethod = std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Response>> (Stub::*)(
+    grpc::ClientContext*, grpc::CompletionQueue*);
+
 template <class Stub, class Request, class Response>
 class UnaryCall final : public GrpcCall {
  public:
-  using Reader = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>>;
-  using Method = Reader (Stub::*)(grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
+  using Method = UnaryMethod<Stub, Request, Response>;
 
   UnaryCall(Method method, Request request, ResultCallback<Response> done)
       : method_(method), request_(std::move(request)), done_(std::move(done)) {}
@@ -54,7 +59,7 @@ class UnaryCall final : public GrpcCall {
   Method method_;
   Request request_;
   ResultCallback<Response> done_;
-  Reader reader_;
+  std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> reader_;
   Response response_;
   grpc::Status status_;
 };
@@ -63,8 +68,7 @@ class UnaryCall final : public GrpcCall {
 template <class Stub, class Request, class Response>
 class StreamingCall final : public GrpcCall {
  public:
-  using Stream = std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Response>>;
-  using Method = Stream (Stub::*)(grpc::ClientContext*, grpc::CompletionQueue*);
+  using Method = StreamingMethod<Stub, Request, Response>;
 
   // `on_response` runs on the queue's thread.
   StreamingCall(Method method, Request request, Callback<void(Response)> on_response,
@@ -106,7 +110,7 @@ class StreamingCall final : public GrpcCall {
   Callback<void(Response)> on_response_;
   StatusCallback done_;
   State state_ = State::kStarting;
-  Stream stream_;
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Response>> stream_;
   Response response_;
   grpc::Status status_;
 };
