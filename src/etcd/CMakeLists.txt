@@ -10,8 +10,12 @@ add_custom_command(
 find_package(Protobuf REQUIRED)
 pkg_check_modules(grpc REQUIRED grpc++)
 # See cmake/static_libraries.cmake. OpenSSL stays shared, so that it receives security updates.
-list(TRANSFORM grpc_LIBRARIES REPLACE "^(grpc.*|gpr|absl_.*|address_sorting|re2|upb|cares)$"
-                                      "-l:lib\\1.a")
+if(REMORA_LINKS_STATICALLY)
+  list(TRANSFORM grpc_LIBRARIES REPLACE "^(grpc.*|gpr|absl_.*|address_sorting|re2|upb|cares)$"
+                                        "-l:lib\\1.a")
+endif()
 
 remora_library(etcd DEPENDS remora_metadata remora_reactor protobuf::libprotobuf ${grpc_LIBRARIES})
 target_sources(remora_etcd PRIVATE ${stub_files})
+target_link_options(remora_etcd INTERFACE
+                    LINKER:--wrap=gpr_cpu_num_cores,--wrap=gpr_cpu_current_cpu)

@@ -1,5 +1,6 @@
 #include "etcd/etcd_channels.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/grpcpp.h>
 
 #include <fstream>
@@ -43,6 +44,8 @@ grpc::ChannelArguments make_channel_arguments() {
 absl::StatusOr<std::vector<std::shared_ptr<grpc::Channel>>> create_etcd_channels(
     const std::vector<std::string>& endpoints, const TlsFiles& files) {
   if (endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoint is configured");
+  // Debian's Abseil enables this debugging aid, which maintains a graph of all of gRPC's locks.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   grpc::SslCredentialsOptions options;
   absl::Status status = read_file(files.ca_path, options.pem_root_certs);
   status.Update(read_file(files.certificate_path, options.pem_cert_chain));
@@ -61,3 +64,10 @@ absl::StatusOr<std::vector<std::shared_ptr<grpc::Channel>>> create_etcd_channels
 }
 
 }  // namespace remora
+
+// gRPC starts a thread per core and has no option to limit them. These replace its functions at
+// link time, so that it sees one core.
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" unsigned __wrap_gpr_cpu_num_cores() { return 1; }
+extern "C" unsigned __wrap_gpr_cpu_current_cpu() { return 0; }
+// NOLINTEND(readability-identifier-naming)
