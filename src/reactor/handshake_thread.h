@@ -8,8 +8,8 @@
 
 namespace remora {
 
-// Establishes TLS connections on its own thread, because a handshake computes for about a
-// millisecond. Its methods are called, and its callbacks run, on the thread of `caller`.
+// Establishes TLS connections on its own thread, because a handshake computes for
+// milliseconds. Its methods are called, and its callbacks run, on the thread of `caller`.
 // Every failure is kUnavailable, with a message that names the peer and the cause.
 class HandshakeThread {
  public:

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "reactor/socket_stream.h"
+#include "reactor/sockets.h"
 #include "reactor/system_error.h"
 
 namespace remora {
@@ -39,6 +40,7 @@ void SocketListener::handle_events(uint32_t /*events*/) {
     retry_timer_.start(kAcceptRetryDelay,
                        [this] { reactor_.modify_descriptor(socket_.get(), EPOLLIN, *this); });
   } else if (handshakes_ == nullptr) {
+    enlarge_unix_send_buffer(socket);
     handle_connection(Connection{.socket = std::move(socket)});
   } else {
     handshakes_->accept(std::move(socket),

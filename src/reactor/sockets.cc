@@ -22,6 +22,7 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 10;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kKeepaliveProbeCount = 3;
+constexpr int kUnixSendBufferBytes = 1 << 20;  // The kernel limits it to net.core.wmem_max.
 
 union SocketAddress {
   sockaddr_un local;  // The largest member is first, so that {} zeroes every byte.
@@ -137,6 +138,10 @@ absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path) {
     return make_errno_status("cannot listen on {}", path);
   }
   return socket;
+}
+
+void enlarge_unix_send_buffer(const FileDescriptor& socket) {
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
 }
 
 std::string get_local_address(int socket) { return query_tcp_address(socket, getsockname); }

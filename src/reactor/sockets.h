@@ -16,6 +16,10 @@ absl::StatusOr<FileDescriptor> open_tcp_listener(const std::string& address);
 // Replaces a socket file on which no process listens.
 absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path);
 
+// Lets a sleeping client fall further behind before a large response blocks. Accepted Unix sockets
+// do not inherit this from their listener.
+void enlarge_unix_send_buffer(const FileDescriptor& socket);
+
 // These two take TCP sockets.
 std::string get_local_address(int socket);
 std::string get_peer_address(int socket);

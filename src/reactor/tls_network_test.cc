@@ -99,6 +99,18 @@ TEST_F(NetworkTest, IdentifiesBothPeersAndSendsEarlyOutput) {
   EXPECT_THAT(client.stream->get_peer(), FieldsAre("server", PeerRole::kHost));
 }
 
+TEST_F(NetworkTest, KeepsWorkingAcrossKeyUpdates) {
+  const std::string text = make_random_text(TlsSession::kRecordsPerKey + 10);
+  client.attach_stream(client_network->connect(listener->get_address(), "server"));
+  ASSERT_TRUE(run_until(*reactor, [&] { return server.stream != nullptr; }));
+  run_for(*reactor, 10ms);
+  for (const char character : text) {
+    client.write_text({&character, 1});
+    run_for(*reactor, 0s);  // Each flush sends one record.
+  }
+  EXPECT_TRUE(wait_for_input(server, text));
+}
+
 TEST_F(NetworkTest, SendsNothingToPeerWithWrongName) {
   client.attach_stream(client_network->connect(listener->get_address(), "other"));
   client.write_text("request");

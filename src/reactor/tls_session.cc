@@ -9,8 +9,6 @@ namespace remora {
 namespace {
 
 constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-// RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key. OpenSSL does not enforce that.
-constexpr uint64_t kRecordsPerKey = uint64_t{1} << 20;
 
 absl::Status make_tls_error() {
   return absl::UnavailableError("TLS connection failed: " + consume_openssl_error());

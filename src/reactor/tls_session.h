@@ -11,6 +11,9 @@ namespace remora {
 // transfer many records. After an error, the connection must be closed.
 class TlsSession {
  public:
+  // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key. OpenSSL does not enforce that.
+  static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 16;
+
   // `ssl` has completed its handshake. Outgoing records are appended to `output`.
   TlsSession(OpenSslPointer<SSL> ssl, OutputQueue& output);
   TlsSession(const TlsSession&) = delete;

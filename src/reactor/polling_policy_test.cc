@@ -1,0 +1,51 @@
+#include "reactor/polling_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace remora {
+namespace {
+
+class PollingPolicyTest : public testing::Test {
+ protected:
+  void record_events(int event_count, Duration interval) {
+    for (int index = 0; index < event_count; ++index) policy.record_event(now += interval);
+  }
+
+  PollingPolicy policy{1ms};
+  Instant now{1h};
+};
+
+TEST_F(PollingPolicyTest, IsolatedBurstsDoNotStartPolling) {
+  for (int burst_index = 0; burst_index < 100; ++burst_index) {
+    now += 100ms;
+    record_events(6, 50us);
+    ASSERT_FALSE(policy.should_poll(now));
+  }
+}
+
+TEST_F(PollingPolicyTest, PollsForOneDurationAfterSustainedEvents) {
+  record_events(PollingPolicy::kBusyEventCount, 300us);
+  EXPECT_TRUE(policy.should_poll(now + 999us));
+  EXPECT_FALSE(policy.should_poll(now + 1ms));
+}
+
+TEST_F(PollingPolicyTest, KeepsPollingAfterOneGapButNotAfterSeveral) {
+  record_events(1000, 50us);
+  record_events(1, 10ms);
+  EXPECT_TRUE(policy.should_poll(now));
+  record_events(2, 10ms);
+  EXPECT_FALSE(policy.should_poll(now));
+}
+
+TEST_F(PollingPolicyTest, ContendedYieldSuspendsPolling) {
+  record_events(100, 50us);
+  policy.record_yield(now - 10us, now);
+  EXPECT_TRUE(policy.should_poll(now));
+  policy.record_yield(now - PollingPolicy::kContendedYieldDuration, now);
+  EXPECT_FALSE(policy.should_poll(now));
+  record_events(PollingPolicy::kSuspensionDuration / 50us, 50us);
+  EXPECT_TRUE(policy.should_poll(now));
+}
+
+}  // namespace
+}  // namespace remora
