@@ -68,7 +68,9 @@ void SocketStream::adopt_connection(Connection connection) {
   socket_ = std::move(connection.socket);
   peer_ = std::move(connection.peer);
   if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl), socket_output_);
-  watched_events_ = EPOLLIN | EPOLLRDHUP;
+  // An NBD client that has shut down only its output still expects replies. A Unix socket reports
+  // a full close as EPOLLHUP, whereas TCP cannot tell the two apart.
+  watched_events_ = tls_ ? EPOLLIN | EPOLLRDHUP : EPOLLIN;
   reactor_.add_descriptor(socket_.get(), watched_events_, *this);
   output_state_ = OutputState::kIdle;
   if (get_queued_bytes() > 0) schedule_flush(Reactor::FlushPhase::kShortOutput);
@@ -102,7 +104,7 @@ void SocketStream::receive_until_closed() {
 }
 
 void SocketStream::update_watched_events(bool should_watch_input) {
-  uint32_t events = EPOLLRDHUP;
+  uint32_t events = watched_events_ & EPOLLRDHUP;
   if (should_watch_input) events |= EPOLLIN;
   if (output_state_ == OutputState::kBlocked) events |= EPOLLOUT;
   if (std::exchange(watched_events_, events) != events) {

@@ -193,6 +193,23 @@ TEST_F(NetworkTest, UnixListenerReplacesOnlyStaleSocket) {
   EXPECT_TRUE(std::filesystem::is_regular_file(socket_path));
 }
 
+TEST_F(NetworkTest, PausedUnixStreamStillSendsToHalfClosedPeer) {
+  listener = network->listen_unix(socket_path, make_acceptor()).value();
+  const FileDescriptor socket = connect_unix_socket(socket_path);
+  ASSERT_TRUE(run_until(*reactor, [&] { return server.stream != nullptr; }));
+  server.stream->pause_input();
+  ASSERT_EQ(shutdown(socket.get(), SHUT_WR), 0);
+  run_for(*reactor, 10ms);
+
+  server.write_text("r");
+  char reply = 0;
+  ASSERT_TRUE(run_until(*reactor, [&] { return recv(socket.get(), &reply, 1, 0) >= 0; }));
+  EXPECT_EQ(reply, 'r');
+  EXPECT_EQ(server.close_reason, "");
+  server.stream->resume_input();
+  EXPECT_THAT(wait_for_close(server), HasSubstr("closed by the peer"));
+}
+
 TEST_F(NetworkTest, RejectsOverlongUnixPath) {
   EXPECT_THAT(
       network->listen_unix(socket_path + std::string(108, 'a'), make_acceptor()).status().message(),
