@@ -1,5 +1,5 @@
-# Abseil, protobuf and gRPC are linked statically. As dozens of shared libraries they would dominate
-# the start-up time of a CLI command, which can be part of a migration's pause.
+# Abseil, protobuf, gRPC and RocksDB are linked statically. As dozens of shared libraries they would
+# dominate the start-up time of a CLI command, which can be part of a migration's pause.
 find_package(absl REQUIRED)
 
 # ThreadSanitizer can ignore an uninstrumented library only if it is shared.

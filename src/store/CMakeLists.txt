@@ -1,3 +1,9 @@
-pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
-remora_library(store DEPENDS remora_io remora_proto PkgConfig::rocksdb
+set(rocksdb_libraries rocksdb)
+# See cmake/static_libraries.cmake. RocksDB's .pc file does not list its dependencies.
+if(REMORA_LINKS_STATICALLY)
+  list(APPEND rocksdb_libraries bz2 gflags lz4 snappy z zstd)
+  list(TRANSFORM rocksdb_libraries REPLACE "(.+)" "-l:lib\\1.a")
+endif()
+
+remora_library(store DEPENDS remora_io remora_proto ${rocksdb_libraries}
                TEST_DEPENDS remora_reactor remora_sim_io)
