@@ -3,6 +3,13 @@
 #include "base/check.h"
 
 namespace remora::sim {
+namespace {
+
+void erase_prefix(std::vector<std::byte>& bytes, size_t count) {
+  bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(count));
+}
+
+}  // namespace
 
 class Connection::EndStream final : public Stream {
  public:
@@ -21,7 +28,7 @@ class Connection::EndStream final : public Stream {
     end_.output.insert(end_.output.end(), bytes.begin(), bytes.end());
     connection_->schedule_flush(end_);
   }
-  size_t get_queued_bytes() const override { return end_.output.size(); }
+  size_t get_queued_bytes() const override { return end_.get_queued_bytes(); }
   void pause_input() override { end_.is_input_paused = true; }
   void resume_input() override {
     end_.is_input_paused = false;
@@ -94,14 +101,22 @@ void Connection::transmit_output(End& sender) {
   End& receiver = get_opposite(sender);
   const NetworkOptions& options = fabric_.get_options();
   uint64_t position = receiver.get_sent_position();
-  const uint64_t end_position =
-      std::min(position + sender.output.size(), receiver.presented_position + options.window_bytes);
-  if (end_position <= position) return;
+  const uint64_t end_position = std::min(position + sender.get_queued_bytes(),
+                                         receiver.presented_position + options.window_bytes);
+  // As in TCP, a sender that does not fit waits for a large part of the window.
+  if (end_position < position + std::min(sender.get_queued_bytes(), options.window_bytes / 2) ||
+      end_position <= position) {
+    return;
+  }
 
-  const Bytes bytes = Bytes(sender.output).first(end_position - position);
+  const Bytes bytes =
+      Bytes(sender.output).subspan(sender.sent_output_bytes, end_position - position);
   fabric_.get_scheduler().add_to_trace(bytes);
   receiver.input.insert(receiver.input.end(), bytes.begin(), bytes.end());
-  sender.output.erase(sender.output.begin(), sender.output.begin() + std::ssize(bytes));
+  sender.sent_output_bytes += bytes.size();
+  if (2 * sender.sent_output_bytes >= sender.output.size()) {
+    erase_prefix(sender.output, std::exchange(sender.sent_output_bytes, 0));
+  }
 
   Random& random = fabric_.get_scheduler().get_random();
   while (position < end_position) {
@@ -150,7 +165,6 @@ void Connection::notify_handler(End& receiver) {
   if (!receiver.is_input_paused) present_input(receiver);
   if (receiver.process == nullptr || !receiver.close_reason) return;
   receiver.process = nullptr;
-  receiver.output.clear();
   receiver.handler->handle_close(*receiver.close_reason);
 }
 
@@ -171,8 +185,7 @@ void Connection::present_input(End& receiver) {
 
   const uint64_t obsolete_bytes = receiver.consumed_position - receiver.input_position;
   if (2 * obsolete_bytes < receiver.input.size()) return;
-  receiver.input.erase(receiver.input.begin(),
-                       receiver.input.begin() + static_cast<ptrdiff_t>(obsolete_bytes));
+  erase_prefix(receiver.input, obsolete_bytes);
   receiver.input_position = receiver.consumed_position;
 }
 

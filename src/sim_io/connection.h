@@ -36,7 +36,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     StreamHandler* handler = nullptr;
     PeerIdentity peer;
 
-    std::vector<std::byte> output;  // Queued and not yet sent.
+    std::vector<std::byte> output;
+    size_t sent_output_bytes = 0;  // The rest of `output` is queued.
     bool is_flush_scheduled = false;
 
     // What the peer has sent, from stream position `input_position`. The positions that follow are
@@ -54,6 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool is_arrival_blocked = false;
     std::optional<absl::Status> close_reason;  // Set when the close has arrived.
 
+    size_t get_queued_bytes() const { return output.size() - sent_output_bytes; }
     uint64_t get_sent_position() const { return input_position + input.size(); }
   };
 

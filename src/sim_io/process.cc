@@ -48,7 +48,10 @@ void Process::add_to_iteration(std::vector<Callback<void()>>& queue, Callback<vo
 }
 
 void Process::finish_iteration() {
-  while (!deferred_.empty() || !flushes_.empty()) {
+  // More batches than this are a loop of deferred callbacks, which would never let time advance.
+  constexpr int kMaxBatchCount = 100'000;
+  for (int batch_count = 0; !deferred_.empty() || !flushes_.empty(); ++batch_count) {
+    REMORA_CHECK_LT(batch_count, kMaxBatchCount);
     running_batch_.swap(deferred_.empty() ? flushes_ : deferred_);
     for (Callback<void()>& callback : running_batch_) callback();
     running_batch_.clear();
