@@ -42,4 +42,6 @@ add_subdirectory(src/etcd)
 
 add_subdirectory(src/cli)
 
+add_subdirectory(src/sim)
+
 add_subdirectory(src/bench)

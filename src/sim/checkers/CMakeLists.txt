@@ -1,0 +1,1 @@
+remora_library(sim_checkers DEPENDS remora_metadata remora_sim_io remora_store)

@@ -1,0 +1,99 @@
+#include "sim/checkers/ownership_checker.h"
+
+namespace remora::sim {
+
+using enum OwnershipCommand;
+
+void OwnershipChecker::observe_command(OwnershipCommand command, const std::string& host) {
+  commands_.emplace(command, host);
+  // An abort returns the volume to an older attachment, whatever earlier commands returned.
+  if (command == kAbort) min_writer_rank_ = min_reader_rank_;
+}
+
+void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous) {
+  for (const uint64_t id : {record_.attachment().id(), record_.successor().attachment().id()}) {
+    if (id != 0) attachments_.try_emplace(AttachmentId(id), AttachmentState{attachments_.size()});
+  }
+  if (record_.attachment().id() == previous.attachment().id()) return;
+  if (!is_change_allowed(previous)) {
+    environment_.report_violation(
+        "attachment changed without a command: volume={} from={:016x} to={:016x}", record_.name(),
+        previous.attachment().id(), record_.attachment().id());
+  }
+  if (record_.has_attachment()) allow_writes(AttachmentId(record_.attachment().id()));
+  if (previous.has_attachment()) {
+    attachments_.at(AttachmentId(previous.attachment().id())).was_superseded = true;
+  }
+}
+
+bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) const {
+  const proto::Attachment& next = record_.attachment();
+  const bool is_free = !previous.has_attachment() || previous.attachment().is_internal();
+  if (next.id() == 0) return is_free || has_command(kDetach) || has_command(kForcedDetach);
+  if (next.is_internal()) return is_free || has_command(kForcedDetach);
+  if (next.id() == previous.successor().attachment().id()) {
+    if (previous.successor().is_abort()) return has_command(kAbort);
+    return can_write(AttachmentId(next.id())) || has_command(kMigrate, next.host());
+  }
+  return has_command(kForcedAttach, next.host()) || (is_free && has_command(kAttach, next.host()));
+}
+
+void OwnershipChecker::observe_release(const RecordHeader& release) {
+  last_release_epoch_ = std::max(last_release_epoch_, release.epoch);
+}
+
+void OwnershipChecker::confirm_owner(AttachmentId id) {
+  const auto entry = attachments_.find(id);
+  if (entry == attachments_.end()) {
+    return environment_.report_violation(
+        "command returned an unrecorded attachment: volume={} attachment={:016x}", record_.name(),
+        id);
+  }
+  entry->second.can_write = true;
+  entry->second.is_running = true;
+  if (!has_command(kAbort)) min_writer_rank_ = std::max(min_writer_rank_, entry->second.rank);
+}
+
+void OwnershipChecker::confirm_detach(AttachmentId id) {
+  if (!has_command(kAbort))
+    min_writer_rank_ = std::max(min_writer_rank_, attachments_.at(id).rank + 1);
+}
+
+bool OwnershipChecker::is_fenced(AttachmentId id, bool is_write) const {
+  const AttachmentState& attachment = attachments_.at(id);
+  return attachment.rank < (is_write ? min_writer_rank_ : min_reader_rank_) ||
+         (attachment.has_failed && !has_command(kAbort));
+}
+
+void OwnershipChecker::handle_success(AttachmentId id, bool is_write, bool was_fenced) {
+  AttachmentState& attachment = attachments_.at(id);
+  // An abort that was issued after the request started may have revived its attachment.
+  if (was_fenced && is_fenced(id, is_write)) {
+    environment_.report_violation(
+        "ended attachment served a request: volume={} attachment={:016x} is_write={}",
+        record_.name(), id, is_write);
+  }
+  if (!is_write) return;
+  attachment.is_running = true;
+  min_reader_rank_ = std::max(min_reader_rank_, attachment.rank);
+  min_writer_rank_ = std::max(min_writer_rank_, attachment.rank);
+}
+
+void OwnershipChecker::handle_end(AttachmentId id) {
+  const auto entry = attachments_.find(id);
+  if (entry == attachments_.end()) return;
+  AttachmentState& attachment = entry->second;
+  if (attachment.was_superseded && has_command(kAbort)) return;
+  const bool is_owner = id == AttachmentId(record_.attachment().id());
+  const bool is_released =
+      last_release_epoch_ >= Epoch(record_.opened_epoch()) && last_release_epoch_ != Epoch();
+  const bool is_unrecorded_owner = id == AttachmentId(record_.successor().attachment().id()) &&
+                                   attachment.is_running && !record_.is_forced();
+  if ((is_owner && !is_released) || is_unrecorded_owner) {
+    environment_.report_violation("guest failed while attached: volume={} attachment={:016x}",
+                                  record_.name(), id);
+  }
+  attachment.has_failed |= is_owner || attachment.was_superseded;
+}
+
+}  // namespace remora::sim

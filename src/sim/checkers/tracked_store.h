@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "sim/checkers/volume_monitor.h"
+#include "store/store.h"
+
+namespace remora::sim {
+
+// Forwards to an open store, tells the volumes' checkers what becomes durable and what is dropped,
+// and can simulate a full device.
+class TrackedStore final : public Store {
+ public:
+  // `is_full` may change at any time. The arguments outlive this object.
+  TrackedStore(EventLoop& loop, Store& store, VolumeMonitor& monitor, const bool& is_full);
+  ~TrackedStore() override;
+
+  StoreWatermark get_watermark() const override { return store_.get_watermark(); }
+  StoreUsage get_usage() const override;
+  absl::Status get_health() const override { return store_.get_health(); }
+  void set_boot_count(uint64_t boot_count, StatusCallback done) override {
+    store_.set_boot_count(boot_count, std::move(done));
+  }
+  void erase(StatusCallback done) override;
+  std::vector<Replica*> get_replicas() override;
+  Replica* find_replica(ReplicaId id) override;
+  Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) override;
+  void delete_replica(ReplicaId id, Replica::Completion done) override;
+
+ private:
+  class TrackedReplica;
+
+  Replica& track_replica(Replica& replica);
+
+  EventLoop& loop_;
+  Store& store_;
+  VolumeMonitor& monitor_;
+  const bool& is_full_;
+  std::map<ReplicaId, std::unique_ptr<TrackedReplica>> replicas_;
+};
+
+}  // namespace remora::sim

@@ -1,0 +1,96 @@
+#include "sim/checkers/volume_monitor.h"
+
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+
+namespace remora::sim {
+namespace {
+
+std::string describe_record(const proto::VolumeRecord& record) {
+  std::string text = fmt::format("epoch={} opened_epoch={} last_end={} attachment={:016x}@{}",
+                                 record.epoch(), record.opened_epoch(), record.last_end(),
+                                 record.attachment().id(), record.attachment().host());
+  if (record.attachment().is_internal()) text += " internal";
+  if (record.is_forced()) text += " forced";
+  if (record.has_successor()) {
+    const proto::Successor& successor = record.successor();
+    text += fmt::format(" successor={:016x}@{} reserved_epoch={}{}", successor.attachment().id(),
+                        successor.attachment().host(), successor.reserved_epoch(),
+                        successor.is_abort() ? " abort" : "");
+  }
+  for (const proto::Member& member : record.members()) {
+    text += fmt::format(" {}={:016x}@{}", proto::Role_Name(member.role()), member.replica_id(),
+                        member.host());
+  }
+  return text;
+}
+
+}  // namespace
+
+VolumeMonitor::VolumeMonitor(Environment& environment)
+    : environment_(environment),
+      observer_id_(environment.etcd.add_observer([this](const std::vector<KeyValue>& changes) {
+        for (const KeyValue& change : changes) {
+          if (change.key.starts_with(metadata::kVolumePrefix)) handle_change(change);
+        }
+      })) {}
+
+MonitoredVolume* VolumeMonitor::find_volume(std::string_view name) {
+  for (const auto& [id, volume] : volumes_) {
+    if (volume->record.name() == name) return volume.get();
+  }
+  return nullptr;
+}
+
+std::vector<MonitoredVolume*> VolumeMonitor::list_live_volumes() {
+  std::vector<MonitoredVolume*> volumes;
+  for (const auto& [id, volume] : volumes_) {
+    if (!volume->is_deleted()) volumes.push_back(volume.get());
+  }
+  return volumes;
+}
+
+void VolumeMonitor::handle_change(const KeyValue& change) {
+  std::unique_ptr<MonitoredVolume>& volume =
+      volumes_[VolumeId(*metadata::parse_trailing_id(change.key))];
+  proto::VolumeRecord next;
+  if (change.revision != 0) {
+    next = *metadata::decode_value<proto::VolumeRecord>(change);
+  } else {
+    if (volume->has_guest()) {
+      environment_.report_violation("attached volume deleted: volume={}", volume->record.name());
+    }
+    next.set_id(volume->record.id());
+    next.set_name(volume->record.name());
+    next.set_size_bytes(volume->record.size_bytes());
+  }
+  if (spdlog::should_log(spdlog::level::info)) {
+    spdlog::info("record of {}: {}", next.name(), describe_record(next));
+  }
+  if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
+  const proto::VolumeRecord previous = std::exchange(volume->record, std::move(next));
+  count_transition(previous, volume->record);
+  volume->ownership.handle_record_change(previous);
+  volume->durability.handle_record_change();
+  if (on_change_ && !volume->is_deleted()) on_change_(*volume);
+}
+
+void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,
+                                     const proto::VolumeRecord& next) {
+  const auto count_if = [this](bool condition, const char* name) {
+    if (condition) ++environment_.counters[name];
+  };
+  const bool is_opened = next.opened_epoch() > previous.opened_epoch();
+  const bool is_handover = is_opened && next.epoch() > previous.epoch();
+  count_if(is_handover && !previous.successor().is_abort(), "record: handover");
+  count_if(is_handover && previous.successor().is_abort(), "record: handover by abort");
+  count_if(is_opened && !is_handover, "record: takeover");
+  count_if(is_opened && !is_handover && next.attachment().id() != previous.attachment().id(),
+           "record: takeover that obeyed a release");
+  count_if(next.epoch() > previous.epoch() && previous.opened_epoch() < previous.epoch(),
+           "record: claim over a running takeover");
+  count_if(next.members_size() > previous.members_size(), "record: member added");
+  count_if(next.members_size() < previous.members_size(), "record: member removed");
+}
+
+}  // namespace remora::sim

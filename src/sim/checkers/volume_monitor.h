@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "sim/checkers/data_checker.h"
+#include "sim/checkers/durability_checker.h"
+#include "sim/checkers/ownership_checker.h"
+
+namespace remora::sim {
+
+// One volume's current record and its checkers.
+struct MonitoredVolume {
+  MonitoredVolume(Environment& environment, proto::VolumeRecord initial_record)
+      : record(std::move(initial_record)),
+        data(environment, record.name(), record.size_bytes()),
+        durability(environment, record),
+        ownership(environment, record) {}
+
+  bool is_deleted() const { return record.members().empty(); }
+  bool has_guest() const { return record.has_attachment() && !record.attachment().is_internal(); }
+
+  proto::VolumeRecord record;  // Keeps only its id, name and size after deletion.
+  DataChecker data;
+  DurabilityChecker durability;
+  OwnershipChecker ownership;
+};
+
+// Follows every volume record in etcd, without lag. References stay valid after a deletion.
+class VolumeMonitor {
+ public:
+  using ChangeCallback = Callback<void(const MonitoredVolume&)>;
+
+  explicit VolumeMonitor(Environment& environment);
+  VolumeMonitor(const VolumeMonitor&) = delete;
+  VolumeMonitor& operator=(const VolumeMonitor&) = delete;
+  ~VolumeMonitor() { environment_.etcd.remove_observer(observer_id_); }
+
+  // `on_change` runs inside the transaction, so it may only schedule work.
+  void set_change_callback(ChangeCallback on_change) { on_change_ = std::move(on_change); }
+
+  // The volume must have existed.
+  MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }
+  MonitoredVolume* find_volume(std::string_view name);
+  std::vector<MonitoredVolume*> list_live_volumes();
+
+ private:
+  void handle_change(const KeyValue& change);
+  void count_transition(const proto::VolumeRecord& previous, const proto::VolumeRecord& next);
+
+  Environment& environment_;
+  uint64_t observer_id_;
+  std::map<VolumeId, std::unique_ptr<MonitoredVolume>> volumes_;
+  ChangeCallback on_change_;
+};
+
+}  // namespace remora::sim

@@ -1,0 +1,310 @@
+#include "sim/fault_injector.h"
+
+#include <set>
+
+namespace remora::sim {
+namespace {
+
+constexpr int kMaxDestructiveFaults = kCopyCount - 1;
+
+constexpr std::array kFaultNames{"crash",
+                                 "power loss",
+                                 "crash in a disk operation",
+                                 "cluster power loss",
+                                 "pause",
+                                 "address swap",
+                                 "isolation",
+                                 "partition",
+                                 "one-way link loss",
+                                 "connection reset",
+                                 "etcd outage",
+                                 "etcd unreachable",
+                                 "placement crash",
+                                 "placement pause",
+                                 "slow disk",
+                                 "full disk",
+                                 "failing disk",
+                                 "wipe",
+                                 "rollback",
+                                 "bit rot",
+                                 "read errors",
+                                 "host loss"};
+static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster)
+    : cluster_(cluster), environment_(cluster.environment), random_(environment_.get_random()) {
+  for (const auto& host : cluster.hosts) {
+    host->get_process().add_crash_handler(
+        lifetime_.guard([this, &host = *host](CrashKind kind) { handle_host_crash(host, kind); }));
+  }
+  cluster.monitor.set_change_callback(
+      lifetime_.guard([this](const MonitoredVolume& volume) { schedule_targeted_fault(volume); }));
+}
+
+void FaultInjector::start_faults() {
+  is_active_ = true;
+  apply_background_faults(true);
+  schedule_random_fault();
+}
+
+void FaultInjector::stop_faults() {
+  spdlog::info("faults stop");
+  while (!recoveries_.empty()) run_recovery(recoveries_.begin()->first);
+  is_active_ = false;
+  apply_background_faults(false);
+}
+
+void FaultInjector::apply_background_faults(bool is_enabled) {
+  const Parameters& parameters = cluster_.parameters;
+  NetworkOptions network = parameters.network;
+  DiskOptions disk = parameters.disk;
+  if (!is_enabled) network.latency.outlier_probability = disk.latency.outlier_probability = 0;
+  const KeyValueOptions key_values = is_enabled ? parameters.key_values : KeyValueOptions();
+  environment_.fabric.get_options() = network;
+  for (const auto& host : cluster_.hosts) {
+    host->get_disk().get_options() = disk;
+    host->get_key_values().get_options() = key_values;
+  }
+  for (const auto& placement : cluster_.placements)
+    placement->get_key_values().get_options() = key_values;
+}
+
+void FaultInjector::schedule_recovery(Callback<void()> recover) {
+  const uint64_t id = ++last_recovery_id_;
+  recoveries_.emplace(id, std::move(recover));
+  const Duration max_duration = cluster_.parameters.max_fault_duration;
+  environment_.scheduler.schedule(random_.draw_boolean()
+                                      ? random_.draw_log_uniform(100us, max_duration)
+                                      : random_.draw_duration(0s, max_duration),
+                                  [this, id] { run_recovery(id); });
+}
+
+void FaultInjector::run_recovery(uint64_t id) {
+  if (auto node = recoveries_.extract(id)) node.mapped()();
+}
+
+void FaultInjector::schedule_random_fault() {
+  environment_.scheduler.schedule(
+      random_.draw_duration(0s, 2 * cluster_.parameters.mean_fault_interval), [this] {
+        if (!is_active_) return;
+        schedule_fault(random_.draw_log_uniform(10us, 10ms), *random_.draw_element(cluster_.hosts));
+        schedule_random_fault();
+      });
+}
+
+void FaultInjector::schedule_targeted_fault(const MonitoredVolume& volume) {
+  if (!is_active_ || !random_.draw_boolean(cluster_.parameters.targeted_fault_probability)) return;
+  const proto::VolumeRecord& record = volume.record;
+  const std::string host =
+      random_.draw_element({record.attachment().host(), record.successor().attachment().host(),
+                            random_.draw_element(record.members()).host()});
+  if (!host.empty()) schedule_fault(random_.draw_log_uniform(10us, 100ms), cluster_.get_host(host));
+}
+
+void FaultInjector::schedule_fault(Duration delay, Host& host) {
+  if (cluster_.parameters.faults.empty()) return;
+  if (random_.draw_boolean(0.7)) cluster_.schedule_bursts(2 * delay);
+  environment_.scheduler.schedule(delay, [this, &host] {
+    if (!is_active_ || host.is_lost()) return;
+    const Fault fault = random_.draw_element(cluster_.parameters.faults);
+    if (!inject_fault(fault, host)) return;
+    const char* name = kFaultNames[static_cast<size_t>(fault)];
+    spdlog::info("fault at {}: {}", host.get_name(), name);
+    ++environment_.counters[fmt::format("fault: {}", name)];
+  });
+}
+
+bool FaultInjector::inject_fault(Fault fault, Host& host) {
+  if (fault < Fault::kIsolation) return inject_process_fault(fault, host);
+  if (fault < Fault::kEtcdOutage) return inject_network_fault(fault, host);
+  if (fault < Fault::kSlowDisk) return inject_service_fault(fault, host);
+  if (fault < Fault::kWipe) return inject_disk_fault(fault, host);
+  if (destructive_fault_count_ == kMaxDestructiveFaults || !destroy_copies(fault, host))
+    return false;
+  ++destructive_fault_count_;
+  host.mark_storage_damaged();
+  return true;
+}
+
+bool FaultInjector::inject_process_fault(Fault fault, Host& host) {
+  Process& process = host.get_process();
+  if (process.is_crashed()) return false;
+  const CrashKind kind = random_.draw_element({CrashKind::kProcess, CrashKind::kPowerLoss});
+  Host& other = *random_.draw_element(cluster_.hosts);
+  if (fault == Fault::kCrashInDiskOperation) {
+    host.get_disk().crash_at_mutation(random_.draw_log_uniform(1, 15), kind);
+    schedule_recovery([&host] { host.get_disk().cancel_crash(); });
+  } else if (fault == Fault::kClusterPowerLoss) {
+    for (const auto& each : cluster_.hosts) each->get_process().crash(CrashKind::kPowerLoss);
+  } else if (fault == Fault::kPause) {
+    pause_process(process);
+  } else if (fault == Fault::kAddressSwap) {
+    process.crash();
+    other.get_process().crash();
+    host.swap_addresses(other);
+  } else {
+    process.crash(fault == Fault::kCrash ? CrashKind::kProcess : CrashKind::kPowerLoss);
+  }
+  return true;
+}
+
+// Whatever caused a crash, the host restarts later. Without power it answers nothing.
+void FaultInjector::handle_host_crash(Host& host, CrashKind kind) {
+  spdlog::info("{} crashes", host.get_name());
+  if (kind == CrashKind::kPowerLoss) environment_.fabric.isolate_process(host.get_name());
+  if (host.is_lost()) return;
+  schedule_recovery([this, &host, kind] {
+    spdlog::info("{} recovers from a crash", host.get_name());
+    if (kind == CrashKind::kPowerLoss) environment_.fabric.reconnect_process(host.get_name());
+    host.start_daemon();
+  });
+}
+
+void FaultInjector::pause_process(Process& process) {
+  if (process.is_paused()) return;
+  process.pause();
+  schedule_recovery(process.guard([&process] {
+    spdlog::info("{} resumes", process.get_name());
+    process.resume();
+  }));
+}
+
+bool FaultInjector::inject_network_fault(Fault fault, Host& host) {
+  const std::string& name = host.get_name();
+  const std::string other = draw_process_name();
+  if (fault == Fault::kConnectionReset) {
+    environment_.fabric.reset_streams(name, other);
+  } else if (fault == Fault::kOneWayLinkLoss) {
+    block_links({random_.draw_boolean() ? std::pair(name, other) : std::pair(other, name)});
+  } else if (fault == Fault::kIsolation) {
+    environment_.fabric.isolate_process(name);
+    schedule_recovery([this, name] {
+      spdlog::info("{} is no longer isolated", name);
+      environment_.fabric.reconnect_process(name);
+    });
+    if (random_.draw_boolean()) inject_service_fault(Fault::kEtcdUnreachable, host);
+  } else {
+    std::array<std::vector<std::string>, 2> sides;
+    for (const auto& each : cluster_.hosts) random_.draw_element(sides).push_back(each->get_name());
+    std::vector<std::pair<std::string, std::string>> links;
+    for (const std::string& first : sides[0]) {
+      for (const std::string& second : sides[1])
+        links.insert(links.end(), {{first, second}, {second, first}});
+    }
+    block_links(std::move(links));
+  }
+  return true;
+}
+
+void FaultInjector::block_links(std::vector<std::pair<std::string, std::string>> links) {
+  for (const auto& [source, destination] : links) {
+    spdlog::info("link from {} to {} is blocked", source, destination);
+    environment_.fabric.block_link(source, destination);
+  }
+  schedule_recovery([this, links = std::move(links)] {
+    for (const auto& [source, destination] : links) {
+      spdlog::info("link from {} to {} is unblocked", source, destination);
+      environment_.fabric.unblock_link(source, destination);
+    }
+  });
+}
+
+std::string FaultInjector::draw_process_name() {
+  return random_.draw_boolean(0.8)
+             ? random_.draw_element(cluster_.hosts)->get_name()
+             : random_.draw_element(cluster_.placements)->get_process().get_name();
+}
+
+bool FaultInjector::inject_service_fault(Fault fault, Host& host) {
+  PlacementInstance& placement = *random_.draw_element(cluster_.placements);
+  if (fault == Fault::kEtcdOutage) {
+    environment_.etcd.set_available(false);
+    schedule_recovery([this] { environment_.etcd.set_available(true); });
+  } else if (fault == Fault::kEtcdUnreachable) {
+    SimulatedKeyValueStore& client =
+        random_.draw_boolean(0.8) ? host.get_key_values() : placement.get_key_values();
+    client.set_reachable(false);
+    schedule_recovery([&client] { client.set_reachable(true); });
+  } else if (placement.get_process().is_crashed()) {
+    return false;
+  } else if (fault == Fault::kPlacementPause) {
+    pause_process(placement.get_process());
+  } else {
+    placement.get_process().crash();
+    schedule_recovery([&placement] { placement.start_service(); });
+  }
+  return true;
+}
+
+bool FaultInjector::inject_disk_fault(Fault fault, Host& host) {
+  if (fault == Fault::kSlowDisk) {
+    host.get_disk().get_options().latency.max = random_.draw_log_uniform(20ms, 2s);
+    schedule_recovery([this, &host] {
+      host.get_disk().get_options().latency = cluster_.parameters.disk.latency;
+    });
+  } else if (fault == Fault::kFullDisk) {
+    host.set_full(true);
+    schedule_recovery([&host] { host.set_full(false); });
+  } else {
+    // A store stays out of service until its daemon restarts.
+    host.set_failure_probability(random_.draw_element({0.1, 1.0}));
+    schedule_recovery([&host] {
+      host.set_failure_probability(0);
+      host.get_process().crash();
+    });
+  }
+  return true;
+}
+
+bool FaultInjector::destroy_copies(Fault fault, Host& host) {
+  if (fault == Fault::kWipe) {
+    host.get_process().crash();
+    StorageSnapshot snapshot = host.take_snapshot();
+    // The disk, the map database or both.
+    const uint64_t wiped_parts = random_.draw_element({1, 2, 3, 3});
+    if ((wiped_parts & 1U) != 0) snapshot.image = {};
+    if ((wiped_parts & 2U) != 0) snapshot.map_rows.clear();
+    host.restore_snapshot(std::move(snapshot));
+  } else if (fault == Fault::kRollback) {
+    if (std::exchange(has_rollback_, true)) return false;
+    schedule_recovery([&host, snapshot = host.take_snapshot()]() mutable {
+      spdlog::info("{} is rolled back", host.get_name());
+      host.get_process().crash();
+      host.restore_snapshot(std::move(snapshot));
+    });
+  } else if (fault == Fault::kBitRot) {
+    flip_bits(host);
+  } else if (fault == Fault::kReadErrors) {
+    host.get_disk().get_options().read_failure_probability = random_.draw_element({0.1, 1.0});
+    schedule_recovery([&host] {
+      host.get_disk().get_options().read_failure_probability = 0;
+      host.get_process().crash();
+    });
+  } else {
+    if (!can_lose_host(host)) return false;
+    host.lose_host();
+  }
+  return true;
+}
+
+void FaultInjector::flip_bits(Host& host) {
+  DiskImage& image = host.get_disk().get_image();
+  const std::vector<uint64_t> offsets = image.list_allocated_offsets();
+  if (offsets.empty()) return;
+  for (uint64_t count = random_.draw_log_uniform(1, offsets.size()); count > 0; --count) {
+    image.flip_bit(random_.draw_element(offsets) + random_.draw_log_uniform(1, kBlockBytes) - 1,
+                   random_.draw_index(8));
+  }
+}
+
+bool FaultInjector::can_lose_host(const Host& host) const {
+  std::set<std::string> domains;
+  for (const auto& other : cluster_.hosts) {
+    if (other.get() != &host && !other->is_lost()) domains.insert(other->get_domain());
+  }
+  return domains.size() >= kCopyCount;
+}
+
+}  // namespace remora::sim

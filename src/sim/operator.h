@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "rpc/channel.h"
+#include "sim/cluster.h"
+
+namespace remora::sim {
+
+// The administrator and the hypervisors. Sends commands to the placement service, mostly sensible
+// ones and without waiting for earlier ones, and reports them to the checkers.
+class Operator {
+ public:
+  explicit Operator(Cluster& cluster);
+
+  void start_random_commands() { schedule_random_command(); }
+  void stop_random_commands() { command_timer_.cancel(); }
+
+  void create_volume();
+  // `host` is ignored by commands that take none, and `volume` by those that concern a host.
+  void send_command(Command command, MonitoredVolume& volume, const std::string& host);
+  void set_draining(const std::string& host, bool is_draining);
+
+  size_t get_pending_count() const { return pending_count_; }
+  // The result of the command that completed last.
+  const absl::Status& get_last_status() const { return last_status_; }
+  // From now on, `volume show` must report three copies and `volume verify` no problem.
+  void expect_health() { expects_health_ = true; }
+
+ private:
+  void schedule_random_command();
+  void send_random_command();
+  std::string draw_host(Command command, const MonitoredVolume& volume);
+  rpc::Channel& get_leader_channel();
+  template <class Request, class Response, class Function>
+  void call_leader(const rpc::Method<Request, Response>& method, const Request& request,
+                   Function on_success);
+
+  void attach_volume(MonitoredVolume& volume, const std::string& host, bool is_forced);
+  void detach_volume(MonitoredVolume& volume, bool is_forced);
+  void migrate_volume(MonitoredVolume& volume, const std::string& host, bool is_preparation);
+  void start_first_write(MonitoredVolume& volume);
+  void show_volume(const MonitoredVolume& volume);
+  void verify_volume(const MonitoredVolume& volume);
+
+  Cluster& cluster_;
+  Environment& environment_;
+  Process process_;
+  SimulatedNetwork network_;
+  std::map<std::string, rpc::Channel> channels_;  // By address.
+  Timer command_timer_{process_};
+  size_t pending_count_ = 0;
+  size_t created_volume_count_ = 0;
+  absl::Status last_status_;
+  bool expects_health_ = false;
+};
+
+}  // namespace remora::sim

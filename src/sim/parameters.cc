@@ -1,0 +1,89 @@
+#include "sim/parameters.h"
+
+namespace remora::sim {
+namespace {
+
+template <class Kind>
+std::vector<Kind> draw_kinds(Random& random, double enable_probability) {
+  std::vector<Kind> kinds;
+  for (uint8_t index = 0; index < static_cast<uint8_t>(Kind::kCount); ++index) {
+    if (!random.draw_boolean(enable_probability)) continue;
+    kinds.insert(kinds.end(), random.draw_log_uniform(1, 7), static_cast<Kind>(index));
+  }
+  return kinds;
+}
+
+Workload draw_workload(Random& random, Duration duration) {
+  Workload workload{.mean_burst_interval = duration / random.draw_log_uniform(4, 127),
+                    .max_queue_depth = random.draw_log_uniform(1, 15),
+                    .max_sector_count = random.draw_element<uint64_t>({8, 8, 32, 32, 128, 1024}),
+                    .unaligned_probability = random.draw_element({0.0, 0.2, 1.0})};
+  const auto add_kind = [&](RequestKind kind, uint64_t min_weight, uint64_t max_weight) {
+    workload.kinds.insert(workload.kinds.end(), random.draw_integer(min_weight, max_weight), kind);
+  };
+  add_kind(RequestKind::kRead, 1, 8);
+  add_kind(RequestKind::kWrite, 1, 12);
+  add_kind(RequestKind::kWriteZeroes, 0, 2);
+  add_kind(RequestKind::kGetExtents, 0, 1);
+  return workload;
+}
+
+Latency draw_latency(Random& random, Duration min, Duration max) {
+  return {.min = min,
+          .max = random.draw_log_uniform(2 * min, max),
+          .outlier_probability = random.draw_element({0.0, 0.0, 0.001, 0.02}),
+          .max_outlier = random.draw_log_uniform(10ms, 3s)};
+}
+
+KeyValueOptions draw_key_value_options(Random& random) {
+  const auto draw_probability = [&] { return random.draw_element({0.0, 0.0, 0.0, 0.01, 0.1}); };
+  return {.latency = draw_latency(random, 100us, 20ms),
+          .timeout = random.draw_element<Duration>({300ms, 2s}),
+          .lost_request_probability = draw_probability(),
+          .lost_reply_probability = draw_probability(),
+          .late_request_probability = draw_probability(),
+          .watch_lag = {100us, random.draw_log_uniform(1ms, 50ms), 3 * draw_probability(), 5s},
+          .compaction_probability = draw_probability()};
+}
+
+}  // namespace
+
+Parameters draw_parameters(Random& random) {
+  Parameters parameters;
+  parameters.host_count = random.draw_element<size_t>({3, 4, 4, 4, 5, 5, 5, 6, 7});
+  parameters.domain_count = random.draw_boolean(0.2)
+                                ? random.draw_integer(kCopyCount, parameters.host_count)
+                                : parameters.host_count;
+  parameters.placement_count = random.draw_element<size_t>({1, 1, 1, 2});
+  parameters.volume_count = random.draw_element<size_t>({1, 1, 1, 2, 3});
+  const Duration duration = parameters.fault_phase_duration = random.draw_duration(1s, 15s);
+
+  parameters.faults = draw_kinds<Fault>(random, random.draw_element({0.05, 0.15, 0.3, 0.7}));
+  parameters.commands = draw_kinds<Command>(random, random.draw_element({0.2, 0.5, 0.9}));
+  parameters.mean_fault_interval = duration / random.draw_log_uniform(1, 31);
+  parameters.max_fault_duration = random.draw_element<Duration>({50ms, 2s, 2s, 10s});
+  parameters.mean_command_interval = duration / random.draw_log_uniform(4, 63);
+  parameters.targeted_fault_probability = random.draw_element({0.0, 0.05, 0.3});
+
+  parameters.workload = draw_workload(random, duration);
+  parameters.network = {.latency = draw_latency(random, 10us, 5ms),
+                        .window_bytes = random.draw_log_uniform(16 * kKiB, kMiB),
+                        .split_probability = random.draw_element({0.0, 0.0, 0.1, 0.5})};
+  parameters.key_values = draw_key_value_options(random);
+  parameters.disk = {.latency = draw_latency(random, 10us, 10ms)};
+  parameters.max_iteration_duration = random.draw_element<Duration>({0us, 20us, 500us});
+  parameters.has_clock_drift = random.draw_boolean();
+
+  parameters.store = {.segment_bytes = kMinSegmentBytes + random.draw_index(32) * kBlockBytes,
+                      .checkpoint_interval_bytes = random.draw_log_uniform(64 * kKiB, 8 * kMiB),
+                      .checkpoint_delay = random.draw_log_uniform(100ms, 10s),
+                      .map_cache_bytes = random.draw_log_uniform(16 * kKiB, kMiB),
+                      .scrub_period = random.draw_element<Duration>({10s, 1h, 1h})};
+  parameters.disk_bytes = parameters.store.segment_bytes * random.draw_log_uniform(64, 255);
+  parameters.node.copy_bytes_per_second_busy = random.draw_log_uniform(256 * kKiB, 256 * kMiB);
+  parameters.node.copy_bytes_per_second_idle = 4 * parameters.node.copy_bytes_per_second_busy;
+  parameters.host_replacement_delay = random.draw_log_uniform(500ms, 10s);
+  return parameters;
+}
+
+}  // namespace remora::sim

@@ -1,0 +1,91 @@
+// What a seed selects before the simulation starts. Each seed enables its own subset of faults and
+// commands, at its own rates: a rare interleaving of two kinds is likelier when few others compete.
+#pragma once
+
+#include <vector>
+
+#include "node/node.h"
+#include "sim/guest.h"
+#include "sim_io/simulated_disk.h"
+#include "sim_io/simulated_key_value_store.h"
+#include "store/store_options.h"
+
+namespace remora::sim {
+
+enum class Fault : uint8_t {
+  kCrash,
+  kPowerLoss,
+  kCrashInDiskOperation,
+  kClusterPowerLoss,
+  kPause,
+  kAddressSwap,
+  kIsolation,
+  kPartition,
+  kOneWayLinkLoss,
+  kConnectionReset,
+  kEtcdOutage,
+  kEtcdUnreachable,
+  kPlacementCrash,
+  kPlacementPause,
+  kSlowDisk,
+  kFullDisk,
+  kFailingDisk,
+  // These destroy copies.
+  kWipe,
+  kRollback,
+  kBitRot,
+  kReadErrors,
+  kHostLoss,
+  kCount
+};
+
+enum class Command : uint8_t {
+  kCreate,
+  kDelete,
+  kAttach,
+  kForcedAttach,
+  kDetach,
+  kForcedDetach,
+  kPrepareMigration,
+  kFirstWrite,
+  kMigrate,
+  kAbortMigration,
+  kDrain,
+  kUndrain,
+  kShow,
+  kVerify,
+  kCount
+};
+
+struct Parameters {
+  size_t host_count = 0;
+  size_t domain_count = 0;
+  size_t placement_count = 0;
+  size_t volume_count = 0;  // At the start.
+  Duration fault_phase_duration{};
+
+  // Drawn uniformly, so repetition is weight. Either may be empty.
+  std::vector<Fault> faults;
+  std::vector<Command> commands;
+  Duration mean_fault_interval{};
+  Duration max_fault_duration{};
+  Duration mean_command_interval{};
+  // Of a fault at one of a volume's hosts just after its record changed.
+  double targeted_fault_probability = 0;
+
+  Workload workload;
+  NetworkOptions network;
+  KeyValueOptions key_values;
+  DiskOptions disk;
+  uint64_t disk_bytes = 0;
+  Duration max_iteration_duration{};
+  bool has_clock_drift = false;
+
+  StoreOptions store;
+  NodeOptions node;
+  Duration host_replacement_delay{};
+};
+
+Parameters draw_parameters(Random& random);
+
+}  // namespace remora::sim
