@@ -1,4 +1,3 @@
-import re
 from pathlib import Path
 
 import nbd
@@ -15,6 +14,12 @@ pytestmark = pytest.mark.sanitized
 
 def wait_until_unreachable(volume, host):
     wait_until(lambda: volume.get_member(host), lambda member: not member["is_reachable"])
+
+
+def replace_address(config_path, old_process, new_process):
+    text = Path(config_path).read_text()
+    Path(config_path).write_text(
+        text.replace(old_process["listen_address"], new_process["listen_address"]))
 
 
 @pytest.mark.cluster(nodes=6, copy_rate="8MiB", replacement_delay=2)
@@ -186,22 +191,32 @@ def test_copy_keeps_its_progress_when_its_target_restarts_and_stalls(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_hosts_restart_with_each_others_ports(cluster):
-    volume = Volume(cluster, "db", 16 * MIB)
+    guest = create_filled_guest(cluster)
     first, second = (cluster.get_processes()[host] for host in ("host1", "host2"))
-    with run_load(volume.attach("host0")) as load:
-        cluster.kill("host1", "host2")
-        for process, other_process in ((first, second), (second, first)):
-            path = Path(process["config_path"])
-            path.write_text(path.read_text().replace(process["listen_address"],
-                                                     other_process["listen_address"]))
-        # host1 now answers at the address that etcd still lists for host2.
-        cluster.restart("host1")
-        wait_until(lambda: re.search("host1.*host2|host2.*host1", cluster.read_log("host0")),
-                   description="a rejection by identity")
-        assert not volume.get_member("host2")["is_reachable"]
-        cluster.restart("host2")
-        load.wait_for_writes()
-        volume.wait_until_converged()
+    cluster.kill("host1", "host2")
+    replace_address(first["config_path"], first, second)
+    replace_address(second["config_path"], second, first)
+    cookie = guest.start_write(0, BLOCK_BYTES)
+
+    # host1 now answers at the address that etcd still lists for host2, and must not count twice.
+    cluster.restart("host1")
+    guest.volume.wait_for_status(
+        lambda status: status["wait_reason"] and status["min_durable_copies"] == 2, "a stall")
+    assert not guest.volume.get_member("host2")["is_reachable"]
+    assert not is_command_complete(guest.handle, cookie)
+
+    cluster.restart("host2")
+    wait_until(lambda: is_command_complete(guest.handle, cookie))
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_connection_to_the_wrong_daemon_is_rejected_by_identity(cluster):
+    processes = cluster.get_processes()
+    replace_address(cluster.directory / "client.toml", processes["placement"], processes["host1"])
+    with pytest.raises(CommandError, match="host1"):
+        cluster.run("host list")
 
 
 @pytest.mark.cluster(nodes=3)

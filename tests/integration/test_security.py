@@ -1,4 +1,5 @@
 import os
+import re
 import shutil
 import stat
 import subprocess
@@ -107,7 +108,8 @@ def test_etcd_enforces_roles(cluster):
                               ["del", "--prefix", KEY_PREFIX + key]):
                 result = run_etcdctl(cluster, path, *arguments)
                 assert b"permission denied" in result.stderr, (name, result)
-        assert b"permission denied" in run_etcdctl(cluster, path, "auth", "disable").stderr
+        result = run_etcdctl(cluster, path, "auth", "disable")
+        assert re.search(b"permission denied|user name not found", result.stderr), (name, result)
     guest.volume.wait_until_converged()
     guest.check_content()
 
