@@ -118,7 +118,9 @@ TEST_F(ClientCommandsTest, ErrorNamesTheCauseAtEachEndpoint) {
 
 TEST_F(ClientCommandsTest, DeletionIsNotResentAfterALostReply) {
   const auto call_count = std::make_shared<std::atomic<int>>();
-  reply_as_leader(rpc::kListHosts, {});
+  get_leader().add_handler(rpc::kListHosts, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::NotFoundError("unknown host"));
+  });
   get_leader().add_handler(rpc::kDeleteVolume,
                            [call_count](const auto&, rpc::Responder) { ++*call_count; });
   PlacementClient client = connect_client();

@@ -66,11 +66,11 @@ absl::Status stop_concurrently(const DevCluster& cluster, const std::vector<std:
 }
 
 absl::Status check_hosts_are_up(PlacementClient& client, const std::vector<std::string>& names) {
-  REMORA_ASSIGN_OR_RETURN(const auto response, client.list_hosts());
+  REMORA_RETURN_IF_ERROR(client.find_leader());
   for (const std::string& name : names) {
     if (!is_host_name(name)) continue;
-    const auto host = std::ranges::find(response.hosts(), name, &proto::HostStatus::name);
-    if (host == response.hosts().end() || !host->is_up()) {
+    REMORA_ASSIGN_OR_RETURN(const proto::HostStatus host, client.get_host_status(name));
+    if (!host.is_up()) {
       return absl::UnavailableError("the placement service does not report " + name + " as up");
     }
   }

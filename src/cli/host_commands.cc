@@ -20,13 +20,6 @@ absl::Status set_host_draining(PlacementClient& client, const std::string& host,
   return client.call_idempotent(rpc::kSetHostDraining, request).status();
 }
 
-absl::StatusOr<proto::HostStatus> get_host_status(PlacementClient& client,
-                                                  const std::string& host) {
-  REMORA_ASSIGN_OR_RETURN(const auto response, client.list_hosts(host));
-  if (response.hosts().empty()) return absl::NotFoundError("unknown host " + host);
-  return response.hosts(0);
-}
-
 std::string format_drain_progress(const proto::HostStatus& host) {
   std::string text = fmt::format("{}: replicas remaining: {}", host.name(), host.replica_count());
   for (const std::string& reason : host.drain_wait_reasons()) text += "\n  " + reason;
@@ -36,7 +29,7 @@ std::string format_drain_progress(const proto::HostStatus& host) {
 absl::Status wait_until_drained(PlacementClient& client, const std::string& name) {
   std::string printed_progress;
   while (true) {
-    const absl::StatusOr<proto::HostStatus> host = get_host_status(client, name);
+    const absl::StatusOr<proto::HostStatus> host = client.get_host_status(name);
     std::string progress;
     if (absl::IsUnavailable(host.status()) || absl::IsDeadlineExceeded(host.status())) {
       progress = "waiting for the placement service: " + std::string(host.status().message());

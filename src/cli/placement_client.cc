@@ -42,10 +42,22 @@ absl::StatusOr<PlacementClient> PlacementClient::create(
   return client;
 }
 
+absl::Status PlacementClient::find_leader() {
+  // No host may have this name, so the cost of the call does not depend on the cluster's size.
+  const absl::Status status = list_hosts(kPlacementName).status();
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
 absl::StatusOr<proto::ListHostsResponse> PlacementClient::list_hosts(const std::string& host) {
   proto::ListHostsRequest request;
   request.set_host(host);
   return call_idempotent(rpc::kListHosts, request);
+}
+
+absl::StatusOr<proto::HostStatus> PlacementClient::get_host_status(const std::string& host) {
+  REMORA_ASSIGN_OR_RETURN(const auto response, list_hosts(host));
+  if (response.hosts().empty()) return absl::NotFoundError("unknown host " + host);
+  return response.hosts(0);
 }
 
 absl::Status PlacementClient::retry_while_unavailable(

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/status_macros.h"
 #include "proto/admin.pb.h"
 #include "reactor/reactor.h"
 #include "rpc/channel.h"
@@ -31,27 +32,30 @@ class PlacementClient {
                                            const Request& request,
                                            Duration timeout = kCallTimeout) {
     absl::StatusOr<Response> response;
-    absl::Status status = retry_while_unavailable([&] {
+    REMORA_RETURN_IF_ERROR(retry_while_unavailable([&] {
       response = call_current_endpoint(method, request, timeout);
       return response.status();
-    });
-    if (!status.ok()) return status;
+    }));
     return response;
   }
 
   // Sends `request` at most once. A lost connection does not tell whether a request was applied, so
-  // the leader is found beforehand, with a read-only call.
+  // the leader is found beforehand.
   template <class Request, class Response>
   absl::StatusOr<Response> call_once(const rpc::Method<Request, Response>& method,
                                      const Request& request) {
-    if (const auto hosts = list_hosts(); !hosts.ok()) return hosts.status();
+    REMORA_RETURN_IF_ERROR(find_leader());
     absl::StatusOr<Response> response = call_current_endpoint(method, request, kCallTimeout);
     if (!response.ok()) return annotate_unknown_outcome(response.status());
     return response;
   }
 
+  // Selects the leader's endpoint with a read-only call.
+  absl::Status find_leader();
   // Lists all hosts if `host` is empty.
-  absl::StatusOr<proto::ListHostsResponse> list_hosts(const std::string& host = "");
+  absl::StatusOr<proto::ListHostsResponse> list_hosts(const std::string& host);
+  // Fails with kNotFound if `host` has never registered.
+  absl::StatusOr<proto::HostStatus> get_host_status(const std::string& host);
 
  private:
   struct Endpoint {
