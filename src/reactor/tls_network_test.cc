@@ -217,6 +217,9 @@ TEST_F(NetworkTest, RejectsOverlongUnixPath) {
 }
 
 TEST_F(NetworkTest, ListenerSurvivesDescriptorExhaustion) {
+  if (__has_feature(undefined_behavior_sanitizer)) {
+    GTEST_SKIP() << "the vptr check opens a pipe, and reports an error if it cannot";
+  }
   listener = network->listen_unix(socket_path, make_acceptor()).value();
   const FileDescriptor socket = connect_unix_socket(socket_path);
   rlimit limit{};
