@@ -16,6 +16,9 @@ A program that links the etcd client and returns from `main` at once, median of 
 | **Static** | 11 | 7.2, 6.2 |
 | `/bin/true`, for comparison | | 1.4, 1.0 |
 
+The whole `remora` binary needs 15.4 ms for `--version` with RocksDB shared, and 11.8 ms with RocksDB
+static. `--gc-sections` and packed relocations changed nothing further.
+
 OpenSSL stays shared, so that it receives security updates. gRPC is initialised by the first client,
 so a CLI command that needs none starts no gRPC thread.
 
@@ -49,6 +52,11 @@ A watch resumes at the last delivered revision, not the next one, and drops the 
 accepts a watch that starts exactly at the compaction revision, although compaction removes that
 revision's deletions; with the overlap, that case fails as compacted and causes a new snapshot. So
 does a server whose revision is lower than the delivered one, as after a restore from a backup.
+
+On a real cluster, connections closed every few seconds. The first guess was etcd's limit on pings.
+The server's HTTP/2 trace showed `RST_STREAM` for a stream without headers, answered by
+`GOAWAY PROTOCOL_ERROR`: gRPC sends that for a call cancelled just as it starts, which happened when
+a watch was destroyed right after its snapshot. A cancellation now waits until the headers are sent.
 
 ## Access control
 

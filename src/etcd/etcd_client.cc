@@ -39,7 +39,16 @@ EtcdClient::~EtcdClient() {
 
 void EtcdClient::cancel_call(CallId id) {
   const auto position = pending_calls_.find(id);
-  if (position != pending_calls_.end()) position->second.context.TryCancel();
+  if (position != pending_calls_.end())
+    set_cancellation_flag(position->second, &PendingCall::is_cancel_requested);
+}
+
+// For a call that is cancelled before its headers are sent, gRPC resets a stream that etcd has not
+// seen. etcd then closes the connection, which fails every other call.
+void EtcdClient::set_cancellation_flag(PendingCall& pending, bool PendingCall::* flag) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(pending.*flag, true)) return;
+  if (pending.is_cancel_requested && pending.has_sent_headers) pending.context.TryCancel();
 }
 
 EtcdClient::CallId EtcdClient::submit_call(std::unique_ptr<GrpcCall> call, Duration timeout) {
@@ -125,6 +134,7 @@ void EtcdClient::advance_call(PendingCall& pending, bool is_ok) {
     start_when_connected(pending);
     return;
   }
+  set_cancellation_flag(pending, &PendingCall::has_sent_headers);
   const size_t index = *pending.endpoint_index;
   const grpc::Status* result = pending.call->advance(is_ok, &pending);
   if (result == nullptr) return;

@@ -68,9 +68,13 @@ class EtcdClient {
     std::optional<size_t> endpoint_index;  // Set when the call starts.
     grpc::ClientContext context;
     std::unique_ptr<GrpcCall> call;
+    // Guarded by mutex_. The call is cancelled once both are set.
+    bool is_cancel_requested = false;
+    bool has_sent_headers = false;
   };
 
   CallId submit_call(std::unique_ptr<GrpcCall> call, Duration timeout);
+  void set_cancellation_flag(PendingCall& pending, bool PendingCall::* flag);
   void wake_queue_thread();  // Requires mutex_.
 
   // These run on the queue's thread.

@@ -110,8 +110,8 @@ class EtcdStore final : public KeyValueStore {
                         ? absl::OkStatus()
                         : absl::NotFoundError(fmt::format("lease {} has expired", lease));
         },
-        lifetime_.guard([result, done = std::move(done)](const absl::Status& status) mutable {
-          done(status.ok() ? *result : status);
+        lifetime_.guard([result, done = std::move(done)](absl::Status status) mutable {
+          done(status.ok() ? *result : std::move(status));
         }));
   }
 

@@ -159,6 +159,16 @@ TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfRevisionMovesBackward) {
   EXPECT_TRUE(prefix.values.empty());
 }
 
+TEST_F(EtcdStoreTest, ShortLivedWatchesDoNotDisturbOtherCalls) {
+  for (int index = 0; index < 300; ++index) {
+    auto watch = client.get_store().watch("p/", [&](const WatchUpdate&) { reactor->stop(); });
+    reactor->run();
+    if (index % 2 == 1) run_for(*reactor, index * 1us);
+    watch.reset();
+    ASSERT_EQ(client.read("a").status(), absl::OkStatus());
+  }
+}
+
 TEST_F(EtcdStoreTest, CallTimesOutWhileEtcdIsPaused) {
   cluster.signal_member(0, SIGSTOP);
   run_for(*reactor, 100ms);

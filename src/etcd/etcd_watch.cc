@@ -78,7 +78,7 @@ void EtcdWatch::open_stream() {
   stream_id_ = client_->call_streaming(
       &etcdserverpb::Watch::Stub::PrepareAsyncWatch, std::move(request), /*timeout=*/0s,
       attempt_lifetime_.guard(std::bind_front(&EtcdWatch::handle_response, this)),
-      attempt_lifetime_.guard(std::bind_front(&EtcdWatch::schedule_retry, this)));
+      attempt_lifetime_.guard([this](absl::Status status) { schedule_retry(status); }));
 }
 
 void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
