@@ -46,7 +46,7 @@ Host& Cluster::get_host(const std::string& name) {
 }
 
 Guest* Cluster::find_guest(const MonitoredVolume& volume) {
-  if (!volume.has_guest()) return nullptr;
+  if (!volume.has_guest() || volume.record.opened_epoch() != volume.record.epoch()) return nullptr;
   const auto& guests = get_host(volume.record.attachment().host()).get_guests();
   const auto entry = guests.find(AttachmentId(volume.record.attachment().id()));
   return entry == guests.end() ? nullptr : entry->second;

@@ -35,7 +35,7 @@ struct Cluster {
   explicit Cluster(uint64_t seed);
 
   Host& get_host(const std::string& name);
-  // Returns null unless the volume's recorded attachment has an export.
+  // Returns null unless the volume's recorded attachment is open and has an export.
   Guest* find_guest(const MonitoredVolume& volume);
   // Makes every guest issue requests within `max_delay`, so that they overlap a fault or command.
   void schedule_bursts(Duration max_delay);

@@ -153,8 +153,8 @@ bool FaultInjector::inject_process_fault(Fault fault, Host& host) {
 // Whatever caused a crash, the host restarts later. Without power it answers nothing.
 void FaultInjector::handle_host_crash(Host& host, CrashKind kind) {
   spdlog::info("{} crashes", host.get_name());
-  if (kind == CrashKind::kPowerLoss) environment_.fabric.isolate_process(host.get_name());
   if (host.is_lost()) return;
+  if (kind == CrashKind::kPowerLoss) environment_.fabric.isolate_process(host.get_name());
   schedule_recovery([this, &host, kind] {
     spdlog::info("{} recovers from a crash", host.get_name());
     if (kind == CrashKind::kPowerLoss) environment_.fabric.reconnect_process(host.get_name());

@@ -82,14 +82,17 @@ SectorRange Guest::draw_range(RequestKind kind) {
   SectorRange bounds = random.draw_element(windows);
   uint64_t max_sector_count = exporter_.workload_.max_sector_count;
   const bool has_data = kind == RequestKind::kRead || kind == RequestKind::kWrite;
-  if (!has_data && random.draw_boolean(0.2)) {
+  // A partial block of zeros is stored as data, so a range outside the windows is aligned.
+  const bool is_wide = !has_data && random.draw_boolean(0.2);
+  if (is_wide) {
     bounds = {0, device_.get_size_bytes() / kSectorBytes};
     max_sector_count = bounds.end;
   }
   const uint64_t count =
       random.draw_log_uniform(1, std::min(max_sector_count, bounds.end - bounds.begin));
   const uint64_t begin = random.draw_integer(bounds.begin, bounds.end - count);
-  if (random.draw_boolean(exporter_.workload_.unaligned_probability)) return {begin, begin + count};
+  if (!is_wide && random.draw_boolean(exporter_.workload_.unaligned_probability))
+    return {begin, begin + count};
   const uint64_t end = divide_rounding_up(begin + count, kSectorsPerBlock) * kSectorsPerBlock;
   return {std::max(bounds.begin, begin - begin % kSectorsPerBlock), std::min(bounds.end, end)};
 }
@@ -154,7 +157,7 @@ void Guest::finish_request(Tick start, IoError error, std::span<const Allocation
 absl::StatusOr<std::unique_ptr<Export>> GuestExporter::create_export(const std::string& volume_name,
                                                                      AttachmentId attachment_id,
                                                                      BlockDevice& device) {
-  return std::make_unique<Guest>(*this, *monitor_.find_volume(volume_name), attachment_id, device);
+  return std::make_unique<Guest>(*this, monitor_.get_volume(volume_name), attachment_id, device);
 }
 
 }  // namespace remora::sim

@@ -37,7 +37,7 @@ Host::~Host() { process_.crash(); }
 
 void Host::start_daemon() {
   if (store_ != nullptr || is_lost_) return;
-  spdlog::info("{} starts", get_name());
+  spdlog::info("{} starts in {}", get_name(), domain_);
   process_.restart();
   StoreOptions options = parameters_.store;
   options.host_name = get_name();
@@ -97,6 +97,7 @@ void Host::stop_daemon() {
 
 void Host::lose_host() {
   is_lost_ = true;
+  environment_.fabric.isolate_process(get_name());
   process_.crash(CrashKind::kPowerLoss);
 }
 

@@ -48,6 +48,7 @@ class Host {
   void set_failure_probability(double probability);
   // From now on the store may lose durable data or its id.
   void mark_storage_damaged() { is_storage_damaged_ = true; }
+  bool is_storage_damaged() const { return is_storage_damaged_; }
   StorageSnapshot take_snapshot();
   // The daemon is stopped.
   void restore_snapshot(StorageSnapshot snapshot);

@@ -172,10 +172,12 @@ void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
   request.set_is_forced(is_forced);
   volume.ownership.observe_command(is_forced ? OwnershipCommand::kForcedDetach
                                              : OwnershipCommand::kDetach);
-  const AttachmentId id(volume.has_guest() ? volume.record.attachment().id() : 0);
-  call_leader(rpc::kDetachVolume, request, [&volume, id](const proto::Empty& /*response*/) {
-    if (id != AttachmentId()) volume.ownership.confirm_detach(id);
-  });
+  const AttachmentId id(volume.record.attachment().id());
+  const bool is_open = volume.has_guest() && volume.ownership.can_read(id);
+  call_leader(rpc::kDetachVolume, request,
+              [&volume, id, is_open](const proto::Empty& /*response*/) {
+                if (is_open) volume.ownership.confirm_detach(id);
+              });
 }
 
 void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,

@@ -119,19 +119,16 @@ class Simulation {
     }
   }
 
-  // With two members missing, a seal cannot tell a restarted third one from a rolled-back one. It
-  // waits until the missing stores are known to be lost, which takes their hosts' return.
+  // With two members lost or damaged, a seal cannot tell a restarted third one from a rolled-back
+  // one. It waits until the missing stores are known to be lost, which takes their hosts' return.
   void replace_lost_hosts_if_blocked() {
-    const auto is_missing = [this](const proto::Member& member) {
-      Host& host = cluster_.get_host(member.host());
-      const Store* store = host.get_store();
-      return host.is_lost() ||
-             (store != nullptr && store->get_watermark().store_id != StoreId(member.store_id()));
+    const auto is_damaged = [this](const proto::Member& member) {
+      return cluster_.get_host(member.host()).is_storage_damaged();
     };
     const bool is_blocked = std::ranges::any_of(
         cluster_.monitor.list_live_volumes(), [&](const MonitoredVolume* volume) {
           return volume->record.opened_epoch() < volume->record.epoch() &&
-                 std::ranges::count_if(volume->record.members(), is_missing) == kCopyCount - 1;
+                 std::ranges::count_if(volume->record.members(), is_damaged) >= kCopyCount - 1;
         });
     blocked_duration_ = is_blocked ? blocked_duration_ + kPollInterval : 0s;
     if (blocked_duration_ < kHostReplacementDelay) return;

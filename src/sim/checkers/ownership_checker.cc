@@ -11,8 +11,15 @@ void OwnershipChecker::observe_command(OwnershipCommand command, const std::stri
 }
 
 void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous) {
-  for (const uint64_t id : {record_.attachment().id(), record_.successor().attachment().id()}) {
-    if (id != 0) attachments_.try_emplace(AttachmentId(id), AttachmentState{attachments_.size()});
+  const auto add_attachment = [this](const proto::Attachment& attachment) -> AttachmentState& {
+    return attachments_
+        .try_emplace(AttachmentId(attachment.id()), AttachmentState{attachments_.size()})
+        .first->second;
+  };
+  if (record_.has_successor()) add_attachment(record_.successor().attachment());
+  // Nobody knows the URI of a new attachment before its first epoch opens.
+  if (record_.has_attachment() && record_.opened_epoch() == record_.epoch()) {
+    add_attachment(record_.attachment()).can_write = true;
   }
   if (record_.attachment().id() == previous.attachment().id()) return;
   if (!is_change_allowed(previous)) {
@@ -20,10 +27,8 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous)
         "attachment changed without a command: volume={} from={:016x} to={:016x}", record_.name(),
         previous.attachment().id(), record_.attachment().id());
   }
-  if (record_.has_attachment()) allow_writes(AttachmentId(record_.attachment().id()));
-  if (previous.has_attachment()) {
-    attachments_.at(AttachmentId(previous.attachment().id())).was_superseded = true;
-  }
+  const auto superseded = attachments_.find(AttachmentId(previous.attachment().id()));
+  if (superseded != attachments_.end()) superseded->second.was_superseded = true;
 }
 
 bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) const {
@@ -55,8 +60,8 @@ void OwnershipChecker::confirm_owner(AttachmentId id) {
 }
 
 void OwnershipChecker::confirm_detach(AttachmentId id) {
-  if (!has_command(kAbort))
-    min_writer_rank_ = std::max(min_writer_rank_, attachments_.at(id).rank + 1);
+  if (has_command(kAbort)) return;
+  min_writer_rank_ = std::max(min_writer_rank_, attachments_.at(id).rank + 1);
 }
 
 bool OwnershipChecker::is_fenced(AttachmentId id, bool is_write) const {

@@ -40,8 +40,8 @@ class OwnershipChecker {
   // A detach command, issued while the record named `id`, has succeeded.
   void confirm_detach(AttachmentId id);
 
-  // A guest reads once the record has named its attachment, and writes once it is the owner's or
-  // allow_writes() was called.
+  // A guest reads once its attachment is the successor or has opened an epoch. It writes once that
+  // has opened an epoch or allow_writes() was called.
   bool can_read(AttachmentId id) const { return attachments_.contains(id); }
   bool can_write(AttachmentId id) const { return attachments_.at(id).can_write; }
   void allow_writes(AttachmentId id) { attachments_.at(id).can_write = true; }

@@ -35,13 +35,6 @@ VolumeMonitor::VolumeMonitor(Environment& environment)
         }
       })) {}
 
-MonitoredVolume* VolumeMonitor::find_volume(std::string_view name) {
-  for (const auto& [id, volume] : volumes_) {
-    if (volume->record.name() == name) return volume.get();
-  }
-  return nullptr;
-}
-
 std::vector<MonitoredVolume*> VolumeMonitor::list_live_volumes() {
   std::vector<MonitoredVolume*> volumes;
   for (const auto& [id, volume] : volumes_) {
@@ -68,6 +61,7 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
     spdlog::info("record of {}: {}", next.name(), describe_record(next));
   }
   if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
+  if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
   const proto::VolumeRecord previous = std::exchange(volume->record, std::move(next));
   count_transition(previous, volume->record);
   volume->ownership.handle_record_change(previous);

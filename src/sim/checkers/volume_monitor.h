@@ -42,7 +42,8 @@ class VolumeMonitor {
 
   // The volume must have existed.
   MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }
-  MonitoredVolume* find_volume(std::string_view name);
+  // Returns the newest volume of that name.
+  MonitoredVolume& get_volume(const std::string& name) { return *volumes_by_name_.at(name); }
   std::vector<MonitoredVolume*> list_live_volumes();
 
  private:
@@ -52,6 +53,7 @@ class VolumeMonitor {
   Environment& environment_;
   uint64_t observer_id_;
   std::map<VolumeId, std::unique_ptr<MonitoredVolume>> volumes_;
+  std::map<std::string, MonitoredVolume*> volumes_by_name_;
   ChangeCallback on_change_;
 };
 
