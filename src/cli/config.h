@@ -16,6 +16,8 @@ namespace remora::cli {
 
 // The file in a cluster directory that clients read.
 inline constexpr const char* kClientConfigName = "client.toml";
+// The store's disk, in a host's data directory. The daemon holds an flock() on it.
+inline constexpr const char* kStoreLogName = "log";
 // The name in the placement service's certificate.
 inline constexpr const char* kPlacementName = "placement";
 

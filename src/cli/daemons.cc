@@ -100,7 +100,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   const auto exporter =
       create_nbd_exporter(reactor, daemon->get_network(), config.socket_directory);
   REMORA_ASSIGN_OR_RETURN(const auto disk,
-                          open_disk(reactor, config.data_directory + "/log",
+                          open_disk(reactor, config.data_directory + "/" + kStoreLogName,
                                     config.capacity_bytes / kBlockBytes * kBlockBytes));
 
   std::unique_ptr<Store> store;

@@ -190,6 +190,9 @@ CommandResult wipe_hosts(const fs::path& directory, const DevArguments& argument
       return absl::InvalidArgumentError(name + " is not a host; only a host's data can be wiped");
     }
     REMORA_RETURN_IF_ERROR(check_process_is_stopped(cluster, name, "kill " + name));
+    // Detects a daemon that was started directly, with `remora node`.
+    REMORA_RETURN_IF_ERROR(
+        check_file_is_unlocked(cluster.get_data_directory(name) / kStoreLogName));
   }
   std::string text;
   for (const std::string& name : names) {

@@ -53,6 +53,14 @@ absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path) {
   return file;
 }
 
+absl::Status check_file_is_unlocked(const std::filesystem::path& path) {
+  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
+  if (absl::IsNotFound(file.status())) return absl::OkStatus();
+  REMORA_RETURN_IF_ERROR(file.status());
+  if (flock(file->get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(path.string() + " is locked by a running process");
+}
+
 absl::Status create_private_directory(const std::filesystem::path& path) {
   struct stat attributes{};
   if ((mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
