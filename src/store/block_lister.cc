@@ -32,22 +32,16 @@ void add_chunk(ListingPlan& plan, ChunkIndex chunk, const ChunkSummary& summary)
 
 // Selects the chunks to list, and shortens the range to them if they are too many.
 void select_chunks(const BlockMap& map, ListingPlan& plan) {
-  const ChunkIndex first_chunk = get_chunk(plan.first_block);
   const ChunkIndex end_chunk = get_chunk(plan.end_block - 1) + 1;
-  const auto intervals = map.get_written_chunks().intervals();
   uint64_t summary_count = 0;
-  for (auto interval =
-           std::ranges::upper_bound(intervals, first_chunk, {}, &ChunkSet::Interval::end);
-       interval != intervals.end() && interval->begin < end_chunk; ++interval) {
-    for (ChunkIndex chunk = std::max(interval->begin, first_chunk);
-         chunk < std::min(interval->end, end_chunk); ++chunk) {
-      if (++summary_count + (plan.page_blocks.size() * kBlocksPerPage) > kMaxCost) {
-        plan.end_block = get_first_block(chunk);
-        return;
-      }
-      const ChunkSummary& summary = map.get_summary(chunk);
-      if (summary.max_version >= plan.min_version) add_chunk(plan, chunk, summary);
+  for (ChunkIndex chunk = map.find_written_chunk(get_chunk(plan.first_block)); chunk < end_chunk;
+       chunk = map.find_written_chunk(chunk + 1)) {
+    if (++summary_count + (plan.page_blocks.size() * kBlocksPerPage) > kMaxCost) {
+      plan.end_block = get_first_block(chunk);
+      return;
     }
+    const ChunkSummary& summary = map.get_summary(chunk);
+    if (summary.max_version >= plan.min_version) add_chunk(plan, chunk, summary);
   }
 }
 

@@ -32,7 +32,7 @@ BlockMap::BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_re
       frozen_(std::make_unique<MapDelta>(memory)) {}
 
 void BlockMap::load_group(GroupIndex index, const ChunkGroup& group) {
-  ChunkIndex chunk(index * kChunksPerGroup);
+  ChunkIndex chunk = get_first_chunk(index);
   for (const ChunkSummary& summary : group) {
     if (summary.max_version != Sequence()) raise_max_version(chunk, summary.max_version) = summary;
     ++chunk;
@@ -67,23 +67,43 @@ uint64_t BlockMap::zero_blocks(BlockIndex first_block, BlockIndex end_block, Seq
   return change_count;
 }
 
-void BlockMap::drop_chunks(const ChunkSet& chunks) {
+void BlockMap::drop_chunk(ChunkIndex chunk) {
   ++drop_count_;
-  for (const auto& [begin, end] : chunks.intervals()) {
-    active_->blocks.erase(active_->blocks.lower_bound(get_first_block(begin)),
-                          active_->blocks.lower_bound(get_first_block(end)));
-    for (ChunkIndex chunk = begin; chunk < end; ++chunk) {
-      get_mutable_summary(chunk) = {};
-      active_->chunks[chunk] = {.is_dropped = true};
+  active_->blocks.erase(active_->blocks.lower_bound(get_first_block(chunk)),
+                        active_->blocks.lower_bound(get_first_block(chunk + 1)));
+  active_->chunks[chunk] = {.is_dropped = true};
+  Group& group = *groups_.at(get_group(chunk));
+  group.summaries.at(get_group_offset(chunk)) = {};
+  group.written_mask &= ~(1ULL << get_group_offset(chunk));
+  if (group.written_mask == 0) groups_.erase(get_group(chunk));
+}
+
+ChunkIndex BlockMap::find_written_chunk(ChunkIndex from) const {
+  for (auto group = groups_.lower_bound(get_group(from)); group != groups_.end(); ++group) {
+    const ChunkIndex first = std::max(from, get_first_chunk(group->first));
+    const uint64_t mask = group->second->written_mask >> get_group_offset(first);
+    if (mask != 0) return first + std::countr_zero(mask);
+  }
+  return kNoChunk;
+}
+
+ChunkSet BlockMap::get_written_chunks() const {
+  ChunkSet chunks;
+  for (const auto& [index, group] : groups_) {
+    for (uint64_t mask = group->written_mask; mask != 0;) {
+      const unsigned offset = std::countr_zero(mask);
+      const ChunkIndex first = get_first_chunk(index) + offset;
+      chunks.add(first, first + std::countr_one(mask >> offset));
+      mask &= mask + (1ULL << offset);  // Clears the lowest run of ones.
     }
   }
-  written_chunks_.remove(chunks);
+  return chunks;
 }
 
 const ChunkSummary& BlockMap::get_summary(ChunkIndex chunk) const {
   const auto group = groups_.find(get_group(chunk));
   return group == groups_.end() ? kEmptySummary
-                                : group->second->at(chunk.value() % kChunksPerGroup);
+                                : group->second->summaries.at(get_group_offset(chunk));
 }
 
 std::vector<PageIndex> BlockMap::find_pages_to_load(std::span<const BlockIndex> blocks) const {
@@ -139,15 +159,11 @@ uint64_t BlockMap::retire_frozen_delta(uint64_t max_count) {
   return count + chunk_count;
 }
 
-ChunkSummary& BlockMap::get_mutable_summary(ChunkIndex chunk) {
-  std::unique_ptr<ChunkGroup>& group = groups_[get_group(chunk)];
-  if (group == nullptr) group = std::make_unique<ChunkGroup>();
-  return group->at(chunk.value() % kChunksPerGroup);
-}
-
 ChunkSummary& BlockMap::raise_max_version(ChunkIndex chunk, Sequence version) {
-  ChunkSummary& summary = get_mutable_summary(chunk);
-  if (summary.max_version == Sequence()) written_chunks_.add(chunk, chunk + 1);
+  std::unique_ptr<Group>& group = groups_[get_group(chunk)];
+  if (group == nullptr) group = std::make_unique<Group>();
+  group->written_mask |= 1ULL << get_group_offset(chunk);
+  ChunkSummary& summary = group->summaries.at(get_group_offset(chunk));
   summary.max_version = std::max(summary.max_version, version);
   return summary;
 }
@@ -165,7 +181,7 @@ const Page& BlockMap::get_checkpointed_page(PageIndex index) const {
 
 void BlockMap::retire_block(BlockIndex block, const BlockEntry& entry) {
   const PageIndex index = get_page(block);
-  uint32_t& page_mask = get_mutable_summary(get_chunk(block)).page_mask;
+  uint32_t& page_mask = raise_max_version(get_chunk(block), entry.version).page_mask;
   // A page that was empty is known without a load, which keeps new volumes cached.
   Page* page = (page_mask & get_page_bit(index)) == 0
                    ? &cache_.insert_empty_page(replica_key_, index)

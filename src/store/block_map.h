@@ -22,12 +22,14 @@ class BlockMap {
   void put_block(BlockIndex block, const BlockEntry& entry);
   // Returns the number of changes that it added to the delta.
   uint64_t zero_blocks(BlockIndex first_block, BlockIndex end_block, Sequence version);
-  // Forgets every version in the chunks.
-  void drop_chunks(const ChunkSet& chunks);
+  // Forgets every version in a written chunk.
+  void drop_chunk(ChunkIndex chunk);
 
-  const ChunkSet& get_written_chunks() const { return written_chunks_; }
+  // Returns the lowest chunk at or above `from` that has any version, or kNoChunk.
+  ChunkIndex find_written_chunk(ChunkIndex from) const;
+  ChunkSet get_written_chunks() const;
   const ChunkSummary& get_summary(ChunkIndex chunk) const;
-  // Counts calls of drop_chunks(), the only way in which a version can fall.
+  // Counts calls of drop_chunk(), the only way in which a version can fall.
   uint64_t get_drop_count() const { return drop_count_; }
 
   // Returns nothing if lookups of `blocks` can proceed. Otherwise returns every page that they
@@ -44,7 +46,11 @@ class BlockMap {
   uint64_t retire_frozen_delta(uint64_t max_count);
 
  private:
-  ChunkSummary& get_mutable_summary(ChunkIndex chunk);
+  struct Group {
+    uint64_t written_mask = 0;  // Never zero.
+    ChunkGroup summaries;
+  };
+
   ChunkSummary& raise_max_version(ChunkIndex chunk, Sequence version);
   bool has_page(PageIndex index) const;
   const Page& get_checkpointed_page(PageIndex index) const;
@@ -55,8 +61,7 @@ class BlockMap {
   std::unique_ptr<MapDelta> active_;
   std::unique_ptr<MapDelta> frozen_;
   // A cached page is valid only while its bit of `page_mask` is set.
-  absl::btree_map<GroupIndex, std::unique_ptr<ChunkGroup>> groups_;
-  ChunkSet written_chunks_;
+  absl::btree_map<GroupIndex, std::unique_ptr<Group>> groups_;
   uint64_t drop_count_ = 0;
 };
 

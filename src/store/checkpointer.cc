@@ -5,8 +5,8 @@
 namespace remora::store {
 namespace {
 
-constexpr uint64_t kSliceSize = 128;
-constexpr Duration kSlicePause = 50us;
+constexpr uint64_t kSliceSize = 48;
+constexpr Duration kSlicePause = 20us;
 
 }  // namespace
 
@@ -68,7 +68,8 @@ Disk::Completion Checkpointer::continue_with(void (Checkpointer::*step)()) {
     if (error == IoError::kNone) {
       (this->*step)();
     } else {
-      finish_checkpoint();
+      complete_waiters();
+      trigger_.resume();
     }
   };
 }
@@ -123,6 +124,7 @@ void Checkpointer::confirm_checkpoint() {
 }
 
 void Checkpointer::retire_deltas() {
+  complete_waiters();
   uint64_t remaining_count = kSliceSize;
   for (; !job_.replicas.empty(); job_.replicas.pop_back()) {
     const FrozenReplica& replica = job_.replicas.back();
@@ -145,20 +147,19 @@ void Checkpointer::update_segments() {
     } else if (!segments_.settle_next_segment()) {
       segments_.finish_checkpoint();
       on_finished_();
-      finish_checkpoint();
+      trigger_.resume();
       return;
     }
   }
   slice_timer_.start(kSlicePause, [this] { update_segments(); });
 }
 
-void Checkpointer::finish_checkpoint() {
+void Checkpointer::complete_waiters() {
   // A waiter may destroy the store.
   for (StatusCallback& done : std::exchange(waiters_, {})) {
     device_.defer(
         [done = std::move(done), status = device_.get_health()]() mutable { done(status); });
   }
-  trigger_.resume();
 }
 
 }  // namespace remora::store

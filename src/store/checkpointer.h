@@ -21,7 +21,7 @@ class Checkpointer {
   proto::StoreCheckpoint& get_next_checkpoint() { return next_; }
   const proto::StoreCheckpoint& get_durable_checkpoint() const { return durable_; }
 
-  // `done` runs when a checkpoint that starts after this call has finished.
+  // `done` runs when a checkpoint that starts after this call is durable.
   void request_checkpoint(StatusCallback done);
   // Called by the trigger.
   void start_checkpoint();
@@ -45,6 +45,7 @@ class Checkpointer {
   // Returns a completion that calls `step`, or abandons the checkpoint after an error.
   Disk::Completion continue_with(void (Checkpointer::*step)());
   void write_superblock(uint64_t min_checkpoint, void (Checkpointer::*step)());
+  void complete_waiters();
   // The steps, in order.
   void sync_data();
   void announce_checkpoint();
@@ -52,7 +53,6 @@ class Checkpointer {
   void confirm_checkpoint();
   void retire_deltas();
   void update_segments();
-  void finish_checkpoint();
 
   Device& device_;
   Geometry geometry_;

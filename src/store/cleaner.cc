@@ -36,11 +36,11 @@ Cleaner::Urgency Cleaner::get_urgency() const {
   const uint64_t garbage_blocks = segments_.get_garbage_blocks();
   const uint64_t live_blocks = segments_.get_live_blocks();
   const uint64_t interval_blocks = geometry_.checkpoint_interval_blocks;
-  if (segments_.is_free_space_below(2, expected_count) ||
+  if (segments_.is_free_space_below(SpaceLevel::kUrgentCleaning, expected_count) ||
       garbage_blocks > live_blocks + interval_blocks) {
     return Urgency::kUrgent;
   }
-  if (segments_.is_free_space_below(4, expected_count) ||
+  if (segments_.is_free_space_below(SpaceLevel::kBackgroundCleaning, expected_count) ||
       garbage_blocks > (live_blocks * 3 / 4) + (2 * geometry_.segment_blocks)) {
     return Urgency::kBackground;
   }
@@ -58,7 +58,7 @@ void Cleaner::start_relocators() {
     const Urgency urgency = get_urgency();
     const std::optional<SegmentIndex> victim = segments_.find_victim();
     // Each relocator may need a segment before a checkpoint frees its victim.
-    const bool has_space = segments_.get_free_count() > kLogReserveSegments + busy_count_ + 1;
+    const bool has_space = segments_.get_free_count() > kLogReserveSegments + (2 * busy_count_);
     if (!victim || !has_space || urgency == Urgency::kNone ||
         (urgency == Urgency::kBackground && busy_count_ > 0)) {
       return;
@@ -73,7 +73,9 @@ void Cleaner::handle_cleaned_segment() {
   --busy_count_;
   cleaned_generations_.push_back(segments_.get_generation());
   trigger_.note_reclaimable_space();
-  if (segments_.is_free_space_below(1)) trigger_.request_checkpoint();
+  if (segments_.is_free_space_below(SpaceLevel::kContinuousCheckpoints)) {
+    trigger_.request_checkpoint();
+  }
   schedule_cleaning();
 }
 

@@ -39,6 +39,15 @@ StatusCallback Device::wrap_map_completion(Disk::Completion done) {
   });
 }
 
+void Device::count_read_result(IoError error) {
+  constexpr int kMaxConsecutiveFailures = 16;
+  consecutive_read_failures_ = error == IoError::kNone ? 0 : consecutive_read_failures_ + 1;
+  if (consecutive_read_failures_ == kMaxConsecutiveFailures) {
+    record_status(absl::UnavailableError(
+        fmt::format("{} consecutive reads of the data file failed", kMaxConsecutiveFailures)));
+  }
+}
+
 bool Device::reject_if_failed(Disk::Completion& done) {
   if (!is_failed()) return false;
   defer([done = std::move(done)]() mutable { done(IoError::kDeviceFailed); });

@@ -28,10 +28,14 @@ class Device {
     loop_.defer(lifetime_.guard(std::move(function)));
   }
 
-  // A failed read, which may be a bad sector, leaves the device in service.
+  // A failed read may be one bad sector. Only many in a row take the device out of service.
   template <class Function>
   void read(Address address, Buffer buffer, Function done) {
-    disk_.read(address.value() * kBlockBytes, std::move(buffer), lifetime_.guard(std::move(done)));
+    disk_.read(address.value() * kBlockBytes, std::move(buffer),
+               lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+                 count_read_result(error);
+                 done(error);
+               }));
   }
 
   template <class Function>
@@ -60,11 +64,13 @@ class Device {
   }
   StatusCallback wrap_map_completion(Disk::Completion done);
   bool reject_if_failed(Disk::Completion& done);
+  void count_read_result(IoError error);
 
   EventLoop& loop_;
   Disk& disk_;
   MapDatabase& database_;
   absl::Status health_;
+  int consecutive_read_failures_ = 0;
   Callback<void()> failure_listener_;
   Lifetime lifetime_;
 };

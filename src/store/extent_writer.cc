@@ -67,8 +67,9 @@ void ExtentWriter::close_segments_if_space_is_low() {
   }
 }
 
-// Above the level at which the cleaner keeps a full store, so that the mode does not alternate.
-bool ExtentWriter::is_space_low() const { return segments_.is_free_space_below(5); }
+bool ExtentWriter::is_space_low() const {
+  return segments_.is_free_space_below(SpaceLevel::kSharedExtentSegment);
+}
 
 ExtentWriter::Extent ExtentWriter::allocate_extent(ReplicaKey stream, uint64_t max_block_count) {
   Extent& remainder = open_extents_[stream];

@@ -16,6 +16,7 @@ void LiveBlockScan::start(SegmentIndex segment, Duration pause, Callback<void()>
   done_ = std::move(done);
   next_reference_ = 0;
   next_offset_ = 0;
+  retry_end_offset_ = 0;
   blocks_by_offset_.assign(geometry_.segment_blocks, nullptr);
   device_.read_map(
       [this, segment](MapReader& reader) {
@@ -73,11 +74,16 @@ void LiveBlockScan::read_window() {
     std::exchange(done_, {})();
     return;
   }
-  next_offset_ = std::min(first_offset + kMaxWindowBlocks, geometry_.segment_blocks);
+  const uint64_t max_blocks = first_offset < retry_end_offset_ ? 1 : kMaxWindowBlocks;
+  next_offset_ = std::min(first_offset + max_blocks, geometry_.segment_blocks);
   while (blocks_by_offset_[next_offset_ - 1] == nullptr) --next_offset_;
   windows_.emplace_back((next_offset_ - first_offset) * kBlockBytes);
   device_.read(first_address_ + first_offset, windows_.back(), [this, first_offset](IoError error) {
-    verify_window(first_offset, windows_.back().bytes(), error);
+    if (error != IoError::kNone && first_offset >= retry_end_offset_) {
+      retry_end_offset_ = std::exchange(next_offset_, first_offset);
+    } else {
+      verify_window(first_offset, windows_.back().bytes(), error);
+    }
     timer_.start(pause_, [this] { read_window(); });
   });
 }

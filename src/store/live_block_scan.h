@@ -43,6 +43,7 @@ class LiveBlockScan {
   std::vector<LiveBlock> blocks_;
   std::vector<LiveBlock*> blocks_by_offset_;  // Null where the segment has garbage.
   uint64_t next_offset_ = 0;
+  uint64_t retry_end_offset_ = 0;  // Blocks below it are read singly, because their window failed.
   std::vector<Buffer> windows_;
 };
 

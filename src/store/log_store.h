@@ -12,8 +12,9 @@
 namespace remora {
 
 // Recovers the store on `disk` and `database`, or formats them if they are empty, damaged or do not
-// belong together. The result may be used once `done` has received OK, and destroyed at any time,
-// which is equivalent to a crash. `loop` and `disk` must outlive it.
+// belong together. The result may be used once `done` has received OK, and destroyed at any time
+// outside the completions of its replicas, which is equivalent to a crash. `loop` and `disk` must
+// outlive it.
 //
 // Fails with kFailedPrecondition, and changes nothing, if the store belongs to another host, has
 // an unknown format version or is larger than `disk`.

@@ -5,8 +5,6 @@
 namespace remora::store {
 namespace {
 
-constexpr ChunkIndex kNoChunk(std::numeric_limits<uint64_t>::max());
-
 ChunkIndex find_changed_chunk(const MapDelta& delta, ChunkIndex from) {
   const auto block = delta.blocks.lower_bound(get_first_block(from));
   const auto chunk = delta.chunks.lower_bound(from);
@@ -20,7 +18,7 @@ absl::Status MapMerger::merge_delta(ReplicaKey replica_key, const MapDelta& delt
   for (ChunkIndex chunk = find_changed_chunk(delta, ChunkIndex()); chunk != kNoChunk;) {
     const GroupIndex group = get_group(chunk);
     if (absl::Status status = merge_group(replica_key, delta, group); !status.ok()) return status;
-    chunk = find_changed_chunk(delta, ChunkIndex((group + 1) * kChunksPerGroup));
+    chunk = find_changed_chunk(delta, get_first_chunk(group + 1));
   }
   return absl::OkStatus();
 }
@@ -32,7 +30,7 @@ absl::Status MapMerger::merge_group(ReplicaKey replica_key, const MapDelta& delt
   if (absl::Status status = read_row(reader_, key, message); !status.ok()) return status;
   absl::StatusOr<ChunkGroup> group = decode_group(key, message);
   if (!group.ok()) return group.status();
-  const ChunkIndex first_chunk(index * kChunksPerGroup);
+  const ChunkIndex first_chunk = get_first_chunk(index);
   for (ChunkIndex chunk = find_changed_chunk(delta, first_chunk);
        chunk < first_chunk + kChunksPerGroup; chunk = find_changed_chunk(delta, chunk + 1)) {
     absl::Status status = merge_chunk(replica_key, delta, chunk, group->at(chunk - first_chunk));

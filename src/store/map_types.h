@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <limits>
 #include <memory_resource>
 
 #include "store/geometry.h"
@@ -48,6 +49,12 @@ using GroupIndex = uint32_t;
 using ChunkGroup = std::array<ChunkSummary, kChunksPerGroup>;
 
 constexpr GroupIndex get_group(ChunkIndex chunk) { return chunk.value() / kChunksPerGroup; }
+constexpr uint64_t get_group_offset(ChunkIndex chunk) { return chunk.value() % kChunksPerGroup; }
+constexpr ChunkIndex get_first_chunk(GroupIndex group) {
+  return ChunkIndex(group * kChunksPerGroup);
+}
+
+inline constexpr ChunkIndex kNoChunk(std::numeric_limits<uint64_t>::max());
 
 template <class Key, class Value>
 using PooledBtreeMap =

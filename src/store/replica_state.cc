@@ -166,18 +166,13 @@ void ReplicaState::write_run(BlockIndex first_block, uint64_t block_count, Seque
 void ReplicaState::trim(Sequence through) {
   coverage_.remove_through(through);
   erase_tail_records([&](const RecordHeader& header) { return header.sequence <= through; });
-  ChunkSet chunks;
-  for (const auto& [begin, end] : map_.get_written_chunks().intervals()) {
-    for (ChunkIndex chunk = begin; chunk < end; ++chunk) {
-      if (map_.get_summary(chunk).max_version <= through) chunks.add(chunk, chunk + 1);
-    }
+  for (ChunkIndex chunk = map_.find_written_chunk(ChunkIndex()); chunk != kNoChunk;
+       chunk = map_.find_written_chunk(chunk + 1)) {
+    if (map_.get_summary(chunk).max_version > through) continue;
+    map_.drop_chunk(chunk);
+    clear_damage(get_first_block(chunk), get_first_block(chunk + 1), through);
+    context_.trigger.note_reclaimable_space();
   }
-  if (chunks.empty()) return;
-  map_.drop_chunks(chunks);
-  for (const auto& [begin, end] : chunks.intervals()) {
-    clear_damage(get_first_block(begin), get_first_block(end), through);
-  }
-  context_.trigger.note_reclaimable_space();
 }
 
 void ReplicaState::mark_deleted() {
@@ -189,17 +184,13 @@ void ReplicaState::mark_deleted() {
 }
 
 bool ReplicaState::purge_chunks() {
-  ChunkSet chunks;
-  uint64_t remaining_count = kMaxPurgedChunks;
-  for (const auto& [begin, end] : map_.get_written_chunks().intervals()) {
-    const uint64_t count = std::min(remaining_count, end - begin);
-    chunks.add(begin, begin + count);
-    remaining_count -= count;
-    if (remaining_count == 0) break;
-  }
-  map_.drop_chunks(chunks);
   is_modified_ = true;
-  return map_.get_written_chunks().empty();
+  for (uint64_t count = 0; count < kMaxPurgedChunks; ++count) {
+    const ChunkIndex chunk = map_.find_written_chunk(ChunkIndex());
+    if (chunk == kNoChunk) return true;
+    map_.drop_chunk(chunk);
+  }
+  return false;
 }
 
 void ReplicaState::mark_damaged(BlockIndex block, const BlockEntry& entry) {

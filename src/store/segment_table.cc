@@ -105,7 +105,8 @@ void SegmentTable::finish_checkpoint() {
   finished_generation_ = generation_ - 1;
 }
 
-bool SegmentTable::is_free_space_below(uint64_t interval_count, uint64_t expected_count) const {
+bool SegmentTable::is_free_space_below(SpaceLevel level, uint64_t expected_count) const {
+  const auto interval_count = static_cast<uint64_t>(level);
   return get_free_count() + expected_count <=
          kDataReserveSegments + (interval_count * geometry_.get_checkpoint_interval_segments());
 }

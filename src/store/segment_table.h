@@ -9,6 +9,16 @@
 
 namespace remora::store {
 
+// Amounts of free space at which behaviour changes, in checkpoint intervals above the reserve.
+// Cleaning a segment and the checkpoint that frees it must both fit between them and the reserve.
+enum class SpaceLevel : uint8_t {
+  kContinuousCheckpoints = 2,
+  kUrgentCleaning = 4,
+  kBackgroundCleaning = 6,
+  // Above the level at which cleaning keeps a full store, so that the mode does not alternate.
+  kSharedExtentSegment = 8,
+};
+
 // Decides when a segment may be reused, and accounts for space. Performs no I/O.
 //
 // Whatever may still add references to a segment to the block map *holds* it: a writer, a tail
@@ -29,7 +39,7 @@ class SegmentTable {
   std::optional<SegmentIndex> allocate();
   void hold(SegmentIndex index);
   void release(SegmentIndex index);
-  void pin(SegmentIndex index) { ++segments_[index].pin_count; }
+  void pin(SegmentIndex index) { ++get_segment(index).pin_count; }
   void unpin(SegmentIndex index);
 
   // Counts blocks as live until a checkpoint has merged them.
@@ -45,9 +55,8 @@ class SegmentTable {
 
   FreeSegments& get_free_segments() { return free_; }
   uint64_t get_free_count() const { return free_.count_all(); }
-  // True if the free segments and `expected_count` more do not exceed the reserve by more than
-  // `interval_count` checkpoint intervals.
-  bool is_free_space_below(uint64_t interval_count, uint64_t expected_count = 0) const;
+  // Counts `expected_count` more segments as free.
+  bool is_free_space_below(SpaceLevel level, uint64_t expected_count = 0) const;
   bool has_space_for_data() const { return get_free_count() > kDataReserveSegments; }
   bool has_live_blocks(SegmentIndex index) const;
   uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }

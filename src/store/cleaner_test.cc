@@ -1,0 +1,171 @@
+// Space: the file's footprint, and the behaviour of a full store.
+#include "store/test_store_fixture.h"
+
+namespace remora::store {
+namespace {
+
+constexpr uint64_t kSegmentCount = 128;
+constexpr uint64_t kCapacityBytes = kSegmentCount * kMinSegmentBytes;
+constexpr uint64_t kCapacityBlocks = kCapacityBytes / kBlockBytes;
+// The pool, the open segments and three checkpoint intervals.
+constexpr uint64_t kOverheadBytes = (8 + 4 + (3 * 4)) * kMinSegmentBytes;
+
+class CleanerTest : public StoreFixture {
+ protected:
+  CleanerTest() : StoreFixture(kSegmentCount) {}
+
+  // Returns the number of refusals.
+  uint64_t write_with_retries(uint64_t first_block, uint32_t block_count) {
+    uint64_t refusal_count = 0;
+    for (; write(first_block, block_count) != IoError::kNone && !HasFailure(); ++refusal_count) {
+      EXPECT_LT(refusal_count, 1000);
+      scheduler.run_for(1ms);
+    }
+    return refusal_count;
+  }
+
+  // Returns the number of blocks written from block zero on.
+  uint64_t write_until_refused_permanently() {
+    uint64_t block = 0;
+    for (int refusal_count = 0; refusal_count < 3;) {
+      const IoError error = write(block, 8);
+      if (error == IoError::kNone) {
+        block += 8;
+        refusal_count = 0;
+      } else {
+        EXPECT_EQ(error, IoError::kNoSpace);
+        ++refusal_count;
+        scheduler.run_for(20s);
+      }
+    }
+    return block;
+  }
+
+  uint64_t draw_block(uint64_t block_count) {
+    return scheduler.get_random().draw_index(block_count);
+  }
+  uint64_t get_footprint_bytes() { return disk.get_image().get_allocated_bytes(); }
+};
+
+TEST_F(CleanerTest, FootprintStaysBoundedUnderOverwrites) {
+  constexpr uint64_t kBlockCount = kCapacityBlocks / 8;
+  for (uint64_t count = 0; count < 3 * kCapacityBlocks; ++count) {
+    ASSERT_EQ(write(draw_block(kBlockCount), 1), IoError::kNone);
+    ASSERT_LE(get_footprint_bytes(), (2 * kBlockCount * kBlockBytes) + kOverheadBytes);
+  }
+  expect_all_blocks_readable();
+}
+
+TEST_F(CleanerTest, KeepsUpWithOverwritesAtSeventyPercent) {
+  constexpr uint64_t kBlockCount = kCapacityBlocks * 7 / 10;
+  for (uint64_t block = 0; block < kBlockCount; ++block) ASSERT_EQ(write(block, 1), IoError::kNone);
+  for (uint64_t count = 0; count < kCapacityBlocks; ++count) {
+    ASSERT_EQ(write(draw_block(kBlockCount), 1), IoError::kNone);
+  }
+  expect_all_blocks_readable();
+}
+
+TEST_F(CleanerTest, MakesProgressNearlyFullAcrossPowerLosses) {
+  uint64_t block_count = 0;
+  for (; !store->get_usage().is_nearly_full; block_count += 8) write_with_retries(block_count, 8);
+  for (int round = 0; round < 40 && !HasFailure(); ++round) {
+    for (uint64_t count = draw_block(40); count > 0; --count) {
+      write_with_retries(draw_block(block_count / 8) * 8, 7);
+    }
+    restart();
+    get_replica().commit(kEpoch, last_sequence);
+  }
+  expect_all_blocks_readable();
+}
+
+TEST_F(CleanerTest, IdleStoreReturnsDiscardedSpace) {
+  constexpr uint64_t kBlockCount = kCapacityBlocks / 2;
+  for (uint64_t block = 0; block < kBlockCount; block += 16)
+    ASSERT_EQ(write(block, 16), IoError::kNone);
+  // Every segment keeps some live blocks.
+  for (uint64_t block = 0; block < kBlockCount; block += 16) {
+    ASSERT_EQ(write(block, 15, RecordKind::kZero), IoError::kNone);
+  }
+  scheduler.run_for(5s);
+  EXPECT_EQ(store->get_usage().live_bytes, versions.size() * kBlockBytes);
+  EXPECT_LE(get_footprint_bytes(), (2 * store->get_usage().live_bytes) + (14 * kMinSegmentBytes));
+  expect_all_blocks_readable();
+}
+
+TEST_F(CleanerTest, DeletionOfFilledReplicaNeedsNoCleaning) {
+  Replica& other = store->create_replica({ReplicaId(2), VolumeId(2), 8}, kEpoch);
+  for (uint64_t block = 0; block < 2048; block += 16) {
+    for (Replica* replica : {&get_replica(), &other}) {
+      ASSERT_EQ(fill(*replica, {BlockIndex(block), 16, Sequence(1), false}), IoError::kNone);
+    }
+  }
+  scheduler.run_for(20s);
+  const uint64_t footprint_bytes = get_footprint_bytes();
+  const uint64_t read_count = disk.get_counters().read_count;
+  store->delete_replica(ReplicaId(2), [](IoError) {});
+  scheduler.run_for(2s);
+  EXPECT_LE(get_footprint_bytes(), footprint_bytes - (2048 * kBlockBytes));
+  EXPECT_EQ(disk.get_counters().read_count, read_count);
+}
+
+TEST_F(CleanerTest, FillStopsWhileAppendsStillHaveSpace) {
+  BlockRun run{BlockIndex(0), 16, Sequence(1), false};
+  for (; fill(get_replica(), run) == IoError::kNone; run.first_block = run.first_block + 16) {
+  }
+  scheduler.run_for(1s);
+  EXPECT_TRUE(store->get_usage().is_nearly_full);
+  EXPECT_EQ(fill(get_replica(), run), IoError::kNoSpace);
+  run.is_zero = true;
+  EXPECT_EQ(fill(get_replica(), run), IoError::kNone);
+  for (uint64_t block = 0; block < kCapacityBlocks / 10; block += 8) {
+    write_with_retries(kCapacityBlocks + block, 8);
+  }
+}
+
+TEST_F(CleanerTest, FullStoreServesReadsAndMetadataAndRecoversByDiscard) {
+  const uint64_t block_count = write_until_refused_permanently();
+  EXPECT_GT(block_count, kCapacityBlocks * 85 / 100);
+  EXPECT_TRUE(store->get_usage().is_nearly_full);
+  // More commits than the whole reserve holds, and slow checkpoints.
+  map_state.max_latency = 500ms;
+  for (uint64_t epoch = 2; epoch < 2000; ++epoch) {
+    get_replica().raise_promised_epoch(Epoch(epoch));
+    ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  }
+  map_state.max_latency = 1ms;
+  restart();
+  expect_all_blocks_readable();
+
+  for (uint64_t block = 0; block < block_count; block += 8) {
+    ASSERT_EQ(write(block, 3, RecordKind::kZero), IoError::kNone);
+  }
+  scheduler.run_for(1s);
+  EXPECT_FALSE(store->get_usage().is_nearly_full);
+  EXPECT_EQ(write(0, 8), IoError::kNone);
+  expect_all_blocks_readable();
+}
+
+TEST_F(CleanerTest, FullStoreRecoversByDeletion) {
+  write_until_refused_permanently();
+  ASSERT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, done); }),
+            IoError::kNone);
+  scheduler.run_for(3s);
+  EXPECT_EQ(store->get_usage().live_bytes, 0);
+  EXPECT_LE(get_footprint_bytes(), 12 * kMinSegmentBytes);
+}
+
+TEST_F(CleanerTest, SlowReadKeepsItsSegmentFromReuse) {
+  ASSERT_EQ(write(0, 1), IoError::kNone);
+  disk.get_options().latency = {30s, 30s};
+  std::optional<IoError> result;
+  get_replica().read_blocks(std::array{BlockIndex(0)}, Sequence(1),
+                            [&](IoError error, const BlockData&) { result = error; });
+  disk.get_options() = {};
+  for (int count = 0; count < 300; ++count) write_with_retries(0, kMaxTransferBlocks);
+  ASSERT_FALSE(result.has_value());
+  ASSERT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
+  EXPECT_EQ(result, IoError::kNone);
+}
+
+}  // namespace
+}  // namespace remora::store

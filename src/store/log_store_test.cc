@@ -1,0 +1,176 @@
+#include "store/test_store_fixture.h"
+
+namespace remora::store {
+namespace {
+
+using LogStoreTest = StoreFixture;
+
+TEST_F(LogStoreTest, AppendsOfOneIterationShareOneSyncedWrite) {
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  scheduler.run_for(1s);
+  const sim::DiskCounters before = disk.get_counters();
+  std::vector<Sequence> acknowledged;
+  for (uint64_t block = 0; block < 20; ++block, ++last_sequence) {
+    const RecordHeader header = make_header(block, 1, RecordKind::kData);
+    const auto acknowledge = [&, header](IoError) { acknowledged.push_back(header.sequence); };
+    ASSERT_EQ(append_record(get_replica(), header, acknowledge), IoError::kNone);
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return acknowledged.size() == 20; }));
+  EXPECT_TRUE(std::ranges::is_sorted(acknowledged));
+  EXPECT_EQ(disk.get_counters().count_mutations(), before.count_mutations() + 1);
+  EXPECT_EQ(disk.get_counters().written_bytes, before.written_bytes + (21 * kBlockBytes));
+}
+
+TEST_F(LogStoreTest, CommitAndRepeatedFlushStartNoWrite) {
+  scheduler.run_for(20s);
+  ASSERT_EQ(write(0, 1), IoError::kNone);
+  const uint64_t mutation_count = disk.get_counters().count_mutations();
+  scheduler.run_for(1s);
+  EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count);
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count + 1);
+}
+
+TEST_F(LogStoreTest, IdleStoreRunsNoEvents) {
+  ASSERT_EQ(write(0, 1), IoError::kNone);
+  scheduler.run_for(30s);
+  const uint64_t event_count = scheduler.get_event_count();
+  scheduler.run_for(1h);
+  EXPECT_EQ(scheduler.get_event_count(), event_count);
+}
+
+TEST_F(LogStoreTest, AppendsDoNotWaitForMapDatabase) {
+  map_state.max_latency = 1000h;
+  const Duration start = scheduler.get_time();
+  for (uint64_t index = 0; index < 200; ++index) ASSERT_EQ(write(index * 100, 4), IoError::kNone);
+  EXPECT_LT(scheduler.get_time() - start, 1s);
+}
+
+TEST_F(LogStoreTest, RejectsDataThatDoesNotMatchItsChecksum) {
+  TestBlocks blocks;
+  blocks.add_blocks(kReplicaId, BlockIndex(0), 1, Sequence(1));
+  ++blocks.checksums[0];
+  const RecordView record{make_header(0, 1, RecordKind::kData), blocks.checksums, blocks.data};
+  EXPECT_EQ(get_replica().append(record, [](IoError) { FAIL(); }), IoError::kDamaged);
+  EXPECT_TRUE(get_replica().get_tails().empty());
+}
+
+TEST_F(LogStoreTest, RefusesAppendsBeyondQueueLimit) {
+  IoError error = IoError::kNone;
+  for (; error == IoError::kNone; ++last_sequence) {
+    error = append_record(get_replica(), make_header(0, 1, RecordKind::kZero), [](IoError) {});
+  }
+  EXPECT_EQ(error, IoError::kQueueFull);
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  EXPECT_EQ(write(0, 1), IoError::kNone);
+}
+
+TEST_F(LogStoreTest, ReadFailsForVersionBelowMinimum) {
+  ASSERT_EQ(write(5, 1), IoError::kNone);
+  EXPECT_EQ(read_block(5, Sequence(1)), IoError::kNone);
+  EXPECT_EQ(read_block(5, Sequence(2)), IoError::kOutdated);
+  EXPECT_EQ(read_block(6, Sequence(1)), IoError::kOutdated);
+}
+
+TEST_F(LogStoreTest, ListsOnlyRecentVersionsOfThinReplica) {
+  constexpr uint64_t kLastBlock = (kMaxVolumeBytes / kBlockBytes) - 1;
+  ASSERT_EQ(write(7, 2), IoError::kNone);
+  ASSERT_EQ(write(kLastBlock - 2, 3), IoError::kNone);
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  restart();
+  const std::vector<BlockRun> runs = list(get_replica(), Sequence(2));
+  ASSERT_EQ(runs.size(), 1);
+  EXPECT_EQ(runs[0].first_block.value(), kLastBlock - 2);
+  EXPECT_EQ(runs[0].block_count, 3);
+  expect_all_blocks_readable();
+}
+
+TEST_F(LogStoreTest, DiscardOfWholeChunksNeedsNoPages) {
+  constexpr uint64_t kRecordCount = 100;  // Of 1 GiB each.
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    ASSERT_EQ(write(index * kMaxZeroBlocks, kMaxZeroBlocks, RecordKind::kZero), IoError::kNone);
+  }
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  restart();
+  size_t map_bytes = 0;
+  for (const auto& [key, value] : map_state.rows) map_bytes += key.size() + value.size();
+  EXPECT_LT(map_bytes, kRecordCount * kKiB);
+  EXPECT_EQ(read_block(kMaxZeroBlocks, Sequence(2)), IoError::kNone);
+  uint64_t listed_blocks = 0;
+  for (const BlockRun& run : list(get_replica()))
+    listed_blocks += run.is_zero ? run.block_count : 0;
+  EXPECT_EQ(listed_blocks, kRecordCount * kMaxZeroBlocks);
+
+  ASSERT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, done); }),
+            IoError::kNone);
+  scheduler.run_for(5s);
+  EXPECT_EQ(map_state.rows.size(), 1);
+}
+
+TEST_F(LogStoreTest, RecreatedReplicaHasNoneOfDeletedReplicasData) {
+  ASSERT_EQ(write(0, 8), IoError::kNone);
+  scheduler.run_for(20s);
+  store->delete_replica(kReplicaId, [](IoError) {});
+  ASSERT_EQ(flush(store->create_replica({kReplicaId, VolumeId(2), 1}, kEpoch)), IoError::kNone);
+  EXPECT_EQ(read_block(0, Sequence(1)), IoError::kOutdated);
+  restart();
+  EXPECT_EQ(get_replica().get_info().volume_id, VolumeId(2));
+  EXPECT_TRUE(list(get_replica()).empty());
+}
+
+TEST_F(LogStoreTest, BootCountIsDurable) {
+  EXPECT_EQ(wait_for<absl::Status>([&](auto done) { store->set_boot_count(7, done); }),
+            absl::OkStatus());
+  restart();
+  EXPECT_EQ(store->get_watermark().boot_count, 7);
+}
+
+TEST_F(LogStoreTest, EraseIsAtomic) {
+  for (uint64_t crash_point = 1; store->get_watermark().store_id == store_id; ++crash_point) {
+    ASSERT_EQ(write(crash_point, 1), IoError::kNone);
+    disk.crash_at_mutation(crash_point, sim::CrashKind::kPowerLoss);
+    wait_for<absl::Status>([&](auto done) { store->erase(done); });
+    restart();
+    ASSERT_EQ(store->get_replicas().empty(), store->get_watermark().store_id != store_id);
+  }
+  scheduler.run_for(5s);
+  EXPECT_EQ(store->get_usage().live_bytes, 0);
+}
+
+enum class Failure : uint8_t { kWrite, kSync, kMapUpdate };
+
+class StoreFailureTest : public StoreFixture, public testing::WithParamInterface<Failure> {};
+
+TEST_P(StoreFailureTest, TakesStoreOutOfServiceAndKeepsAcknowledgedData) {
+  ASSERT_EQ(write(0, 4), IoError::kNone);
+  disk.get_options().write_failure_probability = GetParam() == Failure::kWrite ? 1 : 0;
+  disk.get_options().sync_failure_probability = GetParam() == Failure::kSync ? 1 : 0;
+  map_state.fails_updates = GetParam() == Failure::kMapUpdate;
+  for (uint64_t block = 4; write(block, 1) == IoError::kNone; ++block) ASSERT_LT(block, 1000);
+  disk.get_options() = {};
+  map_state.fails_updates = false;
+  const uint64_t mutation_count = disk.get_counters().count_mutations();
+
+  EXPECT_FALSE(store->get_health().ok());
+  EXPECT_EQ(write(0, 1), IoError::kDeviceFailed);
+  EXPECT_EQ(flush(get_replica()), IoError::kDeviceFailed);
+  EXPECT_EQ(read_block(0), IoError::kDeviceFailed);
+  EXPECT_EQ(fill(get_replica(), {BlockIndex(0), 1, Sequence(1), false}), IoError::kDeviceFailed);
+  EXPECT_NE(wait_for<absl::Status>([&](auto done) { store->set_boot_count(1, done); }),
+            absl::OkStatus());
+  EXPECT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, done); }),
+            IoError::kDeviceFailed);
+  scheduler.run_for(20s);
+  EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count);
+
+  restart();
+  get_replica().commit(kEpoch, last_sequence);
+  expect_all_blocks_readable();
+}
+
+INSTANTIATE_TEST_SUITE_P(Failures, StoreFailureTest,
+                         testing::Values(Failure::kWrite, Failure::kSync, Failure::kMapUpdate));
+
+}  // namespace
+}  // namespace remora::store

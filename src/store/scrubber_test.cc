@@ -1,0 +1,102 @@
+// Bit rot, as reads, the scrub and the cleaner find it.
+#include "store/test_store_fixture.h"
+
+namespace remora::store {
+namespace {
+
+constexpr uint64_t kRottenBlock = 3;
+
+class BitRotTest : public StoreFixture {
+ protected:
+  BitRotTest() { options.scrub_period = 1h; }
+
+  void SetUp() override {
+    StoreFixture::SetUp();
+    ASSERT_EQ(write(0, 8), IoError::kNone);
+    ASSERT_EQ(write(8, 8), IoError::kNone);
+    ASSERT_EQ(flush(get_replica()), IoError::kNone);
+    disk.get_image().flip_bit(find_copies(kRottenBlock).at(0) + 1000);
+  }
+
+  void expect_only_rotten_block_damaged() {
+    EXPECT_EQ(get_replica().get_damaged_blocks(),
+              BlockSet(BlockIndex(kRottenBlock), BlockIndex(kRottenBlock + 1)));
+    EXPECT_EQ(read_block(kRottenBlock), IoError::kDamaged);
+    EXPECT_EQ(read_block(kRottenBlock + 1), IoError::kNone);
+    EXPECT_EQ(get_replica().get_coverage().get_complete_through(), last_sequence);
+    EXPECT_EQ(list(get_replica()).at(0).block_count, 8);
+  }
+};
+
+TEST_F(BitRotTest, ReadMarksBlockAndCheckpointKeepsMark) {
+  EXPECT_EQ(read_block(kRottenBlock), IoError::kDamaged);
+  expect_only_rotten_block_damaged();
+  scheduler.run_for(20s);
+  restart();
+  expect_only_rotten_block_damaged();
+}
+
+TEST_F(BitRotTest, ScrubMarksBlockWithinOnePeriod) {
+  scheduler.run_for(1h);
+  expect_only_rotten_block_damaged();
+}
+
+TEST_F(BitRotTest, CleanerMovesBlockWithoutHidingDamage) {
+  const uint64_t old_offset = find_copies(kRottenBlock + 1).at(0);
+  // Much garbage, in segments that all have more live blocks than the rotten block's.
+  ASSERT_EQ(write(100, kMaxTransferBlocks), IoError::kNone);
+  for (uint64_t block = 100; block < 1400; block += kMaxTransferBlocks) {
+    ASSERT_EQ(write(block, kMaxTransferBlocks), IoError::kNone);
+    ASSERT_EQ(write(block, 12, RecordKind::kZero), IoError::kNone);
+  }
+  scheduler.run_for(20s);
+  ASSERT_NE(find_copies(kRottenBlock + 1), std::vector{old_offset});
+  expect_only_rotten_block_damaged();
+}
+
+TEST_F(BitRotTest, FillOfEqualVersionRepairsBlock) {
+  ASSERT_EQ(read_block(kRottenBlock), IoError::kDamaged);
+  ASSERT_EQ(fill(get_replica(), {BlockIndex(kRottenBlock), 1, Sequence(1), false}), IoError::kNone);
+  EXPECT_TRUE(get_replica().get_damaged_blocks().empty());
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  restart();
+  scheduler.run_for(1h);
+  EXPECT_TRUE(get_replica().get_damaged_blocks().empty());
+  expect_all_blocks_readable();
+}
+
+TEST_F(BitRotTest, OnlyCurrentOrNewerVersionClearsDamage) {
+  ASSERT_EQ(write(kRottenBlock, 1), IoError::kNone);
+  disk.get_image().flip_bit(find_copies(kRottenBlock).at(0));
+  ASSERT_EQ(read_block(kRottenBlock), IoError::kDamaged);
+  ASSERT_EQ(fill(get_replica(), {BlockIndex(kRottenBlock), 1, Sequence(1), false}), IoError::kNone);
+  EXPECT_FALSE(get_replica().get_damaged_blocks().empty());
+  ASSERT_EQ(write(0, kBlocksPerChunk, RecordKind::kZero), IoError::kNone);
+  EXPECT_TRUE(get_replica().get_damaged_blocks().empty());
+}
+
+TEST_F(BitRotTest, UnreadableSectorIsDamage) {
+  disk.get_options().read_failure_probability = 1;
+  EXPECT_EQ(read_block(0), IoError::kDamaged);
+  EXPECT_TRUE(get_replica().get_damaged_blocks().contains(BlockIndex(0)));
+  EXPECT_EQ(store->get_health(), absl::OkStatus());
+}
+
+TEST_F(BitRotTest, ScrubRetriesFailedReadBlockByBlock) {
+  const uint64_t read_count = disk.get_counters().read_count;
+  disk.get_options().read_failure_probability = 1;
+  ASSERT_TRUE(scheduler.run_until([&] { return disk.get_counters().read_count > read_count; }, 1h));
+  scheduler.run_for(500us);
+  disk.get_options().read_failure_probability = 0;
+  scheduler.run_for(1s);
+  expect_only_rotten_block_damaged();
+}
+
+TEST_F(BitRotTest, PersistentReadFailuresTakeStoreOutOfService) {
+  disk.get_options().read_failure_probability = 1;
+  scheduler.run_for(1h);
+  EXPECT_FALSE(store->get_health().ok());
+}
+
+}  // namespace
+}  // namespace remora::store

@@ -1,0 +1,124 @@
+// Feeds arbitrary bytes to every parser of the data file and the map database. Most inputs get a
+// valid checksum first, so that they reach the code behind it.
+#include "sim_io/simulated_disk.h"
+#include "store/simulated_map_database.h"
+#include "store/store_components.h"
+#include "store/store_recovery.h"
+#include "store/superblock.h"
+
+namespace remora::store {
+namespace {
+
+constexpr Geometry kGeometry{
+    .segment_blocks = 66, .segment_count = 64, .checkpoint_interval_blocks = 66};
+constexpr ReplicaKey kKey = 1;
+
+// Has one row, whatever the key.
+class SingleRowReader final : public MapReader {
+ public:
+  SingleRowReader(const RowKey& key, std::string value)
+      : key_(encode_key(key)), value_(std::move(value)) {}
+
+  absl::StatusOr<std::optional<std::string>> find_row(std::string_view /*key*/) override {
+    return value_;
+  }
+  absl::Status scan_rows(std::string_view /*prefix*/, RowVisitor visit) override {
+    return visit(key_, value_);
+  }
+
+ private:
+  std::string key_;
+  std::string value_;
+};
+
+template <class Message>
+Message parse_message(std::string_view input) {
+  Message message;
+  if (!message.ParseFromArray(input.data(), static_cast<int>(input.size()))) message.Clear();
+  return message;
+}
+
+SingleRowReader make_reader(const RowKey& key, const google::protobuf::MessageLite& message) {
+  MapBatch batch;
+  put_row(batch, key, message);
+  return {key, batch.rows.begin()->second.value_or("")};
+}
+
+std::vector<std::byte> copy_to_blocks(std::string_view input, size_t offset_bytes,
+                                      size_t block_count) {
+  std::vector<std::byte> blocks(block_count * kBlockBytes);
+  std::ranges::copy(std::as_bytes(std::span(input.substr(0, blocks.size() - offset_bytes))),
+                    &blocks[offset_bytes]);
+  return blocks;
+}
+
+void recover(LoadedStore store) {
+  sim::Scheduler scheduler(0);
+  sim::Process process(scheduler, "host");
+  sim::SimulatedDisk disk(process, kGeometry.get_block_count() * kBlockBytes);
+  SimulatedMapState map_state;
+  const auto database = create_simulated_map_database(process, map_state);
+  StoreComponents parts(process, disk, *database, kGeometry, {});
+  store.geometry = kGeometry;
+  store.checkpoint.header.set_log_segment(1);
+  recover_state(store, parts.segments, parts.replicas).IgnoreError();
+}
+
+void fuzz_superblock(std::string_view input) {
+  std::vector<std::byte> slots = copy_to_blocks(input, 0, kSuperblockSlotCount);
+  const uint32_t checksum =
+      compute_checksum(Bytes(slots).first(kBlockBytes).subspan(sizeof(uint32_t)));
+  std::memcpy(slots.data(), &checksum, sizeof(checksum));
+  decode_superblock(slots).IgnoreError();
+}
+
+void fuzz_commit(std::string_view input) {
+  const Address address = kGeometry.get_address(1);
+  decode_commit_header(copy_to_blocks(input, 0, 1), 0, address);
+  const CommitHeader header{
+      .address = address,
+      .record_bytes = static_cast<uint16_t>(std::min(input.size(), kMaxRecordBytes)),
+      .data_block_count = 3};
+  absl::StatusOr<DecodedCommit> commit =
+      decode_commit(header, copy_to_blocks(input, sizeof(header), 4));
+  if (!commit.ok()) return;
+  LoadedStore store;
+  store.checkpoint.replicas.emplace_back(kKey, proto::ReplicaCheckpoint())
+      .second.set_chunk_count(4);
+  store.log.commits.push_back(*std::move(commit));
+  recover(std::move(store));
+}
+
+void fuzz_replica_row(std::string_view input) {
+  LoadedStore store;
+  store.checkpoint.replicas.emplace_back(kKey, parse_message<proto::ReplicaCheckpoint>(input));
+  recover(std::move(store));
+}
+
+void fuzz_map_rows(std::string_view input) {
+  const RowKey page_key{Table::kPage, kKey};
+  for (SingleRowReader reader : {SingleRowReader(page_key, std::string(input)),
+                                 make_reader(page_key, parse_message<proto::MapPage>(input))}) {
+    read_page(reader, kGeometry, kKey, 0).IgnoreError();
+  }
+  SingleRowReader reader =
+      make_reader({Table::kSegmentSummary, 1}, parse_message<proto::SegmentSummary>(input));
+  read_segment_summary(reader, kGeometry, 1).IgnoreError();
+  decode_group({}, parse_message<proto::ChunkGroup>(input)).IgnoreError();
+}
+
+// The first byte selects the parser.
+void fuzz_target(std::string_view input) {
+  static constexpr std::array kTargets{fuzz_superblock, fuzz_commit, fuzz_replica_row,
+                                       fuzz_map_rows};
+  if (!input.empty())
+    kTargets.at(static_cast<uint8_t>(input[0]) % kTargets.size())(input.substr(1));
+}
+
+}  // namespace
+}  // namespace remora::store
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  remora::store::fuzz_target(std::string(data, data + size));
+  return 0;
+}

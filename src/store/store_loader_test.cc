@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "store/log_format.h"
+#include "store/test_store_fixture.h"
+
+namespace remora::store {
+namespace {
+
+using testing::HasSubstr;
+
+class StoreLoaderTest : public StoreFixture {
+ protected:
+  // Leaves each block in a commit of its own, after the last checkpoint.
+  void write_commits(uint64_t count, uint32_t block_count = 1) {
+    map_state.max_latency = 1000h;
+    for (uint64_t index = 0; index < count; ++index) {
+      ASSERT_EQ(write(index * block_count, block_count), IoError::kNone);
+    }
+    map_state.max_latency = 1ms;
+  }
+
+  void expect_new_empty_store() {
+    ASSERT_EQ(open(), absl::OkStatus());
+    EXPECT_NE(store->get_watermark().store_id, store_id);
+    EXPECT_TRUE(store->get_replicas().empty());
+  }
+
+  void expect_refusal(std::string_view cause) {
+    const uint64_t mutation_count = disk.get_counters().count_mutations();
+    const auto rows = map_state.rows;
+    const absl::Status status = open();
+    EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition);
+    EXPECT_THAT(std::string(status.message()), HasSubstr(std::string(cause)));
+    EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count);
+    EXPECT_EQ(map_state.rows, rows);
+    crash();
+  }
+
+  SequenceSet get_received_sequences() {
+    SequenceSet sequences = get_replica().get_coverage().get_run(ChunkIndex(0)).sequences;
+    for (const EpochTail& tail : get_replica().get_tails()) sequences.add(tail.sequences);
+    return sequences;
+  }
+
+  CommitHeader read_commit_header(uint64_t offset_bytes) {
+    std::vector<std::byte> block(kBlockBytes);
+    disk.get_image().read(offset_bytes, block);
+    Bytes bytes = block;
+    return consume_struct<CommitHeader>(bytes).value_or(CommitHeader());
+  }
+};
+
+TEST_F(StoreLoaderTest, RefusesStoreOfAnotherHost) {
+  write_commits(1);
+  crash();
+  options.host_name = "host2";
+  expect_refusal("data file belongs to host 'host1', not to host 'host2'");
+  disk.get_image() = {};
+  expect_refusal("map database belongs to host 'host1'");
+}
+
+TEST_F(StoreLoaderTest, RefusesUnknownFormatVersion) {
+  crash();
+  std::array<uint32_t, kBlockBytes / sizeof(uint32_t)> slot{};
+  disk.get_image().read(0, std::as_writable_bytes(std::span(slot)));
+  slot[1] = 2;
+  slot[0] = compute_checksum(std::as_bytes(std::span(slot).subspan(1)));
+  disk.get_image().write(0, std::as_bytes(std::span(slot)), true);
+  expect_refusal("format version 2");
+}
+
+TEST_F(StoreLoaderTest, RefusesDiskWithTooFewSegments) {
+  TestStore small(1, kMinSegmentCount - 1);
+  EXPECT_THAT(small.open().ToString(), HasSubstr("less than 16 segments"));
+}
+
+TEST_F(StoreLoaderTest, UnreadableDiskIsNotFormatted) {
+  write_commits(1);
+  crash();
+  disk.get_options().read_failure_probability = 1;
+  EXPECT_EQ(open().code(), absl::StatusCode::kUnavailable);
+  disk.get_options().read_failure_probability = 0;
+  restart();
+  EXPECT_EQ(store->get_watermark().store_id, store_id);
+}
+
+TEST_F(StoreLoaderTest, MissingMapDatabaseIsDamage) {
+  write_commits(1);
+  crash();
+  map_state.rows.clear();
+  expect_new_empty_store();
+}
+
+TEST_F(StoreLoaderTest, MissingDataFileIsDamage) {
+  write_commits(1);
+  restart();
+  crash();
+  disk.get_image() = {};
+  expect_new_empty_store();
+}
+
+TEST_F(StoreLoaderTest, MapDatabaseOneCheckpointBehindIsDamage) {
+  const SimulatedMapState snapshot = map_state;
+  write_commits(1);
+  restart();
+  crash();
+  map_state = snapshot;
+  expect_new_empty_store();
+}
+
+TEST_F(StoreLoaderTest, DataFileOneCheckpointBehindIsDamage) {
+  const sim::DiskImage snapshot = disk.get_image();
+  write_commits(1);
+  restart();
+  crash();
+  disk.get_image() = snapshot;
+  expect_new_empty_store();
+}
+
+TEST_F(StoreLoaderTest, CorruptReplicaRowIsDamage) {
+  write_commits(1);
+  restart();
+  crash();
+  ++map_state.rows.lower_bound("R")->second.back();
+  expect_new_empty_store();
+}
+
+TEST_F(StoreLoaderTest, SurvivesLossOfEitherSuperblockSlot) {
+  write_commits(1);
+  for (const uint64_t slot : {0, 1}) {
+    disk.get_image().flip_bit((slot * kBlockBytes) + 30);
+    restart();
+    ASSERT_EQ(store->get_watermark().store_id, store_id);
+  }
+}
+
+TEST_F(StoreLoaderTest, CorruptHeaderOfDurableCommitIsDamage) {
+  constexpr uint64_t kCommitCount = 6;  // Two in each segment.
+  write_commits(kCommitCount, kMaxTransferBlocks);
+  crash();
+  const sim::DiskImage image = disk.get_image();
+  const SimulatedMapState map_snapshot = map_state;
+  for (uint64_t index = 0; index + 1 < kCommitCount; ++index) {
+    SCOPED_TRACE(index);
+    disk.get_image() = image;
+    map_state = map_snapshot;
+    disk.get_image().flip_bit(find_copies(index * kMaxTransferBlocks).at(0) - kBlockBytes + 60);
+    expect_new_empty_store();
+    crash();
+  }
+}
+
+TEST_F(StoreLoaderTest, CorruptDataOfDurableCommitIsOneDamagedBlock) {
+  write_commits(3);
+  disk.get_image().flip_bit(find_copies(1).at(0));
+  restart();
+  ASSERT_EQ(store->get_watermark().store_id, store_id);
+  EXPECT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(4)));
+  EXPECT_EQ(read_block(0), IoError::kNone);
+  EXPECT_EQ(read_block(1), IoError::kDamaged);
+}
+
+TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {
+  write_commits(1);
+  // Two commits of equal size in flight, of which the first is torn.
+  disk.get_options().latency = {1ms, 1ms};
+  for (const uint64_t block : {1, 2}) {
+    const RecordHeader header = make_header(block, 1, RecordKind::kData);
+    ASSERT_EQ(append_record(get_replica(), header, [](IoError) {}), IoError::kNone);
+    versions[header.first_block] = ++last_sequence;
+    scheduler.run_for(10us);
+  }
+  scheduler.run_for(2ms);
+  disk.get_image().flip_bit(find_copies(1).at(0));
+  restart();
+  ASSERT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(2)));
+
+  last_sequence = Sequence(1);
+  ASSERT_EQ(write(1, 1), IoError::kNone);  // Replaces exactly the torn commit.
+  ASSERT_EQ(find_copies(1).at(0) + (2 * kBlockBytes), find_copies(2).at(0));
+  restart();
+  EXPECT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(3)));
+}
+
+TEST_F(StoreLoaderTest, GuestDataThatImitatesCommitIsNotReplayed) {
+  write_commits(1);
+  // Everything but the secret nonce is right: it claims that the commit which holds it was durable.
+  CommitHeader header = read_commit_header(find_copies(0).at(0) - kBlockBytes);
+  const uint64_t enclosing_offset = (header.address.value() + 2) * kBlockBytes;
+  header = {.nonce = store_id.value(),
+            .position = header.position + 2,
+            .durable_position = header.position + 2,
+            .address = header.address + 3,
+            .next_segment = header.next_segment};
+  std::vector<std::byte> imitation(kBlockBytes);
+  encode_commit_header(header, imitation);
+  const std::array checksums{compute_checksum(imitation)};
+  const RecordView record{make_header(1, 1, RecordKind::kData), checksums, imitation};
+  const IoError error = run_operation(
+      [&](auto done) { ASSERT_EQ(get_replica().append(record, done), IoError::kNone); });
+  ASSERT_EQ(error, IoError::kNone);
+  ASSERT_EQ(read_commit_header(enclosing_offset + kBlockBytes).position, header.position);
+  disk.get_image().flip_bit(enclosing_offset);
+  restart();
+  ASSERT_EQ(store->get_watermark().store_id, store_id);
+  EXPECT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(2)));
+}
+
+}  // namespace
+}  // namespace remora::store
