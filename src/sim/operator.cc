@@ -218,19 +218,18 @@ void Operator::set_draining(const std::string& host, bool is_draining) {
 }
 
 void Operator::show_volume(const MonitoredVolume& volume) {
-  call_leader(rpc::kShowVolume, make_request(volume),
-              [this, is_checked = expects_health_](const proto::VolumeStatus& status) {
-                if (!is_checked || status.min_durable_copies() >= kCopyCount) return;
-                environment_.report_violation("show reports too few copies: {}",
-                                              status.ShortDebugString());
-              });
+  call_leader(rpc::kShowVolume, make_request(volume), [this](const proto::VolumeStatus& status) {
+    if (status.min_durable_copies() >= kCopyCount) return;
+    last_status_ = absl::InternalError(
+        fmt::format("show reports min_durable_copies={}", status.min_durable_copies()));
+  });
 }
 
 void Operator::verify_volume(const MonitoredVolume& volume) {
   call_leader(rpc::kVerifyVolume, make_request(volume),
-              [this, is_checked = expects_health_](const proto::VerifyVolumeResponse& response) {
-                if (!is_checked || response.problems().empty()) return;
-                environment_.report_violation("verify reports a problem: {}", response.problems(0));
+              [this](const proto::VerifyVolumeResponse& response) {
+                if (!response.problems().empty())
+                  last_status_ = absl::InternalError(response.problems(0));
               });
 }
 

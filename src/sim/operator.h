@@ -24,10 +24,9 @@ class Operator {
   void set_draining(const std::string& host, bool is_draining);
 
   size_t get_pending_count() const { return pending_count_; }
-  // The result of the command that completed last.
+  // The result of the command that completed last. It is also an error if show reported fewer than
+  // three copies, or verify a problem.
   const absl::Status& get_last_status() const { return last_status_; }
-  // From now on, `volume show` must report three copies and `volume verify` no problem.
-  void expect_health() { expects_health_ = true; }
 
  private:
   void schedule_random_command();
@@ -54,7 +53,6 @@ class Operator {
   size_t pending_count_ = 0;
   size_t created_volume_count_ = 0;
   absl::Status last_status_;
-  bool expects_health_ = false;
 };
 
 }  // namespace remora::sim

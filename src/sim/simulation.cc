@@ -109,7 +109,12 @@ class Simulation {
     for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
       const proto::VolumeRecord& record = volume->record;
       if (!volume->has_guest()) continue;
-      if (cluster_.get_host(record.attachment().host()).is_lost()) {
+      // A source that has released the volume to a lost destination cannot take it back.
+      const bool is_successor_lost =
+          record.has_successor() &&
+          cluster_.get_host(record.successor().attachment().host()).is_lost();
+      if (cluster_.get_host(record.attachment().host()).is_lost() ||
+          (is_successor_lost && absl::IsAborted(operator_.get_last_status()))) {
         operator_.send_command(Command::kForcedAttach, *volume, draw_live_host());
       } else if (record.has_successor()) {
         operator_.send_command(
@@ -170,7 +175,6 @@ class Simulation {
   }
 
   bool check_reports() {
-    operator_.expect_health();
     for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
       // Verification reads every block, which takes longer than the rest of most simulations.
       const bool is_verified = environment_.get_random().draw_boolean(0.2);
