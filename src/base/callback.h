@@ -46,6 +46,7 @@ class Callback<Result(Arguments...)> {
   ~Callback() { clear(); }
 
   explicit operator bool() const { return operations_ != nullptr; }
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): the signature decides how to pass them.
   Result operator()(Arguments... arguments) {
     return operations_->invoke(storage_.data(), std::forward<Arguments>(arguments)...);
   }
