@@ -25,7 +25,9 @@ void ReadRouter::read(const ReadQuery& query, Completion done) {
 }
 
 void ReadRouter::retry_waiting_reads() {
-  if (waiting_reads_.empty()) return;
+  // Without a lease each report would request another round, which the local member answers at
+  // once.
+  if (waiting_reads_.empty() || (retry_timer_.is_running() && !lease_.is_valid())) return;
   retry_timer_.cancel();
   for (const Slot slot : std::exchange(waiting_reads_, {})) send_read(slot);
 }
