@@ -41,7 +41,8 @@ bool Takeover::has_enough_replies() const {
       is_reply_unconfirmed |= link->session.report->is_unconfirmed;
     } else {
       ++missing_count;
-      can_missing_member_reply |= !is_store_lost(link->member);
+      can_missing_member_reply |=
+          !is_store_lost(link->member) && !ignored_members_.contains(link->address.replica_id);
     }
   }
   return missing_count + (is_reply_unconfirmed && can_missing_member_reply ? 1 : 0) < kCopyCount;
