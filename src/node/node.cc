@@ -25,7 +25,7 @@ struct Node::Services {
         members(
             host, node.store_,
             {node.options_.copy_bytes_per_second_busy, node.options_.copy_bytes_per_second_idle},
-            server),
+            server, [&node](ReplicaId id) { node.boot_.delete_tombstone(id); }),
         attachments(host, node.exporter_,
                     [&node] {
                       node.are_attachments_loaded_ = true;

@@ -12,6 +12,8 @@ namespace {
 
 // A rollback of more than this is detected. 600 busy hosts write 60 watermarks a second.
 constexpr Duration kWatermarkInterval = 10s;
+// etcd accepts 128 operations in a transaction.
+constexpr size_t kMaxTombstonesPerTransaction = 100;
 
 }  // namespace
 
@@ -83,9 +85,16 @@ void StoreBoot::register_host(proto::HostRecord record, Callback<void()> done) {
   write_watermark();
 }
 
+void StoreBoot::delete_tombstone(ReplicaId id) {
+  obsolete_tombstones_.insert(id);
+  // Otherwise a write is running, and the next one follows it.
+  if (timer_.is_running()) timer_.start(Duration::zero(), [this] { write_watermark(); });
+}
+
 void StoreBoot::write_watermark() {
   const StoreWatermark stored = store_.get_watermark();
-  if (!on_registered_ && stored.log_position == written_log_position_) {
+  if (!on_registered_ && obsolete_tombstones_.empty() &&
+      stored.log_position == written_log_position_) {
     return timer_.start(kWatermarkInterval, [this] { write_watermark(); });
   }
   proto::StoreWatermark watermark;
@@ -100,15 +109,23 @@ void StoreBoot::write_watermark() {
     transaction.puts.push_back(
         {metadata::get_host_key(host_name_), metadata::encode_value(record_)});
   }
+  std::vector<ReplicaId> tombstones(obsolete_tombstones_.begin(), obsolete_tombstones_.end());
+  tombstones.resize(std::min(tombstones.size(), kMaxTombstonesPerTransaction));
+  for (const ReplicaId id : tombstones) {
+    transaction.deletes.push_back(metadata::get_tombstone_key(host_name_, id));
+  }
   key_values_.commit(
       std::move(transaction),
-      lifetime_.guard([this, stored](absl::StatusOr<TransactionResult> result) {
+      lifetime_.guard([this, stored, tombstones](absl::StatusOr<TransactionResult> result) {
         const bool is_written = result.ok() && result->is_applied;
         if (result.ok()) {
           watermark_revision_ = is_written ? result->revision : result->current.at(0).revision;
         }
-        timer_.start(is_written || !on_registered_ ? kWatermarkInterval : kRetryDelay,
-                     [this] { write_watermark(); });
+        if (is_written) {
+          for (const ReplicaId id : tombstones) obsolete_tombstones_.erase(id);
+        }
+        const bool is_urgent = !obsolete_tombstones_.empty() || (on_registered_ && !is_written);
+        timer_.start(is_urgent ? kRetryDelay : kWatermarkInterval, [this] { write_watermark(); });
         if (!is_written) return;
         written_log_position_ = stored.log_position;
         if (on_registered_) std::exchange(on_registered_, {})();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "io/event_loop.h"
@@ -23,6 +24,9 @@ class StoreBoot {
   void verify_store(StatusCallback done);
   // Writes `record` with the watermark, and from then on keeps the watermark current.
   void register_host(proto::HostRecord record, Callback<void()> done);
+  // Deletes the tombstone of a durably deleted replica, in one transaction with the watermark: a
+  // rollback that brings the replica back is then detected, or finds the tombstone.
+  void delete_tombstone(ReplicaId id);
 
  private:
   void read_watermark();
@@ -41,6 +45,7 @@ class StoreBoot {
   Callback<void()> on_registered_;
   Revision watermark_revision_ = 0;
   uint64_t written_log_position_ = 0;
+  std::set<ReplicaId> obsolete_tombstones_;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -7,8 +7,9 @@
 namespace remora {
 
 MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rates,
-                             rpc::Server& server)
-    : context_{host, store, {host.loop, copy_rates}, {host.loop, copy_rates}} {
+                             rpc::Server& server, Callback<void(ReplicaId)> delete_tombstone)
+    : context_{host, store, {host.loop, copy_rates}, {host.loop, copy_rates}},
+      delete_tombstone_(std::move(delete_tombstone)) {
   for (Replica* replica : store.get_replicas()) {
     members_[replica->get_info().id] =
         std::make_unique<Member>(context_, *replica, /*is_unconfirmed=*/true);
@@ -143,19 +144,8 @@ void MemberService::delete_member(ReplicaId id) {
   if (members_.erase(id) != 0) spdlog::info("deleting replica {:016x}", id);
   context_.store.delete_replica(id, lifetime_.guard([this, id](IoError error) {
     // On a failed device the tombstone stays for the next boot.
-    if (error == IoError::kNone) delete_tombstone(id);
+    if (error == IoError::kNone) delete_tombstone_(id);
   }));
-}
-
-void MemberService::delete_tombstone(ReplicaId id) {
-  context_.host.key_values.commit(
-      {.deletes = {metadata::get_tombstone_key(context_.host.host_name, id)}},
-      lifetime_.guard([this, id](absl::StatusOr<TransactionResult> result) {
-        if (result.ok()) return;
-        EventLoop& loop = context_.host.loop;
-        loop.start_timer(loop.get_time() + kRetryDelay,
-                         lifetime_.guard([this, id] { delete_tombstone(id); }));
-      }));
 }
 
 void MemberService::fill_report(proto::HostReport& report) const {

@@ -17,7 +17,8 @@ namespace remora {
 class MemberService {
  public:
   // Every replica in `store` must already have its promised epoch raised to the recorded one.
-  MemberService(HostContext& host, Store& store, CopyRates copy_rates, rpc::Server& server);
+  MemberService(HostContext& host, Store& store, CopyRates copy_rates, rpc::Server& server,
+                Callback<void(ReplicaId)> delete_tombstone);
 
   // Adds the replicas and the volumes that need an owner.
   void fill_report(proto::HostReport& report) const;
@@ -42,9 +43,9 @@ class MemberService {
   void handle_sync(const proto::SyncRequest& request, rpc::Responder responder);
   absl::Status create_member(ReplicaId id, const proto::VolumeRecord& record);
   void delete_member(ReplicaId id);
-  void delete_tombstone(ReplicaId id);
 
   MemberContext context_;
+  Callback<void(ReplicaId)> delete_tombstone_;
   absl::btree_map<ReplicaId, std::unique_ptr<Member>> members_;
   std::map<ReplicaId, Creation> creations_;
   Lifetime lifetime_;
