@@ -84,7 +84,7 @@ def run_round(cluster: Cluster, firewall: Firewall | None, seed: int,
             stack.callback(hypervisors[-1].stop_clients)
         counts = inject_faults(cluster, firewall, hypervisors, generator)
         logging.info("all faults have ended")
-        wait_until(lambda: try_undrain_hosts(cluster), description="the placement service")
+        wait_until(lambda: undrain_hosts(cluster), lambda cause: not cause, "all hosts to be up")
         for hypervisor in hypervisors:
             counts += check_volume(hypervisor)
             hypervisor.volume.run("detach")
@@ -95,14 +95,15 @@ def run_round(cluster: Cluster, firewall: Firewall | None, seed: int,
     return counts
 
 
-def try_undrain_hosts(cluster: Cluster) -> bool:
-    """Returns True once every host is up and in service."""
+def undrain_hosts(cluster: Cluster) -> str:
+    """Returns why not every host is up and in service yet, or an empty string."""
     try:
         for host in cluster.get_host_names():
             cluster.run(f"host undrain {host}")
-        return all(host["is_up"] for host in cluster.run("host list")["hosts"])
-    except CommandError:
-        return False
+        return ", ".join(f"{host['name']} is down" for host in cluster.run("host list")["hosts"]
+                         if not host["is_up"])
+    except CommandError as error:
+        return str(error)
 
 
 def run_rounds(cluster: Cluster, has_partitions: bool, first_seed: int, duration_s: float,
