@@ -89,7 +89,7 @@ def test_full_cluster_reads_and_frees_space_while_writes_wait(cluster, action):
     other_guest = create_filled_guest(cluster, 32 * MIB, "other")
     guest = Guest(Volume(cluster, "db", 128 * MIB))
     offset, cookie = write_until_stalled(guest)
-    assert re.search("full|space", guest.volume.get_status()["wait_reason"])
+    wait_reason = guest.volume.get_status()["wait_reason"]
     guest.check_range(offset - MIB, MIB)
     other_guest.check_content()
 
@@ -101,3 +101,4 @@ def test_full_cluster_reads_and_frees_space_while_writes_wait(cluster, action):
     wait_until(lambda: is_command_complete(guest.handle, cookie), description="the stalled write")
     guest.check_content()
     guest.volume.wait_until_converged()
+    assert re.search("full|space", wait_reason)
