@@ -71,7 +71,7 @@ class StreamingCall final : public GrpcCall {
   using Method = StreamingMethod<Stub, Request, Response>;
 
   // `on_response` runs on the queue's thread.
-  StreamingCall(Method method, Request request, Callback<void(Response)> on_response,
+  StreamingCall(Method method, Request request, Callback<void(Response&&)> on_response,
                 StatusCallback done)
       : method_(method),
         request_(std::move(request)),
@@ -107,7 +107,7 @@ class StreamingCall final : public GrpcCall {
 
   Method method_;
   Request request_;
-  Callback<void(Response)> on_response_;
+  Callback<void(Response&&)> on_response_;
   StatusCallback done_;
   State state_ = State::kStarting;
   std::unique_ptr<grpc::ClientAsyncReaderWriter<Request, Response>> stream_;

@@ -102,8 +102,7 @@ TEST_F(NetworkTest, IdentifiesBothPeersAndSendsEarlyOutput) {
 TEST_F(NetworkTest, KeepsWorkingAcrossKeyUpdates) {
   const std::string text = make_random_text(TlsSession::kRecordsPerKey + 10);
   client.attach_stream(client_network->connect(listener->get_address(), "server"));
-  ASSERT_TRUE(run_until(*reactor, [&] { return server.stream != nullptr; }));
-  run_for(*reactor, 10ms);
+  ASSERT_TRUE(run_until(*reactor, [&] { return client.stream->get_peer().name == "server"; }));
   for (const char character : text) {
     client.write_text({&character, 1});
     run_for(*reactor, 0s);  // Each flush sends one record.
@@ -239,6 +238,7 @@ class StreamTest : public NetworkTest, public testing::WithParamInterface<Transp
   void SetUp() override {
     if (GetParam() == Transport::kTls) {
       client.attach_stream(client_network->connect(listener->get_address(), "server"));
+      ASSERT_TRUE(run_until(*reactor, [&] { return client.stream->get_peer().name == "server"; }));
     } else {
       listener = network->listen_unix(socket_path, make_acceptor()).value();
       client.attach_stream(std::make_unique<SocketStream>(
