@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kClusterReadyTimeout = 30s;
 constexpr Duration kRestartVisibilityTimeout = 3s;
+// A killed daemon holds its store's lock until its last disk requests have completed.
+constexpr Duration kStoreUnlockTimeout = 2s;
 
 CommandResult describe_processes(const DevCluster& cluster, const std::vector<std::string>& names) {
   Json processes = Json::array();
@@ -192,7 +194,7 @@ CommandResult wipe_hosts(const fs::path& directory, const DevArguments& argument
     REMORA_RETURN_IF_ERROR(check_process_is_stopped(cluster, name, "kill " + name));
     // Detects a daemon that was started directly, with `remora node`.
     REMORA_RETURN_IF_ERROR(
-        check_file_is_unlocked(cluster.get_data_directory(name) / kStoreLogName));
+        wait_until_unlocked(cluster.get_data_directory(name) / kStoreLogName, kStoreUnlockTimeout));
   }
   std::string text;
   for (const std::string& name : names) {

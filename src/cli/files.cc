@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cerrno>
+#include <thread>
 
 #include "base/status_macros.h"
 #include "reactor/durable_file.h"
@@ -53,11 +54,15 @@ absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path) {
   return file;
 }
 
-absl::Status check_file_is_unlocked(const std::filesystem::path& path) {
+absl::Status wait_until_unlocked(const std::filesystem::path& path, Duration timeout) {
+  constexpr Duration kPollInterval = 10ms;
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
   if (absl::IsNotFound(file.status())) return absl::OkStatus();
   REMORA_RETURN_IF_ERROR(file.status());
-  if (flock(file->get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+  for (Duration elapsed = 0s; elapsed <= timeout; elapsed += kPollInterval) {
+    if (flock(file->get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+    std::this_thread::sleep_for(kPollInterval);
+  }
   return absl::FailedPreconditionError(path.string() + " is locked by a running process");
 }
 

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 
+#include "io/event_loop.h"
 #include "reactor/file_descriptor.h"
 
 namespace remora::cli {
@@ -22,8 +23,8 @@ absl::Status create_file(const std::filesystem::path& path, const std::string& c
 // Waits for an exclusive flock() on an existing file or directory. The descriptor holds it.
 absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path);
 
-// Fails with kFailedPrecondition if the file exists and an flock() is held on it.
-absl::Status check_file_is_unlocked(const std::filesystem::path& path);
+// Fails with kFailedPrecondition if the file exists and an flock() on it outlasts `timeout`.
+absl::Status wait_until_unlocked(const std::filesystem::path& path, Duration timeout);
 
 // Creates a directory with mode 0700. An existing one must belong to this user with that mode, so
 // the parent may be writable by others.

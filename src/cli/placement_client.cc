@@ -17,7 +17,7 @@ constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
 std::string describe_cause(const absl::Status& status, const std::string& address) {
-  const std::string message(status.message());
+  std::string message(status.message());
   if (message.find(address) != std::string::npos) return message;
   return fmt::format("{} (placement endpoint {})", message, address);
 }
