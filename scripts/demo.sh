@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds remora, starts a temporary cluster, and drains a host while a database-like guest runs.
 #
-# Arguments are passed to `remora-bench drain`. The cluster needs about 15 GiB under
+# Arguments are passed to `remora-bench drain`. The cluster needs about 20 GiB under
 # $REMORA_DEMO_DIRECTORY (default /var/tmp); set it to /dev/shm to measure without a disk.
 set -euo pipefail
 
