@@ -200,7 +200,10 @@ class Planner {
       plan_.removal = member->id;
       return;
     }
-    if (!surplus.empty()) {
+    const bool is_copying = std::ranges::any_of(members_, [](const MemberView& member) {
+      return member.is_kept && member.role == proto::ROLE_INCOMING && member.is_writable;
+    });
+    if (!surplus.empty() && !is_copying) {
       set_wait_reason(fmt::format("the member on {} stays until three other copies are complete",
                                   surplus.front()->host->name));
     }

@@ -127,7 +127,7 @@ const std::vector<Scenario> kScenarios = {
     {"ReplacesFailedStore", "A B C:failed D", "A B C D?", "A", "+D"},
     {"ReplacesUnwritableMember", "A B C D", "A B C:unwritable D?", "A", "+D"},
     {"ReplacesPromotedSpareDuringRepair", "A B C:absent D E", "A B C D+", "A", "?E"},
-    {"KeepsDeadMemberUntilRepairEnds", "A B C:absent D", "A B C D+", "A", "", "", "three other copies"},
+    {"KeepsDeadMemberUntilRepairEnds", "A B C:absent D", "A B C D+", "A", ""},
     {"RemovesDeadMemberAfterRepair", "A B C:absent D", "A B C D", "A", "-C"},
     {"CancelsRepairIfMemberReturns", "A B C D", "A B C D+", "A", "-D"},
     {"ReplacesDeadTarget", "A B C:absent D:absent E F", "A B C D+ E?", "A", "+E"},
@@ -137,7 +137,7 @@ const std::vector<Scenario> kScenarios = {
     {"RepairsInUsedDomainAsLastResort", "A B C:absent D=B", "A B C", "", "+D"},
     {"RestoresDomainsAfterwards", "A B C D=B", "A B D", "A", "+C"},
     {"RepairStopsAtAdmissionLimit", "A B C:absent D:full", "A B C D?", "A", "", "", "no eligible host"},
-    {"RemovesSpareOnlyIfThreeAreComplete", "A B C:down D E", "A B C D? E?", "A", ""},
+    {"RemovesSpareOnlyIfThreeAreComplete", "A B C:down D E", "A B C D? E?", "A", "", "", "three other copies"},
 
     {"StallAddsOneSpare", "A B:down C:down D E F", "A B C D?", "A", "?E"},
     {"StallAddsTwoSpares", "A B:down C:down D:down E F G", "A B C D?", "A", "?E ?F"},
