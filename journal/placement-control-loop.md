@@ -38,6 +38,8 @@ the next. The limits are estimates, not measurements.
 - An internal attachment ended on a report that predated the last promotion. The dead member was
   still listed, and the rule against repeated attachments kept it listed for good. Now the report
   must agree with the record, and a possible removal is retried with a backoff.
+- With two members paused under load, no spare was added for 3 s: the owner counts a silent member
+  as accepting writes until its connection times out. The planner now also uses its own polls.
 - A copy that fills its target is removed, which makes the target eligible again, forever. Stores do
   not report a replica's size, so admission cannot predict this. The volume avoids that host for a
   period that doubles. A size per replica in the host report would be the real fix.

@@ -20,7 +20,8 @@ struct MemberView {
   const HostView* host = nullptr;
   bool is_lost = false;         // Its host has another store, and can receive a new member.
   bool is_dead = false;         // It must be replaced.
-  bool is_writable = false;     // It accepts writes, or is expected to soon.
+  bool is_accepting = false;    // The owner reports that it accepts writes.
+  bool is_writable = false;     // Its host is up, and it accepts writes or should soon.
   bool is_complete = false;     // It is one of the three full members that permit a removal.
   bool is_local = false;        // It is on the guest's host.
   bool is_destination = false;  // It is on the host of a prepared migration.
@@ -42,7 +43,7 @@ class Planner {
   }
 
   Plan make_plan() && {
-    if (report_ != nullptr && report_->is_stalled()) plan_stall_spares();
+    if (is_stalled()) plan_stall_spares();
     if (!plan_.has_step()) plan_copy();
     if (!plan_.has_step()) plan_spare();
     if (!plan_.has_step()) plan_removal();
@@ -57,11 +58,11 @@ class Planner {
     view.is_dead = view.is_lost || host.is_failed || host.is_absent ||
                    history_.unwritable_members.contains(view.id);
     const auto* state = find_member_state(report_, member);
-    const bool is_accepting = state != nullptr && state->is_accepting_writes();
+    view.is_accepting = state != nullptr && state->is_accepting_writes();
     view.is_writable =
-        is_accepting || (view.is_reachable() && history_.connecting_members.contains(view.id));
+        view.is_reachable() && (view.is_accepting || history_.connecting_members.contains(view.id));
     view.is_complete = view.is_live_full() && host.is_up &&
-                       (!record_.has_attachment() || (is_accepting && state->is_complete()));
+                       (!record_.has_attachment() || (view.is_accepting && state->is_complete()));
     view.is_local = has_guest(record_) && member.host() == record_.attachment().host();
     view.is_destination = member.host() == record_.successor().attachment().host();
     return view;
@@ -89,6 +90,13 @@ class Planner {
         ++kept_copy_count_;
       }
     }
+  }
+
+  // A poll of a paused host times out sooner than the owner's connection to it does.
+  bool is_stalled() const {
+    return (report_ != nullptr && report_->is_stalled()) ||
+           (count_members(&MemberView::is_accepting) >= kCopyCount &&
+            count_members(&MemberView::is_writable) < kCopyCount);
   }
 
   void plan_stall_spares() {

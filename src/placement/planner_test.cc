@@ -71,7 +71,7 @@ struct Inputs {
     if (has(":connecting")) history.connecting_members.insert(id);
     auto& state = *report.add_members();
     state.set_replica_id(id.value());
-    state.set_is_accepting_writes(host.is_healthy() && !host.has_lost(member) &&
+    state.set_is_accepting_writes((host.can_serve(member) || has(":accepting")) &&
                                   !has(":unwritable") && !has(":connecting") &&
                                   !has(":partitioned"));
     state.set_is_complete(role == proto::ROLE_FULL && !has(":behind"));
@@ -141,6 +141,7 @@ const std::vector<Scenario> kScenarios = {
 
     {"StallAddsOneSpare", "A B:down C:down D E F", "A B C D?", "A", "?E"},
     {"StallAddsTwoSpares", "A B:down C:down D:down E F G", "A B C D?", "A", "?E ?F"},
+    {"StallThatTheOwnerHasNotNoticed", "A B:down C:down D E", "A B:accepting C:accepting D?", "A", "?E"},
     {"StallCountsConnectingMember", "A B:down C:down D E F", "A B C D? E?:connecting", "A", ""},
     {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
     {"StallDoesNotUseDrainingHost", "A B C:down D:draining", "A B C", "A", "", "", "no other host"},
