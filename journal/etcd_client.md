@@ -35,6 +35,9 @@ gRPC 1.51 starts a pool thread per core, up to 32, and has no option to limit th
 Starting a gRPC call encrypts and sends it on the calling thread, so calls start on the completion
 queue's thread. A commit costs the reactor 18 µs, and completes in 1.3 ms (p99 4.5 ms).
 
+gRPC's threads can still run when the process exits. OpenSSL's exit handler then frees state that
+they use, which LeakSanitizer noticed in 7 of 24 runs, so that handler is disabled.
+
 ## Failover
 
 Each endpoint has its own channel. gRPC's `round_robin` was rejected without a measurement: it keeps

@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/mutex.h>
 #include <grpcpp/grpcpp.h>
+#include <openssl/crypto.h>
 
 #include <fstream>
 #include <sstream>
@@ -10,6 +11,12 @@
 
 namespace remora {
 namespace {
+
+// gRPC's threads can outlive main(), so OpenSSL must not free its state at exit. Only the first
+// initialization can request that.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 absl::Status read_file(const std::string& path, std::string& contents) {
   const std::ifstream file(path);
