@@ -19,7 +19,7 @@ class TestCluster {
   explicit TestCluster(size_t member_count) : process_ids_(member_count) {
     std::vector<FileDescriptor> sockets;
     const auto reserve_address = [&] {
-      return get_local_address(sockets.emplace_back(*open_tcp_listener("127.0.0.1:0")).get());
+      return get_local_address(sockets.emplace_back(*open_tcp_listener(ip_address_ + ":0")).get());
     };
     for (size_t index = 0; index < member_count; ++index) {
       endpoints_.push_back(reserve_address());
@@ -77,9 +77,12 @@ class TestCluster {
   }
 
  private:
+  // Unique to this process, so that a concurrent test cannot take a stopped member's port.
+  std::string ip_address_ =
+      fmt::format("127.{}.{}.{}", 1 + (getpid() >> 16), (getpid() >> 8) % 256, getpid() % 256);
   TemporaryDirectory directory_;
   TestAuthority authority_;
-  TlsFiles server_files_ = authority_.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  TlsFiles server_files_ = authority_.issue({.name = "etcd", .alternative_names = {ip_address_}});
   std::vector<std::string> endpoints_;
   std::vector<std::string> peer_urls_;
   std::vector<std::string> members_;
