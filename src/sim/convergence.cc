@@ -134,6 +134,7 @@ bool check_stored_data(Cluster& cluster) {
   bool is_intact = true;
   for (MonitoredVolume* volume : cluster.monitor.list_live_volumes()) {
     const proto::VolumeRecord record = volume->record;  // It may change during the reads.
+    if (record.opened_epoch() == 0) continue;  // The first attachment creates the replicas.
     for (const proto::Member& member : record.members()) {
       if (member.role() == proto::ROLE_FULL)
         is_intact &= check_stored_member(cluster, *volume, member);

@@ -33,8 +33,11 @@ static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
 
 }  // namespace
 
-FaultInjector::FaultInjector(Cluster& cluster)
-    : cluster_(cluster), environment_(cluster.environment), random_(environment_.get_random()) {
+FaultInjector::FaultInjector(Cluster& cluster, Operator& cluster_operator)
+    : cluster_(cluster),
+      operator_(cluster_operator),
+      environment_(cluster.environment),
+      random_(environment_.get_random()) {
   for (const auto& host : cluster.hosts) {
     host->get_process().add_crash_handler(
         lifetime_.guard([this, &host = *host](CrashKind kind) { handle_host_crash(host, kind); }));
@@ -89,12 +92,23 @@ void FaultInjector::schedule_random_fault() {
   environment_.scheduler.schedule(
       random_.draw_duration(0s, 2 * cluster_.parameters.mean_fault_interval), [this] {
         if (!is_active_) return;
-        schedule_fault(random_.draw_log_uniform(10us, 10ms), *random_.draw_element(cluster_.hosts));
+        schedule_fault(random_.draw_log_uniform(10us, 10ms), draw_host());
         schedule_random_fault();
       });
 }
 
+// Prefers owners.
+Host& FaultInjector::draw_host() {
+  const std::vector<MonitoredVolume*> volumes = cluster_.monitor.list_live_volumes();
+  if (!volumes.empty() && random_.draw_boolean(0.3)) {
+    const proto::VolumeRecord& record = random_.draw_element(volumes)->record;
+    if (record.has_attachment()) return cluster_.get_host(record.attachment().host());
+  }
+  return *random_.draw_element(cluster_.hosts);
+}
+
 void FaultInjector::schedule_targeted_fault(const MonitoredVolume& volume) {
+  if (random_.draw_boolean(0.2)) cluster_.schedule_bursts(1s);
   if (!is_active_ || !random_.draw_boolean(cluster_.parameters.targeted_fault_probability)) return;
   const proto::VolumeRecord& record = volume.record;
   const std::string host =
@@ -113,6 +127,8 @@ void FaultInjector::schedule_fault(Duration delay, Host& host) {
     const char* name = kFaultNames[static_cast<size_t>(fault)];
     spdlog::info("fault at {}: {}", host.get_name(), name);
     ++environment_.counters[fmt::format("fault: {}", name)];
+    if (random_.draw_boolean(cluster_.parameters.failover_probability))
+      operator_.schedule_failover(host.get_name());
   });
 }
 
@@ -184,7 +200,7 @@ bool FaultInjector::inject_network_fault(Fault fault, Host& host) {
       spdlog::info("{} is no longer isolated", name);
       environment_.fabric.reconnect_process(name);
     });
-    if (random_.draw_boolean()) inject_service_fault(Fault::kEtcdUnreachable, host);
+    if (random_.draw_boolean(0.7)) disconnect_from_etcd(host.get_key_values());
   } else {
     std::array<std::vector<std::string>, 2> sides;
     for (const auto& each : cluster_.hosts) random_.draw_element(sides).push_back(each->get_name());
@@ -223,10 +239,8 @@ bool FaultInjector::inject_service_fault(Fault fault, Host& host) {
     environment_.etcd.set_available(false);
     schedule_recovery([this] { environment_.etcd.set_available(true); });
   } else if (fault == Fault::kEtcdUnreachable) {
-    SimulatedKeyValueStore& client =
-        random_.draw_boolean(0.8) ? host.get_key_values() : placement.get_key_values();
-    client.set_reachable(false);
-    schedule_recovery([&client] { client.set_reachable(true); });
+    disconnect_from_etcd(random_.draw_boolean(0.8) ? host.get_key_values()
+                                                   : placement.get_key_values());
   } else if (placement.get_process().is_crashed()) {
     return false;
   } else if (fault == Fault::kPlacementPause) {
@@ -236,6 +250,11 @@ bool FaultInjector::inject_service_fault(Fault fault, Host& host) {
     schedule_recovery([&placement] { placement.start_service(); });
   }
   return true;
+}
+
+void FaultInjector::disconnect_from_etcd(SimulatedKeyValueStore& client) {
+  client.set_reachable(false);
+  schedule_recovery([&client] { client.set_reachable(true); });
 }
 
 bool FaultInjector::inject_disk_fault(Fault fault, Host& host) {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "sim/cluster.h"
+#include "sim/operator.h"
 
 namespace remora::sim {
 
@@ -12,7 +12,7 @@ namespace remora::sim {
 // a rollback, and hosts in three domains remain.
 class FaultInjector {
  public:
-  explicit FaultInjector(Cluster& cluster);
+  FaultInjector(Cluster& cluster, Operator& cluster_operator);
 
   void start_faults();
   // Ends every fault except the loss of a host, and restarts every other process.
@@ -24,6 +24,7 @@ class FaultInjector {
   void run_recovery(uint64_t id);
   void apply_background_faults(bool is_enabled);
   void schedule_random_fault();
+  Host& draw_host();
   void schedule_targeted_fault(const MonitoredVolume& volume);
   void schedule_fault(Duration delay, Host& host);
   // Returns false if the fault does not apply now.
@@ -36,11 +37,13 @@ class FaultInjector {
   void handle_host_crash(Host& host, CrashKind kind);
   void pause_process(Process& process);
   void block_links(std::vector<std::pair<std::string, std::string>> links);
+  void disconnect_from_etcd(SimulatedKeyValueStore& client);
   void flip_bits(Host& host);
   bool can_lose_host(const Host& host) const;
   std::string draw_process_name();
 
   Cluster& cluster_;
+  Operator& operator_;
   Environment& environment_;
   Random& random_;
   bool is_active_ = false;

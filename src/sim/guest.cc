@@ -68,11 +68,13 @@ void Guest::start_burst() {
   if (!workload.is_running || !volume_.ownership.can_read(id_) || get_connection_count() == 0)
     return;
   Random& random = environment_.get_random();
-  for (uint64_t count = random.draw_log_uniform(1, workload.max_queue_depth);
-       count > 0 && pending_requests_.size() < workload.max_queue_depth; --count) {
+  for (uint64_t count = random.draw_log_uniform(1, workload.max_queue_depth); count > 0; --count) {
     const RequestKind kind =
         volume_.ownership.can_write(id_) ? random.draw_element(workload.kinds) : RequestKind::kRead;
-    start_request(kind, draw_range(kind));
+    // Each kind has its own limit, so that an isolated owner with stalled writes still gets reads.
+    const uint64_t pending_count = std::ranges::count(
+        pending_requests_, kind, [](const auto& entry) { return entry.second.request.kind; });
+    if (pending_count < workload.max_queue_depth) start_request(kind, draw_range(kind));
   }
 }
 

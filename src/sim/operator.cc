@@ -46,6 +46,27 @@ Operator::Operator(Cluster& cluster)
       process_(environment_.scheduler, "operator"),
       network_(environment_.fabric, process_, PeerRole::kAdministrator) {}
 
+void Operator::start_random_commands() {
+  is_active_ = true;
+  schedule_random_command();
+}
+
+void Operator::schedule_failover(const std::string& host) {
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (volume->record.attachment().host() != host) continue;
+    schedule_command(500ms, Command::kForcedAttach, *volume,
+                     draw_host(Command::kForcedAttach, *volume));
+  }
+}
+
+void Operator::schedule_command(Duration max_delay, Command command, MonitoredVolume& volume,
+                                const std::string& host) {
+  process_.post(environment_.get_random().draw_log_uniform(10us, max_delay),
+                [this, command, &volume, host] {
+                  if (is_active_) send_command(command, volume, host);
+                });
+}
+
 void Operator::schedule_random_command() {
   if (cluster_.parameters.commands.empty()) return;
   Random& random = environment_.get_random();
@@ -54,7 +75,8 @@ void Operator::schedule_random_command() {
       random.draw_boolean(0.2)
           ? random.draw_log_uniform(10us, 50ms)
           : random.draw_duration(0s, 2 * cluster_.parameters.mean_command_interval);
-  command_timer_.start(delay, [this] {
+  process_.post(delay, [this] {
+    if (!is_active_) return;
     send_random_command();
     schedule_random_command();
   });
@@ -186,16 +208,22 @@ void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,
   request.set_host(host);
   if (is_preparation) {
     return call_leader(rpc::kPrepareMigration, request,
-                       [](const proto::AttachmentInfo& /*info*/) {});
+                       [this, &volume, host](const proto::AttachmentInfo& /*info*/) {
+                         const Command next = environment_.get_random().draw_element(
+                             {Command::kFirstWrite, Command::kFirstWrite, Command::kMigrate,
+                              Command::kAbortMigration, Command::kShow});
+                         schedule_command(2s, next, volume, host);
+                       });
   }
   volume.ownership.observe_command(OwnershipCommand::kMigrate, host);
   call_leader(rpc::kMigrateVolume, request, [this, &volume](const proto::AttachmentInfo& info) {
     volume.ownership.confirm_owner(Guest::parse_uri(info.nbd_uri()));
     // An abort succeeds only until the destination writes, so it has to follow at once.
     Random& random = environment_.get_random();
-    if (command_timer_.is_running() &&
-        random.draw_element(cluster_.parameters.commands) == Command::kAbortMigration) {
-      send_command(Command::kAbortMigration, volume, "");
+    if (is_active_ &&
+        std::ranges::count(cluster_.parameters.commands, Command::kAbortMigration) > 0 &&
+        random.draw_boolean()) {
+      schedule_command(10ms, Command::kAbortMigration, volume, "");
     } else if (random.draw_boolean()) {
       cluster_.schedule_bursts(5ms);
     }

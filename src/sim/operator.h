@@ -15,8 +15,11 @@ class Operator {
  public:
   explicit Operator(Cluster& cluster);
 
-  void start_random_commands() { schedule_random_command(); }
-  void stop_random_commands() { command_timer_.cancel(); }
+  void start_random_commands();
+  void stop_random_commands() { is_active_ = false; }
+
+  // Soon forces the volumes that are attached to `host` to other hosts.
+  void schedule_failover(const std::string& host);
 
   void create_volume();
   // `host` is ignored by commands that take none, and `volume` by those that concern a host.
@@ -31,6 +34,9 @@ class Operator {
  private:
   void schedule_random_command();
   void send_random_command();
+  // Drops the command if random commands have stopped by then.
+  void schedule_command(Duration max_delay, Command command, MonitoredVolume& volume,
+                        const std::string& host);
   std::string draw_host(Command command, const MonitoredVolume& volume);
   rpc::Channel& get_leader_channel();
   template <class Request, class Response, class Function>
@@ -49,7 +55,7 @@ class Operator {
   Process process_;
   SimulatedNetwork network_;
   std::map<std::string, rpc::Channel> channels_;  // By address.
-  Timer command_timer_{process_};
+  bool is_active_ = false;
   size_t pending_count_ = 0;
   size_t created_volume_count_ = 0;
   absl::Status last_status_;

@@ -60,10 +60,15 @@ Parameters draw_parameters(Random& random) {
 
   parameters.faults = draw_kinds<Fault>(random, random.draw_element({0.05, 0.15, 0.3, 0.7}));
   parameters.commands = draw_kinds<Command>(random, random.draw_element({0.2, 0.5, 0.9}));
+  if (random.draw_boolean()) {
+    parameters.commands.insert(parameters.commands.end(), parameters.commands.size() / 2 + 1,
+                               Command::kPrepareMigration);
+  }
   parameters.mean_fault_interval = duration / random.draw_log_uniform(1, 31);
   parameters.max_fault_duration = random.draw_element<Duration>({50ms, 2s, 2s, 10s});
   parameters.mean_command_interval = duration / random.draw_log_uniform(4, 63);
   parameters.targeted_fault_probability = random.draw_element({0.0, 0.05, 0.3});
+  parameters.failover_probability = random.draw_element({0.0, 0.0, 0.2, 0.8});
 
   parameters.workload = draw_workload(random, duration);
   parameters.network = {.latency = draw_latency(random, 10us, 5ms),

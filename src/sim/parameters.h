@@ -70,8 +70,10 @@ struct Parameters {
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
   Duration mean_command_interval{};
-  // Of a fault at one of a volume's hosts just after its record changed.
+  // Of a fault at one of a volume's hosts just after its record changed or it was released.
   double targeted_fault_probability = 0;
+  // Of forcing a host's volumes to another host just after a fault there.
+  double failover_probability = 0;
 
   Workload workload;
   NetworkOptions network;

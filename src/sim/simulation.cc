@@ -204,7 +204,7 @@ class Simulation {
   Cluster& cluster_;
   Environment& environment_;
   Operator operator_{cluster_};
-  FaultInjector faults_{cluster_};
+  FaultInjector faults_{cluster_, operator_};
   Duration blocked_duration_{};
 };
 

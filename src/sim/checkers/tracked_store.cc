@@ -45,7 +45,7 @@ class TrackedStore::TrackedReplica final : public Replica {
         header.epoch, header.sequence, static_cast<int>(header.kind), header.first_block,
         header.block_count);
     volume_.durability.observe_record(record);
-    if (header.kind == RecordKind::kRelease) volume_.ownership.observe_release(header);
+    if (header.kind == RecordKind::kRelease) store_.monitor_.observe_release(volume_, header);
     if (store_.is_full_ && header.kind == RecordKind::kData) return IoError::kNoSpace;
     return replica_.append(
         record,

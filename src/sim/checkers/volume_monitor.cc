@@ -43,6 +43,11 @@ std::vector<MonitoredVolume*> VolumeMonitor::list_live_volumes() {
   return volumes;
 }
 
+void VolumeMonitor::observe_release(MonitoredVolume& volume, const RecordHeader& release) {
+  volume.ownership.observe_release(release);
+  if (on_change_ && volume.record.has_successor()) on_change_(volume);
+}
+
 void VolumeMonitor::handle_change(const KeyValue& change) {
   std::unique_ptr<MonitoredVolume>& volume =
       volumes_[VolumeId(*metadata::parse_trailing_id(change.key))];

@@ -37,8 +37,11 @@ class VolumeMonitor {
   VolumeMonitor& operator=(const VolumeMonitor&) = delete;
   ~VolumeMonitor() { environment_.etcd.remove_observer(observer_id_); }
 
-  // `on_change` runs inside the transaction, so it may only schedule work.
+  // `on_change` runs inside each change of a record and each append of a release, so it may only
+  // schedule work.
   void set_change_callback(ChangeCallback on_change) { on_change_ = std::move(on_change); }
+
+  void observe_release(MonitoredVolume& volume, const RecordHeader& release);
 
   // The volume must have existed.
   MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }
