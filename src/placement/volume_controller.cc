@@ -119,6 +119,7 @@ void VolumeController::set_copy_targets(std::vector<std::string> targets) {
 void VolumeController::change_members(const VersionedVolume& volume, const Plan& plan,
                                       const MemberHistory& history) {
   const proto::VolumeRecord& record = volume.record;
+  allow_internal_attachment();  // The change may overtake a detach, and then needs an owner.
   proto::ChangeMembersRequest request;
   request.set_volume_id(id_.value());
   request.set_record_revision(volume.revision);
