@@ -69,7 +69,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
     return cursor.block < cursor.end_block;
   }
 
-  void read_slice(Cursor& cursor, const proto::Member& member, Callback<void()> done) {
+  void read_slice(Cursor& cursor, const proto::Member& member, Callback<void()> done,
+                  bool is_retry = false) {
     const ReplicaId id(member.replica_id());
     if (errors_.contains(id) || cursor.slices.contains(id)) return done();
     proto::FillRequest request;
@@ -79,7 +80,11 @@ class Verification : public std::enable_shared_from_this<Verification> {
     request.set_omit_data(true);
     context_.monitor.call_host(
         member.host(), rpc::kFill, request, kSliceTimeout,
-        [this, &cursor, &member, done = std::move(done)](auto response) mutable {
+        [this, &cursor, &member, is_retry, done = std::move(done)](auto response) mutable {
+          // An idle connection to a host that lost power fails only when it is used.
+          if (absl::IsFailedPrecondition(response.status()) && !is_retry) {
+            return read_slice(cursor, member, std::move(done), true);
+          }
           store_slice(cursor, member, std::move(response));
           done();
         },
