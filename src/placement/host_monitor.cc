@@ -76,6 +76,13 @@ bool HostMonitor::is_unsettled(const std::string& name, VolumeId volume) const {
   return is_registered(name) && hosts_.at(name).unsettled_volumes.contains(volume);
 }
 
+bool HostMonitor::is_replica_missing(const proto::Member& member) const {
+  const HostView& view = table_.get_host(member.host());
+  if (!view.is_up || view.boot_count == member.boot_count()) return false;
+  return std::ranges::count(hosts_.at(member.host()).report.replica_ids(), member.replica_id()) ==
+         0;
+}
+
 void HostMonitor::request_report(const std::string& name) {
   if (!is_registered(name)) return;
   Host& host = hosts_.at(name);

@@ -40,6 +40,8 @@ class HostMonitor {
   const proto::HostReport& get_report(const std::string& name) const;
   const proto::OwnedVolumeReport* find_owned_volume(const std::string& name, VolumeId volume) const;
   bool is_unsettled(const std::string& name, VolumeId volume) const;
+  // True if the member's host has restarted and lacks its replica, as after an undetected rollback.
+  bool is_replica_missing(const proto::Member& member) const;
 
   // Polls the host sooner than the regular interval would.
   void request_report(const std::string& name);

@@ -157,8 +157,9 @@ bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& reco
   if (plan.removal) return true;
   const bool needs_repair =
       record.needs_repair() ||
-      std::ranges::any_of(record.members(), [this](const proto::Member& member) {
+      std::ranges::any_of(record.members(), [&](const proto::Member& member) {
         return context_.monitor.is_unsettled(member.host(), id_) ||
+               (record.opened_epoch() != 0 && context_.monitor.is_replica_missing(member)) ||
                (member.role() == proto::ROLE_INCOMING && is_reachable(member, context_.hosts));
       });
   if (!needs_repair) {
