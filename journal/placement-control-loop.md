@@ -40,6 +40,10 @@ the next. The limits are estimates, not measurements.
   must agree with the record, and a possible removal is retried with a backoff.
 - With two members paused under load, no spare was added for 3 s: the owner counts a silent member
   as accepting writes until its connection times out. The planner now also uses its own polls.
+- The simulator found three more. A member added during an internal detach was never filled (seed 5).
+  The first verification after a host's power loss used a dead connection (seed 20). An undetected
+  rollback erased a detached volume's replica, which no report can list as unsettled, so the service
+  now looks for replicas that a restarted host lacks (seed 2391).
 - A copy that fills its target is removed, which makes the target eligible again, forever. Stores do
   not report a replica's size, so admission cannot predict this. The volume avoids that host for a
   period that doubles. A size per replica in the host report would be the real fix.

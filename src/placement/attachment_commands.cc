@@ -199,10 +199,10 @@ void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, E
   auto hand_back = [this, epoch = record.epoch()](const VersionedVolume& volume,
                                                   EmptyCallback done) {
     if (volume.record.epoch() == epoch) {
-      return done(absl::AbortedError(
-          fmt::format("the switchover of volume '{}' has begun, and the destination has not "
-                      "recorded it yet; repeat the command",
-                      volume.record.name())));
+      return done(absl::AbortedError(fmt::format(
+          "the switchover of volume '{}' has begun, and the destination has not "
+          "recorded it yet; repeat the command, or use attach --force if that host is lost",
+          volume.record.name())));
     }
     return_to_source(volume.record, std::move(done));
   };

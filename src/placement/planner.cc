@@ -31,6 +31,13 @@ struct MemberView {
   bool is_live_copy() const { return !is_dead && !is_spare(); }
   bool is_live_full() const { return !is_dead && role == proto::ROLE_FULL; }
   bool is_reachable() const { return !is_lost && host->is_healthy(); }
+  // Returns why a member that is not writable accepts no writes.
+  const char* describe_rejection() const {
+    if (is_lost) return "has lost its store";
+    if (!host->is_up) return "is down";
+    if (host->is_failed) return "has a failed store";
+    return host->has_space() ? "is unreachable from the owner, or full" : "is full";
+  }
 };
 
 class Planner {
@@ -101,6 +108,10 @@ class Planner {
 
   void plan_stall_spares() {
     plan_.wait_reason = "writes wait: fewer than three hosts accept them";
+    for (const MemberView& member : members_) {
+      if (member.is_writable) continue;
+      plan_.wait_reason += fmt::format("; {} {}", member.host->name, member.describe_rejection());
+    }
     DomainSet domains = collect_domains(&MemberView::is_writable);
     const auto is_unused = [this](const HostView& host) {
       return find_member_on(host) == nullptr &&
@@ -115,7 +126,7 @@ class Planner {
       if (host == nullptr) host = hosts_.find_least_loaded({}, is_unused);
       if (host == nullptr) {
         plan_.needs_host = true;
-        plan_.wait_reason += ", and no other host is in service";
+        plan_.wait_reason += "; no other host is in service";
         return;
       }
       domains.insert(host->domain);

@@ -142,6 +142,7 @@ const std::vector<Scenario> kScenarios = {
     {"StallAddsOneSpare", "A B:down C:down D E F", "A B C D?", "A", "?E"},
     {"StallAddsTwoSpares", "A B:down C:down D:down E F G", "A B C D?", "A", "?E ?F"},
     {"StallThatTheOwnerHasNotNoticed", "A B:down C:down D E", "A B:accepting C:accepting D?", "A", "?E"},
+    {"StallNamesItsCauses", "A B:full C:down", "A B:unwritable C", "A", "", "", "B is full; C is down"},
     {"StallCountsConnectingMember", "A B:down C:down D E F", "A B C D? E?:connecting", "A", ""},
     {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
     {"StallDoesNotUseDrainingHost", "A B C:down D:draining", "A B C", "A", "", "", "no other host"},
