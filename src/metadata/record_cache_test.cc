@@ -10,23 +10,23 @@ namespace {
 
 class RecordCacheTest : public ::testing::Test {
  protected:
-  RecordCacheTest() { scheduler_.run_until_idle(); }
+  RecordCacheTest() { scheduler.run_until_idle(); }
 
   void put_host(uint64_t boot_count) {
     proto::HostRecord host;
     host.set_boot_count(boot_count);
-    ASSERT_TRUE(etcd_.commit({.puts = {{"p/a", encode_value(host)}}}).ok());
+    ASSERT_TRUE(etcd.commit({.puts = {{"p/a", encode_value(host)}}}).ok());
   }
 
-  sim::Scheduler scheduler_{1};
-  sim::KeyValueService etcd_{scheduler_};
-  sim::Process process_{scheduler_, "process"};
-  sim::SimulatedKeyValueStore store_{etcd_, process_, {.watch_lag = {1s, 1s}}};
-  std::vector<uint64_t> boot_counts_;  // One for each change; zero for a deletion.
-  RecordCache<proto::HostRecord> cache_{
-      store_, "p/",
+  sim::Scheduler scheduler{1};
+  sim::KeyValueService etcd{scheduler};
+  sim::Process process{scheduler, "process"};
+  sim::SimulatedKeyValueStore store{etcd, process, {.watch_lag = {1s, 1s}}};
+  std::vector<uint64_t> boot_counts;  // One for each change; zero for a deletion.
+  RecordCache<proto::HostRecord> cache{
+      store, "p/",
       [this](const std::string& /*key*/, const auto* /*previous*/, const auto* current) {
-        boot_counts_.push_back(current != nullptr ? current->record.boot_count() : 0);
+        boot_counts.push_back(current != nullptr ? current->record.boot_count() : 0);
       },
       [] {}};
 };
@@ -34,25 +34,25 @@ class RecordCacheTest : public ::testing::Test {
 TEST_F(RecordCacheTest, LaggingWatchDoesNotUndoARead) {
   put_host(1);
   put_host(2);
-  cache_.read("p/a", [](const auto& entry) { EXPECT_EQ(entry->record.boot_count(), 2); });
-  scheduler_.run_until_idle();
-  EXPECT_THAT(boot_counts_, ::testing::ElementsAre(2));
+  cache.read("p/a", [](const auto& entry) { EXPECT_EQ(entry->record.boot_count(), 2); });
+  scheduler.run_until_idle();
+  EXPECT_THAT(boot_counts, ::testing::ElementsAre(2));
 }
 
 TEST_F(RecordCacheTest, SnapshotRemovesDeletedKeys) {
   put_host(1);
-  scheduler_.run_until_idle();
-  store_.get_options().compaction_probability = 1;
-  ASSERT_TRUE(etcd_.commit({.deletes = {"p/a"}}).ok());
-  scheduler_.run_until_idle();
-  EXPECT_THAT(boot_counts_, ::testing::ElementsAre(1, 0));
+  scheduler.run_until_idle();
+  store.get_options().compaction_probability = 1;
+  ASSERT_TRUE(etcd.commit({.deletes = {"p/a"}}).ok());
+  scheduler.run_until_idle();
+  EXPECT_THAT(boot_counts, ::testing::ElementsAre(1, 0));
 }
 
 TEST_F(RecordCacheTest, MalformedValueIsAbsent) {
   put_host(1);
-  ASSERT_TRUE(etcd_.commit({.puts = {{"p/a", "malformed value"}}}).ok());
-  scheduler_.run_until_idle();
-  EXPECT_EQ(cache_.find("p/a"), nullptr);
+  ASSERT_TRUE(etcd.commit({.puts = {{"p/a", "malformed value"}}}).ok());
+  scheduler.run_until_idle();
+  EXPECT_EQ(cache.find("p/a"), nullptr);
 }
 
 }  // namespace

@@ -10,17 +10,17 @@ using ::testing::IsEmpty;
 
 class MemberTrackerTest : public ::testing::Test {
  protected:
-  MemberTrackerTest() { record_.add_members()->set_replica_id(1); }
+  MemberTrackerTest() { record.add_members()->set_replica_id(1); }
 
   MemberTracker::Result update(Duration time, bool is_accepting_writes) {
     proto::OwnedVolumeReport report;
     report.add_members()->set_replica_id(1);
     report.mutable_members(0)->set_is_accepting_writes(is_accepting_writes);
-    return tracker_.update(record_, &report, Instant(time));
+    return tracker.update(record, &report, Instant(time));
   }
 
-  proto::VolumeRecord record_;
-  MemberTracker tracker_{10s};
+  proto::VolumeRecord record;
+  MemberTracker tracker{10s};
 };
 
 TEST_F(MemberTrackerTest, NewMemberIsConnectingUntilTheTimeout) {
@@ -40,10 +40,10 @@ TEST_F(MemberTrackerTest, MemberIsUnwritableAfterAnUninterruptedDelay) {
 }
 
 TEST_F(MemberTrackerTest, ExclusionsDouble) {
-  tracker_.exclude_host("A", Instant(0s));
+  tracker.exclude_host("A", Instant(0s));
   EXPECT_THAT(update(9s, true).history.overflowed_hosts, ElementsAre("A"));
   EXPECT_THAT(update(10s, true).history.overflowed_hosts, IsEmpty());
-  tracker_.exclude_host("A", Instant(10s));
+  tracker.exclude_host("A", Instant(10s));
   EXPECT_EQ(update(10s, true).next_change, Instant(30s));
 }
 

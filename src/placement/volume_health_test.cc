@@ -20,22 +20,22 @@ proto::IntervalSet encode_range(uint64_t begin, uint64_t end) {
 class VolumeHealthTest : public ::testing::Test {
  protected:
   VolumeHealthTest() {
-    record_.set_size_bytes(kMaxVolumeBytes);
-    record_.mutable_attachment()->set_host("host1");
+    record.set_size_bytes(kMaxVolumeBytes);
+    record.mutable_attachment()->set_host("host1");
     for (uint64_t id = 1; id <= 4; ++id) {
-      proto::Member& member = *record_.add_members();
+      proto::Member& member = *record.add_members();
       member.set_replica_id(id);
       member.set_host(fmt::format("host{}", id));
       member.set_role(id < 4 ? proto::ROLE_FULL : proto::ROLE_SPARE);
       get_report(id).set_commit_point(id < 4 ? 100 : 0);
       if (id == 4) continue;
       set_coverage(id, 100);
-      *inspections_[ReplicaId(id)].mutable_written_chunks() = encode_range<ChunkIndex>(0, 4);
+      *inspections[ReplicaId(id)].mutable_written_chunks() = encode_range<ChunkIndex>(0, 4);
     }
   }
 
   proto::ReplicaReport& get_report(uint64_t id) {
-    return *inspections_[ReplicaId(id)].mutable_report();
+    return *inspections[ReplicaId(id)].mutable_report();
   }
 
   void set_coverage(uint64_t id, uint64_t through, uint64_t begin_chunk = 0,
@@ -53,12 +53,12 @@ class VolumeHealthTest : public ::testing::Test {
   }
 
   proto::VolumeStatus compute_status() const {
-    return *compute_volume_status(record_, inspections_, find_commit_point(record_, inspections_));
+    return *compute_volume_status(record, inspections, find_commit_point(record, inspections));
   }
   uint32_t count_copies() const { return compute_status().min_durable_copies(); }
 
-  proto::VolumeRecord record_;
-  Inspections inspections_;
+  proto::VolumeRecord record;
+  Inspections inspections;
 };
 
 TEST_F(VolumeHealthTest, HealthyVolumeHasThreeCopiesAndIsLocal) {
@@ -68,7 +68,7 @@ TEST_F(VolumeHealthTest, HealthyVolumeHasThreeCopiesAndIsLocal) {
 }
 
 TEST_F(VolumeHealthTest, UnreachableMemberHoldsNothing) {
-  inspections_.erase(ReplicaId(1));
+  inspections.erase(ReplicaId(1));
   EXPECT_EQ(count_copies(), 2);
   EXPECT_EQ(compute_status().locality(), 0);
   EXPECT_FALSE(compute_status().members(0).is_reachable());
@@ -85,7 +85,7 @@ TEST_F(VolumeHealthTest, SpareTailMakesUpForAMemberThatIsBehind) {
 TEST_F(VolumeHealthTest, TailPastTheEndOfItsEpochIsNoCopy) {
   set_coverage(3, 90);
   add_tail(3, 1, 91, 100);
-  proto::EpochEnd& end = *record_.add_ends();
+  proto::EpochEnd& end = *record.add_ends();
   end.set_epoch(1);
   end.set_sequence(99);
   EXPECT_EQ(count_copies(), 2);
@@ -96,7 +96,7 @@ TEST_F(VolumeHealthTest, TailPastTheEndOfItsEpochIsNoCopy) {
 TEST_F(VolumeHealthTest, UncommittedWritesAreIgnored) {
   add_tail(2, 1, 101, 110);
   EXPECT_EQ(count_copies(), 3);
-  record_.set_last_end(101);
+  record.set_last_end(101);
   EXPECT_EQ(count_copies(), 1);
 }
 
@@ -117,22 +117,22 @@ TEST_F(VolumeHealthTest, PartialCopiesCombineByChunk) {
 }
 
 TEST_F(VolumeHealthTest, NewVolumeCountsReachableMembersOtherThanSpares) {
-  for (auto& [id, inspection] : inspections_) inspection.Clear();
+  for (auto& [id, inspection] : inspections) inspection.Clear();
   EXPECT_EQ(count_copies(), 3);
   EXPECT_EQ(compute_status().locality(), 1);
-  inspections_.erase(ReplicaId(2));
+  inspections.erase(ReplicaId(2));
   EXPECT_EQ(count_copies(), 2);
 }
 
 TEST_F(VolumeHealthTest, InternalAttachmentIsNoOwner) {
-  record_.mutable_attachment()->set_is_internal(true);
+  record.mutable_attachment()->set_is_internal(true);
   EXPECT_EQ(compute_status().owner(), "");
   EXPECT_EQ(compute_status().locality(), 0);
 }
 
 TEST_F(VolumeHealthTest, MalformedReportNamesItsHost) {
   get_report(2).mutable_damaged_chunks()->add_bounds(1);
-  EXPECT_THAT(compute_volume_status(record_, inspections_, Sequence(100)).status().ToString(),
+  EXPECT_THAT(compute_volume_status(record, inspections, Sequence(100)).status().ToString(),
               ::testing::HasSubstr("host2"));
 }
 
