@@ -47,6 +47,14 @@ Cleaner::Urgency Cleaner::get_urgency() const {
   return Urgency::kNone;
 }
 
+// A relocator may need one segment before a checkpoint frees its victim, and the log another. Using
+// the reserve makes appends fail, so it is used only if nothing else is about to free a segment.
+bool Cleaner::has_space_for_relocator() const {
+  const bool is_only_source = busy_count_ == 0 && cleaned_generations_.empty();
+  return segments_.get_free_count() >
+         (is_only_source ? kLogReserveSegments : kDataReserveSegments + (2 * (busy_count_ + 1)));
+}
+
 void Cleaner::start_relocators() {
   while (!cleaned_generations_.empty() &&
          cleaned_generations_.front() <= segments_.get_finished_generation()) {
@@ -57,9 +65,7 @@ void Cleaner::start_relocators() {
     if (relocator.is_busy()) continue;
     const Urgency urgency = get_urgency();
     const std::optional<SegmentIndex> victim = segments_.find_victim();
-    // Each relocator may need a segment before a checkpoint frees its victim.
-    const bool has_space = segments_.get_free_count() > kLogReserveSegments + (2 * busy_count_);
-    if (!victim || !has_space || urgency == Urgency::kNone ||
+    if (!victim || !has_space_for_relocator() || urgency == Urgency::kNone ||
         (urgency == Urgency::kBackground && busy_count_ > 0)) {
       return;
     }

@@ -20,6 +20,7 @@ class Cleaner {
   enum class Urgency : uint8_t { kNone, kBackground, kUrgent };
 
   Urgency get_urgency() const;
+  bool has_space_for_relocator() const;
   void start_relocators();
   void handle_cleaned_segment();
 

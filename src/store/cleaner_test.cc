@@ -65,6 +65,16 @@ TEST_F(CleanerTest, KeepsUpWithOverwritesAtSeventyPercent) {
   expect_all_blocks_readable();
 }
 
+TEST_F(CleanerTest, SlowsWriterDownInsteadOfRefusingIt) {
+  constexpr uint64_t kBlockCount = kCapacityBlocks * 7 / 10;
+  map_state.max_latency = 10ms;
+  for (uint64_t block = 0; block < kBlockCount; block += 8)
+    ASSERT_EQ(write(block, 8), IoError::kNone);
+  for (uint64_t count = 0; count < kCapacityBlocks / 4; ++count) {
+    ASSERT_EQ(write(draw_block(kBlockCount), 4), IoError::kNone);
+  }
+}
+
 TEST_F(CleanerTest, MakesProgressNearlyFullAcrossPowerLosses) {
   uint64_t block_count = 0;
   for (; !store->get_usage().is_nearly_full; block_count += 8) write_with_retries(block_count, 8);

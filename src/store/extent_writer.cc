@@ -9,14 +9,14 @@ constexpr ReplicaKey kSharedStream = 0;
 
 struct PendingWrite {
   ExtentWriter::Addresses addresses;
-  Callback<void(ExtentWriter::Addresses)> done;
+  Callback<void(const ExtentWriter::Addresses&)> done;
   int extent_count = 0;
 };
 
 }  // namespace
 
 void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
-                                Callback<void(Addresses)> done) {
+                                Callback<void(const Addresses&)> done) {
   const ReplicaKey stream = is_space_low() ? kSharedStream : replica_key;
   const uint64_t block_count = data.size() / kBlockBytes;
   const auto write = std::make_shared<PendingWrite>(PendingWrite{.done = std::move(done)});
@@ -36,7 +36,7 @@ void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
     device_.write(extent.address,
                   data.slice(offset * kBlockBytes, extent.block_count * kBlockBytes),
                   Disk::Durability::kVolatile, [write](IoError) {
-                    if (--write->extent_count == 0) write->done(std::move(write->addresses));
+                    if (--write->extent_count == 0) write->done(write->addresses);
                   });
   }
   trigger_.add_work(block_count);

@@ -23,7 +23,8 @@ class ExtentWriter {
 
   // Writes 1 to kMaxTransferBlocks blocks, for which a segment must be free. `done` receives the
   // address of each, and passes them to release_blocks() once the block map has them.
-  void write_blocks(ReplicaKey replica_key, const Buffer& data, Callback<void(Addresses)> done);
+  void write_blocks(ReplicaKey replica_key, const Buffer& data,
+                    Callback<void(const Addresses&)> done);
   void release_blocks(const Addresses& addresses);
   // Returns the length of the first extent of one write's `addresses`.
   uint64_t count_contiguous_blocks(std::span<const Address> addresses) const;

@@ -5,7 +5,7 @@
 namespace remora::store {
 namespace {
 
-constexpr size_t kMaxSliceBlocks = 128;
+constexpr size_t kMaxSliceBlocks = 64;
 constexpr uint64_t kMaxWindowBlocks = 256 * kKiB / kBlockBytes;
 
 }  // namespace
@@ -61,7 +61,8 @@ void LiveBlockScan::look_up_slice() {
       blocks_.push_back({.replica_key = replica_key, .block = block, .entry = entry});
       blocks_by_offset_[address - first_address_] = &blocks_.back();
     }
-    timer_.start(pause_ * slice.size() / kMaxSliceBlocks, [this] { look_up_slice(); });
+    // A lookup costs less than a read, and a segment of many replicas has many short slices.
+    timer_.start(pause_ * slice.size() / (4 * kMaxSliceBlocks), [this] { look_up_slice(); });
   });
 }
 

@@ -268,6 +268,7 @@ class ModelRun {
       blocks.push_back(blocks.back() + random_.draw_log_uniform(1, 7));
     }
     std::vector<Sequence> min_versions;
+    min_versions.reserve(blocks.size());
     for (const BlockIndex block : blocks)
       min_versions.push_back(history.current.versions.at(block.value()));
     ++pending_count_;

@@ -21,7 +21,8 @@ LogWriter::LogWriter(Device& device, const Geometry& geometry, SegmentTable& seg
       trigger_(trigger),
       commits_(&memory),
       waiters_(&memory),
-      ready_waiters_(&memory) {
+      ready_waiters_(&memory),
+      backpressure_timer_(device.get_loop()) {
   device_.set_failure_listener([this] { complete_waiters(waiters_); });
 }
 
@@ -62,7 +63,7 @@ bool LogWriter::can_accept_records() const {
 
 void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done) {
   Waiter waiter{.position = position, .owner = owner, .done = std::move(done)};
-  if (position <= durable_position_ || device_.is_failed()) {
+  if ((position <= durable_position_ && !backpressure_timer_.is_running()) || device_.is_failed()) {
     ready_waiters_.push_back(std::move(waiter));
   } else if (waiters_.empty() || waiters_.back().position <= position) {
     waiters_.push_back(std::move(waiter));
@@ -174,7 +175,12 @@ void LogWriter::handle_durable_commit(uint64_t position) {
     ++durable_position_;
   }
   if (!commits_.empty()) schedule_processing();
-  complete_waiters(waiters_);
+  if (backpressure_timer_.is_running()) return;
+  if (const Duration delay = segments_.get_backpressure_delay(); delay > Duration::zero()) {
+    backpressure_timer_.start(delay, [this] { complete_waiters(waiters_); });
+  } else {
+    complete_waiters(waiters_);
+  }
 }
 
 void LogWriter::complete_waiters(std::pmr::deque<Waiter>& waiters) {

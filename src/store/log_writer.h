@@ -72,6 +72,7 @@ class LogWriter {
   bool is_processing_scheduled_ = false;
   std::pmr::deque<Waiter> waiters_;        // By position.
   std::pmr::deque<Waiter> ready_waiters_;  // Their position was durable from the start.
+  Timer backpressure_timer_;               // Runs while durable `waiters_` are delayed.
 };
 
 }  // namespace remora::store

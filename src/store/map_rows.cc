@@ -205,7 +205,7 @@ absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& read
     }
     return absl::OkStatus();
   };
-  const absl::Status status =
+  absl::Status status =
       scan_table(reader, Table::kSegmentSummary, segment, summary, add_references);
   if (!status.ok()) return status;
   return references;

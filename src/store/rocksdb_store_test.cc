@@ -8,6 +8,10 @@
 #include "reactor/file_disk.h"
 #include "store/test_store.h"
 
+// RocksDB is not instrumented, so ThreadSanitizer does not see its atomic operations.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+
 namespace remora::store {
 namespace {
 
@@ -21,40 +25,40 @@ class RocksDbStoreTest : public testing::Test {
  protected:
   RocksDbStoreTest() {
     spdlog::set_level(spdlog::level::off);
-    fs::create_directory(directory_);
+    fs::create_directory(directory);
     open();
   }
   ~RocksDbStoreTest() override {
-    store_.reset();
-    disk_.reset();
-    fs::remove_all(directory_);
+    store.reset();
+    disk.reset();
+    fs::remove_all(directory);
   }
 
   void open() {
-    store_.reset();
-    disk_.reset();
-    disk_ = open_disk(*reactor_, directory_ / "data", 256 * kMiB).value();
-    const auto post = [this](Callback<void()> callback) { reactor_->post(std::move(callback)); };
-    store_ = open_rocksdb_store(*reactor_, *disk_, directory_ / "map", post,
-                                {.host_name = "host1", .checkpoint_delay = 200ms},
-                                [this](const absl::Status& status) {
-                                  EXPECT_EQ(status, absl::OkStatus());
-                                  reactor_->stop();
-                                })
-                 .value();
-    reactor_->run();
+    store.reset();
+    disk.reset();
+    disk = open_disk(*reactor, directory / "data", 256 * kMiB).value();
+    const auto post = [this](Callback<void()> callback) { reactor->post(std::move(callback)); };
+    store = open_rocksdb_store(*reactor, *disk, directory / "map", post,
+                               {.host_name = "host1", .checkpoint_delay = 200ms},
+                               [this](const absl::Status& status) {
+                                 EXPECT_EQ(status, absl::OkStatus());
+                                 reactor->stop();
+                               })
+                .value();
+    reactor->run();
   }
 
   Replica::Completion expect_success() {
     return [this](IoError error) {
       EXPECT_EQ(error, IoError::kNone);
-      reactor_->stop();
+      reactor->stop();
     };
   }
 
   // Block b gets version b / kMaxTransferBlocks + 1.
   void write_replica() {
-    Replica& replica = store_->create_replica({kReplicaId, VolumeId(1), 1024}, Epoch(1));
+    Replica& replica = store->create_replica({kReplicaId, VolumeId(1), 1024}, Epoch(1));
     for (Sequence sequence(1); sequence.value() <= kBlockCount / kMaxTransferBlocks; ++sequence) {
       const RecordHeader header{
           .epoch = Epoch(1),
@@ -62,53 +66,53 @@ class RocksDbStoreTest : public testing::Test {
           .first_block = BlockIndex((sequence.value() - 1) * kMaxTransferBlocks),
           .block_count = kMaxTransferBlocks};
       ASSERT_EQ(append_record(replica, header, expect_success()), IoError::kNone);
-      reactor_->run();
+      reactor->run();
       replica.commit(Epoch(1), sequence);
     }
     replica.flush(expect_success());
-    reactor_->run();
+    reactor->run();
   }
 
   bool wait_until(absl::FunctionRef<bool()> condition) {
-    Timer timer(*reactor_);
-    const Instant deadline = reactor_->get_time() + 60s;
-    while (!condition() && reactor_->get_time() < deadline) {
-      timer.start(10ms, [this] { reactor_->stop(); });
-      reactor_->run();
+    Timer timer(*reactor);
+    const Instant deadline = reactor->get_time() + 60s;
+    while (!condition() && reactor->get_time() < deadline) {
+      timer.start(10ms, [this] { reactor->stop(); });
+      reactor->run();
     }
     return condition();
   }
 
   uint64_t get_allocated_bytes() const {
     struct stat status{};
-    EXPECT_EQ(stat((directory_ / "data").c_str(), &status), 0);
+    EXPECT_EQ(stat((directory / "data").c_str(), &status), 0);
     return status.st_blocks * kSectorBytes;
   }
 
-  std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
-  fs::path directory_ =
-      fs::path(testing::TempDir()) / fmt::format("remora-store-{:x}", reactor_->draw_random());
-  std::unique_ptr<Disk> disk_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<Reactor> reactor = Reactor::create().value();
+  fs::path directory =
+      fs::path(testing::TempDir()) / fmt::format("remora-store-{:x}", reactor->draw_random());
+  std::unique_ptr<Disk> disk;
+  std::unique_ptr<Store> store;
 };
 
 TEST_F(RocksDbStoreTest, KeepsDataAcrossRestarts) {
   write_replica();
-  const StoreId store_id = store_->get_watermark().store_id;
+  const StoreId store_id = store->get_watermark().store_id;
   open();
   open();
-  ASSERT_EQ(store_->get_watermark().store_id, store_id);
-  EXPECT_EQ(store_->get_usage().live_bytes, kBlockCount * kBlockBytes);
+  ASSERT_EQ(store->get_watermark().store_id, store_id);
+  EXPECT_EQ(store->get_usage().live_bytes, kBlockCount * kBlockBytes);
   for (uint64_t block = 0; block < kBlockCount; block += 7) {
     const std::array blocks{BlockIndex(block)};
-    store_->find_replica(kReplicaId)
+    store->find_replica(kReplicaId)
         ->read_blocks(blocks, Sequence(1), [&](IoError error, const BlockData& data) {
-          reactor_->stop();
+          reactor->stop();
           ASSERT_EQ(error, IoError::kNone);
           EXPECT_EQ(data.versions[0].value(), (block / kMaxTransferBlocks) + 1);
           expect_valid_contents(kReplicaId, blocks, data);
         });
-    reactor_->run();
+    reactor->run();
   }
 }
 
@@ -116,28 +120,28 @@ TEST_F(RocksDbStoreTest, DeletionReturnsSpaceToFileSystem) {
   constexpr uint64_t kPoolBytes = 16 * kMiB;
   write_replica();
   ASSERT_TRUE(wait_until([&] { return get_allocated_bytes() > kPoolBytes + (16 * kMiB); }));
-  store_->delete_replica(kReplicaId, expect_success());
-  reactor_->run();
+  store->delete_replica(kReplicaId, expect_success());
+  reactor->run();
   EXPECT_TRUE(wait_until([&] { return get_allocated_bytes() < kPoolBytes + (2 * kMiB); }));
-  EXPECT_EQ(store_->get_usage().live_bytes, 0);
+  EXPECT_EQ(store->get_usage().live_bytes, 0);
 }
 
 TEST_F(RocksDbStoreTest, OpensEmptyAfterLossOfMapFiles) {
   for (const std::string_view pattern : {"CURRENT", "MANIFEST", ".sst"}) {
     for (const bool truncates : {false, true}) {
       SCOPED_TRACE(testing::Message() << pattern << " truncates=" << truncates);
-      store_->create_replica({kReplicaId, VolumeId(1), 1}, Epoch(1)).flush(expect_success());
-      reactor_->run();
-      const StoreId store_id = store_->get_watermark().store_id;
-      store_.reset();
-      for (const fs::path& path : fs::directory_iterator(directory_ / "map")) {
+      store->create_replica({kReplicaId, VolumeId(1), 1}, Epoch(1)).flush(expect_success());
+      reactor->run();
+      const StoreId store_id = store->get_watermark().store_id;
+      store.reset();
+      for (const fs::path& path : fs::directory_iterator(directory / "map")) {
         if (path.filename().string().find(pattern) == std::string::npos) continue;
         fs::remove(path);
         if (truncates) std::ofstream(path) << "garbage";
       }
       open();
-      ASSERT_NE(store_->get_watermark().store_id, store_id);
-      ASSERT_TRUE(store_->get_replicas().empty());
+      ASSERT_NE(store->get_watermark().store_id, store_id);
+      ASSERT_TRUE(store->get_replicas().empty());
     }
   }
 }

@@ -39,14 +39,13 @@ void SegmentRelocator::write_slice() {
     std::memcpy(data.data() + (slice_blocks_.size() * kBlockBytes), block.data.data(), kBlockBytes);
     slice_blocks_.push_back(block.block);
   }
-  writer_.write_blocks(
-      key, data.slice(0, slice_blocks_.size() * kBlockBytes),
-      [this](ExtentWriter::Addresses addresses) { update_map(std::move(addresses)); });
+  writer_.write_blocks(key, data.slice(0, slice_blocks_.size() * kBlockBytes),
+                       [this](const ExtentWriter::Addresses& addresses) { update_map(addresses); });
 }
 
-void SegmentRelocator::update_map(ExtentWriter::Addresses addresses) {
+void SegmentRelocator::update_map(const ExtentWriter::Addresses& addresses) {
   replicas_.load_blocks(remainder_.front().replica_key, slice_blocks_,
-                        [this, addresses = std::move(addresses)](IoError, ReplicaState* state) {
+                        [this, addresses](IoError, ReplicaState* state) {
                           for (size_t index = 0; state != nullptr && index < addresses.size();
                                ++index) {
                             const LiveBlock& block = remainder_[index];

@@ -19,7 +19,7 @@ class SegmentRelocator {
 
  private:
   void write_slice();
-  void update_map(ExtentWriter::Addresses addresses);
+  void update_map(const ExtentWriter::Addresses& addresses);
   void finish_segment();
 
   SegmentTable& segments_;

@@ -9,6 +9,7 @@ namespace {
 
 // The superblock's segment, the log's current and next one, and the cleaner's destination.
 constexpr uint64_t kOverheadSegments = 4;
+constexpr Duration kMaxBackpressureDelay = 20ms;
 
 uint64_t compute_nearly_full_blocks(const Geometry& geometry) {
   const uint64_t usable_segments =
@@ -106,9 +107,21 @@ void SegmentTable::finish_checkpoint() {
 }
 
 bool SegmentTable::is_free_space_below(SpaceLevel level, uint64_t expected_count) const {
-  const auto interval_count = static_cast<uint64_t>(level);
-  return get_free_count() + expected_count <=
-         kDataReserveSegments + (interval_count * geometry_.get_checkpoint_interval_segments());
+  return get_free_count() + expected_count <= get_level_segments(level);
+}
+
+Duration SegmentTable::get_backpressure_delay() const {
+  constexpr SpaceLevel kLevel = SpaceLevel::kContinuousCheckpoints;
+  // Waiting frees nothing in a store that is full of live data.
+  if (!is_free_space_below(kLevel) || live_blocks_ >= nearly_full_blocks_) return Duration::zero();
+  const uint64_t range = get_level_segments(kLevel) - kDataReserveSegments;
+  const uint64_t deficit = std::min(range, get_level_segments(kLevel) - get_free_count());
+  return kMaxBackpressureDelay * deficit * deficit / (range * range);
+}
+
+uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {
+  return kDataReserveSegments +
+         (static_cast<uint64_t>(level) * geometry_.get_checkpoint_interval_segments());
 }
 
 bool SegmentTable::has_live_blocks(SegmentIndex index) const {

@@ -57,6 +57,9 @@ class SegmentTable {
   uint64_t get_free_count() const { return free_.count_all(); }
   // Counts `expected_count` more segments as free.
   bool is_free_space_below(SpaceLevel level, uint64_t expected_count = 0) const;
+  // How long to delay acknowledgements, so that writers slow down to the speed of cleaning instead
+  // of being refused. Zero unless cleaning is far behind.
+  Duration get_backpressure_delay() const;
   bool has_space_for_data() const { return get_free_count() > kDataReserveSegments; }
   bool has_live_blocks(SegmentIndex index) const;
   uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
@@ -76,6 +79,7 @@ class SegmentTable {
     uint64_t release_generation = 0;
   };
 
+  uint64_t get_level_segments(SpaceLevel level) const;
   Segment& get_segment(SegmentIndex index);
   void settle(SegmentIndex index);
   void unsettle(SegmentIndex index);

@@ -17,7 +17,10 @@ struct StoreComponents {
                   const StoreOptions& options);
 
   Geometry geometry;
-  std::pmr::unsynchronized_pool_resource memory;  // For the containers of the data path.
+  std::pmr::unsynchronized_pool_resource memory_pool;
+  // For the containers of the data path. AddressSanitizer can check them only without the pool.
+  std::pmr::memory_resource& memory =
+      __has_feature(address_sanitizer) ? *std::pmr::new_delete_resource() : memory_pool;
   Device device;
   CheckpointTrigger trigger;
   SegmentTable segments;

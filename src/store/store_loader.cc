@@ -129,8 +129,8 @@ void StoreLoader::scan_log() {
     return;
   }
   scanner_.emplace(device_, store_.geometry, start, [this](absl::StatusOr<RecoveredLog> log) {
+    finish_loading(log.status());
     if (log.ok()) store_.log = *std::move(log);
-    finish_loading(log.ok() ? absl::OkStatus() : log.status());
   });
 }
 

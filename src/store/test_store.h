@@ -115,7 +115,7 @@ struct TestStore {
     for (BlockIndex block; block < end_block && !testing::Test::HasFailure();) {
       const IoError error = run_operation([&](auto done) {
         replica.list_blocks(block, end_block, min_version,
-                            [&, done](IoError error, const BlockListing& listing) {
+                            [&, done](IoError error, BlockListing listing) {
                               EXPECT_GT(listing.end_block, block);
                               block = listing.end_block;
                               runs.insert(runs.end(), listing.runs.begin(), listing.runs.end());
