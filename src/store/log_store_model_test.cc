@@ -49,7 +49,9 @@ struct History {
 
 class ModelRun {
  public:
-  explicit ModelRun(uint64_t seed) : test_(seed, 96), random_(test_.scheduler.get_random()) {
+  // The smaller stores run out of space.
+  explicit ModelRun(uint64_t seed)
+      : test_(seed, 96 >> (seed % 3)), random_(test_.scheduler.get_random()) {
     test_.options.checkpoint_interval_bytes = random_.draw_log_uniform(64 * kKiB, 2 * kMiB);
     test_.options.checkpoint_delay = random_.draw_log_uniform(5ms, 1s);
     test_.options.map_cache_bytes = random_.draw_element<uint64_t>({0, 8 * kKiB, kMiB});
