@@ -50,7 +50,7 @@ run_integration_stage() {
 
 run_simulator_stage() {
   build_preset release remora-sim
-  build/release/remora-sim
+  build/release/remora-sim --seed-count $((2500 * core_count))
 }
 
 run_model_stage() {

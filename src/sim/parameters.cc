@@ -88,6 +88,15 @@ Parameters draw_parameters(Random& random) {
   parameters.node.copy_bytes_per_second_busy = random.draw_log_uniform(256 * kKiB, 256 * kMiB);
   parameters.node.copy_bytes_per_second_idle = 4 * parameters.node.copy_bytes_per_second_busy;
   parameters.host_replacement_delay = random.draw_log_uniform(500ms, 10s);
+
+  // A few seeds write several times the disk's size, so that cleaning runs during the faults.
+  if (random.draw_boolean(0.02)) {
+    parameters.store.segment_bytes = kMinSegmentBytes;
+    parameters.disk_bytes = 64 * kMinSegmentBytes;
+    parameters.workload.mean_burst_interval = duration / 400;
+    parameters.workload.max_sector_count = 1024;
+    parameters.workload.max_queue_depth = 15;
+  }
   return parameters;
 }
 

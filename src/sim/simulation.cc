@@ -105,7 +105,11 @@ class Simulation {
       if (!host->is_lost() && !is_draining(cluster_, host->get_name()))
         usable_domains.insert(host->get_domain());
     }
-    if (usable_domains.size() < kCopyCount) operator_.set_draining(draw_live_host(), false);
+    for (const auto& host : cluster_.hosts) {
+      if (host->is_lost() || usable_domains.size() >= kCopyCount) continue;
+      if (usable_domains.insert(host->get_domain()).second)
+        operator_.set_draining(host->get_name(), false);
+    }
     for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
       const proto::VolumeRecord& record = volume->record;
       if (!volume->has_guest()) continue;
@@ -114,7 +118,7 @@ class Simulation {
           record.has_successor() &&
           cluster_.get_host(record.successor().attachment().host()).is_lost();
       if (cluster_.get_host(record.attachment().host()).is_lost() ||
-          (is_successor_lost && absl::IsAborted(operator_.get_last_status()))) {
+          (is_successor_lost && environment_.get_random().draw_boolean(0.3))) {
         operator_.send_command(Command::kForcedAttach, *volume, draw_live_host());
       } else if (record.has_successor()) {
         operator_.send_command(
@@ -218,6 +222,11 @@ SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_lev
       "simulation", std::make_shared<TraceSink>(environment.scheduler)));
   spdlog::default_logger()->set_level(log_level);
   Simulation(cluster).run_phases();
+  for (const auto& host : cluster.hosts) {
+    if (host->get_disk().get_counters().written_bytes > cluster.parameters.disk_bytes) {
+      ++environment.counters["host: wrote more than its disk's size"];
+    }
+  }
   environment.counters["total: events"] = environment.scheduler.get_event_count();
   environment.counters["total: simulated seconds"] = environment.scheduler.get_time() / 1s;
   SimulationResult result{environment.violation, environment.scheduler.get_trace_hash(),

@@ -9,15 +9,15 @@ class SimulatedKeyValueStoreTest : public ::testing::Test {
  protected:
   absl::StatusOr<TransactionResult> commit_transaction(Transaction transaction) {
     std::optional<absl::StatusOr<TransactionResult>> result;
-    client_.commit(std::move(transaction), [&](auto reply) { result = std::move(reply); });
-    EXPECT_TRUE(scheduler_.run_until([&] { return result.has_value(); }));
+    client.commit(std::move(transaction), [&](auto reply) { result = std::move(reply); });
+    EXPECT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
     return result.value_or(absl::UnknownError("no reply"));
   }
 
-  Scheduler scheduler_{1};
-  KeyValueService service_{scheduler_};
-  Process process_{scheduler_, "host"};
-  SimulatedKeyValueStore client_{service_, process_};
+  Scheduler scheduler{1};
+  KeyValueService service{scheduler};
+  Process process{scheduler, "host"};
+  SimulatedKeyValueStore client{service, process};
 };
 
 TEST_F(SimulatedKeyValueStoreTest, FailedConditionReturnsTheCurrentValue) {
@@ -28,18 +28,18 @@ TEST_F(SimulatedKeyValueStoreTest, FailedConditionReturnsTheCurrentValue) {
 }
 
 TEST_F(SimulatedKeyValueStoreTest, LateTransactionIsAppliedAfterItsTimeout) {
-  client_.get_options().late_request_probability = 1;
+  client.get_options().late_request_probability = 1;
   EXPECT_TRUE(absl::IsDeadlineExceeded(commit_transaction({.puts = {{"a", "1"}}}).status()));
-  EXPECT_EQ(service_.read("a").revision, 0);
-  scheduler_.run_until_idle();
-  EXPECT_EQ(service_.read("a").value, "1");
+  EXPECT_EQ(service.read("a").revision, 0);
+  scheduler.run_until_idle();
+  EXPECT_EQ(service.read("a").value, "1");
 }
 
 TEST_F(SimulatedKeyValueStoreTest, WatchConvergesDespiteLagAndCompaction) {
-  client_.get_options().watch_lag = {1ms, 20ms};
-  client_.get_options().compaction_probability = 0.2;
+  client.get_options().watch_lag = {1ms, 20ms};
+  client.get_options().compaction_probability = 0.2;
   std::map<std::string, std::string> observed;
-  const auto watch = client_.watch("p/", [&](const WatchUpdate& update) {
+  const auto watch = client.watch("p/", [&](const WatchUpdate& update) {
     if (update.is_snapshot) observed.clear();
     for (const KeyValue& change : update.changes) {
       observed[change.key] = change.value;
@@ -51,21 +51,21 @@ TEST_F(SimulatedKeyValueStoreTest, WatchConvergesDespiteLagAndCompaction) {
                                     .deletes = {"p/" + std::to_string(i - 2)}})
                     .ok());
   }
-  scheduler_.run_until_idle();
+  scheduler.run_until_idle();
   EXPECT_EQ(observed, (std::map<std::string, std::string>{{"p/198", "v"}, {"p/199", "v"}}));
 }
 
 TEST_F(SimulatedKeyValueStoreTest, LeaseSurvivesAnOutageAndThenExpires) {
-  const LeaseId lease = service_.grant_lease(1s);
+  const LeaseId lease = service.grant_lease(1s);
   ASSERT_TRUE(commit_transaction({.puts = {{"a", "1", lease}}}).ok());
-  service_.set_available(false);
+  service.set_available(false);
   EXPECT_FALSE(commit_transaction({.deletes = {"a"}}).ok());
-  service_.set_available(true);
-  scheduler_.run_for(900ms);
-  EXPECT_EQ(service_.read("a").value, "1");
-  scheduler_.run_for(200ms);
-  EXPECT_EQ(service_.read("a").revision, 0);
-  EXPECT_TRUE(absl::IsNotFound(service_.renew_lease(lease)));
+  service.set_available(true);
+  scheduler.run_for(900ms);
+  EXPECT_EQ(service.read("a").value, "1");
+  scheduler.run_for(200ms);
+  EXPECT_EQ(service.read("a").revision, 0);
+  EXPECT_TRUE(absl::IsNotFound(service.renew_lease(lease)));
 }
 
 }  // namespace

@@ -27,81 +27,81 @@ struct Receiver : StreamHandler {
 class SimulatedNetworkTest : public ::testing::Test {
  protected:
   void connect_client(const std::string& peer_name = "server") {
-    client_.attach_stream(client_network_.connect(listener_->get_address(), peer_name));
-    scheduler_.run_until_idle();
+    client.attach_stream(client_network.connect(listener->get_address(), peer_name));
+    scheduler.run_until_idle();
   }
 
-  Scheduler scheduler_{1};
-  NetworkFabric fabric_{scheduler_, {.window_bytes = 1000, .split_probability = 0.7}};
-  Process client_process_{scheduler_, "client"};
-  Process server_process_{scheduler_, "server"};
-  SimulatedNetwork client_network_{fabric_, client_process_, PeerRole::kHypervisor};
-  SimulatedNetwork server_network_{fabric_, server_process_, PeerRole::kHost};
-  Receiver client_;
-  Receiver server_;
-  std::unique_ptr<Listener> listener_ = *server_network_.listen(
+  Scheduler scheduler{1};
+  NetworkFabric fabric{scheduler, {.window_bytes = 1000, .split_probability = 0.7}};
+  Process client_process{scheduler, "client"};
+  Process server_process{scheduler, "server"};
+  SimulatedNetwork client_network{fabric, client_process, PeerRole::kHypervisor};
+  SimulatedNetwork server_network{fabric, server_process, PeerRole::kHost};
+  Receiver client;
+  Receiver server;
+  std::unique_ptr<Listener> listener = *server_network.listen(
       "10.0.0.1:0",
-      [this](std::unique_ptr<Stream> stream) { server_.attach_stream(std::move(stream)); });
+      [this](std::unique_ptr<Stream> stream) { server.attach_stream(std::move(stream)); });
 };
 
 TEST_F(SimulatedNetworkTest, PausedInputAppliesBackpressureAndLosesNothing) {
   connect_client();
   std::string text;
-  while (text.size() < 50'000) text += static_cast<char>(client_process_.draw_random());
-  server_.stream->pause_input();
-  client_.write_text(text);
-  scheduler_.run_until_idle();
-  EXPECT_EQ(client_.stream->get_queued_bytes(), 49'000);
-  server_.stream->resume_input();
-  scheduler_.run_until_idle();
-  EXPECT_EQ(server_.received, text);
-  EXPECT_EQ(server_.stream->get_peer().role, PeerRole::kHypervisor);
+  while (text.size() < 50'000) text += static_cast<char>(client_process.draw_random());
+  server.stream->pause_input();
+  client.write_text(text);
+  scheduler.run_until_idle();
+  EXPECT_EQ(client.stream->get_queued_bytes(), 49'000);
+  server.stream->resume_input();
+  scheduler.run_until_idle();
+  EXPECT_EQ(server.received, text);
+  EXPECT_EQ(server.stream->get_peer().role, PeerRole::kHypervisor);
 }
 
 TEST_F(SimulatedNetworkTest, DestructionDeliversQueuedOutputThenCloses) {
   connect_client();
-  client_.write_text("ab");
-  client_.stream.reset();
-  scheduler_.run_until_idle();
-  EXPECT_EQ(server_.received, "ab");
-  EXPECT_TRUE(server_.is_closed);
+  client.write_text("ab");
+  client.stream.reset();
+  scheduler.run_until_idle();
+  EXPECT_EQ(server.received, "ab");
+  EXPECT_TRUE(server.is_closed);
 }
 
 TEST_F(SimulatedNetworkTest, BlockedLinkDelaysOneDirection) {
   connect_client();
-  fabric_.block_link("client", "server");
-  client_.write_text("ab");
-  server_.write_text("cd");
-  scheduler_.run_until_idle();
-  EXPECT_EQ(server_.received, "");
-  EXPECT_EQ(client_.received, "cd");
-  fabric_.heal_partitions();
-  scheduler_.run_until_idle();
-  EXPECT_EQ(server_.received, "ab");
+  fabric.block_link("client", "server");
+  client.write_text("ab");
+  server.write_text("cd");
+  scheduler.run_until_idle();
+  EXPECT_EQ(server.received, "");
+  EXPECT_EQ(client.received, "cd");
+  fabric.heal_partitions();
+  scheduler.run_until_idle();
+  EXPECT_EQ(server.received, "ab");
 }
 
 TEST_F(SimulatedNetworkTest, RefusesAServerWithAnotherName) {
   connect_client("other");
-  EXPECT_TRUE(client_.is_closed);
-  EXPECT_EQ(server_.stream, nullptr);
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_EQ(server.stream, nullptr);
 }
 
 TEST_F(SimulatedNetworkTest, PowerLossIsNoticedOnlyAfterAWrite) {
   connect_client();
-  server_process_.crash(CrashKind::kPowerLoss);
-  server_.stream.reset();
-  scheduler_.run_until_idle();
-  EXPECT_FALSE(client_.is_closed);
-  client_.write_text("ab");
-  scheduler_.run_until_idle();
-  EXPECT_TRUE(client_.is_closed);
+  server_process.crash(CrashKind::kPowerLoss);
+  server.stream.reset();
+  scheduler.run_until_idle();
+  EXPECT_FALSE(client.is_closed);
+  client.write_text("ab");
+  scheduler.run_until_idle();
+  EXPECT_TRUE(client.is_closed);
 }
 
 TEST_F(SimulatedNetworkTest, ResetClosesBothEnds) {
   connect_client();
-  fabric_.reset_streams("server", "client");
-  scheduler_.run_until_idle();
-  EXPECT_TRUE(client_.is_closed && server_.is_closed);
+  fabric.reset_streams("server", "client");
+  scheduler.run_until_idle();
+  EXPECT_TRUE(client.is_closed && server.is_closed);
 }
 
 }  // namespace

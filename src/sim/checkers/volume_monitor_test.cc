@@ -19,29 +19,29 @@ class VolumeMonitorTest : public ::testing::Test {
  protected:
   VolumeMonitorTest() {
     spdlog::set_level(spdlog::level::off);
-    record_.set_id(kVolume.value());
-    record_.set_size_bytes(kChunkBytes);
-    for (uint64_t id = 1; id <= 4; ++id) record_.add_members()->set_replica_id(id);
+    record.set_id(kVolume.value());
+    record.set_size_bytes(kChunkBytes);
+    for (uint64_t id = 1; id <= 4; ++id) record.add_members()->set_replica_id(id);
     store_record();
     get_volume().ownership.observe_command(OwnershipCommand::kAttach, "a");
     open_epoch(kSource, "a");
   }
 
-  MonitoredVolume& get_volume() { return monitor_.get_volume(kVolume); }
+  MonitoredVolume& get_volume() { return monitor.get_volume(kVolume); }
   void store_record() {
-    const Transaction::Put put{metadata::get_volume_key(kVolume), metadata::encode_value(record_)};
-    ASSERT_TRUE(environment_.etcd.commit({.puts = {put}}).ok());
+    const Transaction::Put put{metadata::get_volume_key(kVolume), metadata::encode_value(record)};
+    ASSERT_TRUE(environment.etcd.commit({.puts = {put}}).ok());
   }
   void open_epoch(AttachmentId id, const std::string& host) {
-    record_.set_epoch(record_.epoch() + 1);
-    record_.set_opened_epoch(record_.epoch());
-    record_.mutable_attachment()->set_id(id.value());
-    record_.mutable_attachment()->set_host(host);
+    record.set_epoch(record.epoch() + 1);
+    record.set_opened_epoch(record.epoch());
+    record.mutable_attachment()->set_id(id.value());
+    record.mutable_attachment()->set_host(host);
     store_record();
   }
   // Makes the first sequence, which zeroes block 0, durable on `replica_ids`.
   void append_first_record(std::initializer_list<uint64_t> replica_ids) {
-    const Epoch epoch(record_.epoch());
+    const Epoch epoch(record.epoch());
     DurabilityChecker& durability = get_volume().durability;
     durability.observe_record({.header = {.epoch = epoch,
                                           .sequence = Sequence(1),
@@ -58,46 +58,46 @@ class VolumeMonitorTest : public ::testing::Test {
     get_volume().durability.acknowledge_write(request);
   }
 
-  Environment environment_{1};
-  VolumeMonitor monitor_{environment_};
-  proto::VolumeRecord record_;
+  Environment environment{1};
+  VolumeMonitor monitor{environment};
+  proto::VolumeRecord record;
 };
 
 TEST_F(VolumeMonitorTest, RejectsAnAcknowledgementWithTwoCopies) {
   acknowledge_first_write({1, 2});
-  EXPECT_THAT(environment_.violation, HasSubstr("acknowledged without three copies"));
+  EXPECT_THAT(environment.violation, HasSubstr("acknowledged without three copies"));
 }
 
 TEST_F(VolumeMonitorTest, RejectsATrimOfTheThirdCopy) {
   acknowledge_first_write({1, 2, 3, 4});
   get_volume().durability.drop_through(ReplicaId(4), Sequence(1));
-  EXPECT_EQ(environment_.violation, "");
+  EXPECT_EQ(environment.violation, "");
   get_volume().durability.drop_through(ReplicaId(3), Sequence(1));
-  EXPECT_THAT(environment_.violation, HasSubstr("fewer than three copies"));
+  EXPECT_THAT(environment.violation, HasSubstr("fewer than three copies"));
 }
 
 TEST_F(VolumeMonitorTest, RejectsTheRemovalOfTheThirdCopy) {
   acknowledge_first_write({1, 2, 4});
-  record_.mutable_members()->RemoveLast();
+  record.mutable_members()->RemoveLast();
   store_record();
-  EXPECT_THAT(environment_.violation, HasSubstr("fewer than three copies"));
+  EXPECT_THAT(environment.violation, HasSubstr("fewer than three copies"));
 }
 
 TEST_F(VolumeMonitorTest, RejectsTheReuseOfACommittedSequence) {
   acknowledge_first_write({1, 2, 3});
   open_epoch(kSource, "a");
   append_first_record({});
-  EXPECT_THAT(environment_.violation, HasSubstr("committed sequence reused"));
+  EXPECT_THAT(environment.violation, HasSubstr("committed sequence reused"));
 }
 
 TEST_F(VolumeMonitorTest, RejectsATakeoverWithoutACommand) {
   open_epoch(kDestination, "b");
-  EXPECT_THAT(environment_.violation, HasSubstr("attachment changed without a command"));
+  EXPECT_THAT(environment.violation, HasSubstr("attachment changed without a command"));
 }
 
 TEST_F(VolumeMonitorTest, RejectsAFailureOfTheOwner) {
   get_volume().ownership.handle_end(kSource);
-  EXPECT_THAT(environment_.violation, HasSubstr("guest failed while attached"));
+  EXPECT_THAT(environment.violation, HasSubstr("guest failed while attached"));
 }
 
 TEST_F(VolumeMonitorTest, RejectsAnOlderAttachmentAfterANewerOneWrote) {
@@ -107,9 +107,9 @@ TEST_F(VolumeMonitorTest, RejectsAnOlderAttachmentAfterANewerOneWrote) {
   const bool was_fenced_before = ownership.is_fenced(kSource, true);
   ownership.handle_success(kDestination, true, false);
   ownership.handle_success(kSource, true, was_fenced_before);
-  EXPECT_EQ(environment_.violation, "");
+  EXPECT_EQ(environment.violation, "");
   ownership.handle_success(kSource, true, ownership.is_fenced(kSource, true));
-  EXPECT_THAT(environment_.violation, HasSubstr("ended attachment served a request"));
+  EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));
 }
 
 }  // namespace
