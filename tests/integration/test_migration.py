@@ -1,5 +1,6 @@
 import random
 
+import nbd
 import pytest
 
 from tests.support.cluster import CHUNK_BYTES, MIB, CommandError
@@ -127,6 +128,21 @@ def test_abort_returns_the_volume_to_the_source_connection(cluster, has_switched
     guest.write()
     guest.check_content()
     assert guest.volume.wait_until_converged()["owner"] == "host0"
+
+
+def test_abort_fences_a_destination_that_cannot_reach_etcd(cluster):
+    guest = create_filled_guest(cluster)
+    uri = guest.volume.prepare_migration("host1")
+    destination_handle = connect_nbd(uri)
+    cluster.run("dev pause host1")
+    guest.volume.run("abort-migration")
+    cluster.kill("etcd")
+    cluster.run("dev resume host1")
+    with pytest.raises(nbd.Error):
+        destination_handle.pread(512, 0)
+    cluster.restart("etcd")
+    assert_fenced(destination_handle, uri)
+    guest.check_content()
 
 
 def test_abort_is_refused_once_the_destination_has_written(cluster):
