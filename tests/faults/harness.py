@@ -120,8 +120,8 @@ def run_rounds(cluster: Cluster, has_partitions: bool, first_seed: int, duration
     for seed in itertools.count(first_seed):
         logging.info("round with seed %d", seed)
         counts += run_round(cluster, firewall, seed, output_directory / "histories")
-        print(f"round with seed {seed} passed; in total:",
-              ", ".join(f"{count} {name}" for name, count in sorted(counts.items())), flush=True)
+        print(f"round with seed {seed} passed; totals:",
+              ", ".join(f"{name}: {count}" for name, count in sorted(counts.items())), flush=True)
         if time.monotonic() > deadline:
             return
 

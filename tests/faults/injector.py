@@ -6,15 +6,17 @@ import subprocess
 import threading
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from tests.faults.network import Firewall
 from tests.support.cluster import Cluster, CommandError
+from tests.support.disk_faults import fail_disk_writes
 
 # A round ends with three full copies, so each may destroy two disks and roll back one of them.
 MAX_LOST_DISK_COUNT = 2
 # Some faults outlast the lease, the RPC keepalive and the cluster's replacement delay.
 FAULT_DURATIONS_S = [0.05, 0.3, 1, 2, 4, 7]
+MASS_KILL_PROBABILITY = 0.05
 
 
 class Injector:
@@ -34,14 +36,17 @@ class Injector:
 
     def run(self, seed: int) -> None:
         generator = random.Random(seed)
-        Fault = Callable[[str, random.Random], None]
-        choices: list[tuple[Fault, list[str]]] = [
+        choices: list[tuple[Callable[[str, random.Random], None], list[str]]] = [
             (self._kill_process, self._names), (self._pause_process, self._names),
             (self._kill_process, self._hosts), (self._wipe_disk, self._hosts),
-            (self._roll_back_disk, self._hosts), (self._drain_host, self._hosts)]
+            (self._roll_back_disk, self._hosts), (self._fail_disk, self._hosts),
+            (self._drain_host, self._hosts)]
         if self._firewall is not None:
             choices += [(self._partition_process, self._names)] * 2
         while not self._is_finished.wait(generator.uniform(0, 2)):
+            if generator.random() < MASS_KILL_PROBABILITY:
+                self._kill_many_processes(generator)
+                continue
             inject_fault, names = generator.choice(choices)
             name = generator.choice(names)
             with self._process_locks[name]:
@@ -58,6 +63,16 @@ class Injector:
         self._hold_fault("kill", name, generator)
         self._cluster.restart(name)
 
+    def _kill_many_processes(self, generator: random.Random) -> None:
+        names = generator.sample(self._names, generator.randint(3, len(self._names)))
+        names.sort(key=self._names.index)  # One lock order for all threads, and etcd starts first.
+        with ExitStack() as stack:
+            for name in names:
+                stack.enter_context(self._process_locks[name])
+            self._cluster.kill(*names)
+            self._hold_fault("mass kill", ",".join(names), generator)
+            self._cluster.restart(*names)
+
     def _pause_process(self, name: str, generator: random.Random) -> None:
         self._cluster.run(f"dev pause {name}")
         self._hold_fault("pause", name, generator)
@@ -68,6 +83,12 @@ class Injector:
             self._cluster.kill(host)
             self._cluster.run(f"dev wipe {host}")
             self._hold_fault("wipe", host, generator)
+            self._cluster.restart(host)
+
+    def _fail_disk(self, host: str, generator: random.Random) -> None:
+        if self._disk_loss_budget.acquire(blocking=False):
+            fail_disk_writes(self._cluster, host)
+            self._hold_fault("disk error", host, generator)
             self._cluster.restart(host)
 
     def _roll_back_disk(self, host: str, generator: random.Random) -> None:
