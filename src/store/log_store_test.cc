@@ -119,6 +119,29 @@ TEST_F(LogStoreTest, RecreatedReplicaHasNoneOfDeletedReplicasData) {
   EXPECT_TRUE(list(get_replica()).empty());
 }
 
+TEST_F(LogStoreTest, CheckpointWaitsForCommitsThatItRefersTo) {
+  disk.get_options().latency = {1s, 1s};
+  bool is_acknowledged = false;
+  const RecordHeader header = make_header(0, 1, RecordKind::kData);
+  ASSERT_EQ(append_record(get_replica(), header, [&](IoError) { is_acknowledged = true; }),
+            IoError::kNone);
+  scheduler.run_for(1ms);
+  disk.get_options() = {};
+  wait_for<absl::Status>([&](auto done) { store->set_boot_count(1, done); });
+  EXPECT_TRUE(is_acknowledged);
+}
+
+TEST_F(LogStoreTest, RunningCheckpointDoesNotRestoreTrimmedChunk) {
+  ASSERT_EQ(write(0, 8), IoError::kNone);
+  bool is_checkpointed = false;
+  store->set_boot_count(1, [&](const absl::Status&) { is_checkpointed = true; });
+  scheduler.run_for(10us);
+  get_replica().trim(last_sequence);
+  ASSERT_TRUE(scheduler.run_until([&] { return is_checkpointed; }));
+  EXPECT_TRUE(get_replica().get_written_chunks().empty());
+  EXPECT_EQ(read_block(0, last_sequence), IoError::kOutdated);
+}
+
 TEST_F(LogStoreTest, BootCountIsDurable) {
   EXPECT_EQ(wait_for<absl::Status>([&](auto done) { store->set_boot_count(7, done); }),
             absl::OkStatus());
