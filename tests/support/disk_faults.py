@@ -2,7 +2,7 @@
 
 import errno
 import os
-import resource
+import subprocess
 from collections.abc import Iterator
 
 from tests.support.cluster import MIB, Cluster
@@ -10,7 +10,9 @@ from tests.support.cluster import MIB, Cluster
 
 def fail_disk_writes(cluster: Cluster, host: str) -> None:
     """Until the daemon restarts, its writes past the first MiB of any file fail with EFBIG."""
-    resource.prlimit(cluster.get_processes()[host]["pid"], resource.RLIMIT_FSIZE, (MIB, MIB))
+    # prlimit(2) requires the daemon's group id.
+    subprocess.run(["prlimit", f"--pid={cluster.get_processes()[host]['pid']}", f"--fsize={MIB}"],
+                   group=cluster.group_ids.get(host), check=True)
 
 
 def corrupt_stored_data(cluster: Cluster, host: str, data: bytes) -> None:
