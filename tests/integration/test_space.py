@@ -102,3 +102,40 @@ def test_full_cluster_reads_and_frees_space_while_writes_wait(cluster, action):
     guest.check_content()
     guest.volume.wait_until_converged()
     assert re.search("full|space", wait_reason)
+
+
+@pytest.mark.cluster(nodes=6, capacity="128MiB")
+def test_owner_with_a_full_disk_keeps_serving_from_other_members(cluster):
+    other_guest = create_filled_guest(cluster, 72 * MIB, "other")
+    for host in other_guest.volume.get_remote_hosts():
+        cluster.run(f"host drain {host}")
+    guest = Guest(Volume(cluster, "db", 72 * MIB))
+    for host in other_guest.volume.get_remote_hosts():
+        cluster.run(f"host undrain {host}")
+    guest.fill()
+    assert guest.volume.get_status()["min_durable_copies"] >= 3
+    guest.check_content()
+    other_guest.check_content()
+
+
+@pytest.mark.cluster(nodes=6, capacity="128MiB", replacement_delay=1)
+def test_repair_leaves_space_for_guests_and_resumes_when_space_is_freed(cluster):
+    guest = create_filled_guest(cluster, 72 * MIB)
+    other_host = guest.volume.get_hosts_without_copy()[0]
+    other_guest = Guest(Volume(cluster, "other", 72 * MIB, other_host), other_host)
+    other_guest.fill()
+    assert set(other_guest.volume.get_status()["replica_hosts"]) == set(
+        guest.volume.get_hosts_without_copy())
+
+    victim = guest.volume.get_remote_hosts()[0]
+    cluster.kill(victim)
+    guest.volume.wait_for_status(
+        lambda status: "no eligible host" in (status["wait_reason"] or ""), "a blocked repair")
+    for each_guest in (guest, other_guest):
+        each_guest.write(0, 2 * MIB)
+        each_guest.check_content()
+
+    other_guest.volume.run("detach")
+    other_guest.volume.run("delete")
+    guest.volume.wait_until_converged(excluded_host=victim)
+    guest.check_content()
