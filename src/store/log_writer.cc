@@ -7,7 +7,9 @@
 namespace remora::store {
 namespace {
 
-constexpr size_t kMaxSubmittedCommits = 2;
+// A commit that has room stays open, and grows, while this many are being written.
+constexpr size_t kMaxPartialCommits = 2;
+constexpr size_t kMaxSubmittedCommits = 8;
 constexpr size_t kMaxPendingCommits = 256;
 constexpr uint64_t kMaxCommitBlocks = 512 * kKiB / kBlockBytes;
 
@@ -147,7 +149,10 @@ void LogWriter::schedule_processing() {
 void LogWriter::submit_commits() {
   while (submitted_count_ < std::min(kMaxSubmittedCommits, commits_.size())) {
     if (has_open_commit_ && submitted_count_ + 1 == commits_.size()) {
-      if (waiters_.empty() || waiters_.back().position <= cursor_.position) return;
+      if (submitted_count_ >= kMaxPartialCommits || waiters_.empty() ||
+          waiters_.back().position <= cursor_.position) {
+        return;
+      }
       if (segments_.get_free_count() < kLogReserveSegments) {
         // One commit per checkpoint cannot outpace the segments that checkpoints free.
         trigger_.request_checkpoint();
