@@ -164,8 +164,10 @@ void add_dev_options(CLI::App& command, DevOptions& options) {
                     "Number of hosts, at least 3; required for a new cluster");
   add_parsed_option(command, "--capacity", "SIZE", options.capacity_bytes, parse_size,
                     "Each host's capacity, allocated on use (default 64GiB)");
+  command.add_flag("--preallocate", options.is_preallocated,
+                   "Write out each host's whole capacity, as on a production host");
   add_parsed_option(command, "--copy-rate", "SIZE", options.copy_bytes_per_second, parse_size,
-                    "Each host's limit for background copies, per second");
+                    "A fixed rate for each host's background copies, per second");
   add_parsed_option(command, "--replacement-delay", "SECONDS", options.replacement_delay,
                     parse_seconds,
                     "Replace the replicas of a host that is down this long (default 5)");

@@ -63,6 +63,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
                    validate_listen_address);
   file.read_path("data_directory", config.data_directory);
   file.read_size("capacity", kRequired, config.capacity_bytes, validate_capacity);
+  config.store.is_thin = false;
+  file.read_boolean("thin", config.store.is_thin);
   file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
   file.read_size("copy_rate_busy", kOptional, config.node.copy_bytes_per_second_busy);
   file.read_size("copy_rate_idle", kOptional, config.node.copy_bytes_per_second_idle);

@@ -167,6 +167,14 @@ void ConfigFile::read_seconds(const std::string& key, Duration& value) {
   });
 }
 
+void ConfigFile::read_boolean(const std::string& key, bool& value) {
+  using Result = absl::StatusOr<bool>;
+  document_->read_value(key, Presence::kOptional, value, [](const toml::node& node) -> Result {
+    if (!node.is_boolean()) return make_type_error(node, "true or false");
+    return node.value_or(false);
+  });
+}
+
 absl::Status ConfigFile::finish() const { return document_->finish(); }
 
 absl::StatusOr<Duration> convert_seconds(double seconds) {

@@ -37,6 +37,8 @@ class ConfigFile {
   // A positive integer of bytes, or a string for parse_size().
   void read_size(const std::string& key, Presence presence, uint64_t& value,
                  const SizeValidator& validate = {});
+  // An optional true or false.
+  void read_boolean(const std::string& key, bool& value);
   // An optional number that convert_seconds() accepts.
   void read_seconds(const std::string& key, Duration& value);
 

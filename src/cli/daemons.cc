@@ -99,9 +99,11 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   std::filesystem::create_directories(config.socket_directory);
   const auto exporter =
       create_nbd_exporter(reactor, daemon->get_network(), config.socket_directory);
-  REMORA_ASSIGN_OR_RETURN(const auto disk,
-                          open_disk(reactor, config.data_directory + "/" + kStoreLogName,
-                                    config.capacity_bytes / kBlockBytes * kBlockBytes));
+  REMORA_ASSIGN_OR_RETURN(
+      const auto disk,
+      open_disk(reactor, config.data_directory + "/" + kStoreLogName,
+                config.capacity_bytes / kBlockBytes * kBlockBytes,
+                config.store.is_thin ? Allocation::kSparse : Allocation::kWritten));
 
   std::unique_ptr<Store> store;
   std::unique_ptr<Node> node;

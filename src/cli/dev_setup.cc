@@ -48,6 +48,10 @@ absl::Status validate_options(const DevOptions& options) {
   if (options.copy_bytes_per_second == 0) {
     return absl::InvalidArgumentError("--copy-rate must be above zero");
   }
+  if (options.is_preallocated && !options.capacity_bytes) {
+    return absl::InvalidArgumentError(
+        "--preallocate requires --capacity, which every host writes out");
+  }
   return validate_capacity(options.capacity_bytes.value_or(kDefaultCapacityBytes));
 }
 
@@ -183,6 +187,7 @@ std::string format_host_settings(const DevCluster& cluster, const std::string& n
       name, cluster.get_data_directory(name).lexically_relative(base_directory).string(),
       format_exact_size(options.capacity_bytes.value_or(kDefaultCapacityBytes)),
       external_directory.empty() ? "../sockets" : external_directory);
+  settings += fmt::format("thin = {}\n", !options.is_preallocated);
   if (options.copy_bytes_per_second) {
     settings += fmt::format("copy_rate_busy = \"{0}\"\ncopy_rate_idle = \"{0}\"\n",
                             format_exact_size(*options.copy_bytes_per_second));
@@ -261,6 +266,8 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
   for (const std::string& name : hosts) {
     REMORA_ASSIGN_OR_RETURN(const NodeConfig host, load_node_config(cluster.get_config_path(name)));
     compare_option("--capacity", options.capacity_bytes, host.capacity_bytes, name);
+    compare_option("--preallocate", options.is_preallocated ? std::optional(false) : std::nullopt,
+                   host.store.is_thin, name);
     compare_option("--copy-rate", options.copy_bytes_per_second,
                    host.node.copy_bytes_per_second_busy, name);
     compare_option("--scrub-period", options.scrub_period, host.store.scrub_period, name);

@@ -13,6 +13,7 @@ namespace remora::cli {
 struct DevOptions {
   std::optional<int> node_count;
   std::optional<uint64_t> capacity_bytes;
+  bool is_preallocated = false;
   std::optional<uint64_t> copy_bytes_per_second;
   std::optional<Duration> replacement_delay;
   std::optional<Duration> scrub_period;

@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStartTimeout = 300s;  // Includes preallocation.
 constexpr Duration kTerminationGracePeriod = 5s;
 constexpr Duration kPollInterval = 10ms;
 

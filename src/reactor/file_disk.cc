@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -31,9 +32,28 @@ absl::Status lock_file(const FileDescriptor& file, const std::string& path) {
   return absl::OkStatus();
 }
 
+absl::Status write_zeros(const FileDescriptor& file, const std::string& path, uint64_t size_bytes) {
+  spdlog::info("preallocating {} bytes in {}", size_bytes, path);
+  const Buffer zeros(4 * kMiB);
+  std::memset(zeros.data(), 0, zeros.size());
+  for (uint64_t offset = 0; offset < size_bytes;) {
+    const ssize_t written_bytes =
+        pwrite(file.get(), zeros.data(), std::min(zeros.size(), size_bytes - offset),
+               static_cast<off_t>(offset));
+    if (written_bytes < 0) {
+      absl::Status status =
+          make_errno_status("cannot preallocate {} bytes in {}", size_bytes, path);
+      (void)!ftruncate(file.get(), 0);  // Returns the space, and lets the next start try again.
+      return status;
+    }
+    offset += written_bytes;
+  }
+  return absl::OkStatus();
+}
+
 // Extends an empty file to `size_bytes`. Never changes the size of one that may hold data.
 absl::Status establish_size(const FileDescriptor& file, const std::string& path,
-                            uint64_t size_bytes) {
+                            uint64_t size_bytes, Allocation allocation) {
   struct stat attributes{};
   const off_t actual_bytes = lseek(file.get(), 0, SEEK_END);
   if (actual_bytes < 0 || fstat(file.get(), &attributes) != 0) {
@@ -43,6 +63,7 @@ absl::Status establish_size(const FileDescriptor& file, const std::string& path,
     if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
       return make_errno_status("cannot extend {} to {} bytes", path, size_bytes);
     }
+    if (allocation == Allocation::kWritten) return write_zeros(file, path, size_bytes);
   } else if (S_ISBLK(attributes.st_mode) ? std::cmp_less(actual_bytes, size_bytes)
                                          : std::cmp_not_equal(actual_bytes, size_bytes)) {
     return absl::FailedPreconditionError(fmt::format(
@@ -69,7 +90,7 @@ absl::Status enable_direct_io(const FileDescriptor& file, const std::string& pat
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
-                                                uint64_t size_bytes) {
+                                                uint64_t size_bytes, Allocation allocation) {
   if (size_bytes == 0 || size_bytes % kBlockBytes != 0) {
     return absl::InvalidArgumentError(fmt::format(
         "size_bytes={} of {} is not a positive multiple of {}", size_bytes, path, kBlockBytes));
@@ -77,8 +98,8 @@ absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::str
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file.is_open()) return make_errno_status("cannot open {}", path);
   absl::Status status = lock_file(file, path);
-  if (status.ok()) status = establish_size(file, path, size_bytes);
   if (status.ok()) status = enable_direct_io(file, path);
+  if (status.ok()) status = establish_size(file, path, size_bytes, allocation);
   // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
   if (status.ok()) status = sync_file_and_directory(file, path);
   if (!status.ok()) return status;

@@ -9,10 +9,17 @@
 
 namespace remora {
 
-// Opens `path`, or creates it as a sparse file with mode 0600, and locks it against other
+enum class Allocation : uint8_t {
+  kSparse,
+  kWritten,  // A new file is filled with zeros, so that later writes change no file system
+             // metadata.
+};
+
+// Opens `path`, or creates it as a file with mode 0600, and locks it against other
 // processes. An existing file must have `size_bytes` bytes, and a block device at least that many.
 // Destroying the disk blocks until the kernel has finished the operations that were submitted.
 absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
-                                                uint64_t size_bytes);
+                                                uint64_t size_bytes,
+                                                Allocation allocation = Allocation::kSparse);
 
 }  // namespace remora

@@ -33,7 +33,7 @@ void Cleaner::schedule_cleaning() {
 
 Cleaner::Urgency Cleaner::get_urgency() const {
   const uint64_t expected_count = cleaned_generations_.size();
-  const uint64_t garbage_blocks = segments_.get_garbage_blocks();
+  const uint64_t garbage_blocks = geometry_.is_thin ? segments_.get_garbage_blocks() : 0;
   const uint64_t live_blocks = segments_.get_live_blocks();
   const uint64_t interval_blocks = geometry_.checkpoint_interval_blocks;
   if (segments_.is_free_space_below(SpaceLevel::kUrgentCleaning, expected_count) ||

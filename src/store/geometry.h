@@ -21,6 +21,7 @@ struct Geometry {
   uint64_t segment_blocks = 0;
   uint64_t segment_count = 0;
   uint64_t checkpoint_interval_blocks = 0;
+  bool is_thin = true;
 
   Address get_address(SegmentIndex segment, uint64_t offset_blocks = 0) const {
     return Address((segment * segment_blocks) + offset_blocks);

@@ -133,7 +133,9 @@ class LogStore final : public Store {
         },
         [this, log_end](IoError) {
           deallocate_from(Address(), [this, log_end](IoError) {
-            parts_->pool.prewrite(parts_->geometry.get_address(1), log_end, Duration::zero(),
+            // Without the deallocation, segment zero may hold an earlier format's superblocks.
+            const Address begin = parts_->geometry.get_address(options_.is_thin ? 1 : 0);
+            parts_->pool.prewrite(begin, log_end, Duration::zero(),
                                   [this](IoError) { write_first_checkpoint(); });
           });
         });
@@ -160,7 +162,7 @@ class LogStore final : public Store {
 
   void deallocate_from(Address address, Disk::Completion done) {
     const Address end(parts_->geometry.get_block_count());
-    if (address == end) {
+    if (address == end || !options_.is_thin) {
       parts_->device.sync(std::move(done));
     } else {
       parts_->device.deallocate(address, end - address, std::move(done));

@@ -49,7 +49,7 @@ void SegmentPool::handle_allocation() {
 }
 
 void SegmentPool::schedule_maintenance() {
-  if (std::exchange(is_busy_, true)) return;
+  if (!geometry_.is_thin || std::exchange(is_busy_, true)) return;
   pause_timer_.start(kPause, [this] { run_maintenance(); });
 }
 

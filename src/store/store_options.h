@@ -15,6 +15,10 @@ inline constexpr uint64_t kMinSegmentCount = 16;
 struct StoreOptions {
   // Recorded when the store is formatted. A store with another name refuses to open.
   std::string host_name;
+  // A thin store grows its file as needed, and cleans and deallocates to keep it near twice the
+  // live data. Otherwise the whole disk is the store's, and cleaning starts only when space runs
+  // low.
+  bool is_thin = true;
   // Used when the store is formatted: a multiple of kBlockBytes, at least kMinSegmentBytes. Zero
   // selects 512 KiB to 32 MiB by the disk's size.
   uint64_t segment_bytes = 0;
