@@ -74,7 +74,8 @@ bool ExtentWriter::is_space_low() const {
 ExtentWriter::Extent ExtentWriter::allocate_extent(ReplicaKey stream, uint64_t max_block_count) {
   Extent& remainder = open_extents_[stream];
   if (remainder.block_count == 0) {
-    const SegmentIndex segment = segments_.allocate().value_or(0);
+    // These writes are not synced, so a hole serves as well, and is not written twice.
+    const SegmentIndex segment = segments_.allocate(geometry_.get_pool_segments()).value_or(0);
     REMORA_CHECK(segment != 0);
     remainder = {geometry_.get_address(segment), geometry_.segment_blocks};
   }

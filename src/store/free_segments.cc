@@ -20,15 +20,11 @@ std::optional<SegmentIndex> FreeSegments::take_lowest(std::span<const Backing> p
   return std::nullopt;
 }
 
-std::pair<SegmentIndex, SegmentIndex> FreeSegments::take_highest_range(Backing backing,
-                                                                       uint64_t max_count) {
+SegmentIndex FreeSegments::take_highest(Backing backing) {
   Set& set = get_set(backing);
   REMORA_CHECK(!set.empty());
-  const SegmentIndex end = *set.rbegin() + 1;
-  SegmentIndex begin = end;
-  while (end - begin < max_count && set.erase(begin - 1) != 0) --begin;
-  total_count_ -= end - begin;
-  return {begin, end};
+  --total_count_;
+  return set.extract(std::prev(set.end())).value();
 }
 
 }  // namespace remora::store

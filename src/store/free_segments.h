@@ -30,9 +30,8 @@ class FreeSegments {
   void add(SegmentIndex segment, Backing backing);
   // Removes the lowest segment of the first backing in `preference` that has one.
   std::optional<SegmentIndex> take_lowest(std::span<const Backing> preference);
-  // Removes the highest segment with `backing` and adjacent ones, at most `max_count` in all.
-  // Returns the range [first, second).
-  std::pair<SegmentIndex, SegmentIndex> take_highest_range(Backing backing, uint64_t max_count);
+  // Removes the highest segment with `backing`, which must have one.
+  SegmentIndex take_highest(Backing backing);
 
  private:
   using Set = absl::btree_set<SegmentIndex>;

@@ -1,6 +1,8 @@
 // The division of a data file into segments, and the thresholds that follow from its size.
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 #include "store/store_options.h"
 
@@ -30,6 +32,11 @@ struct Geometry {
   uint64_t get_block_count() const { return segment_count * segment_blocks; }
   uint64_t get_checkpoint_interval_segments() const {
     return divide_rounding_up(checkpoint_interval_blocks, segment_blocks);
+  }
+  // How many written free segments a thin store keeps for its log.
+  uint64_t get_pool_segments() const {
+    return std::min(divide_rounding_up(24 * kMiB / kBlockBytes, segment_blocks),
+                    segment_count / 16);
   }
   bool is_data_segment(uint64_t segment) const { return segment > 0 && segment < segment_count; }
   // True if the range lies inside one segment other than the superblock's.

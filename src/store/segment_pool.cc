@@ -7,12 +7,11 @@
 namespace remora::store {
 namespace {
 
-constexpr uint64_t kPoolBlocks = 24 * kMiB / kBlockBytes;
 constexpr uint64_t kSliceBlocks = 256 * kKiB / kBlockBytes;
 constexpr Duration kPause = 1ms;
 constexpr Duration kIdleTimeout = 2s;
 // Deallocation blocks every write to the file while it runs.
-constexpr uint64_t kMaxDeallocationSegments = 4;
+constexpr uint64_t kDeallocationSliceBlocks = kMiB / kBlockBytes;
 
 }  // namespace
 
@@ -20,8 +19,6 @@ SegmentPool::SegmentPool(Device& device, const Geometry& geometry, SegmentTable&
     : device_(device),
       geometry_(geometry),
       segments_(segments),
-      target_count_(std::min(divide_rounding_up(kPoolBlocks, geometry.segment_blocks),
-                             geometry.segment_count / 16)),
       zeros_(kSliceBlocks * kBlockBytes),
       pause_timer_(device.get_loop()),
       activity_timer_(device.get_loop()) {
@@ -57,19 +54,19 @@ void SegmentPool::run_maintenance() {
   const FreeSegments& free = segments_.get_free_segments();
   const uint64_t written_count = free.count_backed(Backing::kWritten);
   // Checkpoints free segments in bursts, which a busy log consumes before the next one.
+  const uint64_t target_count = geometry_.get_pool_segments();
   const uint64_t retained_count =
-      target_count_ +
+      target_count +
       (activity_timer_.is_running() ? geometry_.get_checkpoint_interval_segments() * 3 / 2 : 0);
   // A segment cannot be allocated during its maintenance.
   const bool can_take_segments =
-      !device_.is_failed() && free.count_all() > kDataReserveSegments + kMaxDeallocationSegments;
-  if (can_take_segments && written_count < std::min(target_count_, free.count_all())) {
+      !device_.is_failed() && free.count_all() > kDataReserveSegments + 1;
+  if (can_take_segments && written_count < std::min(target_count, free.count_all())) {
     prewrite_segment();
   } else if (can_take_segments && free.count_backed(Backing::kUnknown) > 0) {
-    deallocate_segments(Backing::kUnknown, kMaxDeallocationSegments);
+    deallocate_segment(Backing::kUnknown);
   } else if (can_take_segments && written_count > retained_count) {
-    deallocate_segments(Backing::kWritten,
-                        std::min(kMaxDeallocationSegments, written_count - retained_count));
+    deallocate_segment(Backing::kWritten);
   } else {
     is_busy_ = false;
   }
@@ -86,14 +83,20 @@ void SegmentPool::prewrite_segment() {
            });
 }
 
-void SegmentPool::deallocate_segments(Backing backing, uint64_t max_count) {
-  const auto [begin, end] = segments_.get_free_segments().take_highest_range(backing, max_count);
-  device_.deallocate(geometry_.get_address(begin), (end - begin) * geometry_.segment_blocks,
-                     [this, begin, end](IoError) {
-                       for (SegmentIndex segment = begin; segment < end; ++segment) {
-                         segments_.get_free_segments().add(segment, Backing::kHole);
-                       }
-                       finish_operation();
+void SegmentPool::deallocate_segment(Backing backing) {
+  deallocate_slices(segments_.get_free_segments().take_highest(backing), 0);
+}
+
+void SegmentPool::deallocate_slices(SegmentIndex segment, uint64_t offset_blocks) {
+  if (offset_blocks == geometry_.segment_blocks) {
+    segments_.get_free_segments().add(segment, Backing::kHole);
+    return finish_operation();
+  }
+  const uint64_t block_count =
+      std::min(kDeallocationSliceBlocks, geometry_.segment_blocks - offset_blocks);
+  device_.deallocate(geometry_.get_address(segment, offset_blocks), block_count,
+                     [this, segment, end = offset_blocks + block_count](IoError) {
+                       pause_timer_.start(kPause, [=, this] { deallocate_slices(segment, end); });
                      });
 }
 

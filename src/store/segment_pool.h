@@ -20,13 +20,13 @@ class SegmentPool {
  private:
   void run_maintenance();
   void prewrite_segment();
-  void deallocate_segments(Backing backing, uint64_t max_count);
+  void deallocate_segment(Backing backing);
+  void deallocate_slices(SegmentIndex segment, uint64_t offset_blocks);
   void finish_operation();
 
   Device& device_;
   Geometry geometry_;
   SegmentTable& segments_;
-  uint64_t target_count_;
   Buffer zeros_;
   Timer pause_timer_;
   Timer activity_timer_;  // Runs while segments are being allocated.

@@ -44,9 +44,11 @@ SegmentIndex SegmentTable::finish_recovery() {
   return segments_.size();
 }
 
-std::optional<SegmentIndex> SegmentTable::allocate() {
-  static constexpr std::array kPreference{Backing::kWritten, Backing::kUnknown, Backing::kHole};
-  const std::optional<SegmentIndex> index = free_.take_lowest(kPreference);
+std::optional<SegmentIndex> SegmentTable::allocate(uint64_t spared_count) {
+  static constexpr std::array kWrittenFirst{Backing::kWritten, Backing::kUnknown, Backing::kHole};
+  static constexpr std::array kWrittenLast{Backing::kUnknown, Backing::kHole, Backing::kWritten};
+  const std::optional<SegmentIndex> index = free_.take_lowest(
+      free_.count_backed(Backing::kWritten) > spared_count ? kWrittenFirst : kWrittenLast);
   if (!index) return std::nullopt;
   REMORA_CHECK(get_segment(*index).state == State::kFree);
   hold(*index);

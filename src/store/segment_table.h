@@ -35,8 +35,9 @@ class SegmentTable {
   SegmentIndex finish_recovery();
   void load_segment(SegmentIndex index, uint32_t live_blocks);
 
-  // Returns a held segment, preferably a written one, or nothing if none is free.
-  std::optional<SegmentIndex> allocate();
+  // Returns a held segment, or nothing if none is free. It is a written one if more than
+  // `spared_count` of those are free, or if no other is.
+  std::optional<SegmentIndex> allocate(uint64_t spared_count = 0);
   void hold(SegmentIndex index);
   void release(SegmentIndex index);
   void pin(SegmentIndex index) { ++get_segment(index).pin_count; }
