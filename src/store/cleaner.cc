@@ -1,13 +1,15 @@
 #include "store/cleaner.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace remora::store {
 namespace {
 
 constexpr uint64_t kUrgentRelocatorCount = 4;
-constexpr Duration kBackgroundPause = 200us;
-constexpr Duration kUrgentPause = 20us;
+// Between a relocator's reads and writes, at the lowest pressure and at the highest.
+constexpr Duration kLongestPause = 2ms;
+constexpr Duration kShortestPause = 20us;
 
 }  // namespace
 
@@ -31,20 +33,14 @@ void Cleaner::schedule_cleaning() {
   });
 }
 
-Cleaner::Urgency Cleaner::get_urgency() const {
-  const uint64_t expected_count = cleaned_generations_.size();
-  const uint64_t garbage_blocks = geometry_.is_thin ? segments_.get_garbage_blocks() : 0;
-  const uint64_t live_blocks = segments_.get_live_blocks();
-  const uint64_t interval_blocks = geometry_.checkpoint_interval_blocks;
-  if (segments_.is_free_space_below(SpaceLevel::kUrgentCleaning, expected_count) ||
-      garbage_blocks > live_blocks + interval_blocks) {
-    return Urgency::kUrgent;
-  }
-  if (segments_.is_free_space_below(SpaceLevel::kBackgroundCleaning, expected_count) ||
-      garbage_blocks > (live_blocks * 3 / 4) + (2 * geometry_.segment_blocks)) {
-    return Urgency::kBackground;
-  }
-  return Urgency::kNone;
+double Cleaner::get_pressure() const {
+  const double space_pressure = segments_.get_position_between(
+      SpaceLevel::kBackgroundCleaning, SpaceLevel::kUrgentCleaning, cleaned_generations_.size());
+  if (!geometry_.is_thin) return space_pressure;
+  const auto live_blocks = static_cast<double>(segments_.get_live_blocks());
+  const double start_blocks = (live_blocks * 3 / 4) + (2.0 * geometry_.segment_blocks);
+  const double range_blocks = (live_blocks / 4) + geometry_.checkpoint_interval_blocks;
+  return std::max(space_pressure, (segments_.get_garbage_blocks() - start_blocks) / range_blocks);
 }
 
 // A relocator may need one segment before a checkpoint frees its victim, and the log another. Using
@@ -63,14 +59,15 @@ void Cleaner::start_relocators() {
   writer_.close_segments_if_space_is_low();
   for (SegmentRelocator& relocator : relocators_) {
     if (relocator.is_busy()) continue;
-    const Urgency urgency = get_urgency();
+    const double pressure = std::min(get_pressure(), 1.0);
     const std::optional<SegmentIndex> victim = segments_.find_victim();
-    if (!victim || !has_space_for_relocator() || urgency == Urgency::kNone ||
-        (urgency == Urgency::kBackground && busy_count_ > 0)) {
+    if (!victim || !has_space_for_relocator() || pressure <= 0 ||
+        (pressure < 1 && busy_count_ > 0)) {
       return;
     }
     ++busy_count_;
-    relocator.start(*victim, urgency == Urgency::kUrgent ? kUrgentPause : kBackgroundPause,
+    const auto pause = kLongestPause * std::pow(1.0 * kShortestPause / kLongestPause, pressure);
+    relocator.start(*victim, std::chrono::round<Duration>(pause),
                     [this] { handle_cleaned_segment(); });
   }
 }

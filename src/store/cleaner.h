@@ -7,7 +7,8 @@
 namespace remora::store {
 
 // Decides when to clean and how fast. It cleans the segments with the fewest live blocks, while
-// the garbage is large in relation to the live data or few segments are free.
+// the garbage is large in relation to the live data or few segments are free. Its speed rises
+// gradually with that pressure, so that it settles at the rate which the writes require.
 class Cleaner {
  public:
   Cleaner(Device& device, const Geometry& geometry, SegmentTable& segments,
@@ -17,9 +18,8 @@ class Cleaner {
   void schedule_cleaning();
 
  private:
-  enum class Urgency : uint8_t { kNone, kBackground, kUrgent };
-
-  Urgency get_urgency() const;
+  // Cleaning starts above 0, and runs at full speed from 1.
+  double get_pressure() const;
   bool has_space_for_relocator() const;
   void start_relocators();
   void handle_cleaned_segment();

@@ -6,7 +6,7 @@ namespace remora::store {
 namespace {
 
 constexpr size_t kMaxSliceBlocks = 64;
-constexpr uint64_t kMaxWindowBlocks = 256 * kKiB / kBlockBytes;
+constexpr uint64_t kMaxWindowBlocks = 128 * kKiB / kBlockBytes;
 
 }  // namespace
 

@@ -108,8 +108,15 @@ void SegmentTable::finish_checkpoint() {
   finished_generation_ = generation_ - 1;
 }
 
-bool SegmentTable::is_free_space_below(SpaceLevel level, uint64_t expected_count) const {
-  return get_free_count() + expected_count <= get_level_segments(level);
+bool SegmentTable::is_free_space_below(SpaceLevel level) const {
+  return get_free_count() <= get_level_segments(level);
+}
+
+double SegmentTable::get_position_between(SpaceLevel high, SpaceLevel low,
+                                          uint64_t expected_count) const {
+  const auto high_count = static_cast<double>(get_level_segments(high));
+  return (high_count - (get_free_count() + expected_count)) /
+         (high_count - get_level_segments(low));
 }
 
 Duration SegmentTable::get_backpressure_delay() const {

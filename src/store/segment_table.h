@@ -14,7 +14,7 @@ namespace remora::store {
 enum class SpaceLevel : uint8_t {
   kContinuousCheckpoints = 2,
   kUrgentCleaning = 4,
-  kBackgroundCleaning = 6,
+  kBackgroundCleaning = 7,
   // Above the level at which cleaning keeps a full store, so that the mode does not alternate.
   kSharedExtentSegment = 8,
 };
@@ -56,8 +56,10 @@ class SegmentTable {
 
   FreeSegments& get_free_segments() { return free_; }
   uint64_t get_free_count() const { return free_.count_all(); }
-  // Counts `expected_count` more segments as free.
-  bool is_free_space_below(SpaceLevel level, uint64_t expected_count = 0) const;
+  bool is_free_space_below(SpaceLevel level) const;
+  // Maps the free space linearly, so that `high` is 0 and `low` is 1. Counts `expected_count` more
+  // segments as free.
+  double get_position_between(SpaceLevel high, SpaceLevel low, uint64_t expected_count) const;
   // How long to delay acknowledgements, so that writers slow down to the speed of cleaning instead
   // of being refused. Zero unless cleaning is far behind.
   Duration get_backpressure_delay() const;
