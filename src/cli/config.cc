@@ -66,12 +66,19 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   config.store.is_thin = false;
   file.read_boolean("thin", config.store.is_thin);
   file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
-  file.read_size("copy_rate_busy", kOptional, config.node.copy_bytes_per_second_busy);
-  file.read_size("copy_rate_idle", kOptional, config.node.copy_bytes_per_second_idle);
+  file.read_size("copy_rate_min", kOptional, config.node.copy_rates.min_bytes_per_second);
+  file.read_size("copy_rate_max", kOptional, config.node.copy_rates.max_bytes_per_second);
   file.read_size("map_cache", kOptional, config.store.map_cache_bytes);
   file.read_seconds("scrub_period_seconds", config.store.scrub_period);
   read_daemon_config(file, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
+  const CopyRates& rates = config.node.copy_rates;
+  if (rates.min_bytes_per_second > rates.max_bytes_per_second) {
+    return absl::InvalidArgumentError(fmt::format("{}: copy_rate_min={} exceeds copy_rate_max={}",
+                                                  path.string(),
+                                                  format_exact_size(rates.min_bytes_per_second),
+                                                  format_exact_size(rates.max_bytes_per_second)));
+  }
   config.store.host_name = config.node.host_name;
   return config;
 }

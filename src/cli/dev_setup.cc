@@ -189,7 +189,7 @@ std::string format_host_settings(const DevCluster& cluster, const std::string& n
       external_directory.empty() ? "../sockets" : external_directory);
   settings += fmt::format("thin = {}\n", !options.is_preallocated);
   if (options.copy_bytes_per_second) {
-    settings += fmt::format("copy_rate_busy = \"{0}\"\ncopy_rate_idle = \"{0}\"\n",
+    settings += fmt::format("copy_rate_min = \"{0}\"\ncopy_rate_max = \"{0}\"\n",
                             format_exact_size(*options.copy_bytes_per_second));
   }
   if (options.scrub_period) {
@@ -269,7 +269,7 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
     compare_option("--preallocate", options.is_preallocated ? std::optional(false) : std::nullopt,
                    host.store.is_thin, name);
     compare_option("--copy-rate", options.copy_bytes_per_second,
-                   host.node.copy_bytes_per_second_busy, name);
+                   host.node.copy_rates.min_bytes_per_second, name);
     compare_option("--scrub-period", options.scrub_period, host.store.scrub_period, name);
   }
   return status;

@@ -28,7 +28,7 @@ TEST(DevSetupTest, OptionsReachTheConfigurationOfAMovedDirectory) {
   const DevCluster cluster = DevCluster::open(moved).value();
   const NodeConfig host = load_node_config(cluster.get_config_path("host2")).value();
   EXPECT_EQ(host.capacity_bytes, kGiB + 1);
-  EXPECT_EQ(host.node.copy_bytes_per_second_idle, kMiB);
+  EXPECT_EQ(host.node.copy_rates.max_bytes_per_second, kMiB);
   EXPECT_EQ(host.node.listen_address, "10.0.0.2:7400");
   EXPECT_EQ(host.data_directory, cluster.get_data_directory("host2"));
   EXPECT_TRUE(fs::exists(host.daemon.tls.key_path));

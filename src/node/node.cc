@@ -22,10 +22,8 @@ struct Node::Services {
              node.options_.host_name,
              node.store_.get_watermark().store_id,
              node.store_.get_watermark().boot_count},
-        members(
-            host, node.store_,
-            {node.options_.copy_bytes_per_second_busy, node.options_.copy_bytes_per_second_idle},
-            server, [&node](ReplicaId id) { node.boot_.delete_tombstone(id); }),
+        members(host, node.store_, node.options_.copy_rates, server,
+                [&node](ReplicaId id) { node.boot_.delete_tombstone(id); }),
         attachments(host, node.exporter_,
                     [&node] {
                       node.are_attachments_loaded_ = true;

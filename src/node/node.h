@@ -8,6 +8,7 @@
 #include "io/key_value_store.h"
 #include "io/network.h"
 #include "node/store_boot.h"
+#include "replication/member/copy_rate_controller.h"
 #include "store/store.h"
 
 namespace remora {
@@ -16,9 +17,8 @@ struct NodeOptions {
   std::string host_name;
   std::string domain;
   std::string listen_address;
-  // Limits of the bytes that background copies send, and of those that they receive.
-  uint64_t copy_bytes_per_second_busy = 256 * kMiB;  // While the host serves guest I/O.
-  uint64_t copy_bytes_per_second_idle = 2 * kGiB;
+  // Bounds of the rate at which background copies send, and of that at which they receive.
+  CopyRates copy_rates{.min_bytes_per_second = 64 * kMiB, .max_bytes_per_second = 2 * kGiB};
 };
 
 // One host: its replicas, its attachments and their RPC services. The daemon and the simulator run

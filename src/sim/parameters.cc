@@ -85,8 +85,9 @@ Parameters draw_parameters(Random& random) {
                       .map_cache_bytes = random.draw_log_uniform(16 * kKiB, kMiB),
                       .scrub_period = random.draw_element<Duration>({10s, 1h, 1h})};
   parameters.disk_bytes = parameters.store.segment_bytes * random.draw_log_uniform(64, 255);
-  parameters.node.copy_bytes_per_second_busy = random.draw_log_uniform(256 * kKiB, 256 * kMiB);
-  parameters.node.copy_bytes_per_second_idle = 4 * parameters.node.copy_bytes_per_second_busy;
+  parameters.node.copy_rates.min_bytes_per_second = random.draw_log_uniform(256 * kKiB, 256 * kMiB);
+  parameters.node.copy_rates.max_bytes_per_second =
+      4 * parameters.node.copy_rates.min_bytes_per_second;
   parameters.host_replacement_delay = random.draw_log_uniform(500ms, 10s);
 
   // A few seeds write several times the disk's size, so that cleaning runs during the faults.

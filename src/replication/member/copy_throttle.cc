@@ -5,10 +5,12 @@
 namespace remora {
 namespace {
 
-// The host counts as busy for this long after a guest's request.
-constexpr Duration kBusyPeriod = 200ms;
 // Unused time that later slices may spend, so that timer latency does not lower the rate.
-constexpr Duration kMaxBurst = 1ms;
+constexpr Duration kMaxBurst = 250us;
+
+Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
+  return Duration(1s) * size_bytes / bytes_per_second;
+}
 
 }  // namespace
 
@@ -19,14 +21,8 @@ void CopyThrottle::acquire(uint64_t size_bytes, Priority priority, Callback<void
 }
 
 void CopyThrottle::refund(uint64_t size_bytes) {
-  next_start_time_ -= get_copy_time(size_bytes);
+  next_start_time_ -= get_copy_time(size_bytes, controller_.get_bytes_per_second());
   schedule_waiters();
-}
-
-Duration CopyThrottle::get_copy_time(uint64_t size_bytes) const {
-  const uint64_t bytes_per_second =
-      loop_.get_time() < busy_until_ ? rates_.busy_bytes_per_second : rates_.idle_bytes_per_second;
-  return Duration(1s) * size_bytes / bytes_per_second;
 }
 
 void CopyThrottle::schedule_waiters() {
@@ -37,12 +33,13 @@ void CopyThrottle::schedule_waiters() {
 
 void CopyThrottle::start_waiters() {
   const Instant now = loop_.get_time();
-  if (std::exchange(has_guest_request_, false)) busy_until_ = now + kBusyPeriod;
-  next_start_time_ = std::max(next_start_time_, now - kMaxBurst);
+  const uint64_t bytes_per_second = controller_.get_bytes_per_second();
+  next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time()});
   while (!waiters_.empty() && next_start_time_ <= now) {
+    controller_.record_copy();
     Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
-    next_start_time_ += get_copy_time(waiter.size_bytes);
+    next_start_time_ += get_copy_time(waiter.size_bytes, bytes_per_second);
     waiter.start();
   }
   schedule_waiters();

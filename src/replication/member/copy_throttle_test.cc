@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
+
 #include "base/types.h"
 #include "sim_io/process.h"
 
@@ -17,28 +19,55 @@ class CopyThrottleTest : public testing::Test {
     });
   }
 
-  // Returns the MiB copied in one second.
-  double measure_rate(bool has_guest) {
-    copied_bytes_ = 0;
+  // Returns the MiB copied in one second. A guest's latency is `get_latency` of the copy rate in
+  // MiB/s during the last 10 ms.
+  double measure_rate(const std::function<Duration(double)>& get_latency = {}) {
+    const uint64_t start_bytes = copied_bytes_;
     for (int step = 0; step < 1000; ++step) {
-      if (has_guest) throttle_.note_guest_request();
+      history_.push_back(copied_bytes_);
+      const uint64_t recent_bytes = copied_bytes_ - history_[history_.size() - 10];
+      if (get_latency) {
+        controller_.record_guest_request(process_.get_time() -
+                                         get_latency(100.0 * recent_bytes / kMiB));
+      }
       scheduler_.run_for(1ms);
     }
-    return static_cast<double>(copied_bytes_) / kMiB;
+    return static_cast<double>(copied_bytes_ - start_bytes) / kMiB;
+  }
+
+  double measure_settled_rate(const std::function<Duration(double)>& get_latency) {
+    measure_rate(get_latency);
+    copy_continuously();
+    for (int second = 0; second < 3; ++second) measure_rate(get_latency);
+    return measure_rate(get_latency);
   }
 
   sim::Scheduler scheduler_{1};
   sim::Process process_{scheduler_, "host"};
-  CopyThrottle throttle_{process_, {10 * kMiB, 100 * kMiB}};
+  CopyRateController controller_{process_, {50 * kMiB, 1000 * kMiB}};
+  CopyThrottle throttle_{process_, controller_};
   uint64_t copied_bytes_ = 0;
+  std::vector<uint64_t> history_ = std::vector<uint64_t>(10);
 };
 
-TEST_F(CopyThrottleTest, UsesTheBusyRateOnlyWhileGuestsSendRequests) {
-  copy_continuously();
-  EXPECT_NEAR(measure_rate(false), 100, 1);
-  EXPECT_NEAR(measure_rate(true), 10, 1);
-  measure_rate(false);
-  EXPECT_NEAR(measure_rate(false), 100, 1);
+TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
+  EXPECT_NEAR(measure_settled_rate({}), 1000, 10);
+}
+
+TEST_F(CopyThrottleTest, ApproachesTheMaximumRateIfGuestsAreUnaffected) {
+  EXPECT_GT(measure_settled_rate([](double) { return Duration(500us); }), 900);
+}
+
+TEST_F(CopyThrottleTest, SettlesNearTheRateAtWhichGuestsSlowDown) {
+  const double rate = measure_settled_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
+  EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
+}
+
+TEST_F(CopyThrottleTest, KeepsTheMinimumRateAndRecoversWhenGuestsStop) {
+  const double rate = measure_settled_rate([](double rate) { return rate > 1 ? 5ms : 500us; });
+  EXPECT_THAT(rate, testing::AllOf(testing::Gt(44), testing::Lt(60)));
+  measure_rate();
+  EXPECT_NEAR(measure_rate(), 1000, 10);
 }
 
 TEST_F(CopyThrottleTest, StartedChunksGoFirst) {

@@ -50,9 +50,12 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
   // The commit point becomes durable with the record, which bounds the tail that a takeover reads.
   replica_.commit(header.sender_epoch, header.commit_point);
   const auto slot = pending_appends_.insert(std::move(responder));
-  const IoError error =
-      replica_.append(record->make_view(payload.data),
-                      lifetime_.guard([this, slot](IoError error) { finish_append(slot, error); }));
+  const IoError error = replica_.append(
+      record->make_view(payload.data),
+      lifetime_.guard([this, slot, start_time = context_.host.loop.get_time()](IoError error) {
+        context_.copy_rate.record_guest_request(start_time);
+        finish_append(slot, error);
+      }));
   if (error != IoError::kNone) return finish_append(slot, error);
   // A slow member receives records that the others have already committed.
   if (record->header.sequence <= header.commit_point) {
@@ -88,8 +91,10 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
   if (min_version != Sequence()) fill_target_.prioritize_chunk(chunk);
   replica_.read_blocks(
       blocks, min_version,
-      [responder = std::move(responder)](IoError error, const BlockData& result) mutable {
+      [&copy_rate = context_.copy_rate, start_time = context_.host.loop.get_time(),
+       responder = std::move(responder)](IoError error, const BlockData& result) mutable {
         if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+        if (result.stored_mask != 0) copy_rate.record_guest_request(start_time);
         responder.reply({view_struct(ReadReply{std::ranges::max(result.versions)}), result.data});
       });
 }

@@ -12,8 +12,9 @@ namespace remora {
 struct MemberContext {
   HostContext& host;
   Store& store;
-  CopyThrottle receive_throttle;
-  CopyThrottle send_throttle;
+  CopyRateController copy_rate;
+  CopyThrottle receive_throttle{host.loop, copy_rate};
+  CopyThrottle send_throttle{host.loop, copy_rate};
 };
 
 // One replica's side of the protocol. A request with a sender epoch must pass admit_sender() first.

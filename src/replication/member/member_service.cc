@@ -8,7 +8,7 @@ namespace remora {
 
 MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rates,
                              rpc::Server& server, Callback<void(ReplicaId)> delete_tombstone)
-    : context_{host, store, {host.loop, copy_rates}, {host.loop, copy_rates}},
+    : context_{host, store, {host.loop, copy_rates}},
       delete_tombstone_(std::move(delete_tombstone)) {
   for (Replica* replica : store.get_replicas()) {
     members_[replica->get_info().id] =
@@ -91,8 +91,6 @@ Member* MemberService::admit_guest_request(const std::optional<RequestHeader>& h
     responder.fail(absl::InvalidArgumentError("request header is truncated or malformed"));
     return nullptr;
   }
-  context_.receive_throttle.note_guest_request();
-  context_.send_throttle.note_guest_request();
   return admit_request(header->replica, header->sender_epoch, responder);
 }
 

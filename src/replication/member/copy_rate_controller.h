@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "io/event_loop.h"
+
+namespace remora {
+
+struct CopyRates {
+  uint64_t min_bytes_per_second = 0;  // Guarantees progress, whatever it costs the guests.
+  uint64_t max_bytes_per_second = 0;
+};
+
+// Chooses the rate of one host's background copies from the latency of its guests' requests.
+//
+// It compares the mean latency of windows with copies against that of windows without, and pauses
+// the copies now and then so that the reference follows the guests' load and the device's state.
+class CopyRateController {
+ public:
+  CopyRateController(EventLoop& loop, CopyRates rates)
+      : loop_(loop), rates_(rates), bytes_per_second_(rates.max_bytes_per_second) {}
+
+  // Runs for every append and read.
+  void record_guest_request(Instant start_time);
+  void record_copy();
+
+  uint64_t get_bytes_per_second();
+  // No copy may start before this time, which is usually past.
+  Instant get_resume_time() const { return resume_time_; }
+
+ private:
+  struct Window {
+    Instant end_time;
+    double log_latency_sum = 0;  // The geometric mean is not dominated by one stall.
+    uint64_t request_count = 0;
+    bool has_copy = false;
+  };
+
+  void advance_window(Instant now);
+  void adjust_rate(double log_latency);
+
+  EventLoop& loop_;
+  const CopyRates rates_;
+  double bytes_per_second_;
+  Window window_;
+  Instant last_request_time_ = Instant::min();
+  Instant last_copy_time_ = Instant::min();
+  std::optional<double> reference_log_latency_;
+  int windows_since_reference_ = 0;
+  Instant resume_time_;
+};
+
+}  // namespace remora
