@@ -43,6 +43,9 @@ void release_volume(Owner& owner, const proto::ReleaseRequest& request, rpc::Res
 
 void forward_read(Owner& owner, const proto::ForwardedReadRequest& request,
                   rpc::Responder responder) {
+  if (owner.get_record().successor().attachment().id() != request.successor_id()) {
+    return responder.fail(absl::CancelledError("the migration is no longer prepared"));
+  }
   const auto query = ReadQuery::decode(rpc::view_text(request.query()), owner.get_chunk_count());
   if (!query.ok()) return responder.fail(query.status());
   owner.read(*query, [responder = std::move(responder)](IoError error, Bytes result) mutable {

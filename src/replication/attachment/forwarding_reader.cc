@@ -19,6 +19,7 @@ void ForwardingReader::read(const ReadQuery& query, Completion done) {
                                                             Bytes result) mutable {
         if (reply.ok() && query.is_valid_result(result)) return done(IoError::kNone, result);
         if (absl::IsDataLoss(reply.status())) return done(IoError::kDamaged, {});
+        if (absl::IsCancelled(reply.status())) return done(IoError::kNotOwner, {});
         loop_.start_timer(loop_.get_time() + kRetryDelay,
                           lifetime_.guard([this, query, done = std::move(done)]() mutable {
                             read(query, std::move(done));

@@ -39,6 +39,7 @@ class Owner final : public BlockReader,
   bool is_serving() const { return phase_ == Phase::kServing; }
   // Zero until the claim has succeeded.
   Epoch get_epoch() const { return stream_.get_epoch(); }
+  const proto::VolumeRecord& get_record() const { return writer_.get_volume().record; }
   Revision get_record_revision() const { return writer_.get_volume().revision; }
   uint64_t get_chunk_count() const { return remora::get_chunk_count(record_.size_bytes()); }
   const WriteStream& get_stream() const { return stream_; }
