@@ -66,7 +66,10 @@ class SegmentTable {
   bool has_space_for_data() const { return get_free_count() > kDataReserveSegments; }
   bool has_live_blocks(SegmentIndex index) const;
   uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
-  bool is_nearly_full() const { return get_live_blocks() >= nearly_full_blocks_; }
+  uint64_t get_available_blocks() const {
+    return nearly_full_blocks_ - std::min(get_live_blocks(), nearly_full_blocks_);
+  }
+  bool is_nearly_full() const { return get_available_blocks() == 0; }
   // Blocks of settled segments that are not live.
   uint64_t get_garbage_blocks() const { return garbage_blocks_; }
   // Returns the settled segment with the fewest live blocks, if cleaning it is worthwhile.

@@ -137,6 +137,7 @@ struct StoreUsage {
   uint64_t live_bytes = 0;  // May count overwritten blocks until the next checkpoint.
   // Appends with data will soon be refused. Owners stop sequencing them, and fills stop.
   bool is_nearly_full = false;
+  uint64_t available_bytes = 0;  // The live data that may be added before that.
 };
 
 // A store that is empty, or damaged below a position that it recorded as durable, opens empty with

@@ -18,6 +18,7 @@ constexpr size_t kMaxHotChunkCount = 1024;
 constexpr uint64_t kSliceBytes = kMaxTransferBlocks * kBlockBytes;
 // Generous, because a slice waits in the source's throttle. A dead source fails its channel sooner.
 constexpr Duration kSliceTimeout = 60s;
+constexpr Duration kNoSpaceRetryDelay = 10s;
 
 std::span<const uint32_t> get_checksums(const proto::FillResponse& response) {
   return {response.checksums().data(), static_cast<size_t>(response.checksums_size())};
@@ -55,8 +56,13 @@ absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& res
 
 }  // namespace
 
-void FillTarget::set_order(const proto::FillOrder& order) {
+void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
   order_ = order;
+  role_ = role;
+  // Without space only discards can be copied, and looking for them costs a slice per chunk.
+  const Instant now = host_.loop.get_time();
+  if (!has_space() && now < last_retry_time_ + kNoSpaceRetryDelay) return;
+  last_retry_time_ = now;
   // Starting small again keeps a chunk that always fails from postponing those behind it.
   if (!std::exchange(postponed_chunks_, {}).empty()) pass_chunk_count_ = 1;
   for (const uint64_t chunk : order.hot_chunks()) {
@@ -68,6 +74,12 @@ void FillTarget::set_order(const proto::FillOrder& order) {
 void FillTarget::prioritize_chunk(ChunkIndex chunk) {
   if (hot_chunks_.size() == kMaxHotChunkCount) hot_chunks_.pop_back();
   hot_chunks_.push_front(chunk);
+}
+
+// A new replica leaves a margin, so that it never stops the writes of the store's other volumes.
+bool FillTarget::has_space() const {
+  const StoreUsage usage = store_.get_usage();
+  return usage.available_bytes > (role_ == proto::ROLE_INCOMING ? usage.capacity_bytes / 32 : 0);
 }
 
 ChunkSet FillTarget::find_pending_chunks() const {
@@ -159,6 +171,7 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   if (!runs.ok()) return runs.status();
   const auto coverage = decode_intervals<Sequence>(response.coverage());
   if (!coverage.ok()) return coverage.status();
+  if (!data.empty() && !has_space()) return convert_to_status(IoError::kNoSpace);
 
   // A takeover that finds this replica's coverage must also find the release that it includes.
   replica_.merge_release(decode_release(response.release()));
@@ -196,7 +209,7 @@ void FillTarget::finish_attempt(PassIterator pass) {
   damaged_blocks.intersect(replica_.get_damaged_blocks());
   if (!damaged_blocks.empty() ||
       replica_.get_coverage().find_last_gap(pass->begin_chunk, pass->through) != Sequence()) {
-    if (pass->attempt_count < order_.sources_size()) {
+    if (pass->attempt_count < order_.sources_size() && has_space()) {
       start_attempt(pass);
       return acquire_slice(pass);
     }

@@ -21,11 +21,11 @@ struct FillTotals {
 // rewritten. Progress is the replica's coverage, so a fill resumes after any failure.
 class FillTarget {
  public:
-  FillTarget(HostContext& host, Replica& replica, CopyThrottle& throttle)
-      : host_(host), replica_(replica), throttle_(throttle) {}
+  FillTarget(HostContext& host, const Store& store, Replica& replica, CopyThrottle& throttle)
+      : host_(host), store_(store), replica_(replica), throttle_(throttle) {}
 
   // Replaces the previous order, and retries the chunks that no source could complete under it.
-  void set_order(const proto::FillOrder& order);
+  void set_order(const proto::FillOrder& order, proto::Role role);
   // Moves `chunk` to the front, because a guest had to read it remotely.
   void prioritize_chunk(ChunkIndex chunk);
   const FillTotals& get_totals() const { return totals_; }
@@ -46,6 +46,7 @@ class FillTarget {
   };
   using PassIterator = std::list<Pass>::iterator;
 
+  bool has_space() const;
   ChunkSet find_pending_chunks() const;
   void schedule_pass();
   void start_pass();
@@ -57,11 +58,14 @@ class FillTarget {
   void finish_attempt(PassIterator pass);
 
   HostContext& host_;
+  const Store& store_;
   Replica& replica_;
   CopyThrottle& throttle_;
   proto::FillOrder order_;
+  proto::Role role_ = proto::ROLE_INCOMING;
   std::deque<ChunkIndex> hot_chunks_;
   ChunkSet postponed_chunks_;
+  Instant last_retry_time_ = Instant::min();
   std::list<Pass> passes_;
   bool is_pass_scheduled_ = false;
   // Chunks that the next pass takes. Doubles while passes find no data, to cross a thin volume.

@@ -28,7 +28,7 @@ Member::Member(MemberContext& context, Replica& replica, bool is_unconfirmed)
       replica_(replica),
       is_unconfirmed_(is_unconfirmed),
       fill_source_(replica, context.send_throttle),
-      fill_target_(context.host, replica, context.receive_throttle) {}
+      fill_target_(context.host, context.store, replica, context.receive_throttle) {}
 
 absl::Status Member::admit_sender(Epoch sender_epoch) {
   if (sender_epoch < replica_.get_promised_epoch()) {
@@ -134,7 +134,7 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
   // Once promoted, the replica's reports count toward removals, so a delayed trim must not apply.
   if (request.role() != proto::ROLE_SPARE) replica_.mark_promoted();
   if (replica_.is_promoted()) {
-    fill_target_.set_order(request.fill());
+    fill_target_.set_order(request.fill(), request.role());
   } else {
     trim_spare(Sequence(request.trim_through()));
   }
