@@ -55,7 +55,8 @@ void StoreBoot::read_watermark() {
 void StoreBoot::count_boot(uint64_t boot_count) {
   store_.set_boot_count(boot_count, lifetime_.guard([this](const absl::Status& status) {
     const std::vector<Replica*> replicas = store_.get_replicas();
-    if (!status.ok() || replicas.empty()) return on_verified_(status);
+    if (!status.ok()) return on_verified_(status);
+    if (replicas.empty()) return finish_verification();
     unraised_count_ = replicas.size();
     for (const Replica* replica : replicas) raise_promise(replica->get_info().id);
   }));
@@ -75,13 +76,19 @@ void StoreBoot::raise_promise(ReplicaId id) {
               raise_promise(retried);
           });
         }
-        if (--unraised_count_ == 0) on_verified_(absl::OkStatus());
+        if (--unraised_count_ == 0) finish_verification();
       }));
 }
 
+// The next boot erases a store whose id the watermark lacks, so it must not hold replicas before.
+void StoreBoot::finish_verification() {
+  on_written_ = [this] { on_verified_(absl::OkStatus()); };
+  write_watermark();
+}
+
 void StoreBoot::register_host(proto::HostRecord record, Callback<void()> done) {
-  record_ = std::move(record);
-  on_registered_ = std::move(done);
+  unwritten_record_ = std::move(record);
+  on_written_ = std::move(done);
   write_watermark();
 }
 
@@ -92,8 +99,9 @@ void StoreBoot::delete_tombstone(ReplicaId id) {
 }
 
 void StoreBoot::write_watermark() {
+  timer_.cancel();
   const StoreWatermark stored = store_.get_watermark();
-  if (!on_registered_ && obsolete_tombstones_.empty() &&
+  if (!on_written_ && obsolete_tombstones_.empty() &&
       stored.log_position == written_log_position_) {
     return timer_.start(kWatermarkInterval, [this] { write_watermark(); });
   }
@@ -105,9 +113,9 @@ void StoreBoot::write_watermark() {
   const std::string key = metadata::get_watermark_key(host_name_);
   Transaction transaction{.conditions = {{key, watermark_revision_}},
                           .puts = {{key, metadata::encode_value(watermark)}}};
-  if (on_registered_) {
+  if (unwritten_record_) {
     transaction.puts.push_back(
-        {metadata::get_host_key(host_name_), metadata::encode_value(record_)});
+        {metadata::get_host_key(host_name_), metadata::encode_value(*unwritten_record_)});
   }
   std::vector<ReplicaId> tombstones(obsolete_tombstones_.begin(), obsolete_tombstones_.end());
   tombstones.resize(std::min(tombstones.size(), kMaxTombstonesPerTransaction));
@@ -124,11 +132,12 @@ void StoreBoot::write_watermark() {
         if (is_written) {
           for (const ReplicaId id : tombstones) obsolete_tombstones_.erase(id);
         }
-        const bool is_urgent = !obsolete_tombstones_.empty() || (on_registered_ && !is_written);
+        const bool is_urgent = !obsolete_tombstones_.empty() || (on_written_ && !is_written);
         timer_.start(is_urgent ? kRetryDelay : kWatermarkInterval, [this] { write_watermark(); });
         if (!is_written) return;
         written_log_position_ = stored.log_position;
-        if (on_registered_) std::exchange(on_registered_, {})();
+        unwritten_record_.reset();
+        if (on_written_) std::exchange(on_written_, {})();
       }));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -19,8 +20,8 @@ class StoreBoot {
   StoreBoot(EventLoop& loop, KeyValueStore& key_values, Store& store, std::string host_name)
       : key_values_(key_values), store_(store), host_name_(std::move(host_name)), timer_(loop) {}
 
-  // Erases a rolled-back store, counts the boot, and raises each replica's promised epoch to the
-  // recorded one. Retries for as long as etcd is unavailable.
+  // Erases a rolled-back store, counts the boot, raises each replica's promised epoch to the
+  // recorded one, and writes the watermark. Retries for as long as etcd is unavailable.
   void verify_store(StatusCallback done);
   // Writes `record` with the watermark, and from then on keeps the watermark current.
   void register_host(proto::HostRecord record, Callback<void()> done);
@@ -32,6 +33,7 @@ class StoreBoot {
   void read_watermark();
   void count_boot(uint64_t boot_count);
   void raise_promise(ReplicaId id);
+  void finish_verification();
   void write_watermark();
 
   KeyValueStore& key_values_;
@@ -41,8 +43,8 @@ class StoreBoot {
   size_t unraised_count_ = 0;
   std::vector<ReplicaId> retried_replicas_;
 
-  proto::HostRecord record_;
-  Callback<void()> on_registered_;
+  std::optional<proto::HostRecord> unwritten_record_;
+  Callback<void()> on_written_;
   Revision watermark_revision_ = 0;
   uint64_t written_log_position_ = 0;
   std::set<ReplicaId> obsolete_tombstones_;
