@@ -95,7 +95,9 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
                                        EmptyCallback done) {
   auto detach = [this, request](const VersionedVolume& volume, EmptyCallback done) {
     const proto::VolumeRecord& record = volume.record;
-    if (!has_guest(record)) return done(proto::Empty());
+    // Until an internal attachment has opened its epoch, the guest that it displaces can write.
+    const bool is_takeover_running = record.opened_epoch() < record.epoch();
+    if (!has_guest(record) && !is_takeover_running) return done(proto::Empty());
     done = reread_before(VolumeId(record.id()), std::move(done));
     if (!request.is_forced()) {
       return call_detach(context_, record, kHandoverTimeout, std::move(done));
