@@ -27,10 +27,8 @@ void PlacementInstance::start_service() {
   REMORA_CHECK(service_->start().ok());
 }
 
-Cluster::Cluster(uint64_t seed)
-    : environment(seed),
-      parameters(draw_parameters(environment.get_random())),
-      monitor(environment) {
+Cluster::Cluster(Environment& environment, Parameters initial_parameters)
+    : environment(environment), parameters(std::move(initial_parameters)), monitor(environment) {
   for (size_t i = 0; i < parameters.host_count; ++i) {
     hosts.push_back(std::make_unique<Host>(environment, monitor, parameters, i));
   }

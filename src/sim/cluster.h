@@ -30,9 +30,9 @@ class PlacementInstance {
   std::unique_ptr<PlacementService> service_;
 };
 
-// The processes of one simulation, with the parameters that its seed selects.
+// The processes of one simulation.
 struct Cluster {
-  explicit Cluster(uint64_t seed);
+  Cluster(Environment& environment, Parameters initial_parameters);
 
   Host& get_host(const std::string& name);
   // Returns null unless the volume's recorded attachment is open and has an export.
@@ -42,7 +42,7 @@ struct Cluster {
   // Runs until `is_done` holds. Returns false after `timeout`, or once there is a violation.
   [[nodiscard]] bool run_until(absl::FunctionRef<bool()> is_done, Duration timeout);
 
-  Environment environment;
+  Environment& environment;
   Parameters parameters;
   VolumeMonitor monitor;
   std::vector<std::unique_ptr<Host>> hosts;

@@ -17,6 +17,7 @@ constexpr std::array kFaultNames{"crash",
                                  "partition",
                                  "one-way link loss",
                                  "connection reset",
+                                 "connection stall",
                                  "etcd outage",
                                  "etcd unreachable",
                                  "placement crash",
@@ -47,15 +48,15 @@ FaultInjector::FaultInjector(Cluster& cluster, Operator& cluster_operator)
 }
 
 void FaultInjector::start_faults() {
-  is_active_ = true;
+  is_active_ = restarts_hosts_ = true;
   apply_background_faults(true);
   schedule_random_fault();
 }
 
 void FaultInjector::stop_faults() {
   spdlog::info("faults stop");
-  while (!recoveries_.empty()) run_recovery(recoveries_.begin()->first);
   is_active_ = false;
+  while (!recoveries_.empty()) run_recovery(recoveries_.begin()->first);
   apply_background_faults(false);
 }
 
@@ -169,12 +170,15 @@ bool FaultInjector::inject_process_fault(Fault fault, Host& host) {
 // Whatever caused a crash, the host restarts later. Without power it answers nothing.
 void FaultInjector::handle_host_crash(Host& host, CrashKind kind) {
   spdlog::info("{} crashes", host.get_name());
-  if (host.is_lost()) return;
+  if (host.is_lost() || !restarts_hosts_) return;
   if (kind == CrashKind::kPowerLoss) environment_.fabric.isolate_process(host.get_name());
   schedule_recovery([this, &host, kind] {
     spdlog::info("{} recovers from a crash", host.get_name());
     if (kind == CrashKind::kPowerLoss) environment_.fabric.reconnect_process(host.get_name());
     host.start_daemon();
+    if (random_.draw_boolean(cluster_.parameters.targeted_fault_probability)) {
+      schedule_fault(random_.draw_log_uniform(100us, 100ms), host);
+    }
   });
 }
 
@@ -192,6 +196,8 @@ bool FaultInjector::inject_network_fault(Fault fault, Host& host) {
   const std::string other = draw_process_name();
   if (fault == Fault::kConnectionReset) {
     environment_.fabric.reset_streams(name, other);
+  } else if (fault == Fault::kConnectionStall) {
+    stall_connections(name, other);
   } else if (fault == Fault::kOneWayLinkLoss) {
     block_links({random_.draw_boolean() ? std::pair(name, other) : std::pair(other, name)});
   } else if (fault == Fault::kIsolation) {
@@ -212,6 +218,15 @@ bool FaultInjector::inject_network_fault(Fault fault, Host& host) {
     block_links(std::move(links));
   }
   return true;
+}
+
+// The stalled requests arrive after those that the sender has since made on a new connection.
+void FaultInjector::stall_connections(const std::string& source, const std::string& destination) {
+  const Duration delay = random_.draw_duration(1ms, cluster_.parameters.max_fault_duration);
+  environment_.fabric.stall_streams(source, destination, delay);
+  environment_.scheduler.schedule(
+      random_.draw_duration(0s, std::min<Duration>(delay, 500ms)),
+      [this, source, destination] { environment_.fabric.abort_streams(source, destination); });
 }
 
 void FaultInjector::block_links(std::vector<std::pair<std::string, std::string>> links) {

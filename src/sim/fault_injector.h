@@ -36,6 +36,7 @@ class FaultInjector {
   bool destroy_copies(Fault fault, Host& host);
   void handle_host_crash(Host& host, CrashKind kind);
   void pause_process(Process& process);
+  void stall_connections(const std::string& source, const std::string& destination);
   void block_links(std::vector<std::pair<std::string, std::string>> links);
   void disconnect_from_etcd(SimulatedKeyValueStore& client);
   void flip_bits(Host& host);
@@ -47,6 +48,7 @@ class FaultInjector {
   Environment& environment_;
   Random& random_;
   bool is_active_ = false;
+  bool restarts_hosts_ = false;  // Stays set, because ending a fault may crash a host.
   std::map<uint64_t, Callback<void()>> recoveries_;
   uint64_t last_recovery_id_ = 0;
   int destructive_fault_count_ = 0;

@@ -60,11 +60,6 @@ void Host::start_node() {
   node_->start([this](absl::Status status) {
     if (!status.ok()) return handle_start_failure(status);
     is_ready_ = true;
-    const StoreId store_id = store_->get_watermark().store_id;
-    if (std::exchange(store_id_, store_id).value_or(store_id) == store_id) return;
-    ++environment_.counters["host: new store id"];
-    if (!is_storage_damaged_)
-      environment_.report_violation("intact store erased: host={}", get_name());
   });
 }
 
@@ -78,7 +73,7 @@ void Host::handle_start_failure(const absl::Status& status) {
 }
 
 void Host::check_recovery() {
-  if (is_storage_damaged_) return;
+  if (is_storage_damaged()) return;
   for (MonitoredVolume* volume : monitor_.list_live_volumes()) {
     for (const proto::Member& member : volume->record.members()) {
       if (member.host() != get_name()) continue;
@@ -88,7 +83,16 @@ void Host::check_recovery() {
   }
 }
 
+void Host::check_store_id() {
+  if (tracked_store_ == nullptr || tracked_store_->get_replicas().empty()) return;
+  used_store_ids_.insert(store_->get_watermark().store_id);
+  if (used_store_ids_.size() > 1 + damage_count_) {
+    environment_.report_violation("intact store erased: host={}", get_name());
+  }
+}
+
 void Host::stop_daemon() {
+  check_store_id();
   is_ready_ = false;
   node_.reset();
   tracked_store_.reset();

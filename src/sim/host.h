@@ -1,7 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <optional>
+#include <set>
 
 #include "node/node.h"
 #include "sim/checkers/tracked_store.h"
@@ -46,9 +46,11 @@ class Host {
   void swap_addresses(Host& other) { std::swap(address_, other.address_); }
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failure_probability(double probability);
-  // From now on the store may lose durable data or its id.
-  void mark_storage_damaged() { is_storage_damaged_ = true; }
-  bool is_storage_damaged() const { return is_storage_damaged_; }
+  // From now on the store may lose durable data, and once more its id.
+  void mark_storage_damaged() { ++damage_count_; }
+  bool is_storage_damaged() const { return damage_count_ > 0; }
+  // Checks that the host has replaced no more stores than faults have damaged.
+  void check_store_id();
   StorageSnapshot take_snapshot();
   // The daemon is stopped.
   void restore_snapshot(StorageSnapshot snapshot);
@@ -73,8 +75,8 @@ class Host {
   bool is_full_ = false;
   bool is_lost_ = false;
   bool is_ready_ = false;
-  bool is_storage_damaged_ = false;
-  std::optional<StoreId> store_id_;  // At the last time that the daemon became ready.
+  size_t damage_count_ = 0;
+  std::set<StoreId> used_store_ids_;  // Of the stores that have held replicas.
 
   std::unique_ptr<Store> store_;
   std::unique_ptr<TrackedStore> tracked_store_;

@@ -23,6 +23,7 @@ enum class Fault : uint8_t {
   kPartition,
   kOneWayLinkLoss,
   kConnectionReset,
+  kConnectionStall,
   kEtcdOutage,
   kEtcdUnreachable,
   kPlacementCrash,

@@ -3,7 +3,9 @@
 
 #include <string>
 
-#include "sim/checkers/environment.h"
+#include "sim/fault_injector.h"
+#include "sim/operator.h"
+#include "sim/trace_logger.h"
 
 namespace remora::sim {
 
@@ -13,8 +15,49 @@ struct SimulationResult {
   Counters counters;
 };
 
-// Replaces spdlog's default logger for the duration of the call. Messages at `log_level` and above
-// go to stdout with the simulated time and the process. The level does not affect the result.
+// The phases of a simulation. Those that return a bool return false once there is a violation.
+class Simulation {
+ public:
+  using ParameterEditor = absl::FunctionRef<void(Parameters&)>;
+
+  // `edit_parameters` may override what the seed selects. `log_level` does not affect the result.
+  Simulation(uint64_t seed, spdlog::level::level_enum log_level, ParameterEditor edit_parameters);
+
+  // Starts every process and creates the volumes.
+  [[nodiscard]] bool start_cluster();
+  void attach_volumes();
+  // Attaches the volumes, runs the seed's random faults and commands, and ends the faults.
+  [[nodiscard]] bool run_faults();
+  // Stops the guests, waits for convergence, and reads every volume and every copy.
+  [[nodiscard]] bool check_recovery();
+
+  [[nodiscard]] bool run_for(Duration duration);
+  // Calls `step` periodically until it returns no remaining problem. A timeout is a violation.
+  [[nodiscard]] bool poll_until_resolved(absl::FunctionRef<std::string()> step);
+
+  Cluster& get_cluster() { return cluster_; }
+  Operator& get_operator() { return operator_; }
+  SimulationResult get_result() const;
+
+ private:
+  bool converge_cluster();
+  void send_recovery_commands();
+  void replace_lost_hosts_if_blocked();
+  bool check_guest_reads();
+  bool check_copies();
+  bool check_reports();
+  bool run_command(Command command, MonitoredVolume& volume);
+  std::string draw_live_host();
+
+  Environment environment_;
+  TraceLogger logger_;
+  Cluster cluster_;
+  Operator operator_{cluster_};
+  FaultInjector faults_{cluster_, operator_};
+  Duration blocked_duration_{};
+};
+
+// Runs all phases with the seed's own parameters.
 SimulationResult run_simulation(uint64_t seed,
                                 spdlog::level::level_enum log_level = spdlog::level::off);
 

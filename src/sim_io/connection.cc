@@ -64,8 +64,13 @@ bool Connection::is_between(const std::string& first, const std::string& second)
   return std::minmax(first, second) == std::minmax(ends_[0].process_name, ends_[1].process_name);
 }
 
-void Connection::reset_ends() {
-  for (End& end : ends_) fail_end(end, absl::UnavailableError("connection reset"));
+void Connection::reset_end(const std::string& process_name) {
+  fail_end(get_end(process_name), absl::UnavailableError("connection reset"));
+}
+
+void Connection::delay_input(const std::string& process_name, Duration delay) {
+  Duration& time = get_end(process_name).last_arrival_time;
+  time = std::max(time, fabric_.get_scheduler().get_time() + delay);
 }
 
 void Connection::retransmit() {

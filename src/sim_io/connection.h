@@ -22,7 +22,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_client_open() const { return ends_[0].process != nullptr; }
 
   bool is_between(const std::string& first, const std::string& second) const;
-  void reset_ends();
+  void reset_end(const std::string& process_name);
+  void delay_input(const std::string& process_name, Duration delay);
   // Delivers what a blocked link held back.
   void retransmit();
   void handle_crash(const Process& process, CrashKind kind);
@@ -59,6 +60,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     uint64_t get_sent_position() const { return input_position + input.size(); }
   };
 
+  End& get_end(const std::string& name) { return ends_[ends_[0].process_name == name ? 0 : 1]; }
   End& get_opposite(const End& end) { return ends_[&end == ends_.data() ? 1 : 0]; }
   bool is_established() const { return !ends_[1].process_name.empty(); }
   void schedule_flush(End& sender);

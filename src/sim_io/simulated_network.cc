@@ -58,8 +58,20 @@ bool NetworkFabric::is_blocked(const std::string& source, const std::string& des
 }
 
 void NetworkFabric::reset_streams(const std::string& first, const std::string& second) {
+  abort_streams(first, second);
+  abort_streams(second, first);
+}
+
+void NetworkFabric::abort_streams(const std::string& source, const std::string& destination) {
   for (const auto& connection : list_connections()) {
-    if (connection->is_between(first, second)) connection->reset_ends();
+    if (connection->is_between(source, destination)) connection->reset_end(source);
+  }
+}
+
+void NetworkFabric::stall_streams(const std::string& source, const std::string& destination,
+                                  Duration delay) {
+  for (const auto& connection : list_connections()) {
+    if (connection->is_between(source, destination)) connection->delay_input(destination, delay);
   }
 }
 

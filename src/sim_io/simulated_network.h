@@ -46,6 +46,10 @@ class NetworkFabric {
 
   // Closes both ends of each stream between two processes, and drops the bytes in transit.
   void reset_streams(const std::string& first, const std::string& second);
+  // Closes only the ends in `source`. What they have sent still arrives.
+  void abort_streams(const std::string& source, const std::string& destination);
+  // What the existing streams send from now on arrives after `delay`, so new streams overtake them.
+  void stall_streams(const std::string& source, const std::string& destination, Duration delay);
 
  private:
   friend class SimulatedNetwork;

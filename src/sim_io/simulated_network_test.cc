@@ -97,6 +97,19 @@ TEST_F(SimulatedNetworkTest, PowerLossIsNoticedOnlyAfterAWrite) {
   EXPECT_TRUE(client.is_closed);
 }
 
+TEST_F(SimulatedNetworkTest, StalledOutputArrivesAfterItsSenderAborted) {
+  connect_client();
+  fabric.stall_streams("client", "server", 5s);
+  client.write_text("ab");
+  scheduler.run_for(1s);
+  fabric.abort_streams("client", "server");
+  scheduler.run_for(1s);
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_EQ(server.received, "");
+  scheduler.run_until_idle();
+  EXPECT_EQ(server.received, "ab");
+}
+
 TEST_F(SimulatedNetworkTest, ResetClosesBothEnds) {
   connect_client();
   fabric.reset_streams("server", "client");

@@ -1,0 +1,154 @@
+// Failures that need exact timing or long simulated durations, each over several seeds.
+#include <gtest/gtest.h>
+
+#include "metadata/keys.h"
+#include "sim/simulation.h"
+
+namespace remora::sim {
+namespace {
+
+class ScenarioTest : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  // Starts `host_count` hosts in distinct domains, and one attached volume that has been written.
+  void start_cluster(
+      size_t host_count, Simulation::ParameterEditor edit_parameters = [](Parameters&) {}) {
+    simulation.emplace(GetParam(), spdlog::level::off, [&](Parameters& parameters) {
+      parameters.host_count = parameters.domain_count = host_count;
+      parameters.volume_count = 1;
+      parameters.host_replacement_delay = 1h;
+      parameters.workload.mean_burst_interval = 100ms;
+      parameters.workload.kinds = {RequestKind::kRead, RequestKind::kWrite};
+      edit_parameters(parameters);
+    });
+    ASSERT_TRUE(simulation->start_cluster());
+    cluster = &simulation->get_cluster();
+    volume = cluster->monitor.list_live_volumes().front();
+    simulation->attach_volumes();
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_GT(get_write_count(), 0);
+  }
+  void TearDown() override { EXPECT_EQ(simulation->get_result().violation, ""); }
+
+  uint64_t get_write_count() { return cluster->environment.counters["guest: write"]; }
+  Host& get_owner() { return cluster->get_host(volume->record.attachment().host()); }
+  proto::Role get_role(const Host& host) const {
+    const auto& members = volume->record.members();
+    const auto member = std::ranges::find(members, host.get_name(), &proto::Member::host);
+    return member == members.end() ? proto::ROLE_UNSPECIFIED : member->role();
+  }
+  // Omits the owner.
+  std::vector<Host*> list_hosts(proto::Role role) {
+    std::vector<Host*> hosts;
+    for (const auto& host : cluster->hosts) {
+      if (get_role(*host) == role && host.get() != &get_owner()) hosts.push_back(host.get());
+    }
+    return hosts;
+  }
+  // Returns the destination, which has no copy.
+  Host& start_migration() {
+    Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+    simulation->get_operator().send_command(Command::kMigrate, *volume, destination.get_name());
+    return destination;
+  }
+  void restart_cluster() {
+    for (const auto& host : cluster->hosts) host->get_process().crash(CrashKind::kPowerLoss);
+    for (const auto& placement : cluster->placements) placement->get_process().crash();
+    for (const auto& host : cluster->hosts) host->start_daemon();
+    for (const auto& placement : cluster->placements) placement->start_service();
+  }
+
+  std::optional<Simulation> simulation;
+  Cluster* cluster = nullptr;
+  MonitoredVolume* volume = nullptr;
+};
+
+TEST_P(ScenarioTest, RestartAfterANewCopyIsCompleteRetiresTheOldCopy) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5));
+  const Host& destination = start_migration();
+  ASSERT_TRUE(cluster->run_until([&] { return get_role(destination) == proto::ROLE_FULL; }, 60s));
+  restart_cluster();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(ScenarioTest, RestartAfterATombstoneIsWrittenDeletesTheReplica) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5));
+  const auto has_tombstone = [&](const auto& host) {
+    return !cluster->environment.etcd.read_prefix(metadata::get_tombstone_prefix(host->get_name()))
+                .empty();
+  };
+  start_migration();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return std::ranges::any_of(cluster->hosts, has_tombstone); }, 60s));
+  restart_cluster();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(ScenarioTest, NoWriteIsAcknowledgedUntilBothAbsentHostsReturn) {
+  ASSERT_NO_FATAL_FAILURE(
+      start_cluster(3, [](Parameters& parameters) { parameters.host_replacement_delay = 10s; }));
+  std::vector<Host*> absent_hosts = list_hosts(proto::ROLE_FULL);
+  ASSERT_EQ(absent_hosts.size(), 2);
+  for (Host* host : absent_hosts) {
+    host->get_process().crash(CrashKind::kPowerLoss);
+    ASSERT_TRUE(simulation->run_for(100ms));
+  }
+  const uint64_t write_count = get_write_count();
+  if (GetParam() % 2 == 0) std::ranges::reverse(absent_hosts);
+  for (Host* host : absent_hosts) {
+    ASSERT_TRUE(simulation->run_for(100s));
+    EXPECT_EQ(get_write_count(), write_count);
+    host->start_daemon();
+  }
+  EXPECT_TRUE(cluster->run_until([&] { return get_write_count() > write_count; }, 5s));
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(ScenarioTest, HostWithAFailedDiskIsReplacedAndNotChosenAgain) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5));
+  Host& failed_host = *list_hosts(proto::ROLE_FULL).at(0);
+  failed_host.set_failure_probability(1);
+  const auto is_member = [&] { return get_role(failed_host) != proto::ROLE_UNSPECIFIED; };
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(); }, 60s));
+
+  // The drain makes the planner look for a target, and the migration asks for a local copy.
+  simulation->get_operator().set_draining(list_hosts(proto::ROLE_FULL).at(0)->get_name(), true);
+  simulation->get_operator().send_command(Command::kMigrate, *volume, failed_host.get_name());
+  EXPECT_FALSE(cluster->run_until(is_member, 20s));
+  ASSERT_EQ(&get_owner(), &failed_host);
+  const uint64_t write_count = get_write_count();
+  EXPECT_TRUE(cluster->run_until([&] { return get_write_count() > write_count; }, 5s));
+
+  failed_host.get_process().crash();
+  failed_host.set_failure_probability(0);
+  failed_host.start_daemon();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(ScenarioTest, SlowCopyFinishesDespiteResetsAndAStalledTarget) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {
+    parameters.workload.max_sector_count = 1024;
+    parameters.node.copy_rates = {64 * kKiB, 64 * kKiB};
+  }));
+  cluster->parameters.workload.is_running = false;
+  Host& target = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  simulation->get_operator().send_command(Command::kPrepareMigration, *volume, target.get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return get_role(target) == proto::ROLE_INCOMING; }, 60s));
+  ASSERT_TRUE(simulation->run_for(1ms));
+  target.get_process().pause();
+  ASSERT_TRUE(simulation->run_for(100s));  // Longer than every timeout.
+  ASSERT_EQ(get_role(target), proto::ROLE_INCOMING);
+  target.get_process().resume();
+
+  const auto is_complete = [&] { return get_role(target) == proto::ROLE_FULL; };
+  for (int reset_count = 0; !cluster->run_until(is_complete, 1s); ++reset_count) {
+    ASSERT_LT(reset_count, 120);
+    for (const auto& host : cluster->hosts)
+      cluster->environment.fabric.reset_streams(target.get_name(), host->get_name());
+  }
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ScenarioTest, ::testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace remora::sim
