@@ -51,6 +51,7 @@ run_integration_stage() {
 run_simulator_stage() {
   build_preset release remora-sim
   build/release/remora-sim --seed-count $((2500 * core_count))
+  /usr/bin/python3 -m tests.mutations.run --check
 }
 
 run_model_stage() {

@@ -1,0 +1,110 @@
+"""Removes each safety rule of rules.toml from a copy of the tree, and runs the simulator on it.
+
+Usage: python3 -m tests.mutations.run [--check] [--seed-count N] [--jobs N] [RULE...]
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+
+
+@dataclass
+class Mutation:
+    name: str
+    mutated_files: dict[str, str]  # The new text, by path relative to the repository.
+    is_detection_expected: bool
+
+
+def apply_edits(name: str, edits: list[dict[str, str]]) -> dict[str, str]:
+    files: dict[str, str] = {}
+    for edit in edits:
+        path = edit["path"]
+        text = files.get(path) or (REPOSITORY_DIRECTORY / path).read_text()
+        match_count = text.count(edit["old"])
+        if match_count != 1:
+            sys.exit(f"rules.toml: {name}: {path} has {match_count} matches of {edit['old']!r}")
+        files[path] = text.replace(edit["old"], edit["new"])
+    return files
+
+
+def load_mutations() -> dict[str, Mutation]:
+    tables = tomllib.loads(Path(__file__).with_name("rules.toml").read_text())
+    return {
+        name: Mutation(name, apply_edits(name, table["edits"]), "missed_because" not in table)
+        for name, table in tables.items()
+    }
+
+
+def configure_copy(directory: Path) -> None:
+    for name in ("cmake", "src"):
+        shutil.copytree(REPOSITORY_DIRECTORY / name, directory / name)
+    for name in ("CMakeLists.txt", "CMakePresets.json"):
+        shutil.copy(REPOSITORY_DIRECTORY / name, directory)
+    # A removed rule leaves unused variables, so warnings are off.
+    command = ["cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-w"]
+    subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+
+
+def find_first_failure(directory: Path, seed_count: int, job_count: int) -> tuple[int, str] | None:
+    """Builds the simulator in `directory`. Returns the lowest failing seed and its violation."""
+    build_command = ["ninja", "--quiet", "-C", "build/release", f"-j{job_count}", "remora-sim"]
+    subprocess.run(build_command, cwd=directory, check=True, stdout=sys.stderr)
+    options = [f"--seed-count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
+    command = ["build/release/remora-sim", *options]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    if result.returncode == 0:
+        return None
+    failures = re.findall(r"^seed (\d+) failed: (.*?)(?:: \w+=.*)?$", result.stdout, re.MULTILINE)
+    return min((int(seed), str(violation)) for seed, violation in failures)
+
+
+def run_mutation(mutation: Mutation, directory: Path, seed_count: int, job_count: int) -> bool:
+    """Prints a row of a Markdown table. Returns whether the simulator detected the mutation."""
+    originals = {path: (directory / path).read_text() for path in mutation.mutated_files}
+    for path, text in mutation.mutated_files.items():
+        (directory / path).write_text(text)
+    failure = find_first_failure(directory, seed_count, job_count)
+    for path, text in originals.items():
+        (directory / path).write_text(text)
+    seed, violation = failure or (f"none in {seed_count}", "")
+    print(f"| `{mutation.name}` | {seed} | {violation} |", flush=True)
+    return failure is not None
+
+
+def main() -> None:
+    mutations = load_mutations()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rules", nargs="*", metavar="RULE", help="default: all")
+    parser.add_argument("--check", action="store_true", help="only check that the edits apply")
+    parser.add_argument("--seed-count", type=int, default=20000, help="the limit for each rule")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    if unknown_rules := set(arguments.rules) - set(mutations):
+        parser.error(f"unknown rules: {', '.join(sorted(unknown_rules))}")
+    if arguments.check:
+        return
+
+    undetected_rules = []
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        configure_copy(directory)
+        for name in arguments.rules or mutations:
+            mutation = mutations[name]
+            is_detected = run_mutation(mutation, directory, arguments.seed_count, arguments.jobs)
+            if mutation.is_detection_expected and not is_detected:
+                undetected_rules.append(name)
+    if undetected_rules:
+        sys.exit(f"expected a failing seed without: {', '.join(undetected_rules)}")
+
+
+if __name__ == "__main__":
+    main()
