@@ -47,6 +47,11 @@ std::vector<std::string> get_replica_hosts(const proto::VolumeStatus& volume) {
   return hosts;
 }
 
+Json make_read_counts_json(const proto::VolumeStatus& volume) {
+  if (!volume.has_read_counts()) return nullptr;
+  return {{"local", volume.read_counts().local()}, {"remote", volume.read_counts().remote()}};
+}
+
 Json make_volume_json(const proto::VolumeStatus& volume) {
   Json members = Json::array();
   for (const auto& member : volume.members()) {
@@ -68,6 +73,7 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
           {"min_durable_copies", volume.min_durable_copies()},
           {"replica_hosts", get_replica_hosts(volume)},
           {"wait_reason", make_string_or_null(volume.wait_reason())},
+          {"read_counts", make_read_counts_json(volume)},
           {"members", std::move(members)}};
 }
 

@@ -222,6 +222,7 @@ void HostMonitor::replace_report(Host& host, proto::HostReport report) {
   auto previous_owned = std::exchange(host.owned_volumes, {});
   for (proto::OwnedVolumeReport& owned : *report.mutable_owned_volumes()) {
     const VolumeId volume(owned.volume_id());
+    owned.clear_read_counts();  // Otherwise each poll of a busy volume would count as a change.
     const auto previous = previous_owned.extract(volume);
     if (!previous || previous.mapped().SerializeAsString() != owned.SerializeAsString()) {
       events_.on_volume_report(volume, false);

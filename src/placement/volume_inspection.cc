@@ -11,6 +11,7 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kInspectTimeout = 1s;
+constexpr Duration kReadCountsTimeout = 250ms;
 constexpr int kMaxAttempts = 16;
 
 bool have_same_members(const proto::VolumeRecord& left, const proto::VolumeRecord& right) {
@@ -86,8 +87,27 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
       const bool is_unchanged = have_same_members(self->record_, volume->record);
       self->record_ = std::move(volume->record);
       if (!is_unchanged && self->attempt_count_ < kMaxAttempts) return self->start();
-      self->done_(compute_volume_status(self->record_, self->inspections_, self->commit_point_));
+      auto status = compute_volume_status(self->record_, self->inspections_, self->commit_point_);
+      if (!status.ok()) return self->done_(std::move(status));
+      self->finish_with_read_counts(*std::move(status));
     });
+  }
+
+  void finish_with_read_counts(proto::VolumeStatus status) {
+    const std::string owner = status.owner();
+    if (owner.empty() || !context_.hosts.get_host(owner).is_up) return done_(std::move(status));
+    context_.monitor.call_host(
+        owner, rpc::kGetHostReport, proto::Empty(), kReadCountsTimeout,
+        [self = shared_from_this(), status = std::move(status)](auto result) mutable {
+          const auto report = std::move(result).value_or(proto::HostReport());
+          for (const proto::OwnedVolumeReport& owned : report.owned_volumes()) {
+            if (owned.volume_id() == self->record_.id() && owned.epoch() == status.epoch() &&
+                owned.has_read_counts()) {
+              *status.mutable_read_counts() = owned.read_counts();
+            }
+          }
+          self->done_(std::move(status));
+        });
   }
 
   Context context_;

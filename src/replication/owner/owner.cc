@@ -263,6 +263,7 @@ proto::OwnedVolumeReport Owner::make_report() const {
     return link.is_accepting_writes();
   }));
   report.set_is_settled(is_serving() && sync_.is_settled());
+  if (reads_) *report.mutable_read_counts() = reads_->get_counts();
   return report;
 }
 

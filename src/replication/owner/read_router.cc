@@ -50,6 +50,7 @@ void ReadRouter::send_read(Slot slot) {
   MemberLink* link = choose_member(read.tried);
   if (link == nullptr || !lease_.is_valid()) return postpone_read(slot);
   read.tried |= link->bit;
+  read.is_local = link->is_local;
   const ReadRequest request{stream_.make_header(*link), read.query};
   link->channel.call_raw(
       rpc::kRead, {view_struct(request)},
@@ -67,6 +68,7 @@ void ReadRouter::handle_reply(Slot slot, MemberMask member, const absl::Status& 
   // A version above the commit point was committed by a later epoch, whose takeover has begun.
   if (status.ok() && header && header->max_version <= stream_.get_commit_point() &&
       read.query.is_valid_result(reply.data) && lease_.is_valid()) {
+    count_read(read);
     return reads_.remove(slot).done(IoError::kNone, reply.data);
   }
   if (absl::IsDeadlineExceeded(status)) ++read.timeout_count;
@@ -78,6 +80,11 @@ void ReadRouter::handle_reply(Slot slot, MemberMask member, const absl::Status& 
     }
   }
   send_read(slot);
+}
+
+void ReadRouter::count_read(const Read& read) {
+  if (read.query.kind != ReadKind::kData) return;
+  read.is_local ? counts_.set_local(counts_.local() + 1) : counts_.set_remote(counts_.remote() + 1);
 }
 
 void ReadRouter::postpone_read(Slot slot) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/slot_pool.h"
+#include "proto/host_control.pb.h"
 #include "replication/owner/block_reader.h"
 #include "replication/owner/read_heat.h"
 #include "replication/owner/read_lease.h"
@@ -18,6 +19,7 @@ class ReadRouter final : public BlockReader {
 
   void read(const ReadQuery& query, Completion done) override;
   void retry_waiting_reads();
+  const proto::ReadCounts& get_counts() const { return counts_; }
 
  private:
   struct Read {
@@ -26,12 +28,14 @@ class ReadRouter final : public BlockReader {
     MemberMask tried = 0;
     MemberMask damaged = 0;
     int timeout_count = 0;
+    bool is_local = false;  // Of the last attempt.
   };
   using Slot = SlotPool<Read>::Slot;
 
   MemberLink* choose_member(MemberMask tried) const;
   void send_read(Slot slot);
   void handle_reply(Slot slot, MemberMask member, const absl::Status& status, rpc::Payload reply);
+  void count_read(const Read& read);
   void postpone_read(Slot slot);
 
   const MemberLinks& links_;
@@ -41,6 +45,7 @@ class ReadRouter final : public BlockReader {
   Callback<void()> request_lease_;
   SlotPool<Read> reads_;
   std::vector<Slot> waiting_reads_;
+  proto::ReadCounts counts_;
   Timer retry_timer_;
   Lifetime lifetime_;
 };
