@@ -20,6 +20,9 @@ VolumeStatus parse_volume(const Json& json) {
     volume.members.push_back({member.at("host"), member.at("role"), member.at("is_reachable"),
                               member.at("completeness"), member.at("filled_bytes")});
   }
+  if (const Json counts = json.value("read_counts", Json()); !counts.is_null()) {
+    volume.read_counts = {counts.at("local"), counts.at("remote")};
+  }
   return volume;
 }
 
@@ -37,6 +40,10 @@ std::vector<HostStatus> parse_hosts(const Json& json) {
 const MemberStatus* VolumeStatus::find_member(const std::string& host) const {
   const auto found = std::ranges::find(members, host, &MemberStatus::host);
   return found == members.end() ? nullptr : &*found;
+}
+
+int VolumeStatus::count_complete_copies() const {
+  return static_cast<int>(std::ranges::count_if(members, &MemberStatus::is_complete_copy));
 }
 
 Cluster::Cluster(std::string cli_path, std::string directory, Seconds timeout)

@@ -20,14 +20,21 @@ struct MemberStatus {
   bool is_complete_copy() const { return role == "full" && is_reachable && completeness >= 1; }
 };
 
+struct ReadCounts {
+  uint64_t local = 0;
+  uint64_t remote = 0;
+};
+
 struct VolumeStatus {
   std::string owner;  // Empty if detached.
   double locality = 0;
   int min_durable_copies = 0;
   std::vector<std::string> replica_hosts;
   std::vector<MemberStatus> members;
+  ReadCounts read_counts;  // Zeros if the owner reported none.
 
   const MemberStatus* find_member(const std::string& host) const;
+  int count_complete_copies() const;
   bool is_local_to(const std::string& host) const { return owner == host && locality >= 1; }
 };
 

@@ -110,8 +110,15 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload, double min_w
               {"sequential", Distribution::kSequential}},
              "Distribution of offsets");
   add_number(app, "--zipf-exponent", workload.zipf_exponent, 0, kMaxZipfExponent, "Skew");
+  add_size(app, "--zipf-extent", workload.zipf_extent_bytes,
+           "Group blocks of similar heat into extents of this size");
   add_range_options(app, workload.range);
   app.add_option("--seed", workload.seed, "Seed of the workload")->capture_default_str();
+}
+
+CLI::Option* add_aging_option(CLI::App& app, SessionOptions& session) {
+  return app.add_flag("--age", session.is_aging,
+                      "After the prefill, write as much again at random");
 }
 
 void add_target_options(CLI::App& app, Target& target) {
@@ -126,6 +133,7 @@ template <class Options>
 void add_instance_options(CLI::App& app, Options& options, SessionOptions& session) {
   add_size(app, "--size", options.size_bytes, "Size of the volume");
   add_workload_options(app, options.workload, 1);
+  add_aging_option(app, session);
   add_seconds_option(app, "--warm-up", options.warm_up, "Unmeasured start of the workload");
   add_seconds_option(app, "--copy-timeout", session.copy_timeout, "Fail if copying takes longer");
 }
@@ -136,13 +144,14 @@ void add_migration_options(CLI::App& app, MigrationOptions& migration) {
                      "Time between the preparation and the pause");
 }
 
-void add_scenario_options(CLI::App& app, LoadOptions& options, SessionOptions&) {
+void add_scenario_options(CLI::App& app, LoadOptions& options, SessionOptions& session) {
   add_target_options(app, options.target);
   add_workload_options(app, options.workload, 0);
   add_number(app, "--connections", options.connection_count, 1, kMaxConnectionCount,
              "Connections, each with a thread, its own --depth and a share of the rates");
   add_seconds_option(app, "--duration", options.duration, "Length of the workload");
   app.add_flag("--prefill", options.is_prefilled, "Write the whole range first");
+  add_aging_option(app, session)->needs("--prefill");
   app.add_flag("--no-read-back", options.is_read_back_skipped, "Skip the final read of the range");
   app.add_flag("--interactive", options.is_interactive,
                "Run until stdin ends; take the commands `pause`, `attach URI` and `resume`");

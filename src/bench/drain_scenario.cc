@@ -96,6 +96,7 @@ class DrainScenario {
         const Seconds pause,
         migrate_instance(session_, get_database(), destination_, options_.migration));
     result["pause_ms"] = to_milliseconds(pause);
+    REMORA_RETURN_IF_ERROR(record_resume_reads());
     REMORA_RETURN_IF_ERROR(migrate_neighbours());
 
     REMORA_RETURN_IF_ERROR(
@@ -108,6 +109,28 @@ class DrainScenario {
     }));
     result["time_to_locality_s"] = to_seconds(locality_time - migration_start_time);
     result["drain_time_s"] = to_seconds(drain_time);
+    return record_relocation_rate(locality_time - migration_start_time);
+  }
+
+  // The counts belong to the destination's epoch, so they start at the switchover.
+  absl::Status record_resume_reads() {
+    REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
+                            cluster_.get_volume(get_database().volume_name));
+    session_.get_result().update({{"resume_local_read_count", status.read_counts.local},
+                                  {"resume_remote_read_count", status.read_counts.remote},
+                                  {"resume_locality", round_to_thousandths(status.locality)}});
+    return absl::OkStatus();
+  }
+
+  absl::Status record_relocation_rate(Seconds copy_time) {
+    REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
+                            cluster_.get_volume(get_database().volume_name));
+    const MemberStatus* member = status.find_member(destination_);
+    if (member == nullptr) return absl::InternalError(destination_ + " has lost its member");
+    const double relocated_mib = static_cast<double>(member->filled_bytes) / kMiB;
+    session_.get_result().update(
+        {{"relocated_bytes", member->filled_bytes},
+         {"relocation_mib_per_s", round_to_thousandths(relocated_mib / copy_time.count())}});
     return absl::OkStatus();
   }
 

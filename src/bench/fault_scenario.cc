@@ -76,6 +76,23 @@ class FaultTrial {
     return absl::OkStatus();
   }
 
+  // A host that returns empty has its member replaced at once.
+  absl::Status wipe_member() {
+    REMORA_RETURN_IF_ERROR(kill_member());
+    REMORA_RETURN_IF_ERROR(cluster_.run_command({"dev", "wipe", member_host_}));
+    REMORA_RETURN_IF_ERROR(restore_host());
+    session_.get_monitor().start_measured_phase(name_ + "/repair");
+    REMORA_RETURN_IF_ERROR(
+        session_.wait_until("three copies are complete", [&]() -> absl::StatusOr<bool> {
+          REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
+                                  cluster_.get_volume(instance_.volume_name));
+          return status.count_complete_copies() >= kCopyCount;
+        }));
+    get_result()["repair_time_s"] = to_seconds(Clock::now() - fault_time_);
+    session_.get_monitor().start_unmeasured_phase("repaired");
+    return absl::OkStatus();
+  }
+
  private:
   Json& get_result() { return session_.get_result()[name_]; }
 
@@ -167,7 +184,8 @@ constexpr std::array kFaults = {Fault{"member-kill", &FaultTrial::kill_member},
                                 Fault{"member-pause", &FaultTrial::pause_member},
                                 Fault{"owner-kill", &FaultTrial::kill_owner},
                                 Fault{"owner-restart", &FaultTrial::restart_owner},
-                                Fault{"member-return", &FaultTrial::return_member}};
+                                Fault{"member-return", &FaultTrial::return_member},
+                                Fault{"member-wipe", &FaultTrial::wipe_member}};
 
 }  // namespace
 

@@ -88,7 +88,7 @@ absl::Status start_workloads(const Machines& machines, WorkloadOptions workload)
 absl::Status run_workload(Session& session, const Machines& machines, const LoadOptions& options) {
   if (options.is_prefilled) {
     session.get_monitor().start_unmeasured_phase("prefill");
-    REMORA_RETURN_IF_ERROR(machines.front()->sweep(Operation::kWrite, options.workload.range));
+    REMORA_RETURN_IF_ERROR(session.prefill(*machines.front(), options.workload.range));
   }
   session.get_monitor().start_measured_phase("load");
   REMORA_RETURN_IF_ERROR(start_workloads(machines, options.workload));

@@ -58,7 +58,7 @@ absl::Status wait_for_final_placement(Session& session, const Instance& instance
       "three full copies remain, one on " + instance.host, [&]() -> absl::StatusOr<bool> {
         REMORA_ASSIGN_OR_RETURN(status, session.get_cluster().get_volume(instance.volume_name));
         return status.is_local_to(instance.host) && status.replica_hosts.size() == kCopyCount &&
-               std::ranges::count_if(status.members, &MemberStatus::is_complete_copy) == kCopyCount;
+               status.count_complete_copies() == kCopyCount;
       }));
   session.get_result().update({{"owner", status.owner}, {"replica_hosts", status.replica_hosts}});
   return absl::OkStatus();

@@ -48,8 +48,13 @@ absl::StatusOr<Instance> Session::create_instance(const std::string& group, cons
   REMORA_ASSIGN_OR_RETURN(Connection connection, connect(uri));
   VolumeModel& model = add_model(make_empty_snapshot(connection.get_size_bytes()));
   VirtualMachine& machine = add_machine(group, std::move(connection), model);
-  REMORA_RETURN_IF_ERROR(machine.sweep(Operation::kWrite, workload.range));
+  REMORA_RETURN_IF_ERROR(prefill(machine, workload.range));
   return Instance{name, host, workload, &machine};
+}
+
+absl::Status Session::prefill(VirtualMachine& machine, ByteRange range) const {
+  REMORA_RETURN_IF_ERROR(machine.sweep(Operation::kWrite, range));
+  return options_.is_aging ? machine.run_pass(make_overwrite_options(range)) : absl::OkStatus();
 }
 
 const VolumeWatcher& Session::watch_volume(const std::string& volume_name) {

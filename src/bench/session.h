@@ -25,6 +25,7 @@ struct SessionOptions {
   Seconds copy_timeout{600};
   bool is_polling = true;
   bool is_quiet = false;
+  bool is_aging = false;
 };
 
 // A VM on a volume that the session created.
@@ -54,6 +55,8 @@ class Session {
   // Creates, attaches and prefills a volume. release_resources() deletes it.
   absl::StatusOr<Instance> create_instance(const std::string& group, const std::string& host,
                                            uint64_t size_bytes, const WorkloadOptions& workload);
+  // Writes all of `range`. With `is_aging`, then writes as much again at random offsets.
+  absl::Status prefill(VirtualMachine& machine, ByteRange range) const;
   // The watcher lives until release_resources().
   const VolumeWatcher& watch_volume(const std::string& volume_name);
   // release_resources() runs `arguments`, after the commands that were added later.

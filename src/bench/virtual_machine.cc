@@ -39,8 +39,8 @@ void VirtualMachine::stop_workload() {
   });
 }
 
-absl::Status VirtualMachine::sweep(Operation operation, ByteRange range) {
-  REMORA_RETURN_IF_ERROR(start_workload(make_sweep_options(operation, range)));
+absl::Status VirtualMachine::run_pass(const WorkloadOptions& options) {
+  REMORA_RETURN_IF_ERROR(start_workload(options));
   const absl::Status status = wait_until([&] { return guest_.is_idle(); });
   stop_workload();
   return status;

@@ -24,8 +24,12 @@ class VirtualMachine {
   absl::Status start_workload(const WorkloadOptions& options);
   // Drops the arrivals that were not taken yet, and waits for the pending requests.
   void stop_workload();
-  // Reads or writes all of `range`. Returns the guest's failure, or kCancelled on an interrupt.
-  absl::Status sweep(Operation operation, ByteRange range);
+  // Runs a single-pass workload. Returns the guest's failure, or kCancelled on an interrupt.
+  absl::Status run_pass(const WorkloadOptions& options);
+  // Reads or writes all of `range`, as one pass.
+  absl::Status sweep(Operation operation, ByteRange range) {
+    return run_pass(make_sweep_options(operation, range));
+  }
 
   // Waits for the pending requests. Arrivals accumulate until resume().
   void pause();

@@ -13,6 +13,8 @@ namespace remora::bench {
 namespace {
 
 constexpr int kSweepDepth = 8;
+constexpr int kOverwriteDepth = 64;
+constexpr uint64_t kOverwriteBytes = 16 * kKiB;
 
 // Multiplying by a stride coprime to `count` permutes [0, count). One near the golden section
 // spreads consecutive ranks evenly.
@@ -50,6 +52,15 @@ WorkloadOptions make_sweep_options(Operation operation, ByteRange range) {
           .is_single_pass = true};
 }
 
+WorkloadOptions make_overwrite_options(ByteRange range) {
+  return {.read_rate = 0,
+          .depth = kOverwriteDepth,
+          .block_sizes = {kOverwriteBytes},
+          .distribution = Distribution::kUniform,
+          .range = range,
+          .is_single_pass = true};
+}
+
 absl::StatusOr<Workload> Workload::create(WorkloadOptions options, uint64_t volume_bytes,
                                           Clock::time_point start) {
   REMORA_ASSIGN_OR_RETURN(options.range, resolve_range(options.range, volume_bytes));
@@ -62,6 +73,14 @@ absl::StatusOr<Workload> Workload::create(WorkloadOptions options, uint64_t volu
           "block_size={} must be a multiple of {} up to {}", size, kSectorBytes, kMaxRequestBytes));
     }
   }
+  if (const uint64_t extent_bytes = options.zipf_extent_bytes; extent_bytes != 0) {
+    const uint64_t alignment_bytes = std::ranges::min(options.block_sizes);
+    if (extent_bytes % alignment_bytes != 0 || options.range.length_bytes % extent_bytes != 0) {
+      return absl::InvalidArgumentError(
+          fmt::format("zipf_extent={} must be a multiple of block_size={} and divide length={}",
+                      extent_bytes, alignment_bytes, options.range.length_bytes));
+    }
+  }
   return Workload(std::move(options), start);
 }
 
@@ -71,13 +90,14 @@ Workload::Workload(WorkloadOptions options, Clock::time_point start)
       alignment_bytes_(std::ranges::min(options_.block_sizes)),
       position_count_(divide_rounding_up(options_.range.length_bytes, alignment_bytes_)),
       zipf_(position_count_, options_.zipf_exponent),
-      scatter_stride_(choose_scatter_stride(position_count_)),
+      extent_position_count_(std::max<uint64_t>(options_.zipf_extent_bytes / alignment_bytes_, 1)),
+      scatter_stride_(choose_scatter_stride(position_count_ / extent_position_count_)),
       next_arrival_time_(start) {
   schedule_next_arrival();
 }
 
 bool Workload::is_finished() const {
-  return options_.is_single_pass && sequential_bytes_ == options_.range.length_bytes;
+  return options_.is_single_pass && sequential_bytes_ >= options_.range.length_bytes;
 }
 
 Clock::time_point Workload::get_next_arrival_time(int pending_count) const {
@@ -103,8 +123,11 @@ ByteRange Workload::choose_range() {
   uint64_t offset = 0;
   switch (options_.distribution) {
     case Distribution::kZipf: {
-      const __uint128_t product = __uint128_t{zipf_.draw_rank(random_)} * scatter_stride_;
-      offset = static_cast<uint64_t>(product % position_count_) * alignment_bytes_;
+      const uint64_t rank = zipf_.draw_rank(random_);
+      const uint64_t index_in_extent = rank % extent_position_count_;
+      const __uint128_t product = __uint128_t{rank - index_in_extent} * scatter_stride_;
+      const auto extent_start = static_cast<uint64_t>(product % position_count_);
+      offset = (extent_start + index_in_extent) * alignment_bytes_;
       break;
     }
     case Distribution::kUniform:

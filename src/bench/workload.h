@@ -29,13 +29,17 @@ struct WorkloadOptions {
   std::vector<uint64_t> block_sizes = {kBlockBytes};
   Distribution distribution = Distribution::kZipf;
   double zipf_exponent = 0.99;
-  ByteRange range;  // A length of zero extends to the end of the volume.
+  uint64_t zipf_extent_bytes = 0;  // Zero scatters each offset separately.
+  ByteRange range;                 // A length of zero extends to the end of the volume.
   uint64_t seed = 1;
-  bool is_single_pass = false;  // Ends a sequential workload at the end of the range.
+  bool is_single_pass = false;  // Ends once the requests add up to the range's length.
 };
 
 // Reads or writes each byte of `range` once, in large requests.
 WorkloadOptions make_sweep_options(Operation operation, ByteRange range);
+
+// Writes as many bytes as `range` has, at random offsets.
+WorkloadOptions make_overwrite_options(ByteRange range);
 
 struct Arrival {
   Operation operation = Operation::kRead;
@@ -68,6 +72,8 @@ class Workload {
   uint64_t alignment_bytes_;
   uint64_t position_count_;
   ZipfDistribution zipf_;
+  // Consecutive ranks fill an extent, and the extents are scattered.
+  uint64_t extent_position_count_;
   uint64_t scatter_stride_;
   uint64_t sequential_bytes_ = 0;
   Clock::time_point next_arrival_time_;

@@ -72,6 +72,30 @@ TEST(WorkloadTest, SweepCoversTheRangeOnce) {
   EXPECT_EQ(arrivals[1].range.length_bytes, kSectorBytes);
 }
 
+TEST(WorkloadTest, OverwriteEndsAfterTheLengthOfTheRange) {
+  uint64_t written_bytes = 0;
+  for (const Arrival& arrival : take_arrivals(make_overwrite_options({0, kMiB + 512}), 1'000)) {
+    EXPECT_EQ(arrival.operation, Operation::kWrite);
+    written_bytes += arrival.range.length_bytes;
+  }
+  EXPECT_GE(written_bytes, kMiB + 512);
+  EXPECT_LE(written_bytes, kMiB + (32 * kKiB));
+}
+
+TEST(WorkloadTest, ZipfExtentConcentratesHeatInScatteredExtents) {
+  std::map<uint64_t, int> counts;
+  for (const Arrival& arrival : take_arrivals({.zipf_extent_bytes = kChunkBytes}, 100'000)) {
+    ++counts[arrival.range.offset_bytes / kChunkBytes];
+  }
+  ASSERT_EQ(counts.size(), kGiB / kChunkBytes);
+  EXPECT_GT(counts[0], 50'000);
+  counts.erase(0);
+  EXPECT_GT(std::ranges::max_element(counts, {}, [](auto entry) { return entry.second; })->first,
+            counts.size() / 2);
+  EXPECT_FALSE(Workload::create({.zipf_extent_bytes = 3 * kMiB}, kGiB, kStart).ok());
+  EXPECT_FALSE(Workload::create({.zipf_extent_bytes = 512}, kGiB, kStart).ok());
+}
+
 TEST(WorkloadTest, HotBlocksAreScatteredOverTheVolume) {
   std::map<uint64_t, int> request_counts;
   for (const Arrival& arrival : take_arrivals({}, 100'000)) {
