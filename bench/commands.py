@@ -1,0 +1,104 @@
+"""Runs external programs, and `remora-bench` on one volume."""
+
+import contextlib
+import dataclasses
+import json
+import shlex
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+MIB = 1 << 20
+GIB = 1 << 30
+WAIT_TIMEOUT_S = 600
+POLL_INTERVAL_S = 0.05
+
+
+class BenchmarkError(Exception):
+    """A program failed or a wait timed out."""
+
+
+def make_command(program: Path | str, arguments: str, *suffix: object) -> list[str]:
+    """Splits `arguments` at whitespace. Each element of `suffix` stays one argument."""
+    return [str(program), *arguments.split(), *map(str, suffix)]
+
+
+def check_exit_status(command: Sequence[str], exit_status: int, error_text: str = "") -> None:
+    if exit_status != 0:
+        raise BenchmarkError(
+            f"`{shlex.join(command)}` exited with status {exit_status}\n{error_text}".strip())
+
+
+def run_command(command: Sequence[str]) -> str:
+    """Returns stdout."""
+    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    check_exit_status(command, result.returncode, result.stderr)
+    return result.stdout
+
+
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise BenchmarkError(f"timeout after {WAIT_TIMEOUT_S} s waiting until {description}")
+        time.sleep(POLL_INTERVAL_S)
+
+
+@contextlib.contextmanager
+def run_nbd_server(command: Sequence[str], pid_path: Path) -> Iterator[int]:
+    """Yields the PID of a server that creates `pid_path` once it accepts connections."""
+    pid_path.unlink(missing_ok=True)
+    with subprocess.Popen(command) as server:
+        try:
+            wait_until(lambda: pid_path.exists() or server.poll() is not None,
+                       f"{command[0]} is ready")
+            check_exit_status(command, server.returncode or 0)
+            yield server.pid
+        finally:
+            server.terminate()
+
+
+@dataclasses.dataclass
+class Guest:
+    """Runs `remora-bench load`. The state file lets each run check the data of earlier ones."""
+
+    bench_path: Path
+    uri: str
+    state_path: Path
+
+    def run_load(self, arguments: str) -> Any:
+        """Returns the statistics of the `write` and `read` requests."""
+        return self._parse_statistics(run_command(self._make_load_command(arguments)))
+
+    @contextlib.contextmanager
+    def run_background_load(self, arguments: str) -> Iterator[dict[str, Any]]:
+        """The workload runs during the block. The dictionary receives its statistics afterwards."""
+        command = self._make_load_command(f"--interactive {arguments}")
+        statistics: dict[str, Any] = {}
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              text=True) as process:
+            assert process.stdout is not None
+            process.stdout.readline()  # `ok`, or the report of a failure to start.
+            yield statistics
+            output, _ = process.communicate()
+        check_exit_status(command, process.returncode)
+        statistics.update(self._parse_statistics(output))
+
+    def prefill(self, is_aged: bool) -> None:
+        self.run_load(f"--prefill --duration 0 {'--age' if is_aged else ''}")
+
+    def verify(self) -> None:
+        run_command(self._make_command("verify"))
+
+    def _make_load_command(self, arguments: str) -> list[str]:
+        return self._make_command(f"load --no-read-back {arguments}")
+
+    def _make_command(self, arguments: str) -> list[str]:
+        return make_command(self.bench_path, f"{arguments} --json --quiet",
+                            "--uri", self.uri, "--state", self.state_path)
+
+    @staticmethod
+    def _parse_statistics(output: str) -> Any:
+        return json.loads(output)["phases"]["load"]["guests"]["database"]

@@ -1,0 +1,154 @@
+"""The storage systems under test, each a temporary cluster on this machine."""
+
+import abc
+import contextlib
+import dataclasses
+import json
+import os
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from bench.commands import GIB, MIB, Guest, make_command, run_command, run_nbd_server, wait_until
+
+AGED_FULLNESS = 0.7
+COPY_COUNT = 3
+HOST_COUNT = 5
+NEIGHBOUR_BYTES = 32 * MIB
+CEPH_OSD_COUNT = 4
+CEPH_OSD_BYTES = 6 * GIB
+
+
+@dataclasses.dataclass
+class System(abc.ABC):
+    bench_path: Path
+    directory: Path  # Exists and is empty.
+    volume_bytes: int
+    is_aged: bool
+
+    @abc.abstractmethod
+    def run_cluster(self) -> contextlib.AbstractContextManager[None]:
+        """The other methods can be called only inside this context."""
+
+    @abc.abstractmethod
+    def export_volume(self, name: str, size_bytes: int) -> contextlib.AbstractContextManager[str]:
+        """Yields the NBD URI of a new volume, and deletes the volume afterwards."""
+
+    @abc.abstractmethod
+    def list_server_pids(self) -> list[int]:
+        """The processes on the data path, other than the guest."""
+
+    @contextlib.contextmanager
+    def create_guest(self, name: str, size_bytes: int) -> Iterator[Guest]:
+        """Yields the guest of a prefilled volume, and checks all of the volume afterwards."""
+        with self.export_volume(name, size_bytes) as uri:
+            guest = Guest(self.bench_path, uri, self.directory / f"{name}.state")
+            guest.prefill(self.is_aged)
+            yield guest
+            guest.verify()
+            guest.state_path.unlink()
+
+    def get_cpu_time_s(self) -> float:
+        tick_count = 0
+        for pid in self.list_server_pids():
+            # proc(5): utime and stime are fields 14 and 15, and the command name is field 2.
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            tick_count += int(fields[11]) + int(fields[12])
+        return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+@dataclasses.dataclass
+class Remora(System):
+    cli_path: Path
+    fresh_capacity_bytes: int
+    up_arguments: Sequence[str]
+
+    def run_cli(self, arguments: str, *suffix: object) -> Any:
+        return json.loads(run_command(make_command(
+            self.cli_path, arguments, *suffix, "--json", "--cluster", self.directory / "cluster")))
+
+    def run_scenario(self, arguments: str) -> Any:
+        """Returns the report of a `remora-bench` scenario that creates its own volumes."""
+        self.wait_for_deletions()
+        return json.loads(run_command(make_command(
+            self.bench_path, f"{arguments} --json --quiet {'--age' if self.is_aged else ''}",
+            "--remora", self.cli_path, "--cluster", self.directory / "cluster")))
+
+    @contextlib.contextmanager
+    def run_cluster(self) -> Iterator[None]:
+        # One copy of the volume and one of a neighbour fill an aged store.
+        aged_capacity_bytes = int((self.volume_bytes + NEIGHBOUR_BYTES) / AGED_FULLNESS)
+        capacity_bytes = aged_capacity_bytes if self.is_aged else self.fresh_capacity_bytes
+        self.run_cli(f"dev up --nodes {HOST_COUNT} --capacity {capacity_bytes // MIB}MiB",
+                     *self.up_arguments)
+        try:
+            yield
+        finally:
+            self.run_cli("dev down")
+
+    @contextlib.contextmanager
+    def export_volume(self, name: str, size_bytes: int) -> Iterator[str]:
+        self.run_cli(f"volume create {name} --size {size_bytes} --host host0")
+        yield self.run_cli(f"volume attach {name} --host host0")["nbd_uri"]
+        self.run_cli(f"volume detach {name}")
+        self.run_cli(f"volume delete {name}")
+
+    def list_server_pids(self) -> list[int]:
+        return [process["pid"] for process in self.run_cli("dev status")["processes"]
+                if process["name"].startswith("host")]
+
+    def wait_for_deletions(self) -> None:
+        wait_until(lambda: all(host["replica_count"] == 0 and host["live_bytes"] < NEIGHBOUR_BYTES
+                               for host in self.run_cli("host list")["hosts"]),
+                   "the space of deleted volumes is free")
+
+
+@dataclasses.dataclass
+class Ceph(System):
+    """RBD images, exported by qemu-nbd so that the same guest drives and checks them."""
+
+    script_path: Path
+    gateway_pids: list[int] = dataclasses.field(default_factory=list)
+
+    @contextlib.contextmanager
+    def run_cluster(self) -> Iterator[None]:
+        run_command(make_command(self.script_path, "up", self.directory / "ceph", CEPH_OSD_COUNT))
+        try:
+            if self.is_aged:
+                usable_bytes = CEPH_OSD_COUNT * CEPH_OSD_BYTES // COPY_COUNT
+                self._write_filler((int(usable_bytes * AGED_FULLNESS) - self.volume_bytes) // MIB)
+            yield
+        finally:
+            run_command(make_command(self.script_path, "down", self.directory / "ceph"))
+
+    @contextlib.contextmanager
+    def export_volume(self, name: str, size_bytes: int) -> Iterator[str]:
+        self._run_rbd(f"create rbd/{name} --size {size_bytes}B --image-feature layering")
+        with tempfile.TemporaryDirectory() as socket_directory:
+            socket_path, pid_path = Path(socket_directory, "socket"), Path(socket_directory, "pid")
+            command = make_command(
+                "qemu-nbd", "--persistent --shared 0 --format raw --cache none",
+                "--socket", socket_path, "--pid-file", pid_path,
+                f"rbd:rbd/{name}:conf={self._get_config_path()}")
+            with run_nbd_server(command, pid_path) as pid:
+                self.gateway_pids.append(pid)
+                yield f"nbd+unix:///?socket={socket_path}"
+                self.gateway_pids.remove(pid)
+        self._run_rbd(f"remove rbd/{name}")
+
+    def list_server_pids(self) -> list[int]:
+        pid_paths = (self.directory / "ceph/run").glob("osd.*.pid")
+        return [int(path.read_text()) for path in pid_paths] + self.gateway_pids
+
+    def _write_filler(self, size_mib: int) -> None:
+        if size_mib <= 0:
+            return
+        self._run_rbd(f"create rbd/filler --size {size_mib}M --image-feature layering")
+        self._run_rbd(f"bench rbd/filler --io-type write --io-size 1M --io-total {size_mib}M")
+
+    def _get_config_path(self) -> Path:
+        return self.directory / "ceph/ceph.conf"
+
+    def _run_rbd(self, arguments: str) -> None:
+        run_command(make_command("rbd", arguments, "--conf", self._get_config_path()))
