@@ -50,10 +50,10 @@ class Floors:
         # The file is written in full first, so that no request allocates space or reads a hole.
         output = run_command(make_command(
             "fio",
-            f"--name=device {arguments} --filename=device-file --size={DEVICE_FILE_BYTES} "
+            f"--name=device {arguments} --size={DEVICE_FILE_BYTES} "
             f"--overwrite=1 --ioengine=io_uring --direct=1 --time_based "
             f"--runtime={self.duration_s} --group_reporting --output-format=json",
-            f"--directory={self.directory}"))
+            f"--filename={self.directory / 'device-file'}"))
         return json.loads(output)["jobs"][0]
 
     def _measure_null_server_p50_us(self) -> float:
