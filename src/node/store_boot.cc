@@ -5,6 +5,7 @@
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
+#include "node/erase_check.h"
 #include "replication/protocol/host_context.h"
 
 namespace remora {
@@ -43,9 +44,23 @@ void StoreBoot::read_watermark() {
         }
         spdlog::warn(
             "the store (id {:016x}, boot {}, log position {}) is behind its watermark (id {:016x}, "
-            "boot {}, log position {}); it starts empty and its replicas will be replaced",
+            "boot {}, log position {})",
             stored.store_id, stored.boot_count, stored.log_position, recorded->store_id(),
             recorded->boot_count(), recorded->log_position());
+        erase_store(boot_count);
+      }));
+}
+
+void StoreBoot::erase_store(uint64_t boot_count) {
+  std::vector<ReplicaInfo> replicas;
+  for (const Replica* replica : store_.get_replicas()) replicas.push_back(replica->get_info());
+  check_replicas_are_redundant(
+      key_values_, host_name_, std::move(replicas),
+      lifetime_.guard([this, boot_count](const absl::Status& check) {
+        if (absl::IsFailedPrecondition(check) || absl::IsDataLoss(check))
+          return on_verified_(check);
+        if (!check.ok()) return timer_.start(kRetryDelay, [=, this] { erase_store(boot_count); });
+        spdlog::warn("the store starts empty, and its replicas will be replaced");
         store_.erase(lifetime_.guard([this, boot_count](const absl::Status& status) {
           status.ok() ? count_boot(boot_count) : on_verified_(status);
         }));

@@ -31,6 +31,7 @@ class StoreBoot {
 
  private:
   void read_watermark();
+  void erase_store(uint64_t boot_count);
   void count_boot(uint64_t boot_count);
   void raise_promise(ReplicaId id);
   void finish_verification();

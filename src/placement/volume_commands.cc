@@ -145,7 +145,7 @@ void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, Statu
   auto inspect = [this](VersionedVolume volume, StatusReply done) {
     auto add_wait_reason = [this, id = VolumeId(volume.record.id())](proto::VolumeStatus status,
                                                                      StatusReply done) {
-      status.set_wait_reason(reconciler_.get_wait_reason(id));
+      if (status.wait_reason().empty()) status.set_wait_reason(reconciler_.get_wait_reason(id));
       done(std::move(status));
     };
     inspect_volume(context_, std::move(volume.record),

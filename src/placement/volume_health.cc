@@ -156,8 +156,15 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
 
   proto::VolumeStatus status = describe_record(record);
   status.set_allocated_bytes(allocated_chunks.count_values() * kChunkBytes);
-  status.set_min_durable_copies(
-      count_min_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));
+  // Three silent members may hold committed writes that no answer mentions.
+  const bool is_end_known =
+      record.opened_epoch() == 0 || record.members_size() - std::ssize(holdings) < kCopyCount;
+  if (is_end_known) {
+    status.set_min_durable_copies(
+        count_min_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));
+  } else {
+    status.set_wait_reason("three members are unreachable or lost, and may hold the latest writes");
+  }
   for (const proto::Member& member : record.members()) {
     proto::VolumeStatus::MemberStatus& entry = *status.add_members();
     entry.set_host(member.host());
@@ -166,7 +173,7 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
     if (holding == holdings.end()) continue;
     const auto& inspection = inspections.at(ReplicaId(member.replica_id()));
     entry.set_is_reachable(true);
-    entry.set_completeness(compute_completeness(*holding, allocated_chunks));
+    if (is_end_known) entry.set_completeness(compute_completeness(*holding, allocated_chunks));
     entry.set_damaged_chunk_count(holding->damaged_chunks.count_values());
     entry.set_filled_bytes(inspection.filled_bytes());
     entry.set_filled_chunk_count(inspection.filled_chunk_count());

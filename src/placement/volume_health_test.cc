@@ -67,6 +67,16 @@ TEST_F(VolumeHealthTest, HealthyVolumeHasThreeCopiesAndIsLocal) {
   EXPECT_EQ(compute_status().allocated_bytes(), 4 * kChunkBytes);
 }
 
+TEST_F(VolumeHealthTest, EmptyMemberIsNoCopyWhileThreeOthersAreSilent) {
+  record.set_opened_epoch(1);
+  record.mutable_members(3)->set_role(proto::ROLE_INCOMING);
+  record.mutable_attachment()->set_host("host4");
+  for (uint64_t id = 1; id <= 3; ++id) inspections.erase(ReplicaId(id));
+  EXPECT_EQ(count_copies(), 0);
+  EXPECT_EQ(compute_status().locality(), 0);
+  EXPECT_THAT(compute_status().wait_reason(), testing::HasSubstr("three members"));
+}
+
 TEST_F(VolumeHealthTest, UnreachableMemberHoldsNothing) {
   inspections.erase(ReplicaId(1));
   EXPECT_EQ(count_copies(), 2);

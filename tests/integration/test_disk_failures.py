@@ -1,5 +1,8 @@
+import shutil
+
 import pytest
 
+from tests.support import peer
 from tests.support.cluster import MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data, fail_disk_writes
 from tests.support.guest import BLOCK_BYTES, create_filled_guest, run_tool
@@ -84,3 +87,29 @@ def test_failed_disk_is_reported_replaced_and_avoided(cluster, is_owner):
     for index in range(5):
         members = cluster.run(f"volume create v{index} --size 1GiB")["members"]
         assert host not in [member["host"] for member in members]
+
+
+@pytest.mark.cluster(nodes=3)
+def test_hosts_that_once_started_without_their_disks_do_not_erase_the_last_copies(cluster):
+    guest = create_filled_guest(cluster)
+    hosts = cluster.get_host_names()
+    directories = [cluster.get_data_directory(host) for host in hosts]
+    cluster.kill(*hosts)
+    for directory in directories:
+        directory.rename(directory.with_suffix(".unmounted"))
+    cluster.restart(*hosts)
+    assert guest.volume.run("show")["min_durable_copies"] == 0
+
+    cluster.kill(*hosts)
+    for host, directory in zip(hosts, directories):
+        shutil.rmtree(directory)
+        directory.with_suffix(".unmounted").rename(directory)
+        with pytest.raises(CommandError, match="last copy"):
+            cluster.restart(host)
+    for host in hosts:
+        peer.run_etcdctl(cluster, peer.get_certificate_path(cluster, "placement"), "del",
+                         f"/remora/v1/watermarks/{host}").check_returncode()
+    cluster.restart(*hosts)
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.volume.wait_until_converged()

@@ -2,7 +2,6 @@ import os
 import re
 import shutil
 import stat
-import subprocess
 
 import pytest
 
@@ -10,7 +9,6 @@ from tests.support import peer
 from tests.support.cluster import MIB, Cluster, CommandError
 from tests.support.guest import Guest, create_filled_guest
 from tests.support.volume import Volume
-from tests.support.waiting import TIMEOUT_S
 
 pytestmark = [pytest.mark.sanitized, pytest.mark.cluster(nodes=3)]
 
@@ -29,14 +27,6 @@ def get_client(cluster, role):
     return Cluster(cluster.directory / "clients" / role)
 
 
-def run_etcdctl(cluster, certificate_path, *arguments):
-    return subprocess.run(
-        ["etcdctl", f"--endpoints=https://{cluster.get_processes()['etcd']['listen_address']}",
-         f"--cacert={peer.get_certificate_path(cluster, 'ca')}", f"--cert={certificate_path}",
-         f"--key={certificate_path.with_suffix('.key')}", *arguments],
-        capture_output=True, timeout=TIMEOUT_S)
-
-
 def test_daemons_refuse_a_foreign_or_missing_certificate(cluster, foreign_cluster):
     frame = peer.encode_frame(peer.KEEPALIVE_METHOD_ID)
     for process_name in ("host0", "placement"):
@@ -49,11 +39,11 @@ def test_daemons_refuse_a_foreign_or_missing_certificate(cluster, foreign_cluste
 def test_cli_and_etcdctl_with_a_foreign_certificate_are_refused(cluster, foreign_cluster):
     foreign_path = peer.get_certificate_path(foreign_cluster, "administrator")
     own_path = peer.get_certificate_path(cluster, "administrator")
-    assert run_etcdctl(cluster, own_path, "get", KEY_PREFIX).returncode == 0
-    assert run_etcdctl(cluster, foreign_path, "--command-timeout=1s", "get",
+    assert peer.run_etcdctl(cluster, own_path, "get", KEY_PREFIX).returncode == 0
+    assert peer.run_etcdctl(cluster, foreign_path, "--command-timeout=1s", "get",
                        KEY_PREFIX).returncode != 0
 
-    # The foreign client gets this cluster's address and trusts its authority.
+                            # The foreign client gets this cluster's address and trusts its authority.
     shutil.copy(cluster.directory / "client.toml", foreign_cluster.directory)
     shutil.copy(peer.get_certificate_path(cluster, "ca"), foreign_path.parent)
     with pytest.raises(CommandError, match="certificate|unknown ca"):
@@ -106,9 +96,9 @@ def test_etcd_enforces_roles(cluster):
         for key in keys:
             for arguments in (["put", KEY_PREFIX + key, "x"],
                               ["del", "--prefix", KEY_PREFIX + key]):
-                result = run_etcdctl(cluster, path, *arguments)
+                result = peer.run_etcdctl(cluster, path, *arguments)
                 assert b"permission denied" in result.stderr, (name, result)
-        result = run_etcdctl(cluster, path, "auth", "disable")
+        result = peer.run_etcdctl(cluster, path, "auth", "disable")
         assert re.search(b"permission denied|user name not found", result.stderr), (name, result)
     guest.volume.wait_until_converged()
     guest.check_content()

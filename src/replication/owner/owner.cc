@@ -235,8 +235,14 @@ void Owner::renew_lease_from_etcd() {
                         }));
 }
 
+// New members cannot help a seal, which needs the replies of those that may hold the data. If they
+// failed too, they would prevent it.
+bool Owner::is_sealed() const {
+  return phase_ != Phase::kClaiming && (!takeover_ || takeover_->is_copying());
+}
+
 void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
-  if (phase_ == Phase::kClaiming || phase_ == Phase::kEnded ||
+  if (!is_sealed() || phase_ == Phase::kEnded ||
       (request.removed_replica_id() != 0 && !is_serving())) {
     return done(absl::FailedPreconditionError("the volume is changing its owner"));
   }
@@ -257,9 +263,7 @@ proto::OwnedVolumeReport Owner::make_report() const {
     member.set_is_accepting_writes(link->is_accepting_writes());
     member.set_is_complete(link->session.is_complete);
   }
-  // More members cannot help a seal: it needs the replies of those that may hold the data.
-  const bool is_sealed = phase_ != Phase::kClaiming && (!takeover_ || takeover_->is_copying());
-  report.set_is_stalled(is_sealed && !links_.has_quorum([](const MemberLink& link) {
+  report.set_is_stalled(is_sealed() && !links_.has_quorum([](const MemberLink& link) {
     return link.is_accepting_writes();
   }));
   report.set_is_settled(is_serving() && sync_.is_settled());

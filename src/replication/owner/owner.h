@@ -72,6 +72,7 @@ class Owner final : public BlockReader,
   void handle_release_start() override;
   void handle_release_end(AttachmentId successor_id) override;
 
+  bool is_sealed() const;
   void handle_record_change();
   void adopt_record(const proto::VolumeRecord& record);
   void start_seal();

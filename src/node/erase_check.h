@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/key_value_store.h"
+#include "store/store.h"
+
+namespace remora {
+
+// Fails with kFailedPrecondition if one of `replicas`, on `host_name`, is listed by a volume whose
+// other full members are all on lost stores. That happens when hosts start once without their data
+// mounts: each then returns with a store that etcd considers lost, and erasing those would destroy
+// every copy. Any other error comes from etcd.
+void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,
+                                  std::vector<ReplicaInfo> replicas, StatusCallback done);
+
+}  // namespace remora
