@@ -41,9 +41,9 @@ def test_cli_and_etcdctl_with_a_foreign_certificate_are_refused(cluster, foreign
     own_path = peer.get_certificate_path(cluster, "administrator")
     assert peer.run_etcdctl(cluster, own_path, "get", KEY_PREFIX).returncode == 0
     assert peer.run_etcdctl(cluster, foreign_path, "--command-timeout=1s", "get",
-                       KEY_PREFIX).returncode != 0
+                            KEY_PREFIX).returncode != 0
 
-                            # The foreign client gets this cluster's address and trusts its authority.
+    # The foreign client gets this cluster's address and trusts its authority.
     shutil.copy(cluster.directory / "client.toml", foreign_cluster.directory)
     shutil.copy(peer.get_certificate_path(cluster, "ca"), foreign_path.parent)
     with pytest.raises(CommandError, match="certificate|unknown ca"):
