@@ -48,7 +48,7 @@ absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& res
     runs.push_back(run);
   }
   if (data_block_count > kMaxTransferBlocks || data.size() != data_block_count * kBlockBytes ||
-      !verify_blocks(data, get_checksums(response))) {
+      get_checksums(response).size() != data_block_count) {
     return absl::InvalidArgumentError("the slice's data does not match its runs and checksums");
   }
   return runs;

@@ -65,8 +65,16 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
 
 void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error) {
   rpc::Responder responder = pending_appends_.remove(slot);
+  if (error == IoError::kDamaged) {
+    return responder.fail(absl::InvalidArgumentError("record data does not match its checksums"));
+  }
   if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-  responder.reply({view_struct(AppendReply{context_.store.get_usage().is_nearly_full})});
+  responder.reply(
+      {view_struct(AppendReply{context_.store.get_usage().is_nearly_full, record_activity()})});
+}
+
+bool Member::record_activity() {
+  return context_.sharing.record_request(get_info().id, context_.host.loop.get_time());
 }
 
 void Member::handle_read(const RequestHeader& header, Bytes encoded_query,
@@ -92,10 +100,12 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
   replica_.read_blocks(
       blocks, min_version,
       [&copy_rate = context_.copy_rate, start_time = context_.host.loop.get_time(),
+       is_shared = record_activity(),
        responder = std::move(responder)](IoError error, const BlockData& result) mutable {
         if (error != IoError::kNone) return responder.fail(convert_to_status(error));
         if (result.stored_mask != 0) copy_rate.record_guest_request(start_time);
-        responder.reply({view_struct(ReadReply{std::ranges::max(result.versions)}), result.data});
+        responder.reply(
+            {view_struct(ReadReply{std::ranges::max(result.versions), is_shared}), result.data});
       });
 }
 

@@ -3,6 +3,7 @@
 #include "base/slot_pool.h"
 #include "replication/member/fill_source.h"
 #include "replication/member/fill_target.h"
+#include "replication/member/sharing_detector.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/wire.h"
 
@@ -13,6 +14,7 @@ struct MemberContext {
   HostContext& host;
   Store& store;
   CopyRateController copy_rate;
+  SharingDetector sharing{};
   CopyThrottle receive_throttle{host.loop, copy_rate};
   CopyThrottle send_throttle{host.loop, copy_rate};
 };
@@ -39,6 +41,8 @@ class Member {
 
  private:
   void finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error);
+  // Returns whether another replica of the store is active too.
+  bool record_activity();
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void close_epochs(const proto::SyncRequest& request);

@@ -24,7 +24,8 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       record_(volume.record),
       writer_(host, std::move(volume), [this] { handle_record_change(); }),
       links_(host),
-      stream_(host.loop, links_, *this),
+      share_(host.loop),
+      stream_(host.loop, links_, share_, *this),
       sync_(host.loop, record_, links_, stream_, heat_, *this),
       lease_(host.loop),
       membership_(host.loop, writer_, links_, stream_, sync_),
@@ -130,7 +131,8 @@ void Owner::set_phase(Phase phase) {
   if (is_serving()) {
     spdlog::info("volume {}: serving epoch {} from sequence {}", record_.name(), get_epoch(),
                  stream_.get_commit_point());
-    reads_.emplace(host_.loop, links_, stream_, lease_, heat_, [this] { sync_.start_round(); });
+    reads_.emplace(host_.loop, links_, stream_, lease_, heat_, share_,
+                   [this] { sync_.start_round(); });
   } else {
     reads_.reset();
   }

@@ -94,6 +94,7 @@ class Owner final : public BlockReader,
   proto::VolumeRecord record_;
   RecordWriter writer_;
   MemberLinks links_;
+  FairShare share_;
   WriteStream stream_;
   ReadHeat heat_;
   MemberSync sync_;

@@ -8,23 +8,48 @@ constexpr Duration kInitialReadTimeout = 250ms;
 constexpr int kMaxTimeoutDoublingCount = 5;
 constexpr Duration kReadRetryDelay = 20ms;
 
+uint64_t get_cost_bytes(const ReadQuery& query) {
+  return (query.kind == ReadKind::kData ? query.block_count : 1) * kBlockBytes;
+}
+
 }  // namespace
 
 ReadRouter::ReadRouter(EventLoop& loop, const MemberLinks& links, const WriteStream& stream,
-                       const ReadLease& lease, ReadHeat& heat, Callback<void()> request_lease)
+                       const ReadLease& lease, ReadHeat& heat, FairShare& share,
+                       Callback<void()> request_lease)
     : links_(links),
       stream_(stream),
       lease_(lease),
       heat_(heat),
+      share_(share),
       request_lease_(std::move(request_lease)),
       retry_timer_(loop) {}
 
 void ReadRouter::read(const ReadQuery& query, Completion done) {
   if (query.kind == ReadKind::kData) heat_.record_read(get_chunk(query.first_block));
-  send_read(reads_.insert({query, std::move(done)}));
+  unstarted_reads_.push_back(reads_.insert({query, std::move(done)}));
+  start_reads();
+}
+
+void ReadRouter::start_reads() {
+  while (!unstarted_reads_.empty() && share_.can_start(started_bytes_)) {
+    const Slot slot = unstarted_reads_.pop_front();
+    const uint64_t size_bytes = get_cost_bytes(reads_[slot].query);
+    share_.record_start(size_bytes);
+    started_bytes_ += size_bytes;
+    send_read(slot);
+  }
+}
+
+void ReadRouter::finish_read(Slot slot, IoError error, Bytes result) {
+  Read read = reads_.remove(slot);
+  started_bytes_ -= get_cost_bytes(read.query);
+  start_reads();
+  read.done(error, result);
 }
 
 void ReadRouter::retry_waiting_reads() {
+  start_reads();
   // Without a lease each report would request another round, which the local member answers at
   // once.
   if (waiting_reads_.empty() || (retry_timer_.is_running() && !lease_.is_valid())) return;
@@ -69,14 +94,15 @@ void ReadRouter::handle_reply(Slot slot, MemberMask member, const absl::Status& 
   if (status.ok() && header && header->max_version <= stream_.get_commit_point() &&
       read.query.is_valid_result(reply.data) && lease_.is_valid()) {
     count_read(read);
-    return reads_.remove(slot).done(IoError::kNone, reply.data);
+    if (header->is_shared != 0) share_.record_sharing();
+    return finish_read(slot, IoError::kNone, reply.data);
   }
   if (absl::IsDeadlineExceeded(status)) ++read.timeout_count;
   if (absl::IsDataLoss(status)) {
     read.damaged |= member;
     const MemberMask copies = links_.select([](const MemberLink& link) { return link.is_full(); });
     if ((copies & ~read.damaged) == 0 && choose_member(read.tried) == nullptr) {
-      return reads_.remove(slot).done(IoError::kDamaged, {});
+      return finish_read(slot, IoError::kDamaged, {});
     }
   }
   send_read(slot);

@@ -15,7 +15,8 @@ class ReadRouter final : public BlockReader {
  public:
   // `request_lease` asks for a renewal, after which the owner calls retry_waiting_reads().
   ReadRouter(EventLoop& loop, const MemberLinks& links, const WriteStream& stream,
-             const ReadLease& lease, ReadHeat& heat, Callback<void()> request_lease);
+             const ReadLease& lease, ReadHeat& heat, FairShare& share,
+             Callback<void()> request_lease);
 
   void read(const ReadQuery& query, Completion done) override;
   void retry_waiting_reads();
@@ -33,6 +34,8 @@ class ReadRouter final : public BlockReader {
   using Slot = SlotPool<Read>::Slot;
 
   MemberLink* choose_member(MemberMask tried) const;
+  void start_reads();
+  void finish_read(Slot slot, IoError error, Bytes result);
   void send_read(Slot slot);
   void handle_reply(Slot slot, MemberMask member, const absl::Status& status, rpc::Payload reply);
   void count_read(const Read& read);
@@ -42,9 +45,12 @@ class ReadRouter final : public BlockReader {
   const WriteStream& stream_;
   const ReadLease& lease_;
   ReadHeat& heat_;
+  FairShare& share_;
   Callback<void()> request_lease_;
   SlotPool<Read> reads_;
-  std::vector<Slot> waiting_reads_;
+  RingBuffer<Slot> unstarted_reads_;  // Wait for the fair share.
+  uint64_t started_bytes_ = 0;
+  std::vector<Slot> waiting_reads_;  // Wait for a lease or a member.
   proto::ReadCounts counts_;
   Timer retry_timer_;
   Lifetime lifetime_;

@@ -36,7 +36,7 @@ RequestHeader WriteStream::make_header(const MemberLink& link) const {
 
 bool WriteStream::has_capacity() const {
   return get_last_sequence() - commit_point_ < kMaxUncommittedCount &&
-         uncommitted_bytes_ < kMaxUncommittedBytes;
+         uncommitted_bytes_ < kMaxUncommittedBytes && share_.can_start(uncommitted_bytes_);
 }
 
 Sequence WriteStream::append_new(RecordHeader header, Buffer data) {
@@ -53,6 +53,7 @@ Sequence WriteStream::append_new(RecordHeader header, Buffer data) {
 
 void WriteStream::append(const RecordDescriptor& record, Buffer data) {
   REMORA_CHECK_EQ(record.header.sequence, get_last_sequence() + 1);
+  share_.record_start(data.size());
   entry_bytes_ += data.size();
   uncommitted_bytes_ += data.size();
   entries_.push_back({record, std::move(data), loop_.get_time()});
@@ -125,6 +126,7 @@ void WriteStream::handle_reply(MemberLink& link, Sequence sequence, const absl::
     return listener_.handle_link_failure(link, absl::InvalidArgumentError("truncated reply"));
   }
   link.is_nearly_full = reply->is_nearly_full != 0;
+  if (reply->is_shared != 0) share_.record_sharing();
   link.session.acknowledged_sequence = std::max(link.session.acknowledged_sequence, sequence);
   if (sequence > commit_point_) get_entry(sequence).acknowledged |= link.bit;
   send_records(link);

@@ -2,6 +2,7 @@
 
 #include "base/buffer.h"
 #include "base/ring_buffer.h"
+#include "replication/owner/fair_share.h"
 #include "replication/owner/member_links.h"
 
 namespace remora {
@@ -21,8 +22,8 @@ class WriteStream {
     virtual void handle_link_failure(MemberLink& link, const absl::Status& status) = 0;
   };
 
-  WriteStream(EventLoop& loop, MemberLinks& links, Listener& listener)
-      : loop_(loop), links_(links), listener_(listener), hedge_timer_(loop) {}
+  WriteStream(EventLoop& loop, MemberLinks& links, FairShare& share, Listener& listener)
+      : loop_(loop), links_(links), share_(share), listener_(listener), hedge_timer_(loop) {}
 
   // Continues after `commit_point`. Until publish_commits() members are told no commit point,
   // because a takeover's copies are not final before it has recorded its end.
@@ -69,6 +70,7 @@ class WriteStream {
 
   EventLoop& loop_;
   MemberLinks& links_;
+  FairShare& share_;
   Listener& listener_;
   Epoch epoch_;
   bool is_publishing_commits_ = false;

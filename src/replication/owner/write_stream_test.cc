@@ -93,7 +93,8 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
   std::deque<ScriptedMember> members_;
   proto::VolumeRecord record_;
   MemberLinks links_{host_};
-  WriteStream stream_{process_, links_, *this};
+  FairShare share_{process_};
+  WriteStream stream_{process_, links_, share_, *this};
 
  private:
   void handle_commit(Instant /*issue_time*/) override {}

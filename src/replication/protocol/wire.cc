@@ -62,16 +62,15 @@ absl::StatusOr<RecordDescriptor> RecordDescriptor::decode(Bytes encoded, Bytes d
   const auto header = consume_struct<RecordHeader>(encoded);
   if (!header) return absl::InvalidArgumentError("record header is truncated");
   if (absl::Status status = check_record_header(*header, chunk_count); !status.ok()) return status;
-  if (encoded.size() != header->get_data_block_count() * sizeof(uint32_t)) {
-    return absl::InvalidArgumentError(fmt::format("record has {} checksum bytes for {} data blocks",
-                                                  encoded.size(), header->get_data_block_count()));
+  const uint64_t block_count = header->get_data_block_count();
+  if (encoded.size() != block_count * sizeof(uint32_t) ||
+      data.size() != block_count * kBlockBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("record has {} checksum bytes and {} data bytes for {} data blocks",
+                    encoded.size(), data.size(), block_count));
   }
   RecordDescriptor descriptor{*header};
   std::ranges::copy(encoded, std::as_writable_bytes(std::span(descriptor.checksums)).begin());
-  if (!verify_blocks(data, descriptor.make_view(data).checksums)) {
-    return absl::InvalidArgumentError(
-        fmt::format("data of record sequence={} does not match its checksums", header->sequence));
-  }
   return descriptor;
 }
 
@@ -107,16 +106,6 @@ bool ReadQuery::is_valid_result(Bytes result) const {
     remaining_count -= extent->block_count;
   }
   return result.empty() && remaining_count < block_count;
-}
-
-bool verify_blocks(Bytes data, std::span<const uint32_t> checksums) {
-  if (data.size() != checksums.size() * kBlockBytes) return false;
-  for (size_t index = 0; index < checksums.size(); ++index) {
-    if (compute_checksum(data.subspan(index * kBlockBytes, kBlockBytes)) != checksums[index]) {
-      return false;
-    }
-  }
-  return true;
 }
 
 absl::Status convert_to_status(IoError error) {

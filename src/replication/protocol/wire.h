@@ -38,7 +38,7 @@ struct RecordDescriptor {
   BlockChecksums checksums{};
 
   static RecordDescriptor copy_from(const RecordView& record);
-  // Verifies the size, kind, range and checksums of what a peer sent.
+  // Verifies the sizes, kind and range of what a peer sent. The store verifies the checksums.
   static absl::StatusOr<RecordDescriptor> decode(Bytes encoded, Bytes data, uint64_t chunk_count);
 
   Bytes encode() const;
@@ -54,6 +54,7 @@ struct AppendRequest {
 
 struct AppendReply {
   uint8_t is_nearly_full = 0;
+  uint8_t is_shared = 0;  // Another volume is active on the member's store.
 };
 
 enum class ReadKind : uint64_t {
@@ -79,15 +80,13 @@ static_assert(sizeof(ReadRequest) == 64 && PackedStruct<ReadRequest>);
 // The result is the reply's data.
 struct ReadReply {
   Sequence max_version;
+  uint64_t is_shared = 0;
 };
 
 struct BlockExtent {
   uint64_t block_count = 0;
   uint64_t is_hole = 0;
 };
-
-// Verifies that `data` consists of one block per checksum, each of which matches.
-bool verify_blocks(Bytes data, std::span<const uint32_t> checksums);
 
 // A member's errors have no message on the data path, so that they allocate nothing:
 //   kAborted             the sender's epoch is below the promised one

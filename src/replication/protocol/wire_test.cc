@@ -42,10 +42,11 @@ TEST(WireTest, AcceptsOnlyRecordsInsideTheirLimits) {
   }
 }
 
-TEST(WireTest, RejectsDataThatDoesNotMatchItsChecksum) {
-  RecordDescriptor record = make_record(RecordKind::kData, 0, 2);
-  record.checksums[1] ^= 1;
-  EXPECT_THAT(decode_record(record).ToString(), HasSubstr("does not match its checksums"));
+TEST(WireTest, RejectsDataOfAnotherSize) {
+  const RecordDescriptor record = make_record(RecordKind::kData, 0, 2);
+  const std::vector<std::byte> data(kBlockBytes);
+  EXPECT_THAT(RecordDescriptor::decode(record.encode(), data, kChunkCount).status().ToString(),
+              HasSubstr("4096 data bytes for 2 data blocks"));
 }
 
 TEST(WireTest, RejectsEveryTruncationOfARecord) {
