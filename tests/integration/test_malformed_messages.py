@@ -1,3 +1,4 @@
+import errno
 import random
 import socket
 import struct
@@ -23,12 +24,12 @@ def encode_nbd_write(length, magic=0x25609513):
 def send_and_wait_for_close(connection, message):
     with connection:
         connection.sendall(message)
-        connection.shutdown(socket.SHUT_WR)
         try:
+            connection.shutdown(socket.SHUT_WR)
             while connection.recv(MIB):
                 pass
-        except ConnectionResetError:
-            pass
+        except OSError as error:
+            assert error.errno in (errno.ECONNRESET, errno.ENOTCONN), error
 
 
 def test_invalid_nbd_requests_fail_and_keep_the_connection(cluster):
