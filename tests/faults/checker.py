@@ -5,9 +5,11 @@
 3. A write that was cut off by a disconnection does not take effect after a request on a later
    connection of that client has succeeded.
 4. A request gets an error reply only once a change of ownership has begun.
+5. Once an attachment has written, no new request succeeds on one that wrote before it.
 """
 
 import argparse
+import itertools
 import math
 import sys
 from collections import defaultdict
@@ -21,7 +23,7 @@ REPORTED_ACCESS_COUNT = 12
 
 def check_history(history: History, clock_skew_ns: int = 0) -> list[str]:
     """Returns a description of each violation. Recorded clocks differ by up to `clock_skew_ns`."""
-    violations = []
+    violations = _find_second_owners(history, clock_skew_ns)
     reconnection_times = _find_reconnection_times(history.operations)
     accesses_by_sector: dict[int, list[Access]] = defaultdict(list)
     for operation in history.operations:
@@ -50,6 +52,21 @@ def check_history(history: History, clock_skew_ns: int = 0) -> list[str]:
         if read := find_violation(accesses, ZERO_VALUE):
             violations.append(_describe_violation(sector, read, accesses))
     return violations
+
+
+def _find_second_owners(history: History, clock_skew_ns: int) -> list[str]:
+    first_write_end_ns: dict[str, float] = defaultdict(lambda: math.inf)
+    last_success_start_ns: dict[str, float] = defaultdict(lambda: -math.inf)
+    for operation in history.operations:
+        if operation.outcome == "ok":
+            uri = history.uris[operation.client]
+            last_success_start_ns[uri] = max(last_success_start_ns[uri], operation.start_ns)
+            if operation.written_value is not None:
+                first_write_end_ns[uri] = min(first_write_end_ns[uri], operation.end_ns)
+    return [f"two owners: each served a request after the other's first write: {pair}"
+            for pair in itertools.combinations(sorted(first_write_end_ns), 2)
+            if all(last_success_start_ns[uri] > first_write_end_ns[other_uri] + clock_skew_ns
+                   for uri, other_uri in itertools.permutations(pair))]
 
 
 def _find_reconnection_times(operations: list[Operation]) -> dict[tuple[str, int], float]:

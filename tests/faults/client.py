@@ -42,6 +42,7 @@ class Client:
         self._uri = uri
         self._name = history_path.stem
         self._history = HistoryWriter(history_path)
+        self._history.record_uri(self._name, uri)
         self._random = random.Random(f"{seed}/{self._name}")
         self._request_count = 0
         self._success_count = 0

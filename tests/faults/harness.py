@@ -31,7 +31,7 @@ from tests.support.waiting import wait_until
 
 # Small stores keep the cleaner running, and slow copies overlap with faults.
 CLUSTER_OPTIONS = "--nodes 6 --capacity 256MiB --copy-rate 8MiB --replacement-delay 3"
-VOLUME_COUNT = 3
+VOLUME_COUNT = 4
 VOLUME_BYTES = 24 * MIB
 CONCURRENT_FAULT_COUNT = 2
 ROUND_DURATION_S = 20
@@ -82,7 +82,9 @@ def run_round(cluster: Cluster, firewall: Firewall | None, seed: int,
             hypervisors.append(
                 Hypervisor(volume, history_directory / volume.name, generator.getrandbits(32)))
             stack.callback(hypervisors[-1].stop_clients)
-        counts = inject_faults(cluster, firewall, hypervisors, generator)
+            hypervisors[-1].wait_for_attachment()
+        # The first volume never changes its owner, so none of its requests may ever fail.
+        counts = inject_faults(cluster, firewall, hypervisors[1:], generator)
         logging.info("all faults have ended")
         wait_until(lambda: undrain_hosts(cluster), lambda cause: not cause, "all hosts to be up")
         for hypervisor in hypervisors:

@@ -37,6 +37,8 @@ class Operation:
 @dataclass
 class History:
     operations: list[Operation] = field(default_factory=list)
+    # By client: its URI, which identifies an attachment.
+    uris: dict[str, str] = field(default_factory=dict)
     # By client: the time until which its attachment certainly owned the volume.
     owned_until_ns: dict[str, float] = field(default_factory=dict)
     # By client: the time from which its attachment certainly no longer owned the volume.
@@ -48,6 +50,9 @@ class HistoryWriter:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+
+    def record_uri(self, client: str, uri: str) -> None:
+        self._append_event("uri", client, uri=uri)
 
     def record_request(self, client: str, request_id: int, connection_index: int,
                        sectors: range, written_value: int | None) -> None:
@@ -90,6 +95,8 @@ def load_history(paths: Iterable[Path]) -> History:
                 operation.end_ns = time_ns
                 operation.outcome = event["outcome"]
                 operation.read_values = event["values"]
+            elif event["event"] == "uri":
+                history.uris[client] = event["uri"]
             elif event["event"] == "ownership_change":
                 history.owned_until_ns.setdefault(client, time_ns)
             else:

@@ -57,10 +57,10 @@ class Hypervisor:
         self._has_failed_command = False
 
     def run(self, is_finished: threading.Event) -> None:
+        """Requires an attachment."""
         actions = [self._migrate_unprepared, self._migrate_prepared, self._migrate_by_first_write,
                    self._abort_preparation, self._abort_switchover, self._force_attach,
                    self._reattach]
-        self.wait_for_attachment()
         while not is_finished.wait(self._random.uniform(0.2, 3)):
             action = self._random.choice(actions)
             host = self._random.choice(

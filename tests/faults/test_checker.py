@@ -17,16 +17,24 @@ def make_read(value, start_ns, end_ns, client="a", connection_index=0):
     return Operation(client, connection_index, 0, 1, None, start_ns, end_ns, "ok", [value])
 
 
+def make_history(operations, **fields):
+    return History(operations, {"a": "uri of a", "b": "uri of b"}, **fields)
+
+
 def make_fenced_history(*operations):
-    return History(list(operations), owned_until_ns={"a": 10}, fenced_from_ns={"a": 20})
+    return make_history(list(operations), owned_until_ns={"a": 10}, fenced_from_ns={"a": 20})
 
 
 VALID_HISTORIES = {
-    "concurrent writes in either order": History(
+    "concurrent writes in either order": make_history(
         [make_write(1, 0, 5), make_write(2, 1, 6), make_read(1, 7, 8)]),
-    "unanswered write applied late": History(
+    "unanswered write applied late": make_history(
         [make_write(1, 0, 1, "disconnected"), make_read(0, 2, 3, "b"), make_read(1, 4, 5, "b")]),
-    "zeroes over data": History([make_write(1, 0, 1), make_write(0, 2, 3), make_read(0, 4, 5)]),
+    "zeroes over data": make_history(
+        [make_write(1, 0, 1), make_write(0, 2, 3), make_read(0, 4, 5)]),
+    "switchover by the first write": make_history(
+        [make_write(1, 0, 1), make_read(1, 2, 3, "b"), make_write(2, 4, 5),
+         make_write(3, 6, 7, client="b")]),
     "failed write applied by the takeover": make_fenced_history(
         make_write(1, 11, 12, "error"), make_read(1, 21, 22, "b")),
     "reply delayed past the fence": make_fenced_history(
@@ -34,15 +42,17 @@ VALID_HISTORIES = {
 }
 
 INVALID_HISTORIES = {
-    "lost write": History([make_write(1, 0, 1), make_read(0, 2, 3)]),
-    "stale read": History([make_write(1, 0, 1), make_write(2, 2, 3), make_read(1, 4, 5)]),
-    "read from the future": History([make_read(1, 0, 1), make_write(1, 2, 3)]),
-    "corrupt sector": History([make_read(CORRUPT_VALUE, 0, 1)]),
-    "value reverts during a write": History(
+    "lost write": make_history([make_write(1, 0, 1), make_read(0, 2, 3)]),
+    "stale read": make_history([make_write(1, 0, 1), make_write(2, 2, 3), make_read(1, 4, 5)]),
+    "read from the future": make_history([make_read(1, 0, 1), make_write(1, 2, 3)]),
+    "corrupt sector": make_history([make_read(CORRUPT_VALUE, 0, 1)]),
+    "value reverts during a write": make_history(
         [make_write(1, 0, 9), make_read(1, 1, 2), make_read(0, 3, 4)]),
-    "write applied after the reconnection": History(
+    "write applied after the reconnection": make_history(
         [make_write(1, 0, 1, "disconnected"), make_read(0, 2, 3, connection_index=1),
          make_read(0, 4, 5, connection_index=1), make_read(1, 6, 7, connection_index=1)]),
+    "two owners": make_history(
+        [make_write(1, 0, 1), make_write(2, 2, 3, client="b"), make_write(3, 4, 5)]),
     "error from the owner": make_fenced_history(make_write(1, 0, 1, "error")),
     "write accepted after the fence": make_fenced_history(make_write(1, 21, 22)),
     "read served after the fence": make_fenced_history(make_read(0, 21, 22)),
@@ -64,7 +74,7 @@ def test_rejects_invalid_history(name):
 
 
 def test_tolerates_only_the_given_clock_skew():
-    history = History([make_write(1, 0, 10), make_read(0, 15, 16, "b")])
+    history = make_history([make_write(1, 0, 10), make_read(0, 15, 16, "b")])
     assert check_history(history, clock_skew_ns=5) == []
     assert check_history(history, clock_skew_ns=4) != []
 
