@@ -149,7 +149,7 @@ rpc::Channel& Operator::get_leader_channel() {
 
 template <class Request, class Response, class Function>
 void Operator::call_leader(const rpc::Method<Request, Response>& method, const Request& request,
-                           Function on_success) {
+                           const Function& on_success) {
   const std::string description =
       spdlog::should_log(spdlog::level::info) ? request.ShortDebugString() : "";
   spdlog::info("{} {}", method.name, description);

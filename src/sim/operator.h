@@ -41,7 +41,7 @@ class Operator {
   rpc::Channel& get_leader_channel();
   template <class Request, class Response, class Function>
   void call_leader(const rpc::Method<Request, Response>& method, const Request& request,
-                   Function on_success);
+                   const Function& on_success);
 
   void attach_volume(MonitoredVolume& volume, const std::string& host, bool is_forced);
   void detach_volume(MonitoredVolume& volume, bool is_forced);

@@ -13,8 +13,8 @@ namespace {
 class CopyThrottleTest : public testing::Test {
  protected:
   void copy_continuously() {
-    throttle_.acquire(128 * kKiB, CopyThrottle::Priority::kNewChunk, [this] {
-      copied_bytes_ += 128 * kKiB;
+    throttle.acquire(128 * kKiB, CopyThrottle::Priority::kNewChunk, [this] {
+      copied_bytes += 128 * kKiB;
       copy_continuously();
     });
   }
@@ -22,17 +22,17 @@ class CopyThrottleTest : public testing::Test {
   // Returns the MiB copied in one second. A guest's latency is `get_latency` of the copy rate in
   // MiB/s during the last 10 ms.
   double measure_rate(const std::function<Duration(double)>& get_latency = {}) {
-    const uint64_t start_bytes = copied_bytes_;
+    const uint64_t start_bytes = copied_bytes;
     for (int step = 0; step < 1000; ++step) {
-      history_.push_back(copied_bytes_);
-      const uint64_t recent_bytes = copied_bytes_ - history_[history_.size() - 10];
+      history.push_back(copied_bytes);
+      const uint64_t recent_bytes = copied_bytes - history[history.size() - 10];
       if (get_latency) {
-        controller_.record_guest_request(process_.get_time() -
-                                         get_latency(100.0 * recent_bytes / kMiB));
+        controller.record_guest_request(process.get_time() -
+                                        get_latency(100.0 * recent_bytes / kMiB));
       }
-      scheduler_.run_for(1ms);
+      scheduler.run_for(1ms);
     }
-    return static_cast<double>(copied_bytes_ - start_bytes) / kMiB;
+    return static_cast<double>(copied_bytes - start_bytes) / kMiB;
   }
 
   double measure_settled_rate(const std::function<Duration(double)>& get_latency) {
@@ -42,12 +42,12 @@ class CopyThrottleTest : public testing::Test {
     return measure_rate(get_latency);
   }
 
-  sim::Scheduler scheduler_{1};
-  sim::Process process_{scheduler_, "host"};
-  CopyRateController controller_{process_, {50 * kMiB, 1000 * kMiB}};
-  CopyThrottle throttle_{process_, controller_};
-  uint64_t copied_bytes_ = 0;
-  std::vector<uint64_t> history_ = std::vector<uint64_t>(10);
+  sim::Scheduler scheduler{1};
+  sim::Process process{scheduler, "host"};
+  CopyRateController controller{process, {50 * kMiB, 1000 * kMiB}};
+  CopyThrottle throttle{process, controller};
+  uint64_t copied_bytes = 0;
+  std::vector<uint64_t> history = std::vector<uint64_t>(10);
 };
 
 TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
@@ -72,9 +72,9 @@ TEST_F(CopyThrottleTest, KeepsTheMinimumRateAndRecoversWhenGuestsStop) {
 
 TEST_F(CopyThrottleTest, StartedChunksGoFirst) {
   std::vector<int> order;
-  throttle_.acquire(kMiB, CopyThrottle::Priority::kNewChunk, [&] { order.push_back(1); });
-  throttle_.acquire(kMiB, CopyThrottle::Priority::kStartedChunk, [&] { order.push_back(2); });
-  scheduler_.run_for(1s);
+  throttle.acquire(kMiB, CopyThrottle::Priority::kNewChunk, [&] { order.push_back(1); });
+  throttle.acquire(kMiB, CopyThrottle::Priority::kStartedChunk, [&] { order.push_back(2); });
+  scheduler.run_for(1s);
   EXPECT_THAT(order, testing::ElementsAre(2, 1));
 }
 

@@ -25,28 +25,28 @@ proto::Member make_member(uint64_t replica_id, uint64_t store_id, proto::Role ro
 class RecordChangesTest : public testing::Test {
  protected:
   RecordChangesTest() {
-    record_.set_epoch(4);
-    record_.set_opened_epoch(4);
-    *record_.mutable_attachment() = make_attachment(1);
+    record.set_epoch(4);
+    record.set_opened_epoch(4);
+    *record.mutable_attachment() = make_attachment(1);
     proto::Successor successor;
     *successor.mutable_attachment() = make_attachment(2);
     *successor.mutable_source() = make_attachment(1);
-    EXPECT_TRUE(record_preparation(record_, successor, nullptr).ok());
+    EXPECT_TRUE(record_preparation(record, successor, nullptr).ok());
   }
 
   absl::Status claim_as(uint64_t id, ClaimKind kind) {
-    return claim_epoch(record_, make_attachment(id), kind);
+    return claim_epoch(record, make_attachment(id), kind);
   }
 
-  proto::VolumeRecord record_;
-  const Release release_{Epoch(4), Sequence(9), AttachmentId(2)};
+  proto::VolumeRecord record;
+  const Release release{Epoch(4), Sequence(9), AttachmentId(2)};
 };
 
 TEST_F(RecordChangesTest, ClaimSkipsTheReservedEpochAndKeepsTheSuccessor) {
   ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
-  EXPECT_EQ(record_.epoch(), 6);
-  EXPECT_EQ(record_.opened_epoch(), 4);
-  EXPECT_EQ(record_.successor().reserved_epoch(), 5);
+  EXPECT_EQ(record.epoch(), 6);
+  EXPECT_EQ(record.opened_epoch(), 4);
+  EXPECT_EQ(record.successor().reserved_epoch(), 5);
 }
 
 TEST_F(RecordChangesTest, OnlyAForcedClaimTakesTheVolumeFromAGuest) {
@@ -58,35 +58,35 @@ TEST_F(RecordChangesTest, OnlyAForcedClaimTakesTheVolumeFromAGuest) {
 
 TEST_F(RecordChangesTest, RestartedSourcePassesAReleasedVolumeToItsSuccessor) {
   ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
-  record_takeover(record_, Sequence(12), release_);
-  EXPECT_EQ(record_.attachment().id(), 2);
-  EXPECT_EQ(record_.predecessor().attachment().id(), 1);
-  EXPECT_EQ(record_.predecessor().release_sequence(), 9);
-  EXPECT_EQ(record_.ends_size(), 2);
+  record_takeover(record, Sequence(12), release);
+  EXPECT_EQ(record.attachment().id(), 2);
+  EXPECT_EQ(record.predecessor().attachment().id(), 1);
+  EXPECT_EQ(record.predecessor().release_sequence(), 9);
+  EXPECT_EQ(record.ends_size(), 2);
 }
 
 TEST_F(RecordChangesTest, ForcedTakeoverIgnoresTheReleaseEvenAfterARestart) {
   ASSERT_TRUE(claim_as(3, ClaimKind::kForcedAttach).ok());
   ASSERT_TRUE(claim_as(3, ClaimKind::kRecovery).ok());
-  record_takeover(record_, Sequence(12), release_);
-  EXPECT_EQ(record_.attachment().id(), 3);
-  EXPECT_FALSE(record_.is_forced());
+  record_takeover(record, Sequence(12), release);
+  EXPECT_EQ(record.attachment().id(), 3);
+  EXPECT_FALSE(record.is_forced());
 }
 
 TEST_F(RecordChangesTest, DetachedAttachmentIsNotRevived) {
   ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
-  record_takeover(record_, Sequence(9), {Epoch(4), Sequence(9), AttachmentId()});
-  EXPECT_FALSE(record_.has_attachment());
+  record_takeover(record, Sequence(9), {Epoch(4), Sequence(9), AttachmentId()});
+  EXPECT_FALSE(record.has_attachment());
 }
 
 TEST_F(RecordChangesTest, AddingToAListedStorePromotesItsSpareAndNeverDemotes) {
-  ASSERT_TRUE(add_member(record_, make_member(1, 100, proto::ROLE_SPARE)).ok());
-  ASSERT_TRUE(add_member(record_, make_member(2, 100, proto::ROLE_INCOMING)).ok());
-  ASSERT_TRUE(add_member(record_, make_member(3, 100, proto::ROLE_SPARE)).ok());
-  ASSERT_EQ(record_.members_size(), 1);
-  EXPECT_EQ(record_.members(0).replica_id(), 1);
-  EXPECT_EQ(record_.members(0).role(), proto::ROLE_INCOMING);
-  EXPECT_FALSE(add_member(record_, make_member(4, 101, proto::ROLE_FULL)).ok());
+  ASSERT_TRUE(add_member(record, make_member(1, 100, proto::ROLE_SPARE)).ok());
+  ASSERT_TRUE(add_member(record, make_member(2, 100, proto::ROLE_INCOMING)).ok());
+  ASSERT_TRUE(add_member(record, make_member(3, 100, proto::ROLE_SPARE)).ok());
+  ASSERT_EQ(record.members_size(), 1);
+  EXPECT_EQ(record.members(0).replica_id(), 1);
+  EXPECT_EQ(record.members(0).role(), proto::ROLE_INCOMING);
+  EXPECT_FALSE(add_member(record, make_member(4, 101, proto::ROLE_FULL)).ok());
 }
 
 }  // namespace

@@ -8,48 +8,48 @@ namespace {
 class StreamEndTest : public testing::Test {
  protected:
   StreamEndTest() {
-    record_.set_opened_epoch(2);
-    record_.set_last_end(10);
-    record_.mutable_successor()->set_reserved_epoch(3);
+    record.set_opened_epoch(2);
+    record.set_last_end(10);
+    record.mutable_successor()->set_reserved_epoch(3);
   }
 
   static EpochTail make_tail(uint64_t epoch, uint64_t first, uint64_t last) {
     return {Epoch(epoch), SequenceSet(Sequence(first), Sequence(last + 1))};
   }
   StreamEnd find_end() const {
-    return find_stream_end(record_, std::array{&first_report_, &second_report_});
+    return find_stream_end(record, std::array{&first_report, &second_report});
   }
 
-  proto::VolumeRecord record_;
-  ReplicaReport first_report_{.coverage = Coverage(1)};
-  ReplicaReport second_report_{.coverage = Coverage(1)};
+  proto::VolumeRecord record;
+  ReplicaReport first_report{.coverage = Coverage(1)};
+  ReplicaReport second_report{.coverage = Coverage(1)};
 };
 
 TEST_F(StreamEndTest, StartsAtTheHighestOfRecordedEndCommitPointAndCoverage) {
   EXPECT_EQ(find_end().get_end(), Sequence(10));
-  first_report_.commit_point = Sequence(12);
+  first_report.commit_point = Sequence(12);
   EXPECT_EQ(find_end().get_end(), Sequence(12));
-  second_report_.coverage.add_to_all_chunks(Sequence(15));
+  second_report.coverage.add_to_all_chunks(Sequence(15));
   EXPECT_EQ(find_end().get_end(), Sequence(15));
 }
 
 TEST_F(StreamEndTest, FollowsTheUnionOfTailsUpToTheFirstGap) {
-  first_report_.tails = {make_tail(2, 11, 12)};
-  second_report_.tails = {make_tail(2, 13, 13)};
-  first_report_.tails[0].sequences.add(Sequence(15), Sequence(16));
+  first_report.tails = {make_tail(2, 11, 12)};
+  second_report.tails = {make_tail(2, 13, 13)};
+  first_report.tails[0].sequences.add(Sequence(15), Sequence(16));
   EXPECT_EQ(find_end().committed, Sequence(10));
   EXPECT_EQ(find_end().get_end(), Sequence(13));
 }
 
 TEST_F(StreamEndTest, IgnoresTailsOfClosedEpochs) {
-  first_report_.tails = {make_tail(1, 11, 20)};
+  first_report.tails = {make_tail(1, 11, 20)};
   EXPECT_EQ(find_end().get_end(), Sequence(10));
 }
 
 TEST_F(StreamEndTest, ContinuesInTheReservedEpochAfterTheRelease) {
-  first_report_.tails = {make_tail(2, 11, 12)};
-  first_report_.release = {Epoch(2), Sequence(12), AttachmentId(7)};
-  second_report_.tails = {make_tail(3, 13, 14)};
+  first_report.tails = {make_tail(2, 11, 12)};
+  first_report.release = {Epoch(2), Sequence(12), AttachmentId(7)};
+  second_report.tails = {make_tail(3, 13, 14)};
   const StreamEnd end = find_end();
   EXPECT_EQ(end.get_end(), Sequence(14));
   EXPECT_EQ(end.adopted.back().epoch, Epoch(3));
@@ -57,9 +57,9 @@ TEST_F(StreamEndTest, ContinuesInTheReservedEpochAfterTheRelease) {
 }
 
 TEST_F(StreamEndTest, IgnoresAReleaseBeyondAGapOrOfAnotherEpoch) {
-  first_report_.tails = {make_tail(2, 12, 12)};
-  first_report_.release = {Epoch(2), Sequence(12), AttachmentId(7)};
-  second_report_.release = {Epoch(1), Sequence(10), AttachmentId(8)};
+  first_report.tails = {make_tail(2, 12, 12)};
+  first_report.release = {Epoch(2), Sequence(12), AttachmentId(7)};
+  second_report.release = {Epoch(1), Sequence(10), AttachmentId(8)};
   EXPECT_EQ(find_end().release.epoch, Epoch());
 }
 
