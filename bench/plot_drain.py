@@ -24,7 +24,9 @@ def draw_drain(report: Any) -> Figure:
     figure = Figure(figsize=(7.5, 4), layout="constrained")
     latency_axes, locality_axes = figure.subplots(2, sharex=True, height_ratios=(5, 2))
     for axes in (latency_axes, locality_axes):
-        span = axes.axvspan(0, report["phases"]["during"]["duration_s"], color="0.92")
+        span = axes.axvspan(0, report["phases"]["during"]["duration_s"], color="0.92",
+                            zorder=0)
+        axes.set_axisbelow(True)
         axes.grid(axis="y", color="0.85")
         axes.spines[["top", "right"]].set_visible(False)
 

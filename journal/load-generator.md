@@ -40,3 +40,20 @@ lock, instead of taking disjoint ranges, so that reads are checked across connec
 The CLI is started with `posix_spawn`, which copies no page tables and leaves no copy-on-write
 faults behind. Statistics leave the thread by a pointer swap once a second. The model is a paged
 array, because a hash table would stall the thread when it grows.
+
+## Comparing with Ceph, and ageing a store
+
+Ceph could be driven by fio's `rbd` engine or, through `qemu-nbd`, by the guest. One 2 s run each, on
+tmpfs and a busy machine, 4 KiB writes:
+
+| Driver | p50 at depth 1 | Writes/s at depth 384 |
+|---|---|---|
+| fio `rbd` | 2,736 µs | 10,243 |
+| Guest through `qemu-nbd` | 2,408 µs | 6,412 |
+
+The latency difference is within the noise; the peak may lose a third. The guest was chosen, because
+fio neither counts from the intended send time nor checks reads against concurrent writes.
+
+Filler volumes were considered for a store that is 70% full, and not built: a drain would move them
+too, and the destination would have no room for the database. Instead the capacity is set so that the
+volume itself fills 70%. The drawback is that the target of a copy is not cleaning.
