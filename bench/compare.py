@@ -95,6 +95,7 @@ def measure_system(options: argparse.Namespace, system: System, seed: int,
     if load_rows := [LOAD_ROWS[row] for row in options.rows if row in LOAD_ROWS]:
         with system.create_guest("database", system.volume_bytes) as guest:
             for measure_load in load_rows:
+                system.wait_for_copies("database")
                 yield from measure_load(LoadRun(system, guest, floors, options.duration, seed))
     if isinstance(system, Remora):
         run = RelocationRun(system, floors, options.duration, seed, options.migrations,

@@ -39,12 +39,16 @@ class System(abc.ABC):
     def list_server_pids(self) -> list[int]:
         """The processes on the data path, other than the guest."""
 
+    def wait_for_copies(self, name: str) -> None:
+        """Waits for members that fell behind, in a system that acknowledges without them."""
+
     @contextlib.contextmanager
     def create_guest(self, name: str, size_bytes: int) -> Iterator[Guest]:
         """Yields the guest of a prefilled volume, and checks all of the volume afterwards."""
         with self.export_volume(name, size_bytes) as uri:
             guest = Guest(self.bench_path, uri, self.directory / f"{name}.state")
             guest.prefill(self.is_aged)
+            self.wait_for_copies(name)
             yield guest
             guest.verify()
             guest.state_path.unlink()
@@ -97,6 +101,11 @@ class Remora(System):
     def list_server_pids(self) -> list[int]:
         return [process["pid"] for process in self.run_cli("dev status")["processes"]
                 if process["name"].startswith("host")]
+
+    def wait_for_copies(self, name: str) -> None:
+        wait_until(lambda: all(member["completeness"] >= 1 or member["role"] == "spare"
+                               for member in self.run_cli(f"volume show {name}")["members"]),
+                   f"the copies of volume {name} are complete")
 
     def wait_for_deletions(self) -> None:
         wait_until(lambda: all(host["replica_count"] == 0 and host["live_bytes"] < NEIGHBOUR_BYTES

@@ -49,6 +49,12 @@ absl::StatusOr<Instance> Session::create_instance(const std::string& group, cons
   VolumeModel& model = add_model(make_empty_snapshot(connection.get_size_bytes()));
   VirtualMachine& machine = add_machine(group, std::move(connection), model);
   REMORA_RETURN_IF_ERROR(prefill(machine, workload.range));
+  // A member may have fallen behind during the prefill, and its catch-up would distort a baseline.
+  REMORA_RETURN_IF_ERROR(
+      wait_until(name + " has three complete copies", [&]() -> absl::StatusOr<bool> {
+        REMORA_ASSIGN_OR_RETURN(const VolumeStatus status, cluster_.get_volume(name));
+        return status.count_complete_copies() >= kCopyCount;
+      }));
   return Instance{name, host, workload, &machine};
 }
 
