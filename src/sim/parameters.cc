@@ -46,6 +46,58 @@ KeyValueOptions draw_key_value_options(Random& random) {
           .compaction_probability = draw_probability()};
 }
 
+// Writes several times the disk's size.
+void focus_on_cleaning(Parameters& parameters) {
+  parameters.store.segment_bytes = kMinSegmentBytes;
+  parameters.disk_bytes = 64 * kMinSegmentBytes;
+  parameters.workload.mean_burst_interval = parameters.fault_phase_duration / 400;
+  parameters.workload.max_sector_count = 1024;
+  parameters.workload.max_queue_depth = 15;
+}
+
+// An owner that is cut off keeps serving its guest while another host takes over.
+void focus_on_stale_owners(Parameters& parameters) {
+  using enum Fault;
+  parameters.faults = {kIsolation, kIsolation,       kIsolation, kPartition,
+                       kPartition, kEtcdUnreachable, kRollback};
+  parameters.commands = {Command::kUndrain, Command::kPrepareMigration, Command::kMigrate};
+  parameters.mean_fault_interval = 1500ms;
+  parameters.targeted_fault_probability = 0;
+  parameters.failover_probability = 1;
+}
+
+void focus_on_handovers(Parameters& parameters) {
+  using enum Fault;
+  parameters.faults = {kCrash,           kPause,          kConnectionReset,
+                       kConnectionStall, kOneWayLinkLoss, kEtcdUnreachable};
+  parameters.commands = {Command::kPrepareMigration, Command::kMigrate, Command::kMigrate,
+                         Command::kAbortMigration, Command::kForcedAttach};
+  parameters.mean_command_interval = 700ms;
+  parameters.mean_fault_interval = 5s;
+  parameters.targeted_fault_probability = 0.15;
+}
+
+// Spares take writes, serve slow fills, and are trimmed and promoted.
+void focus_on_spares(Parameters& parameters) {
+  using enum Fault;
+  parameters.faults = {kConnectionStall, kConnectionStall, kConnectionStall, kOneWayLinkLoss,
+                       kOneWayLinkLoss,  kCrash,           kFullDisk};
+  parameters.commands = {Command::kDrain, Command::kUndrain, Command::kUndrain, Command::kMigrate};
+  parameters.mean_fault_interval = 300ms;
+  parameters.host_replacement_delay = 500ms;
+  parameters.failover_probability = 0.1;
+}
+
+// Hosts with new or old stores restart while etcd loses their requests.
+void focus_on_boots(Parameters& parameters) {
+  using enum Fault;
+  parameters.faults = {kWipe, kRollback, kCrash, kCrash, kPowerLoss};
+  parameters.commands = {Command::kPrepareMigration, Command::kMigrate, Command::kForcedAttach};
+  parameters.mean_command_interval = 200ms;
+  parameters.max_fault_duration = 100ms;
+  parameters.key_values.lost_request_probability = 0.2;
+}
+
 }  // namespace
 
 Parameters draw_parameters(Random& random) {
@@ -90,13 +142,18 @@ Parameters draw_parameters(Random& random) {
       4 * parameters.node.copy_rates.min_bytes_per_second;
   parameters.host_replacement_delay = random.draw_log_uniform(500ms, 10s);
 
-  // A few seeds write several times the disk's size, so that cleaning runs during the faults.
   if (random.draw_boolean(0.02)) {
-    parameters.store.segment_bytes = kMinSegmentBytes;
-    parameters.disk_bytes = 64 * kMinSegmentBytes;
-    parameters.workload.mean_burst_interval = duration / 400;
-    parameters.workload.max_sector_count = 1024;
-    parameters.workload.max_queue_depth = 15;
+    focus_on_cleaning(parameters);
+  } else if (random.draw_boolean(0.35)) {
+    // Interleavings of many steps are too rare with uniformly chosen faults and commands.
+    parameters.host_count = parameters.domain_count = random.draw_integer(4, 6);
+    parameters.volume_count = 1;
+    parameters.max_fault_duration = 4s;
+    parameters.workload.mean_burst_interval = 50ms;
+    parameters.workload.max_queue_depth = 2;
+    parameters.workload.max_sector_count = 32;
+    random.draw_element(
+        {focus_on_stale_owners, focus_on_handovers, focus_on_spares, focus_on_boots})(parameters);
   }
   return parameters;
 }

@@ -9,7 +9,6 @@ import re
 import shutil
 import subprocess
 import sys
-import tempfile
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
@@ -45,6 +44,7 @@ def load_mutations() -> dict[str, Mutation]:
 
 
 def configure_copy(directory: Path) -> None:
+    shutil.rmtree(directory, ignore_errors=True)
     for name in ("cmake", "src"):
         shutil.copytree(REPOSITORY_DIRECTORY / name, directory / name)
     for name in ("CMakeLists.txt", "CMakePresets.json"):
@@ -94,14 +94,12 @@ def main() -> None:
         return
 
     undetected_rules = []
-    with tempfile.TemporaryDirectory() as directory_name:
-        directory = Path(directory_name)
-        configure_copy(directory)
-        for name in arguments.rules or mutations:
-            mutation = mutations[name]
-            is_detected = run_mutation(mutation, directory, arguments.seed_count, arguments.jobs)
-            if mutation.is_detection_expected and not is_detected:
-                undetected_rules.append(name)
+    directory = REPOSITORY_DIRECTORY / "build" / "mutations"
+    configure_copy(directory)
+    for name in arguments.rules or mutations:
+        is_detected = run_mutation(mutations[name], directory, arguments.seed_count, arguments.jobs)
+        if mutations[name].is_detection_expected and not is_detected:
+            undetected_rules.append(name)
     if undetected_rules:
         sys.exit(f"expected a failing seed without: {', '.join(undetected_rules)}")
 

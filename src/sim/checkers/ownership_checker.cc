@@ -37,6 +37,7 @@ bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) co
   if (next.id() == 0) return is_free || has_command(kDetach) || has_command(kForcedDetach);
   if (next.is_internal()) return is_free || has_command(kForcedDetach);
   if (next.id() == previous.successor().attachment().id()) {
+    if (previous.is_forced()) return false;
     if (previous.successor().is_abort()) return has_command(kAbort);
     return can_write(AttachmentId(next.id())) || has_command(kMigrate, next.host());
   }
