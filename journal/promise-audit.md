@@ -1,0 +1,104 @@
+# Audit of the promises
+
+A model that wrote none of the product or its tests listed what remora promises, read the code
+against that list, and checked recorded histories on separate machines. The result for operators is
+[docs/guarantees.md](../docs/guarantees.md).
+
+## The promises
+
+| # | Promise | Check in this audit |
+|---|---|---|
+| 1 | An acknowledged write is durable on three hosts. | Histories across power losses and the loss of two hosts; kernel trace of syncs |
+| 2 | With fewer than three hosts a write waits, and neither succeeds nor fails. | No write is acknowledged while three of five hosts are stopped |
+| 3 | A read returns the latest acknowledged write, on any host, also on a prepared destination. | Per-sector linearizability, with two final reads of each whole volume |
+| 4 | Only the current epoch's host writes. A former owner's reads and writes fail. | Former owners' clients keep sending; no two attachments succeed after each other's first write |
+| 5 | A migration pauses for at most 50 ms. | 100 timed switchovers |
+| 6 | Relocation and drains never lower the number of durable copies. | `min_durable_copies` sampled in a run without faults |
+| 7 | An owner's requests may wait, but do not fail. A restarted daemon serves the same socket. | Five volumes whose owner never moves, each with one client for the whole run |
+| 8 | A closed connection's write never overwrites a later connection's. | The checker's reconnection rule |
+| 9 | An old or empty disk catches up before it answers. | Histories across wipes and rollbacks |
+| 10 | Attached volumes work without etcd and the placement service. | Histories across their power loss, pauses and partitions |
+| 11 | After the faults, each volume has three equal copies, one of them local. Deletion leaves nothing. | `volume show`, `volume verify` and `host list` after each run |
+| 12 | A sector never holds another sector's or volume's data. | Each sector's content depends on its volume, index and write |
+| 13 | Bit rot is repaired; failed and full disks cost only time; a hot chunk copies in one pass; a returning member copies only changes; bad input changes nothing; roles are enforced. | Not repeated here. `tests/integration` has a test for each. |
+
+The targets for latency and recovery time are measurements, which `remora-bench` checks.
+
+## Checking the checker
+
+A valid recorded history was altered 100 times in each of six ways: a stale read, a lost write, a
+corrupt read, a read of a later write, a fenced owner's write acknowledged, and such a write visible.
+`tests/faults/checker.py` at 506a747 rejected all 600. It had two gaps:
+
+- It accepted a source that acknowledged a write after the destination's first, if that preceded the
+  hypervisor's fence event (2 of 2 altered histories). The audit added the second rule of promise 4,
+  which needs no fence event and rejected both.
+- After one failed command, the harness waives promise 7 for that volume. Hence the five volumes that
+  never move.
+
+## Method
+
+Seven virtual machines: five hosts with 2 cores, one for etcd and the placement service, and one for
+all clients. A byte relay on each host connected the clients to the guest sockets. So each history
+has one clock and survives every fault, and clients still reach an owner that is cut off from its peers.
+
+Stores had 512 MiB on ext4, the copy rate was 32 MiB/s, and the replacement delay 5 s. Besides the five
+fixed volumes, `tests/faults/hypervisor.py` moved four volumes every few seconds (three kinds of
+switchover, two of abort, forced takeover, detach with attach), and hosts were drained at random.
+Each volume had 24 MiB. Except in the first two runs, `remora-bench` also offered 20,000 writes/s to
+a 96 MiB volume and verified all of it every 10 s. Through the relay it reached about half that rate.
+
+A power loss killed a machine's processes without closing their connections, and dropped unsynced
+writes from the page cache. "All" includes etcd.
+
+## Runs
+
+| Commit | Faults | Ownership commands, drains | Successful requests (writes) | Requests after a fence | Bench writes | Violations |
+|---|---|---|---|---|---|---|
+| 506a747 | None | 85, 4 | 193,620 (93,987) | 86,766 | | 0 |
+| 506a747 | Power loss of all 4, of one 3; partitions 13, 7 of them one-way; pauses 5 | 310, 15 | 693,326 (339,169) | 334,076 | | 0 |
+| a121827 | Power loss of all 6, of two 2; empty disks 7, up to two at once and during a power loss of all; old disks 3, one undetected and together with an empty one; three hosts stopped 2; partition 1 | 430, 19 | 709,563 (344,899) | 408,090 | 1,575,345 | 0 |
+| d15c541 | Two machines destroyed at once and replaced after 78 and 127 s; power loss of one 2, the first while those two were gone; partial partitions 2; a host with packet loss and a slow disk 1 | 420, 24 | 810,186 (394,965) | 544,849 | 2,417,630 | 0 |
+
+Every run ended with promise 11 met, and no daemon exited by itself. No power loss made a store start
+empty. In the d15c541 run the fault schedule ran 87 s late and overlapped the final checks, so a power
+loss interrupted one `volume verify`. It passed when repeated; that volume had one final read, not two.
+
+- **Promise 2.** During the two 7 s stops of three hosts no write was acknowledged. The 40 that waited
+  then succeeded.
+- **Promise 5**, on a121827. From the source's last reply to the destination's first, including the
+  relay: median 12.5 ms, maximum 26.2 ms. The write before it took a median of 7.3 ms. The volume had no
+  other load.
+- **Promise 6.** All 2,003 samples were 3 or 4.
+
+## Sync before acknowledgement
+
+That power loss keeps `O_DIRECT` writes, so it cannot show that the log is synced. ftrace can. A client
+sent 1,000 writes one at a time to four hosts on one machine, the second half with a full member
+stopped, and marked each request and reply in the trace. A log counted if, between the two marks,
+`iomap_dio_rw_begin` was followed by `ext4_sync_file_enter` and a successful `ext4_sync_file_exit`.
+
+| Build | Writes with three or more logs synced before the reply |
+|---|---|
+| 506a747 | 1,000 |
+| The same without `RWF_DSYNC`, as a control | 0 |
+
+A wrong guess: the first version expected `iomap_dio_complete` before the sync, and counted 2 of
+1,000. The kernel emits that event after the sync of an `RWF_DSYNC` write.
+
+## Findings
+
+The review covered replication, the node, the placement service's commands, NBD sessions, and the
+store's log and checkpoints. It found no hole in takeover, leases, removal, trim, fill or handover.
+It found two defects that no history could, because no fault test brought back a disk after its
+host had come back empty. Both were reproduced on 506a747.
+
+| Finding | Resolution |
+|---|---|
+| **Intact disks were erased.** A host that started once without its data mount registered a new store id. With the mount restored, the real store was behind the watermark and was emptied. On three hosts, as after a site's power loss, that destroyed every copy. | cf4452d refuses to erase what may be a last copy. On d15c541, with 3 and 5 hosts, the daemons refused, and the remedy in their error brought the data back. |
+| **`volume show` reported 3 durable copies and 100% locality** in that state. It took the commit point from the members that answered, which were new and empty. | On d15c541 it reports 0, 0% and a wait reason. |
+
+## Not covered
+
+Devices with a volatile cache that reorders or tears writes, and clock drift: only the simulator and
+the store's tests have them. An etcd of several members. Volumes above 96 MiB under power loss.
