@@ -24,31 +24,48 @@ void StoreBoot::verify_store(StatusCallback done) {
 }
 
 void StoreBoot::read_watermark() {
-  key_values_.read(
-      metadata::get_watermark_key(host_name_),
-      lifetime_.guard([this](absl::StatusOr<KeyValue> entry) {
-        if (!entry.ok()) {
-          spdlog::warn("waiting for etcd: {}", entry.status().ToString());
+  key_values_.read(metadata::get_watermark_key(host_name_),
+                   lifetime_.guard([this](absl::StatusOr<KeyValue> entry) {
+                     if (!entry.ok()) {
+                       spdlog::warn("waiting for etcd: {}", entry.status().ToString());
+                       return timer_.start(kRetryDelay, [this] { read_watermark(); });
+                     }
+                     entry->revision == 0 ? check_watermark(*entry)
+                                          : fence_watermark(*std::move(entry));
+                   }));
+}
+
+// Rewrites the value, so that a delayed write of the previous boot cannot follow the check.
+void StoreBoot::fence_watermark(KeyValue entry) {
+  key_values_.commit(
+      {.conditions = {{entry.key, entry.revision}}, .puts = {{entry.key, entry.value}}},
+      lifetime_.guard([this, entry](absl::StatusOr<TransactionResult> result) mutable {
+        if (!result.ok() || !result->is_applied) {
           return timer_.start(kRetryDelay, [this] { read_watermark(); });
         }
-        const StoreWatermark stored = store_.get_watermark();
-        watermark_revision_ = entry->revision;
-        if (entry->revision == 0) return count_boot(stored.boot_count + 1);
-        const auto recorded = metadata::decode_value<proto::StoreWatermark>(*entry);
-        if (!recorded.ok()) return on_verified_(recorded.status());
-        const uint64_t boot_count = std::max(stored.boot_count, recorded->boot_count()) + 1;
-        if (stored.store_id == StoreId(recorded->store_id()) &&
-            stored.boot_count >= recorded->boot_count() &&
-            stored.log_position >= recorded->log_position()) {
-          return count_boot(boot_count);
-        }
-        spdlog::warn(
-            "the store (id {:016x}, boot {}, log position {}) is behind its watermark (id {:016x}, "
-            "boot {}, log position {})",
-            stored.store_id, stored.boot_count, stored.log_position, recorded->store_id(),
-            recorded->boot_count(), recorded->log_position());
-        erase_store(boot_count);
+        entry.revision = result->revision;
+        check_watermark(entry);
       }));
+}
+
+void StoreBoot::check_watermark(const KeyValue& entry) {
+  const StoreWatermark stored = store_.get_watermark();
+  watermark_revision_ = entry.revision;
+  if (entry.revision == 0) return count_boot(stored.boot_count + 1);
+  const auto recorded = metadata::decode_value<proto::StoreWatermark>(entry);
+  if (!recorded.ok()) return on_verified_(recorded.status());
+  const uint64_t boot_count = std::max(stored.boot_count, recorded->boot_count()) + 1;
+  if (stored.store_id == StoreId(recorded->store_id()) &&
+      stored.boot_count >= recorded->boot_count() &&
+      stored.log_position >= recorded->log_position()) {
+    return count_boot(boot_count);
+  }
+  spdlog::warn(
+      "the store (id {:016x}, boot {}, log position {}) is behind its watermark (id {:016x}, "
+      "boot {}, log position {})",
+      stored.store_id, stored.boot_count, stored.log_position, recorded->store_id(),
+      recorded->boot_count(), recorded->log_position());
+  erase_store(boot_count);
 }
 
 void StoreBoot::erase_store(uint64_t boot_count) {

@@ -31,6 +31,8 @@ class StoreBoot {
 
  private:
   void read_watermark();
+  void fence_watermark(KeyValue entry);
+  void check_watermark(const KeyValue& entry);
   void erase_store(uint64_t boot_count);
   void count_boot(uint64_t boot_count);
   void raise_promise(ReplicaId id);
