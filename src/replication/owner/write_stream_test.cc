@@ -56,45 +56,44 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
  protected:
   WriteStreamTest() {
     for (int index = 0; index < 4; ++index) {
-      proto::Member& member = *record_.add_members();
+      proto::Member& member = *record.add_members();
       member.set_replica_id(index + 1);
       member.set_host(fmt::format("member{}", index));
       member.set_role(index < 3 ? proto::ROLE_FULL : proto::ROLE_SPARE);
-      members_.emplace_back(fabric_, member.host());
+      members.emplace_back(fabric, member.host());
     }
   }
 
   void start_stream() {
-    links_.update(record_);
-    stream_.start(Epoch(1), Sequence());
-    for (const auto& link : links_) stream_.start_link(*link);
-    stream_.handle_link_change();
+    links.update(record);
+    stream.start(Epoch(1), Sequence());
+    for (const auto& link : links) stream.start_link(*link);
+    stream.handle_link_change();
   }
 
   // Returns the commit point after `duration`.
   uint64_t append_records(int count, Duration duration = 50ms) {
     for (int index = 0; index < count; ++index) {
-      stream_.append_new({.block_count = 1, .kind = RecordKind::kZero}, {});
+      stream.append_new({.block_count = 1, .kind = RecordKind::kZero}, {});
     }
-    scheduler_.run_for(duration);
-    return stream_.get_commit_point().value();
+    scheduler.run_for(duration);
+    return stream.get_commit_point().value();
   }
 
-  sim::Scheduler scheduler_{1};
-  sim::NetworkFabric fabric_{scheduler_};
-  sim::KeyValueService etcd_{scheduler_};
-  sim::Process process_{scheduler_, "owner"};
-  sim::SimulatedNetwork network_{fabric_, process_, PeerRole::kHost};
-  sim::SimulatedKeyValueStore key_values_{etcd_, process_};
-  metadata::HostDirectory directory_{key_values_, [] {}};
-  rpc::HostChannels channels_{process_, network_,
-                              [](const std::string& host) { return host + ":1"; }};
-  HostContext host_{process_, key_values_, channels_, directory_, "owner", StoreId(1), 1};
-  std::deque<ScriptedMember> members_;
-  proto::VolumeRecord record_;
-  MemberLinks links_{host_};
-  FairShare share_{process_};
-  WriteStream stream_{process_, links_, share_, *this};
+  sim::Scheduler scheduler{1};
+  sim::NetworkFabric fabric{scheduler};
+  sim::KeyValueService etcd{scheduler};
+  sim::Process process{scheduler, "owner"};
+  sim::SimulatedNetwork network{fabric, process, PeerRole::kHost};
+  sim::SimulatedKeyValueStore key_values{etcd, process};
+  metadata::HostDirectory directory{key_values, [] {}};
+  rpc::HostChannels channels{process, network, [](const std::string& host) { return host + ":1"; }};
+  HostContext host{process, key_values, channels, directory, "owner", StoreId(1), 1};
+  std::deque<ScriptedMember> members;
+  proto::VolumeRecord record;
+  MemberLinks links{host};
+  FairShare share{process};
+  WriteStream stream{process, links, share, *this};
 
  private:
   void handle_commit(Instant /*issue_time*/) override {}
@@ -106,51 +105,51 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
 TEST_F(WriteStreamTest, CommitsOnThreeFullMembersWithoutTheSpare) {
   start_stream();
   EXPECT_EQ(append_records(3), 3);
-  EXPECT_THAT(members_[0].get_sequences(), ElementsAre(1, 2, 3));
-  EXPECT_THAT(members_[3].get_sequences(), IsEmpty());
+  EXPECT_THAT(members[0].get_sequences(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(members[3].get_sequences(), IsEmpty());
 }
 
 TEST_F(WriteStreamTest, UsesTheSpareOnlyWhileAMemberIsLate) {
   start_stream();
-  members_[1].set_stalled(true);
+  members[1].set_stalled(true);
   EXPECT_EQ(append_records(2, 10ms), 2);
-  members_[1].set_stalled(false);
+  members[1].set_stalled(false);
   EXPECT_EQ(append_records(1), 3);
   EXPECT_EQ(append_records(1), 4);
-  EXPECT_THAT(members_[3].get_sequences(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(members[3].get_sequences(), ElementsAre(1, 2, 3));
 }
 
 TEST_F(WriteStreamTest, DoesNotCommitOnTwoHosts) {
   start_stream();
-  members_[0].set_stalled(true);
-  members_[1].set_stalled(true);
+  members[0].set_stalled(true);
+  members[1].set_stalled(true);
   EXPECT_EQ(append_records(1, 1s), 0);
-  members_[0].set_stalled(false);
+  members[0].set_stalled(false);
   EXPECT_EQ(append_records(0), 1);
 }
 
 TEST_F(WriteStreamTest, CountsTwoMembersOfOneHostOnce) {
-  record_.mutable_members(1)->set_host("member0");
+  record.mutable_members(1)->set_host("member0");
   start_stream();
-  members_[3].set_stalled(true);
+  members[3].set_stalled(true);
   EXPECT_EQ(append_records(1, 1s), 0);
 }
 
 TEST_F(WriteStreamTest, DoesNotCountAMemberThatIsBeingRemoved) {
   start_stream();
-  links_.find_link(ReplicaId(1))->is_counted = false;
-  members_[3].set_stalled(true);
+  links.find_link(ReplicaId(1))->is_counted = false;
+  members[3].set_stalled(true);
   EXPECT_EQ(append_records(1, 1s), 0);
 }
 
 TEST_F(WriteStreamTest, LeavesOneGapToAMemberThatFallsTooFarBehind) {
   start_stream();
-  members_[1].set_stalled(true);
+  members[1].set_stalled(true);
   for (int batch = 0; batch < 30; ++batch) append_records(1000);
-  members_[1].set_stalled(false);
+  members[1].set_stalled(false);
   ASSERT_EQ(append_records(1), 30001);
   SequenceSet received;
-  for (const uint64_t sequence : members_[1].get_sequences()) {
+  for (const uint64_t sequence : members[1].get_sequences()) {
     received.add(Sequence(sequence), Sequence(sequence + 1));
   }
   EXPECT_EQ(received.intervals().size(), 2);
