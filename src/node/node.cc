@@ -44,6 +44,7 @@ struct Node::Services {
     report.set_store_failure(std::string(store.get_health().message()));
     report.set_capacity_bytes(store.get_usage().capacity_bytes);
     report.set_live_bytes(store.get_usage().live_bytes);
+    report.set_is_copy_blocked(!store.get_usage().has_space_for_copies());
     members.fill_report(report);
     attachments.fill_report(report);
     return report;

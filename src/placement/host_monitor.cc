@@ -18,7 +18,7 @@ constexpr Duration kRefreshTimeout = 1s;
 
 auto get_planning_state(const HostView& host) {
   return std::tuple(host.domain, host.store_id, host.boot_count, host.is_up, host.is_absent,
-                    host.is_draining, host.is_failed, host.has_space());
+                    host.is_draining, host.is_failed, host.has_space(), host.is_copy_blocked);
 }
 
 std::string get_host_name(const std::string& key) {
@@ -215,6 +215,7 @@ void HostMonitor::apply_poll_result(const std::string& name,
     view.is_failed = !host.report.store_failure().empty();
     view.capacity_bytes = host.report.capacity_bytes();
     view.live_bytes = host.report.live_bytes();
+    view.is_copy_blocked = host.report.is_copy_blocked();
   });
 }
 

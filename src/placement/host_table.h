@@ -24,7 +24,8 @@ struct HostView {
   bool is_up = false;      // It answered the last poll.
   bool is_absent = false;  // It has been down for the replacement delay.
   bool is_draining = false;
-  bool is_failed = false;  // Its device is out of service.
+  bool is_failed = false;        // Its device is out of service.
+  bool is_copy_blocked = false;  // Its incoming members are not filled, for lack of space.
   uint64_t capacity_bytes = 0;
   uint64_t live_bytes = 0;
   uint64_t provisioned_bytes = 0;  // Sum of the volume sizes of its full and incoming members.
@@ -33,7 +34,9 @@ struct HostView {
 
   bool is_healthy() const { return is_up && !is_failed; }
   bool is_in_service() const { return is_healthy() && !is_draining; }
-  bool has_space() const { return live_bytes * 100 < capacity_bytes * kAdmissionPercent; }
+  bool has_space() const {
+    return !is_copy_blocked && live_bytes * 100 < capacity_bytes * kAdmissionPercent;
+  }
   bool is_eligible() const { return is_in_service() && has_space(); }
   // True if `member`, which is listed on this host, was on a store that the host no longer has.
   bool has_lost(const proto::Member& member) const {

@@ -10,7 +10,8 @@ constexpr int kMaxExclusionDoublings = 10;
 }  // namespace
 
 MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
-                                            const proto::OwnedVolumeReport* report, Instant now) {
+                                            const proto::OwnedVolumeReport* report,
+                                            const HostTable& hosts, Instant now) {
   Result result;
   const auto has_passed = [&](Instant deadline) {
     if (deadline <= now) return true;
@@ -28,7 +29,9 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     const ReplicaId id(member.replica_id());
     Observation& observation = observations_[id] = previous[id];
     const auto* state = find_member_state(report, member);
-    if (state != nullptr && state->is_accepting_writes()) {
+    const bool is_blocked =
+        member.role() == proto::ROLE_INCOMING && hosts.get_host(member.host()).is_copy_blocked;
+    if (state != nullptr && state->is_accepting_writes() && !is_blocked) {
       observation = {.has_accepted_writes = true};
       continue;
     }

@@ -24,7 +24,7 @@ class MemberTracker {
 
   // `report` is null while the volume has no reachable owner, which restarts the members' delays.
   Result update(const proto::VolumeRecord& record, const proto::OwnedVolumeReport* report,
-                Instant now);
+                const HostTable& hosts, Instant now);
   // Excludes `host`, whose space did not suffice for the volume, as a target. Removing the member
   // makes the host eligible again, so the same copy would otherwise repeat forever. Each
   // exclusion lasts twice as long as the previous one.

@@ -16,10 +16,11 @@ class MemberTrackerTest : public ::testing::Test {
     proto::OwnedVolumeReport report;
     report.add_members()->set_replica_id(1);
     report.mutable_members(0)->set_is_accepting_writes(is_accepting_writes);
-    return tracker.update(record, &report, Instant(time));
+    return tracker.update(record, &report, hosts, Instant(time));
   }
 
   proto::VolumeRecord record;
+  HostTable hosts;
   MemberTracker tracker{10s};
 };
 
@@ -37,6 +38,15 @@ TEST_F(MemberTrackerTest, MemberIsUnwritableAfterAnUninterruptedDelay) {
   EXPECT_EQ(update(19s, false).next_change, Instant(20s));
   EXPECT_THAT(update(19s, false).history.unwritable_members, IsEmpty());
   EXPECT_THAT(update(20s, false).history.unwritable_members, ElementsAre(ReplicaId(1)));
+}
+
+TEST_F(MemberTrackerTest, IncomingMemberIsUnwritableOnceItsCopyWasBlockedForTheDelay) {
+  record.mutable_members(0)->set_host("A");
+  record.mutable_members(0)->set_role(proto::ROLE_INCOMING);
+  update(0s, true);
+  hosts.update_host("A", [](HostView& host) { host.is_copy_blocked = true; });
+  EXPECT_THAT(update(1s, true).history.unwritable_members, IsEmpty());
+  EXPECT_THAT(update(11s, true).history.unwritable_members, ElementsAre(ReplicaId(1)));
 }
 
 TEST_F(MemberTrackerTest, ExclusionsDouble) {

@@ -53,6 +53,11 @@ class Planner {
     if (is_stalled()) plan_stall_spares();
     if (!plan_.has_step()) plan_copy();
     if (!plan_.has_step()) plan_spare();
+    for (const MemberView& member : members_) {
+      if (member.role == proto::ROLE_INCOMING && member.host->is_copy_blocked) {
+        set_wait_reason(fmt::format("the copy to {} waits for space", member.host->name));
+      }
+    }
     if (!plan_.has_step()) plan_removal();
     return std::move(plan_);
   }

@@ -37,7 +37,7 @@ struct CopyRank {
 // The planner's inputs that depend on time.
 struct MemberHistory {
   std::set<ReplicaId> connecting_members;  // So new that the owner may not have reached them yet.
-  std::set<ReplicaId> unwritable_members;  // Have accepted no writes for the replacement delay.
+  std::set<ReplicaId> unwritable_members;  // Accepted no writes or fills for the replacement delay.
   std::set<std::string> overflowed_hosts;  // Recently ran out of space with this volume on them.
 };
 

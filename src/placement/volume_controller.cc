@@ -80,7 +80,7 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
 MemberHistory VolumeController::update_history(const proto::VolumeRecord& record,
                                                const proto::OwnedVolumeReport* report) {
   const Instant now = context_.loop.get_time();
-  MemberTracker::Result result = tracker_.update(record, report, now);
+  MemberTracker::Result result = tracker_.update(record, report, context_.hosts, now);
   history_timer_.cancel();
   if (result.next_change)
     history_timer_.start(*result.next_change - now, [this] { request_run_(); });

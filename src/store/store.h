@@ -138,6 +138,9 @@ struct StoreUsage {
   // Appends with data will soon be refused. Owners stop sequencing them, and fills stop.
   bool is_nearly_full = false;
   uint64_t available_bytes = 0;  // The live data that may be added before that.
+
+  // A new replica leaves a margin, so that it never stops the writes of the store's other volumes.
+  bool has_space_for_copies() const { return available_bytes > capacity_bytes / 32; }
 };
 
 // A store that is empty, or damaged below a position that it recorded as durable, opens empty with

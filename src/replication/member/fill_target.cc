@@ -76,10 +76,9 @@ void FillTarget::prioritize_chunk(ChunkIndex chunk) {
   hot_chunks_.push_front(chunk);
 }
 
-// A new replica leaves a margin, so that it never stops the writes of the store's other volumes.
 bool FillTarget::has_space() const {
   const StoreUsage usage = store_.get_usage();
-  return usage.available_bytes > (role_ == proto::ROLE_INCOMING ? usage.capacity_bytes / 32 : 0);
+  return role_ == proto::ROLE_INCOMING ? usage.has_space_for_copies() : usage.available_bytes > 0;
 }
 
 ChunkSet FillTarget::find_pending_chunks() const {
