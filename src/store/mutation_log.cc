@@ -60,8 +60,10 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
                                std::span<const uint32_t> checksums, Bytes data,
                                Replica::Completion done) {
   const ReplicaKey key = state.get_key();
-  const IoError error = !data.empty() && segments_.is_nearly_full() ? IoError::kNoSpace
-                                                                    : admit_record(checksums, data);
+  const bool is_space_low =
+      segments_.is_nearly_full() || segments_.is_free_space_below(SpaceLevel::kNoFills);
+  const IoError error =
+      !data.empty() && is_space_low ? IoError::kNoSpace : admit_record(checksums, data);
   if (error != IoError::kNone || data.empty()) {
     if (error == IoError::kNone) record_runs(state, runs, {}, {});
     device_.defer([this, key, error, done = std::move(done)]() mutable {

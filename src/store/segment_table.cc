@@ -9,7 +9,8 @@ namespace {
 
 // The superblock's segment, the log's current and next one, and the cleaner's destination.
 constexpr uint64_t kOverheadSegments = 4;
-constexpr Duration kMaxBackpressureDelay = 20ms;
+// Slows a volume with its whole window in flight to less than cleaning frees.
+constexpr Duration kMaxBackpressureDelay = 250ms;
 
 uint64_t compute_nearly_full_blocks(const Geometry& geometry) {
   const uint64_t usable_segments =
@@ -124,8 +125,8 @@ Duration SegmentTable::get_backpressure_delay() const {
   // Waiting frees nothing in a store that is full of live data.
   if (!is_free_space_below(kLevel) || live_blocks_ >= nearly_full_blocks_) return Duration::zero();
   const uint64_t range = get_level_segments(kLevel) - kDataReserveSegments;
-  const uint64_t deficit = std::min(range, get_level_segments(kLevel) - get_free_count());
-  return kMaxBackpressureDelay * deficit * deficit / (range * range);
+  const uint64_t deficit = std::min(range, get_level_segments(kLevel) + 1 - get_free_count());
+  return kMaxBackpressureDelay * deficit * deficit * deficit / (range * range * range);
 }
 
 uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {

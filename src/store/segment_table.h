@@ -12,6 +12,7 @@ namespace remora::store {
 // Amounts of free space at which behaviour changes, in checkpoint intervals above the reserve.
 // Cleaning a segment and the checkpoint that frees it must both fit between them and the reserve.
 enum class SpaceLevel : uint8_t {
+  kNoFills = 1,
   kContinuousCheckpoints = 2,
   kUrgentCleaning = 4,
   kBackgroundCleaning = 7,

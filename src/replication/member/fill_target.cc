@@ -175,21 +175,30 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   // A takeover that finds this replica's coverage must also find the release that it includes.
   replica_.merge_release(decode_release(response.release()));
   pass->source_coverage.intersect(*coverage);
-  pass->next_block = BlockIndex(response.end_block());
+  const BlockIndex end_block(response.end_block());
   pass->has_copied_data |= !data.empty();
   totals_.byte_count += data.size();
   if (runs->empty()) {
-    advance_pass(pass);
+    advance_pass(pass, end_block);
   } else {
     replica_.write_blocks(*runs, get_checksums(response), data,
-                          lifetime_.guard([this, pass](IoError error) {
-                            error == IoError::kNone ? advance_pass(pass) : finish_attempt(pass);
+                          lifetime_.guard([this, pass, end_block](IoError error) {
+                            handle_write(pass, end_block, error);
                           }));
   }
   return absl::OkStatus();
 }
 
-void FillTarget::advance_pass(PassIterator pass) {
+void FillTarget::handle_write(PassIterator pass, BlockIndex end_block, IoError error) {
+  if (error == IoError::kNone) return advance_pass(pass, end_block);
+  if (error != IoError::kNoSpace && error != IoError::kQueueFull) return finish_attempt(pass);
+  // Cleaning is behind. Starting the chunk again would only add to its work.
+  host_.loop.start_timer(host_.loop.get_time() + kRetryDelay,
+                         lifetime_.guard([this, pass] { acquire_slice(pass); }));
+}
+
+void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
+  pass->next_block = end_block;
   const ChunkIndex chunk = get_chunk(pass->next_block);
   if (pass->next_block != get_first_block(chunk)) {
     pass->end_chunk = chunk + 1;

@@ -54,7 +54,8 @@ class FillTarget {
   void acquire_slice(PassIterator pass);
   void request_slice(PassIterator pass);
   absl::Status store_slice(PassIterator pass, const proto::FillResponse& response, Bytes data);
-  void advance_pass(PassIterator pass);
+  void handle_write(PassIterator pass, BlockIndex end_block, IoError error);
+  void advance_pass(PassIterator pass, BlockIndex end_block);
   void finish_attempt(PassIterator pass);
 
   HostContext& host_;

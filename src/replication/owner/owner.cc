@@ -193,7 +193,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   const bool is_full = absl::IsResourceExhausted(status);
   if (link.state != MemberLink::State::kFailed && !(is_full && link.is_nearly_full)) {
     spdlog::warn("volume {}: member on {} failed: {}", record_.name(), link.member.host(),
-                 status.ToString());
+                 is_full ? "its store has no free space" : status.ToString());
     sync_timer_.start(kReconnectDelay, [this] { sync_members(); });
   }
   link.state = MemberLink::State::kFailed;
