@@ -65,18 +65,21 @@ void StoreBoot::check_watermark(const KeyValue& entry) {
       "boot {}, log position {})",
       stored.store_id, stored.boot_count, stored.log_position, recorded->store_id(),
       recorded->boot_count(), recorded->log_position());
-  erase_store(boot_count);
+  // A store that was replaced may be intact, so it is worth more than one that was rolled back.
+  erase_store(boot_count, stored.store_id == StoreId(recorded->store_id()) ? 1 : 2);
 }
 
-void StoreBoot::erase_store(uint64_t boot_count) {
+void StoreBoot::erase_store(uint64_t boot_count, int required_copy_count) {
   std::vector<ReplicaInfo> replicas;
   for (const Replica* replica : store_.get_replicas()) replicas.push_back(replica->get_info());
   check_replicas_are_redundant(
-      key_values_, host_name_, std::move(replicas),
-      lifetime_.guard([this, boot_count](const absl::Status& check) {
+      key_values_, host_name_, std::move(replicas), required_copy_count,
+      lifetime_.guard([=, this](const absl::Status& check) {
         if (absl::IsFailedPrecondition(check) || absl::IsDataLoss(check))
           return on_verified_(check);
-        if (!check.ok()) return timer_.start(kRetryDelay, [=, this] { erase_store(boot_count); });
+        if (!check.ok())
+          return timer_.start(kRetryDelay,
+                              [=, this] { erase_store(boot_count, required_copy_count); });
         spdlog::warn("the store starts empty, and its replicas will be replaced");
         store_.erase(lifetime_.guard([this, boot_count](const absl::Status& status) {
           status.ok() ? count_boot(boot_count) : on_verified_(status);

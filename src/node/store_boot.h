@@ -33,7 +33,7 @@ class StoreBoot {
   void read_watermark();
   void fence_watermark(KeyValue entry);
   void check_watermark(const KeyValue& entry);
-  void erase_store(uint64_t boot_count);
+  void erase_store(uint64_t boot_count, int required_copy_count);
   void count_boot(uint64_t boot_count);
   void raise_promise(ReplicaId id);
   void finish_verification();
