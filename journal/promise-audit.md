@@ -36,14 +36,16 @@ corrupt read, a read of a later write, a fenced owner's write acknowledged, and 
 - After one failed command, the harness waives promise 7 for that volume. Hence the five volumes that
   never move.
 
+The harness has had both additions since d745e8a.
+
 ## Method
 
 Seven virtual machines: five hosts with 2 cores, one for etcd and the placement service, and one for
 all clients. A byte relay on each host connected the clients to the guest sockets. So each history
 has one clock and survives every fault, and clients still reach an owner that is cut off from its peers.
 
-Stores had 512 MiB on ext4, the copy rate was 32 MiB/s, and the replacement delay 5 s. Besides the five
-fixed volumes, `tests/faults/hypervisor.py` moved four volumes every few seconds (three kinds of
+Stores had 512 MiB on ext4, thin until d15c541 and preallocated after it. The copy rate was 32 MiB/s
+and the replacement delay 5 s. Besides the five fixed volumes, `tests/faults/hypervisor.py` moved four volumes every few seconds (three kinds of
 switchover, two of abort, forced takeover, detach with attach), and hosts were drained at random.
 Each volume had 24 MiB. Except in the first two runs, `remora-bench` also offered 20,000 writes/s to
 a 96 MiB volume and verified all of it every 10 s. Through the relay it reached about half that rate.
@@ -59,6 +61,8 @@ writes from the page cache. "All" includes etcd.
 | 506a747 | Power loss of all 4, of one 3; partitions 13, 7 of them one-way; pauses 5 | 310, 15 | 693,326 (339,169) | 334,076 | | 0 |
 | a121827 | Power loss of all 6, of two 2; empty disks 7, up to two at once and during a power loss of all; old disks 3, one undetected and together with an empty one; three hosts stopped 2; partition 1 | 430, 19 | 709,563 (344,899) | 408,090 | 1,575,345 | 0 |
 | d15c541 | Two machines destroyed at once and replaced after 78 and 127 s; power loss of one 2, the first while those two were gone; partial partitions 2; a host with packet loss and a slow disk 1 | 420, 24 | 810,186 (394,965) | 544,849 | 2,417,630 | 0 |
+| 8a78fff | Power loss of all 27, of one 19, about 3.5 s apart, on disks limited to 3,000 IOPS. Only the fixed volumes ran, by a mistake in the driver. | 0, 19 | 446,865 (223,851) | 0 | 900,934 | 0 |
+| 8a78fff | Disks rolled back by 2 s: 8, 5 of them undetected. With each, two other hosts were down for 8 s, or one was down and one came back empty. SIGKILL of all 6 | 417, 19 | 593,224 (287,265) | 341,866 | 1,183,969 | 0 |
 
 Every run ended with promise 11 met, and no daemon exited by itself. No power loss made a store start
 empty. In the d15c541 run the fault schedule ran 87 s late and overlapped the final checks, so a power
