@@ -1,0 +1,83 @@
+# The simulator: design, findings and blind spots
+
+## Problem
+
+Handover, takeover, membership changes and fills interleave with crashes in more ways than tests
+on real processes reach, and such tests cannot replay a failure. Losing a copy is also silent: a
+read finds it only if the two other copies fail as well.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What runs | The production node, store, RPC and placement service, over simulated `io/` | A second model of the protocol. None of the bugs below is in the protocol's rules; all are in the code around them. |
+| Durability | A decorator around `Store` tracks what each replica reported as durable, and the invariant is checked at every step | Destroying two hosts at a random moment, which samples one instant per seed. Not built. |
+| Linearizability | An online zone test per sector, inside a few windows around chunk boundaries | A search after the run, which is exponential and reports far from the cause. Not built. |
+| Parallel seeds | Forked processes | Threads: a failed `REMORA_CHECK` would end the whole run. Not built. |
+| Rule removal | Text edits applied to a copy of the tree | Run-time switches. They were tried first and need one build instead of one per rule, but would have to stay in production code. |
+
+A seed averages 13,000 events and 10 simulated seconds. 120,000 seeds took 247 s on 12 cores of a
+busy machine: 25 ms per seed and core. The profile is flat; `memmove` and CRC32C lead with 9% and 7%.
+
+## What it found
+
+Seeds refer to the code at the time, and no longer reproduce.
+
+| Seed | Frequency | Bug |
+|---|---|---|
+| 8 | 11 of 60 | A read without a lease requested a sync round; the local member answered in the same event loop iteration, which retried the read, without end. The daemon hung. |
+| 5 | First 60 | A member was added while an internal detach ran, and the planner never attached the volume again. Lost members stayed listed. |
+| 20 | 12 of 1,000 | After a host's power loss, the first `volume verify` failed on a half-open connection. |
+| 106 | 2 of 1,000 | An undetected rollback brought back a replica whose tombstone was gone. The tombstone is now deleted together with the watermark. |
+| 832 | 1 of 1,000 | A member with a damaged tail counted as one that might still reply, so the seal waited forever. |
+| 2391 | 2 of 10,000 | A rollback erased a replica of a detached volume, and nothing noticed. |
+| 157801 | 1 of 120,000 | A repeated `volume detach` succeeded while the old guest could still commit writes. |
+| 160603 | 1 of 120,000 | A new store became a full member before its id was in the watermark. The next boot erased it: a lost copy. |
+| 10420 | 1 of 45,000 | A delayed watermark write of the previous boot was applied after the next boot's check, which brought back the leak of seed 106. |
+
+No seed lost an acknowledged write or returned stale data.
+
+It also showed three states that need an operator. The simulated operator resolves them, and the
+first is counted (235 times in 12,000 seeds):
+
+- With two members lost and a third restarted, a seal waits until a lost host returns empty.
+- A volume that was released to a host which is then lost needs `attach --force`.
+- With fewer than three hosts in service, writes wait although a draining host could take them.
+
+## Wrong guesses
+
+**That passing seeds meant something.** After 30,000 seeds passed, removing the read lease entirely
+still passed 4,000. An isolated owner's guest had filled its queue with stalled writes, and never
+read. Each step, as the first seed that fails without the lease:
+
+| Change | First failing seed |
+|---|---|
+| None | None in 4,000 |
+| A queue limit per request kind; faults prefer owners; the operator fails over after a fault | 607 |
+| Unrelated changes that reshuffle the seeds | 2,558 |
+| A third of the seeds focus on one of four classes of interleavings | 14 |
+
+**That blocking a link reorders messages.** It delays all of a link's streams alike, so no request
+ever arrived after one from a later connection. A promoted spare that accepts a late trim passed
+20,000 seeds. With stalls of single connections and focused seeds it failed at seed 3,631.
+
+**That the checkers were right.** Of 17 failures in the first run of 10,000 seeds, 13 were the
+simulator's. Guests used an attachment before any command could have returned its URI; partial
+blocks of zeros left data outside the checked windows; and the copy on a draining host is rightly
+kept while its guest is there.
+
+Focused seeds and the other changes raised the detected rule removals to 36 of 43; docs/testing.md
+lists them. A first version of one mutation was detected for the wrong reason: it let a timer resume
+an owner that had released. The violation's name exposed that, so the table records it.
+
+## The Spin model
+
+With a write and a lease in every epoch, the search passed 28 million states and 6 GB without
+finishing. Every assertion needs at most one write and one lease, so an execution now has one of
+each. With that, symmetric hosts and the history of closed epochs dropped, it has 4.0 million states.
+It needs three rules that the design did not state: a restarted claimant keeps `is_forced`, an abort
+does not take over without proof of the release, and an owner does not release before its own
+handover is recorded.
+
+The model differs from the code in one place. There, a source whose successor is silent starts a
+takeover; in the code, the successor asks the source, learns of the release and claims.
