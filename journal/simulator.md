@@ -55,7 +55,7 @@ read. Each step, as the first seed that fails without the lease:
 | None | None in 4,000 |
 | A queue limit per request kind; faults prefer owners; the operator fails over after a fault | 607 |
 | Unrelated changes that reshuffle the seeds | 2,558 |
-| A third of the seeds focus on one of four classes of interleavings | 14 |
+| A third of the seeds focus on one of four classes of interleavings | 14, and 177 after the next reshuffle |
 
 **That blocking a link reorders messages.** It delays all of a link's streams alike, so no request
 ever arrived after one from a later connection. A promoted spare that accepts a late trim passed
