@@ -92,7 +92,11 @@ void IoThread::poll_guests(Clock::time_point now) {
     timeout.tv_nsec = std::max<int64_t>((wake_time - Clock::now()).count(), 0);
     poll_requests_.push_back({.fd = wake_descriptor_, .events = POLLIN});
   }
-  if (ppoll(poll_requests_.data(), poll_requests_.size(), &timeout, nullptr) <= 0) return;
+  if (ppoll(poll_requests_.data(), poll_requests_.size(), &timeout, nullptr) <= 0) {
+    // The scheduler may have queued a daemon's thread behind this one, for a whole time slice.
+    if (is_polling_) std::this_thread::yield();
+    return;
+  }
   for (size_t index = 0; index < poll_requests_.size(); ++index) {
     const int events = poll_requests_[index].revents;
     if (events == 0) continue;
