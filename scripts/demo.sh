@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Builds remora, starts a temporary cluster, and drains a host while a database-like guest runs.
 #
-# Arguments are passed to `remora-bench drain`. The cluster needs about 20 GiB under
+# Arguments are passed to `remora-bench drain`. The cluster needs 20 GiB under
 # $REMORA_DEMO_DIRECTORY (default /var/tmp); set it to /dev/shm to measure without a disk.
 set -euo pipefail
 
-readonly host_count=6
+readonly host_count=5
+readonly host_capacity=4GiB
 repository=$(cd "$(dirname "$0")/.." && pwd)
 readonly remora=$repository/build/release/remora
 readonly parent_directory=${REMORA_DEMO_DIRECTORY:-/var/tmp}
@@ -30,5 +31,6 @@ trap remove_cluster EXIT
 # With a trap, bash waits for the foreground command, so the cluster outlives remora-bench.
 trap 'exit 130' HUP INT TERM
 
-"$remora" dev up --nodes "$host_count" >&2
+echo "Starting $host_count hosts, each with a preallocated store of $host_capacity." >&2
+"$remora" dev up --nodes "$host_count" --capacity "$host_capacity" --preallocate >&2
 "$remora-bench" drain "$@"

@@ -7,11 +7,11 @@
 namespace remora::bench {
 
 struct DrainOptions {
-  uint64_t size_bytes = 2 * kGiB;
+  uint64_t size_bytes = kGiB;
   WorkloadOptions workload;
   MigrationOptions migration;
   Seconds warm_up{3};
-  Seconds duration{10};
+  Seconds duration{6};
   int neighbour_count = 2;
   uint64_t neighbour_size_bytes = 128 * kMiB;
   double neighbour_rate = 500;
