@@ -21,7 +21,7 @@
 #define SUCCESSOR_YIELDS_TO_FORCE 12
 #define RESTART_KEEPS_FORCE 13
 #define ABORT_REFUSED_AFTER_WRITE 14
-#define ABORT_NEVER_TAKES_OVER 15
+#define ABORT_NEEDS_RELEASE 15       /* An abort takes over only if the source has released. */
 #define FENCED_OWNER_RECLAIMS 16
 
 #ifndef DISABLED_RULE
@@ -110,6 +110,9 @@ byte ended_attachments;      /* May never serve again. */
   (hosts[index].holds_lease && hosts[index].epoch < self.epoch)
 #define IS_OLDER_LEASE_HELD \
   (HOLDS_OLDER_LEASE(0) || HOLDS_OLDER_LEASE(1) || HOLDS_OLDER_LEASE(HOST_COUNT - 1))
+#define IS_RELEASED_TO_SELF                              \
+  (tails[record.opened_epoch].release == COMMITTED &&    \
+   tails[record.opened_epoch].recipient == self.attachment)
 #define IS_FENCED (RULE(SEAL_FENCES_WRITES) && promised_epoch > self.epoch)
 #define CAN_COMMAND (command_count < COMMAND_LIMIT && host <= used_host_count)
 #define CAN_SWAP (self.phase == SERVING && self.source_epoch == NONE && record.epoch == self.epoch)
@@ -260,7 +263,7 @@ end:
   :: d_step { CAN_COMMAND && self.phase == IDLE && record.attachment == NONE ->
        command_count++;
        create_attachment(host);
-       claim_epoch(attachment_count, false);
+       claim_epoch(attachment_count, true);
        self.is_waiting_for_leases = false }
   :: d_step { CAN_COMMAND && record.attachment != NONE && host_of[record.attachment] != host ->
        ended_attachments = BIT(attachment_count + 1) - 1;
@@ -273,7 +276,7 @@ end:
   :: d_step { self.phase == TRIGGERED &&
               (record.successor.attachment == self.attachment || !RULE(SUCCESSOR_MUST_BE_RECORDED)) &&
               (!record.is_forced || !RULE(SUCCESSOR_YIELDS_TO_FORCE)) &&
-              (!record.successor.is_abort || !RULE(ABORT_NEVER_TAKES_OVER)) ->
+              (!record.successor.is_abort || IS_RELEASED_TO_SELF || !RULE(ABORT_NEEDS_RELEASE)) ->
        claim_epoch(self.attachment, false) }
   :: atomic { self.phase == CLAIMED && record.epoch == self.epoch -> seal_members() }
   :: d_step { self.phase == SEALED && record.epoch == self.epoch -> finish_takeover() }
@@ -333,8 +336,6 @@ end:
        own_tail.release = NONE;
        clear_successor(record.successor);
        reset_host(host) }
-  /* A source whose successor does not update the record resolves the handover by a takeover. */
-  :: d_step { self.phase == RELEASING && own_tail.release == COMMITTED -> reset_host(host) }
 
   /* The successor. */
   :: d_step { self.phase == IDLE && record.successor.attachment != NONE &&
