@@ -124,6 +124,8 @@ void EpochCloser::advance() {
 }
 
 void EpochCloser::finish_handover(Instant deadline) {
+  // The writer then holds a takeover's record, which the successor must not use as its base.
+  if (writer_.is_superseded()) return;
   const MemberMask lagging = links_.select([&](const MemberLink& link) {
     return link.is_streaming() && !link.is_spare() &&
            link.session.acknowledged_sequence < release_->sequence;

@@ -1,5 +1,6 @@
 #include "replication/owner/record_writer.h"
 
+#include "base/check.h"
 #include "metadata/encoding.h"
 
 namespace remora {
@@ -16,6 +17,7 @@ void RecordWriter::start_change() {
   if (!status.ok() || proposed_.SerializeAsString() == volume_.record.SerializeAsString()) {
     return finish_change(status);
   }
+  REMORA_CHECK_LE(volume_.record.epoch(), proposed_.epoch());
   proposed_.set_swap_token(host_.loop.draw_random());
   send_swap();
 }
