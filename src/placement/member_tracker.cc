@@ -47,6 +47,8 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
 }
 
 void MemberTracker::exclude_host(const std::string& host, Instant now) {
+  // A removal that is repeated because it failed is not another overflow.
+  if (exclusion_deadlines_.contains(host)) return;
   exclusion_deadlines_[host] = now + replacement_delay_ * (1 << exclusion_count_);
   exclusion_count_ = std::min(exclusion_count_ + 1, kMaxExclusionDoublings);
 }

@@ -49,6 +49,11 @@ TEST_F(MemberTrackerTest, IncomingMemberIsUnwritableOnceItsCopyWasBlockedForTheD
   EXPECT_THAT(update(11s, true).history.unwritable_members, ElementsAre(ReplicaId(1)));
 }
 
+TEST_F(MemberTrackerTest, RepeatedRemovalDoesNotLengthenAnExclusion) {
+  for (int count = 0; count < 8; ++count) tracker.exclude_host("A", Instant(0s));
+  EXPECT_THAT(update(10s, true).history.overflowed_hosts, IsEmpty());
+}
+
 TEST_F(MemberTrackerTest, ExclusionsDouble) {
   tracker.exclude_host("A", Instant(0s));
   EXPECT_THAT(update(9s, true).history.overflowed_hosts, ElementsAre("A"));
