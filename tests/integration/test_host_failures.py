@@ -27,6 +27,11 @@ def replace_address(config_path, old_process, new_process):
 def test_host_killed_during_a_copy_is_replaced(cluster, victim_role):
     volume = Volume(cluster, "db", 32 * MIB)
     with run_load(volume.attach("host0"), "--write-rate 200") as load:
+        # The spare becomes the target. If it still held the prefill, there would be no copy.
+        spare_host = next(member["host"] for member in volume.get_status()["members"]
+                          if member["role"] == "spare")
+        cluster.run(f"host drain {spare_host} --wait")
+        cluster.run(f"host undrain {spare_host}")
         drained_host, other_host = volume.get_remote_hosts()
         cluster.run(f"host drain {drained_host}")
         target = volume.wait_for_partial_copy()["host"]
