@@ -43,6 +43,10 @@ void Guest::schedule_burst(Duration delay) {
   exporter_.process_.post(delay, lifetime_.guard([this] { start_burst(); }));
 }
 
+void Guest::schedule_request(RequestKind kind, SectorRange sectors) {
+  exporter_.process_.post(0s, lifetime_.guard([=, this] { start_request(kind, sectors); }));
+}
+
 void Guest::schedule_periodic_burst() {
   if (!exporter_.workload_.is_running) return;
   exporter_.process_.post(

@@ -36,8 +36,9 @@ class Guest final : public Export {
   std::string get_uri() const override;
   size_t get_connection_count() const override;
 
-  // These two start their requests in the host's process.
+  // These three start their requests in the host's process.
   void schedule_burst(Duration delay);
+  void schedule_request(RequestKind kind, SectorRange sectors);
   // Writes one sector and reads every window.
   void schedule_full_check();
   bool is_idle() const { return pending_requests_.empty() && !is_full_check_scheduled_; }

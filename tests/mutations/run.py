@@ -14,12 +14,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+VIOLATION_PATTERN = r"(.*?)(?:: \w+=.*)?$"  # Captures the message without its values.
 
 
 @dataclass
 class Mutation:
     name: str
     mutated_files: dict[str, str]  # The new text, by path relative to the repository.
+    scenario: str | None  # The SafetyRuleTest that runs instead of random seeds.
     is_detection_expected: bool
 
 
@@ -38,7 +40,12 @@ def apply_edits(name: str, edits: list[dict[str, str]]) -> dict[str, str]:
 def load_mutations() -> dict[str, Mutation]:
     tables = tomllib.loads(Path(__file__).with_name("rules.toml").read_text())
     return {
-        name: Mutation(name, apply_edits(name, table["edits"]), "missed_because" not in table)
+        name: Mutation(
+            name,
+            apply_edits(name, table["edits"]),
+            table.get("scenario"),
+            "redundant_because" not in table,
+        )
         for name, table in tables.items()
     }
 
@@ -54,16 +61,29 @@ def configure_copy(directory: Path) -> None:
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
 
 
+def build_target(directory: Path, target: str, job_count: int) -> None:
+    command = ["ninja", "--quiet", "-C", "build/release", f"-j{job_count}", target]
+    subprocess.run(command, cwd=directory, check=True, stdout=sys.stderr)
+
+
+def run_scenario(directory: Path, scenario: str, job_count: int) -> tuple[str, str] | None:
+    """Returns `scenario` and its first violation. A failed assertion alone is not a detection."""
+    build_target(directory, "sim_test", job_count)
+    command = ["build/release/sim_test", f"--gtest_filter=*SafetyRuleTest.{scenario}/*"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    match = re.search(f"^violation: {VIOLATION_PATTERN}", result.stdout, re.MULTILINE)
+    return (f"`{scenario}`", match[1]) if match else None
+
+
 def find_first_failure(directory: Path, seed_count: int, job_count: int) -> tuple[int, str] | None:
     """Builds the simulator in `directory`. Returns the lowest failing seed and its violation."""
-    build_command = ["ninja", "--quiet", "-C", "build/release", f"-j{job_count}", "remora-sim"]
-    subprocess.run(build_command, cwd=directory, check=True, stdout=sys.stderr)
+    build_target(directory, "remora-sim", job_count)
     options = [f"--seed-count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
     command = ["build/release/remora-sim", *options]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
     if result.returncode == 0:
         return None
-    failures = re.findall(r"^seed (\d+) failed: (.*?)(?:: \w+=.*)?$", result.stdout, re.MULTILINE)
+    failures = re.findall(rf"^seed (\d+) failed: {VIOLATION_PATTERN}", result.stdout, re.MULTILINE)
     return min((int(seed), str(violation)) for seed, violation in failures)
 
 
@@ -72,11 +92,15 @@ def run_mutation(mutation: Mutation, directory: Path, seed_count: int, job_count
     originals = {path: (directory / path).read_text() for path in mutation.mutated_files}
     for path, text in mutation.mutated_files.items():
         (directory / path).write_text(text)
-    failure = find_first_failure(directory, seed_count, job_count)
+    failure = (
+        run_scenario(directory, mutation.scenario, job_count)
+        if mutation.scenario
+        else find_first_failure(directory, seed_count, job_count)
+    )
     for path, text in originals.items():
         (directory / path).write_text(text)
-    seed, violation = failure or (f"none in {seed_count}", "")
-    print(f"| `{mutation.name}` | {seed} | {violation} |", flush=True)
+    detector, violation = failure or ("none", "")
+    print(f"| `{mutation.name}` | {detector} | {violation} |", flush=True)
     return failure is not None
 
 
@@ -101,7 +125,7 @@ def main() -> None:
         if mutations[name].is_detection_expected and not is_detected:
             undetected_rules.append(name)
     if undetected_rules:
-        sys.exit(f"expected a failing seed without: {', '.join(undetected_rules)}")
+        sys.exit(f"expected a violation without: {', '.join(undetected_rules)}")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,232 @@
+// Schedules that random seeds do not reach. Each ends in a violation if the rule that names it in
+// tests/mutations/rules.toml is removed.
+#include "sim/convergence.h"
+#include "sim/scenario_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+constexpr SectorRange kFirstBlock{0, kSectorsPerBlock};
+
+class SafetyRuleTest : public ScenarioFixture {
+ protected:
+  using Hosts = std::initializer_list<Host*>;
+
+  // Leaves an idle volume with three full members, one of them the owner's, and one spare.
+  // Latencies are short and no message is lost, so that the script alone orders the events.
+  void start_idle_cluster(size_t host_count) {
+    ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [](Parameters& parameters) {
+      parameters.placement_count = 1;
+      parameters.network = {};
+      parameters.key_values = {};
+      parameters.disk = {};
+      parameters.max_iteration_duration = 0us;
+      parameters.node.copy_rates = {256 * kMiB, 256 * kMiB};
+      parameters.workload.max_sector_count = kSectorsPerBlock;
+    }));
+    cluster->parameters.workload.is_running = false;
+    ASSERT_TRUE(simulation->poll_until_resolved([&] { return describe_divergence(*cluster); }));
+    owner = &get_owner();
+    first_peer = list_hosts(proto::ROLE_FULL).at(0);
+    second_peer = list_hosts(proto::ROLE_FULL).at(1);
+    spare = list_hosts(proto::ROLE_SPARE).at(0);
+    ASSERT_TRUE(write_block(*owner));
+    ASSERT_TRUE(simulation->run_for(1s));
+  }
+
+  NetworkFabric& get_fabric() { return cluster->environment.fabric; }
+  void partition_hosts(Hosts first_side, Hosts second_side) {
+    for (const Host* first : first_side) {
+      for (const Host* second : second_side) {
+        get_fabric().block_link(first->get_name(), second->get_name());
+        get_fabric().block_link(second->get_name(), first->get_name());
+      }
+    }
+  }
+  void reconnect_hosts(const Host& first, const Host& second) {
+    get_fabric().unblock_link(first.get_name(), second.get_name());
+    get_fabric().unblock_link(second.get_name(), first.get_name());
+  }
+
+  // Returns whether `command` succeeded within 5 s.
+  bool run_command(Command command, const Host& host) {
+    Operator& client = simulation->get_operator();
+    client.send_command(command, *volume, host.get_name());
+    return cluster->run_until([&] { return client.get_pending_count() == 0; }, 5s) &&
+           client.get_last_status().ok();
+  }
+  // Returns whether a request of the guest on `host` succeeded within `timeout`.
+  bool run_request(const Host& host, RequestKind kind, Duration timeout) {
+    if (host.get_guests().empty()) return false;
+    const uint64_t& count =
+        cluster->environment.counters[kind == RequestKind::kRead ? "guest: read" : "guest: write"];
+    host.get_guests().begin()->second->schedule_request(kind, kFirstBlock);
+    return cluster->run_until([&, initial_count = count] { return count > initial_count; },
+                              timeout);
+  }
+  bool write_block(const Host& host) { return run_request(host, RequestKind::kWrite, 1s); }
+
+  // Disconnects `host` from etcd, so that its watermark does not expose a rollback to the result.
+  static StorageSnapshot prepare_rollback(Host& host) {
+    host.get_key_values().set_reachable(false);
+    return host.take_snapshot();
+  }
+  static void restart_from_snapshot(Host& host, StorageSnapshot snapshot) {
+    host.get_process().crash();
+    host.mark_storage_damaged();
+    host.restore_snapshot(std::move(snapshot));
+    host.get_key_values().set_reachable(true);
+    host.start_daemon();
+  }
+
+  // Makes `target` miss a write. The caller has blocked its links to the other peers, so the fill
+  // that the owner then orders stays pending.
+  void start_blocked_fill(Host& target) {
+    partition_hosts({owner}, {&target});
+    ASSERT_TRUE(write_block(*owner));
+    get_fabric().reset_streams(owner->get_name(), target.get_name());
+    reconnect_hosts(*owner, target);
+    ASSERT_TRUE(simulation->run_for(600ms));
+  }
+
+  void check_recovery_after_healing() {
+    get_fabric().heal_partitions();
+    for (const auto& host : cluster->hosts) {
+      host->get_key_values().set_reachable(true);
+      host->start_daemon();
+    }
+    EXPECT_TRUE(simulation->check_recovery());
+  }
+
+  // The hosts' roles after start_idle_cluster().
+  Host* owner = nullptr;
+  Host* first_peer = nullptr;
+  Host* second_peer = nullptr;
+  Host* spare = nullptr;
+};
+
+TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  Host& host = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  SimulatedKeyValueStore& client = host.get_key_values();
+  host.get_process().crash();
+  host.restore_snapshot({});
+
+  // A boot reads and fences the old watermark. Its third request writes the new one, and is lost.
+  const uint64_t initial_count = client.get_request_count();
+  host.start_daemon();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return client.get_request_count() == initial_count + 2; }, 1s));
+  client.get_options() = {.timeout = 1h, .lost_request_probability = 1};
+  ASSERT_TRUE(
+      cluster->run_until([&] { return client.get_request_count() == initial_count + 3; }, 1s));
+  client.get_options() = {};
+  ASSERT_TRUE(simulation->run_for(5ms));
+
+  // The placement service has not yet noticed the restart, so it asks for a local copy.
+  EXPECT_FALSE(run_command(Command::kMigrate, host));
+  ASSERT_TRUE(simulation->run_for(30s));
+  host.get_process().crash();
+  check_recovery_after_healing();
+}
+
+TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  StorageSnapshot snapshot = prepare_rollback(*spare);
+  owner->get_key_values().set_reachable(false);
+  partition_hosts({owner, first_peer}, {second_peer, spare});
+  ASSERT_TRUE(run_command(Command::kForcedAttach, *second_peer));
+
+  // The spare forgets the seal. With it, the old owner reaches three members that were not sealed.
+  partition_hosts({second_peer}, {spare});
+  restart_from_snapshot(*spare, std::move(snapshot));
+  reconnect_hosts(*owner, *spare);
+  EXPECT_FALSE(run_request(*owner, RequestKind::kWrite, 10s));
+  check_recovery_after_healing();
+}
+
+TEST_P(SafetyRuleTest, TakeoverFindsAReleaseThatAMemberReceivedByFill) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Host& destination = *first_peer;
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
+
+  // The release misses the spare, and the destination cannot record the handover.
+  StorageSnapshot snapshot = prepare_rollback(*second_peer);
+  destination.get_key_values().set_reachable(false);
+  partition_hosts({owner}, {spare});
+  ASSERT_TRUE(run_command(Command::kMigrate, destination));
+  ASSERT_TRUE(simulation->run_for(100ms));
+  restart_from_snapshot(*second_peer, std::move(snapshot));
+  ASSERT_TRUE(simulation->run_for(2s));  // A fill completes the member, which is then confirmed.
+
+  // Only the release leads the takeover to this write, which is in a tail of the reserved epoch.
+  ASSERT_TRUE(write_block(destination));
+  owner->get_process().crash();
+  destination.get_process().crash();
+  simulation->get_operator().send_command(Command::kForcedAttach, *volume, second_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(5s));
+  check_recovery_after_healing();
+}
+
+TEST_P(SafetyRuleTest, TakeoverKeepsAWriteThatSurvivesOnlyInAFill) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Host& target = *first_peer;
+  partition_hosts({&target}, {second_peer, spare});
+  ASSERT_NO_FATAL_FAILURE(start_blocked_fill(target));
+
+  // The fill copies a write that is above the last commit point that its target received.
+  StorageSnapshot snapshot = prepare_rollback(*spare);
+  partition_hosts({owner}, {&target});
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(300ms));
+  reconnect_hosts(target, *second_peer);
+  ASSERT_TRUE(simulation->run_for(5s));
+
+  // All three members that acknowledged the write lose it.
+  get_fabric().reset_streams(owner->get_name(), target.get_name());
+  restart_from_snapshot(*owner, {});
+  restart_from_snapshot(*second_peer, {});
+  restart_from_snapshot(*spare, std::move(snapshot));
+  get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_TRUE(write_block(*owner));
+  check_recovery_after_healing();
+}
+
+TEST_P(SafetyRuleTest, OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  // With a fifth member, a takeover commits on three and leaves two unsealed.
+  Host& claimant = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Host& target = *first_peer;
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, claimant));
+  partition_hosts({&target}, {second_peer, spare, &claimant});
+  ASSERT_NO_FATAL_FAILURE(start_blocked_fill(target));
+
+  // A write reaches a third member, whose reply is blocked. The takeover adopts the write.
+  owner->get_key_values().set_reachable(false);
+  partition_hosts({owner}, {spare, &claimant});
+  get_fabric().block_link(second_peer->get_name(), owner->get_name());
+  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 5ms));
+  const uint64_t old_epoch = volume->record.epoch();
+  simulation->get_operator().send_command(Command::kForcedAttach, *volume, spare->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.opened_epoch() > old_epoch; }, 300ms));
+  ASSERT_TRUE(simulation->run_for(5ms));
+  reconnect_hosts(target, *second_peer);
+  reconnect_hosts(target, claimant);
+  ASSERT_TRUE(simulation->run_for(20ms));
+
+  // Within the old lease, a read times out locally and goes to the fill's target, which has the
+  // write. The next read is local, and returns the previous content.
+  Latency& disk_latency = owner->get_disk().get_options().latency;
+  const Latency normal_latency = std::exchange(disk_latency, {1s, 1s});
+  ASSERT_FALSE(run_request(*owner, RequestKind::kRead, 10ms));
+  disk_latency = normal_latency;
+  ASSERT_TRUE(simulation->run_for(270ms));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 10ms));
+  check_recovery_after_healing();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, SafetyRuleTest, ::testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace remora::sim

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "sim/simulation.h"
+
+namespace remora::sim {
+
+// The base of scripted simulations. The parameter is the seed, and any violation fails the test.
+class ScenarioFixture : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  // Starts `host_count` hosts in distinct domains, and one attached volume that has been written.
+  void start_cluster(
+      size_t host_count, Simulation::ParameterEditor edit_parameters = [](Parameters&) {}) {
+    simulation.emplace(GetParam(), spdlog::level::off, [&](Parameters& parameters) {
+      parameters.host_count = parameters.domain_count = host_count;
+      parameters.volume_count = 1;
+      parameters.host_replacement_delay = 1h;
+      parameters.workload.mean_burst_interval = 100ms;
+      parameters.workload.kinds = {RequestKind::kRead, RequestKind::kWrite};
+      edit_parameters(parameters);
+    });
+    ASSERT_TRUE(simulation->start_cluster());
+    cluster = &simulation->get_cluster();
+    volume = cluster->monitor.list_live_volumes().front();
+    simulation->attach_volumes();
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_GT(get_write_count(), 0);
+  }
+  void TearDown() override {
+    const std::string violation = simulation->get_result().violation;
+    EXPECT_TRUE(violation.empty()) << "violation: " << violation;
+  }
+
+  uint64_t get_write_count() { return cluster->environment.counters["guest: write"]; }
+  Host& get_owner() { return cluster->get_host(volume->record.attachment().host()); }
+  proto::Role get_role(const Host& host) const {
+    const auto& members = volume->record.members();
+    const auto member = std::ranges::find(members, host.get_name(), &proto::Member::host);
+    return member == members.end() ? proto::ROLE_UNSPECIFIED : member->role();
+  }
+  // Omits the owner.
+  std::vector<Host*> list_hosts(proto::Role role) {
+    std::vector<Host*> hosts;
+    for (const auto& host : cluster->hosts) {
+      if (get_role(*host) == role && host.get() != &get_owner()) hosts.push_back(host.get());
+    }
+    return hosts;
+  }
+  // Returns the destination, which has no copy.
+  Host& start_migration() {
+    Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+    simulation->get_operator().send_command(Command::kMigrate, *volume, destination.get_name());
+    return destination;
+  }
+  void restart_cluster() {
+    for (const auto& host : cluster->hosts) host->get_process().crash(CrashKind::kPowerLoss);
+    for (const auto& placement : cluster->placements) placement->get_process().crash();
+    for (const auto& host : cluster->hosts) host->start_daemon();
+    for (const auto& placement : cluster->placements) placement->start_service();
+  }
+
+  std::optional<Simulation> simulation;
+  Cluster* cluster = nullptr;
+  MonitoredVolume* volume = nullptr;
+};
+
+}  // namespace remora::sim
