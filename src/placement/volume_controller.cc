@@ -144,6 +144,7 @@ void VolumeController::change_members(const VersionedVolume& volume, const Plan&
 
 void VolumeController::allow_internal_attachment() {
   has_attempted_repair_ = false;
+  internal_attachment_count_ = 0;
   reattach_timer_.cancel();
 }
 
