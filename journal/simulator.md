@@ -67,13 +67,13 @@ blocks of zeros left data outside the checked windows; and the copy on a drainin
 kept while its guest is there.
 
 Focused seeds and the other changes raised the detected rule removals to 36 of 43, and scripted
-schedules to 41; docs/testing.md lists them. A first version of one mutation was detected for the
+schedules to 42 of 44; docs/testing.md lists them. A first version of one mutation was detected for the
 wrong reason: it let a timer resume an owner that had released. The violation's name exposed that,
 so the table records it.
 
 ## Scripted schedules
 
-Each of the five passes with the rule and ends in a violation without it, on all eight of its seeds.
+Each of the six passes with the rule and ends in a violation without it, on all eight of its seeds.
 A failed assertion of the script does not count as a detection, because it may only show that the
 schedule has changed. They show why random seeds miss these rules:
 
@@ -83,6 +83,7 @@ schedule has changed. They show why random seeds miss these rules:
   a partition or crashes that leave one particular set of members.
 - `start_at_coverage` needs three destructive faults, and a seed has at most two. No schedule with
   fewer was found: a seal then includes a member that has the sequence in its tail or commit point.
+- `hand_over_own_record` needs two replies in one event loop iteration, which a pause provides.
 - `watermark_before_service` needs the migration to precede the placement service's next poll. The
   first script waited 1 s and detected nothing: by then the host was down in the service's view,
   because its store differed from its record, and the migration added no replica.

@@ -226,6 +226,39 @@ TEST_P(SafetyRuleTest, OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, SourceDoesNotSendATakeoversRecordToItsSuccessor) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  Operator& client = simulation->get_operator();
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  ASSERT_TRUE(simulation->run_for(100ms));  // No earlier etcd request or watch update is pending.
+
+  // The drain makes the source start a swap, which a forced claim overtakes.
+  SimulatedKeyValueStore& key_values = owner->get_key_values();
+  key_values.get_options() = {.latency = {100ms, 100ms}, .watch_lag = {1s, 1s}};
+  const uint64_t initial_count = key_values.get_request_count();
+  client.set_draining(second_peer->get_name(), true);
+  ASSERT_TRUE(
+      cluster->run_until([&] { return key_values.get_request_count() > initial_count; }, 5s));
+  partition_hosts({spare}, {owner, first_peer, second_peer});
+  client.send_command(Command::kForcedAttach, *volume, spare->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 50ms));
+
+  // The source receives the swap's result, and then the release's third acknowledgement, in one
+  // event loop iteration.
+  second_peer->get_process().pause();
+  client.send_command(Command::kMigrate, *volume, first_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(20ms));
+  owner->get_process().pause();
+  ASSERT_TRUE(simulation->run_for(200ms));
+  second_peer->get_process().resume();
+  ASSERT_TRUE(simulation->run_for(20ms));
+  key_values.get_options() = {};
+  owner->get_process().resume();
+  ASSERT_TRUE(simulation->run_for(1s));
+  check_recovery_after_healing();
+  EXPECT_EQ(&get_owner(), spare);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, SafetyRuleTest, ::testing::Range<uint64_t>(1, 9));
 
 }  // namespace
