@@ -8,6 +8,7 @@
 //   watermarks/HOST                      StoreWatermark  that host
 //   names/NAME                           VolumeName      placement
 //   policies/HOST                        HostPolicy      placement
+//   last-deletion                        (empty)         placement
 //   leader                               Leader          placement
 //
 // Ids are 16 hexadecimal digits. Names satisfy metadata/names.h, so they contain no '/'.
@@ -26,6 +27,8 @@ inline constexpr const char* kVolumePrefix = "/remora/v1/volumes/";
 inline constexpr const char* kOrderPrefix = "/remora/v1/orders/";
 inline constexpr const char* kHostPrefix = "/remora/v1/hosts/";
 inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
+// Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
+inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
 inline constexpr const char* kLeaderKey = "/remora/v1/leader";
 
 std::string get_volume_key(VolumeId volume);

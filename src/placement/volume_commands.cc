@@ -1,5 +1,6 @@
 #include "placement/volume_commands.h"
 
+#include "metadata/keys.h"
 #include "metadata/names.h"
 #include "placement/attachment_commands.h"
 #include "placement/continuation.h"
@@ -62,8 +63,8 @@ void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
   });
 }
 
-// Each attempt has new ids. A delayed attempt that etcd applies after the volume was deleted then
-// cannot bring back replica ids that have tombstones.
+// An attempt that timed out may still be applied. It must not bring back a deleted volume, so each
+// requires that no volume has been deleted since it was sent.
 void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
                                      const std::vector<Addition>& members,
                                      std::set<VolumeId> attempted_ids, StatusReply done) {
@@ -81,6 +82,11 @@ void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
                                                  record.name(), result.status().ToString())));
     }
     if (result->is_applied) return reply_to_creation({record, result->revision}, std::move(done));
+    if (result->current.at(1).revision == 0) {
+      last_deletion_revision_ = result->current.at(2).revision;
+      attempted_ids.erase(VolumeId(record.id()));
+      return commit_creation(request, members, attempted_ids, std::move(done));
+    }
     const auto name = metadata::decode_value<proto::VolumeName>(result->current.at(1));
     if (!name.ok() || !attempted_ids.contains(VolumeId(name->volume_id()))) {
       return done(
@@ -90,8 +96,9 @@ void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
         VolumeId(name->volume_id()),
         on_success(std::move(done), std::bind_front(&VolumeCommands::reply_to_creation, this)));
   };
-  context_.store.commit(metadata::make_volume_transaction({}, &record),
-                        lifetime_.guard(std::move(handle_result)));
+  Transaction transaction = metadata::make_volume_transaction({}, &record);
+  transaction.conditions.push_back({metadata::kLastDeletionKey, last_deletion_revision_});
+  context_.store.commit(std::move(transaction), lifetime_.guard(std::move(handle_result)));
 }
 
 void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusReply done) {
@@ -132,7 +139,9 @@ void VolumeCommands::attempt_deletion(VolumeId volume, int attempt_count, EmptyC
           absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
                                          record.name(), attempt_count)));
     }
-    context_.store.commit(metadata::make_volume_transaction(*current, nullptr),
+    Transaction transaction = metadata::make_volume_transaction(*current, nullptr);
+    transaction.puts.push_back({.key = metadata::kLastDeletionKey});
+    context_.store.commit(std::move(transaction),
                           lifetime_.guard([this, volume, attempt_count,
                                            done = std::move(done)](const auto& result) mutable {
                             if (result.ok() && result->is_applied) return done(proto::Empty());

@@ -38,6 +38,7 @@ class VolumeCommands {
 
   Context context_;
   Reconciler& reconciler_;
+  Revision last_deletion_revision_ = 0;  // May be outdated; a creation then learns it and retries.
   Lifetime lifetime_;
 };
 
