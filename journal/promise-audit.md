@@ -2,7 +2,8 @@
 
 A model that wrote none of the product or its tests listed what remora promises, read the code
 against that list, and checked recorded histories on separate machines. The result for operators is
-[docs/guarantees.md](../docs/guarantees.md).
+[docs/guarantees.md](../docs/guarantees.md). The last commit checked is 77bd4ba: 1.37 million
+successful requests, of 4.81 million in all runs, and no violation.
 
 ## The promises
 
@@ -47,8 +48,11 @@ has one clock and survives every fault, and clients still reach an owner that is
 Stores had 512 MiB on ext4, thin until d15c541 and preallocated after it. The copy rate was 32 MiB/s
 and the replacement delay 5 s. Besides the five fixed volumes, `tests/faults/hypervisor.py` moved four volumes every few seconds (three kinds of
 switchover, two of abort, forced takeover, detach with attach), and hosts were drained at random.
-Each volume had 24 MiB. Except in the first two runs, `remora-bench` also offered 20,000 writes/s to
+Each volume had 24 MiB. Where the table counts its writes, `remora-bench` also offered 20,000 writes/s to
 a 96 MiB volume and verified all of it every 10 s. Through the relay it reached about half that rate.
+
+On 77bd4ba six volumes moved. Three of them only raced `attach --force` against the `migrate` of a
+prepared migration, 524 times, because 676f2c2 had fixed such a race.
 
 A power loss killed a machine's processes without closing their connections, and dropped unsynced
 writes from the page cache. "All" includes etcd.
@@ -63,17 +67,25 @@ writes from the page cache. "All" includes etcd.
 | d15c541 | Two machines destroyed at once and replaced after 78 and 127 s; power loss of one 2, the first while those two were gone; partial partitions 2; a host with packet loss and a slow disk 1 | 420, 24 | 810,186 (394,965) | 544,849 | 2,417,630 | 0 |
 | 8a78fff | Power loss of all 27, of one 19, about 3.5 s apart, on disks limited to 3,000 IOPS. Only the fixed volumes ran, by a mistake in the driver. | 0, 19 | 446,865 (223,851) | 0 | 900,934 | 0 |
 | 8a78fff | Disks rolled back by 2 s: 8, 5 of them undetected. With each, two other hosts were down for 8 s, or one was down and one came back empty. SIGKILL of all 6 | 417, 19 | 593,224 (287,265) | 341,866 | 1,183,969 | 0 |
+| **77bd4ba** | Power loss of all 6, of two 1, of one 1; empty disks 5; old disks 3, all detected; partitions 4, 2 of them one-way; pauses 2; two hosts stopped 1, three 1 | 846, 27 | 871,751 (407,258) | 651,761 | 1,594,625 | 0 |
+| **77bd4ba** | None | 71, 2 | 112,627 (53,544) | 63,609 | | 0 |
+| **77bd4ba** | Undetected rollbacks 3, each with two other hosts down; SIGKILL of all 2; then two machines destroyed at once and not replaced | 376, 11 | 383,191 (176,572) | 270,778 | 836,264 | 0 |
 
 Every run ended with promise 11 met, and no daemon exited by itself. No power loss made a store start
 empty. In the d15c541 run the fault schedule ran 87 s late and overlapped the final checks, so a power
 loss interrupted one `volume verify`. It passed when repeated; that volume had one final read, not two.
 
-- **Promise 2.** During the two 7 s stops of three hosts no write was acknowledged. The 40 that waited
-  then succeeded.
-- **Promise 5**, on a121827. From the source's last reply to the destination's first, including the
-  relay: median 12.5 ms, maximum 26.2 ms. The write before it took a median of 7.3 ms. The volume had no
-  other load.
-- **Promise 6.** All 2,003 samples were 3 or 4.
+Commands are attempts: under faults, up to a quarter failed or timed out.
+
+| Promise | Earlier commits | 77bd4ba |
+|---|---|---|
+| 2: writes acknowledged while three hosts were stopped; writes that waited and then succeeded | 0; 40 | 0; 29 |
+| 5: pause of 100 first-write switchovers, median and maximum | 12.5 ms, 26.2 ms | 13.4 ms, 22.0 ms |
+| The write before each of them, median | 7.3 ms | 8.2 ms |
+| 6: samples of `min_durable_copies` below 3 | 0 of 2,003 | 0 of 1,375 |
+
+The pause runs from the source's last reply to the destination's first. It includes the relay and a
+tunnelled network, on noisy virtual machines. The volume had no other load.
 
 ## Sync before acknowledgement
 
@@ -86,6 +98,7 @@ stopped, and marked each request and reply in the trace. A log counted if, betwe
 |---|---|
 | 506a747 | 1,000 |
 | The same without `RWF_DSYNC`, as a control | 0 |
+| 77bd4ba | 1,000 |
 
 A wrong guess: the first version expected `iomap_dio_complete` before the sync, and counted 2 of
 1,000. The kernel emits that event after the sync of an `RWF_DSYNC` write.
@@ -93,14 +106,17 @@ A wrong guess: the first version expected `iomap_dio_complete` before the sync, 
 ## Findings
 
 The review covered replication, the node, the placement service's commands, NBD sessions, and the
-store's log and checkpoints. It found no hole in takeover, leases, removal, trim, fill or handover.
-It found two defects that no history could, because no fault test brought back a disk after its
+store's log and checkpoints. It found two defects that no history could, because no fault test brought back a disk after its
 host had come back empty. Both were reproduced on 506a747.
 
 | Finding | Resolution |
 |---|---|
-| **Intact disks were erased.** A host that started once without its data mount registered a new store id. With the mount restored, the real store was behind the watermark and was emptied. On three hosts, as after a site's power loss, that destroyed every copy. | cf4452d refuses to erase what may be a last copy. On d15c541, with 3 and 5 hosts, the daemons refused, and the remedy in their error brought the data back. |
+| **Intact disks were erased.** A host that started once without its data mount registered a new store id. With the mount restored, the real store was behind the watermark and was emptied. On three hosts, as after a site's power loss, that destroyed every copy. | cf4452d refuses to erase what may be a last copy. On d15c541, with 3 and 5 hosts, the daemons refused, and the remedy in their error brought the data back; again on 77bd4ba with 3. dff4f82 extends the refusal to two missing mounts beside one dead host, which was only reviewed. |
 | **`volume show` reported 3 durable copies and 100% locality** in that state. It took the commit point from the members that answered, which were new and empty. | On d15c541 it reports 0, 0% and a wait reason. |
+
+The review and the histories both missed a bug that the simulator found: a source could hand a forced
+claim's record to its successor, which undid the `--force` (fixed in 676f2c2). The racing volumes were
+added afterwards and never ran on a commit with the bug, so they are not known to detect it.
 
 ## Not covered
 
