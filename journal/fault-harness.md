@@ -44,3 +44,9 @@ failed reads and syncs are left to the simulator.
 | A revoked destination that was cut off from etcd kept reading through the owner | 2 of 37 rounds. |
 | A repair that did not fit filled every host, and sent 856 MB for a 72 MiB volume | An integration test. |
 | After the first fix for that, the blocked copy was never replaced and gave no reason | The same test. |
+
+## Long runs
+
+One hour on f52f26e: 110 rounds, 1,760,763 successful requests and no violation, under 317 kills, 57
+kills of many processes, 121 pauses, 302 partitions, 77 wipes, 55 rollbacks, 67 disk errors and 147
+drains. That commit predates the rule for two owners.

@@ -35,7 +35,25 @@ Seeds refer to the code at the time, and no longer reproduce.
 | 160603 | 1 of 120,000 | A new store became a full member before its id was in the watermark. The next boot erased it: a lost copy. |
 | 10420 | 1 of 45,000 | A delayed watermark write of the previous boot was applied after the next boot's check, which brought back the leak of seed 106. |
 
-No seed lost an acknowledged write or returned stale data.
+None of these lost an acknowledged write or returned stale data. Runs of a million seeds, each about
+four minutes on 128 cores, then found more:
+
+| Run | Seed | Bug |
+|---|---|---|
+| 1 | 1537956, 1559342 | A source lost a swap to a forced claim while its release was committing, and sent the claimed record to its successor. The successor lowered the epoch, which undid the `--force`, or closed the wrong epoch, so that members dropped the committed release. Reading the code had not shown it. |
+| 1 | 1586651 | Each refused removal of a full member doubled its host's exclusion, so a guest had no local copy for 256 replacement delays. |
+| 1 | 1262965 | Not fixed; see below. |
+| 2 | 2402951 | Internal attachments that new events justified still lengthened the repair backoff. |
+| 3 | 635292 | A creation that had timed out was applied after the volume's deletion, and left an empty volume. |
+| 4 | | Seeds 1 to 1,000,000 pass on dbb1f94. |
+
+Seed 1262965 lost an acknowledged write. One host was rolled back undetected. On a second, bit rot hit
+the last commit of the log, and recovery took it for a torn write. The third was down during the
+takeover. That is two undetected rollbacks, one more than the protocol allows, but the guarantees had
+not said that such rot is one; they do now. No rule can tell the two apart without a later write.
+Distrusting every restarted member would block the takeover after a site's power loss with one dead
+host. An empty commit after each burst would shorten the exposure from 10 s to milliseconds; it is not
+built. The simulator still injects this combination, about once in four million seeds.
 
 It also showed three states that need an operator. The simulated operator resolves them, and the
 first is counted (235 times in 12,000 seeds):
@@ -97,5 +115,5 @@ It needs three rules that the design did not state: a restarted claimant keeps `
 does not take over without proof of the release, and an owner does not release before its own
 handover is recorded.
 
-The model differs from the code in one place. There, a source whose successor is silent starts a
-takeover; in the code, the successor asks the source, learns of the release and claims.
+At first a source whose successor was silent started the takeover. In the code the successor asks the
+source, learns of the release and claims. With that rule instead, the model has 1.8 million states.
