@@ -2,8 +2,9 @@
 
 A model that wrote none of the product or its tests listed what remora promises, read the code
 against that list, and checked recorded histories on separate machines. The result for operators is
-[docs/guarantees.md](../docs/guarantees.md). The last commit checked is 77bd4ba: 1.37 million
-successful requests, of 4.81 million in all runs, and no violation.
+[docs/guarantees.md](../docs/guarantees.md). All runs together had 5.24 million successful requests
+and no violation. Every check was repeated on 77bd4ba. After two more fixes to the placement service,
+the histories were checked once more, on dbb1f94.
 
 ## The promises
 
@@ -51,8 +52,8 @@ switchover, two of abort, forced takeover, detach with attach), and hosts were d
 Each volume had 24 MiB. Where the table counts its writes, `remora-bench` also offered 20,000 writes/s to
 a 96 MiB volume and verified all of it every 10 s. Through the relay it reached about half that rate.
 
-On 77bd4ba six volumes moved. Three of them only raced `attach --force` against the `migrate` of a
-prepared migration, 524 times, because 676f2c2 had fixed such a race.
+From 77bd4ba on, six volumes moved. Three of them only raced `attach --force` against the `migrate` of a
+prepared migration, 660 times, because 676f2c2 had fixed such a race.
 
 A power loss killed a machine's processes without closing their connections, and dropped unsynced
 writes from the page cache. "All" includes etcd.
@@ -70,12 +71,14 @@ writes from the page cache. "All" includes etcd.
 | **77bd4ba** | Power loss of all 6, of two 1, of one 1; empty disks 5; old disks 3, all detected; partitions 4, 2 of them one-way; pauses 2; two hosts stopped 1, three 1 | 846, 27 | 871,751 (407,258) | 651,761 | 1,594,625 | 0 |
 | **77bd4ba** | None | 71, 2 | 112,627 (53,544) | 63,609 | | 0 |
 | **77bd4ba** | Undetected rollbacks 3, each with two other hosts down; SIGKILL of all 2; then two machines destroyed at once and not replaced | 376, 11 | 383,191 (176,572) | 270,778 | 836,264 | 0 |
+| **dbb1f94** | Power loss of all 3; empty disks 2 at once; a detected rollback with two other hosts stopped; partitions 2, one of them one-way; then two machines destroyed at once and not replaced | 342, 11 | 420,915 (195,244) | 296,113 | 959,313 | 0 |
 
 Every run ended with promise 11 met, and no daemon exited by itself. No power loss made a store start
 empty. In the d15c541 run the fault schedule ran 87 s late and overlapped the final checks, so a power
 loss interrupted one `volume verify`. It passed when repeated; that volume had one final read, not two.
 
-Commands are attempts: under faults, up to a quarter failed or timed out.
+Commands are attempts: under faults, up to 27% failed or timed out. When two machines were destroyed
+on dbb1f94, the writes of one fixed volume with a surviving owner waited for 9.4 s.
 
 | Promise | Earlier commits | 77bd4ba |
 |---|---|---|
