@@ -1,0 +1,57 @@
+# Set the copy rate by feedback; share a store by a small window
+
+## Problem
+
+A relocation competes with the guest for the same devices. A fixed rate is too slow for an idle device
+and too fast for a busy one.
+
+## The controller
+
+Each host compares the geometric mean latency of its guests' requests in 25 ms windows with copies
+against windows without. Up to 15% slower, the rate rises by a tenth; above, it falls by a fifth.
+Copies pause for one window in sixteen, so that the reference follows the load. A reference taken only
+before the copy would not do: the destination's load arrives with the migration.
+
+A percentile would match the target better, but a window of a light guest has too few requests.
+
+## Measured
+
+A drain of a 1 GiB volume at 20,000 writes/s on an isolated VM with one shared disk and preallocated
+stores. Single runs, in one sitting except the first; the floor's p99 was 0.9 to 1.3 ms.
+
+| Copy rate | Achieved, MiB/s | Locality after, s | p99 before, ms | p99 during, ms |
+|---|---|---|---|---|
+| Feedback (first-write switchover, two neighbours) | 74 | 12.0 | 1.8 | 2.7 |
+| Fixed at 200 MiB/s (four neighbours) | 181 | 5.3 | 2.9 | 8.1 |
+| Fixed at 2 GiB/s (four neighbours) | 280 | 3.5 | 2.8 | 24.6 |
+
+On this disk the controller stays near its minimum of 64 MiB/s: a fourth member's log alone slows the
+guest by more than 15%, and no copy rate meets both 200 MiB/s and a p99 within 1.2x. Without guest I/O
+it rose to 684 MiB/s. It has not been measured with a device per host.
+
+## Fair sharing
+
+A saturating volume kept up to 8 MiB queued ahead of its neighbours. A small window for every volume
+would also limit a database exactly when latency rises and it needs large batches. So a volume that
+shares a store keeps its full window up to 128 MiB/s, and gets 128 KiB in flight beyond that.
+
+That is not enough. Beside a saturating volume, a quiet one's write p99 is 7 to 14 times its own, on
+tmpfs too, where no device is involved: the two share one saturated reactor thread. The gain of the
+window by itself was not measured.
+
+## Polling and the scheduler
+
+On an 8-core VM, write p99 at 20,000 writes/s, two runs each. The runs are noisy, so only large
+differences count.
+
+| Variant | tmpfs, µs | Disk, µs | Kept |
+|---|---|---|---|
+| Polling | 8,716 / 6,160 | 3,588 / 1,532 | |
+| Never polling (p50 rises by 200 to 400 µs) | 4,555 / 5,407 | 3,686 / 6,750 | |
+| The load generator yields in empty polls | 3,736 / 4,391 | 1,016 / 2,277 | Yes |
+| A 100 µs scheduler slice for the reactor | 5,702 / 4,653 | 1,958 / 11,993 | No clear gain |
+| `SCHED_IDLE` for the block map's threads | 5,308 / 5,505 | 1,589 / 1,843 | It could starve checkpoints |
+| The last three together | 2,523 / 3,293 | 1,147 / 1,942 | |
+
+A scheduler trace shows io_uring's workers waiting up to a 4 ms tick for a core. The same load on a
+busy 32-core VM had a p99 of 408 µs on tmpfs, and on an idle one 2.5 ms. That is not explained yet.
