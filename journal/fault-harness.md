@@ -50,3 +50,5 @@ failed reads and syncs are left to the simulator.
 One hour on f52f26e: 110 rounds, 1,760,763 successful requests and no violation, under 317 kills, 57
 kills of many processes, 121 pauses, 302 partitions, 77 wipes, 55 rollbacks, 67 disk errors and 147
 drains. That commit predates the rule for two owners.
+
+Thirteen minutes on dbb1f94, with that rule: 23 rounds, 494,119 successful requests and no violation.
