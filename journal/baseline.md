@@ -38,3 +38,12 @@ rate was sustained in two of the baseline's six runs, and p99 was never within 3
 
 A latency of seconds is a backlog: the guest has 256 queue slots, so it falls behind whenever commits
 take more than 13 ms, and the open loop counts the wait.
+
+## The backlog late in a drain
+
+I suspected the start of cleaning on the 4 GiB stores, and alternated them with stores of 5 GiB on
+dbb1f94. That guess was wrong. The 4 GiB runs cleaned and kept up (p99 during the drain 15.3, 20.3 and
+4.1 ms). All three 5 GiB runs fell behind (654, 453 and 277 ms) with no cleaning, starting near the end
+of the drain. At that point the disk's mean flush time rose from about 100 µs to between 300 and
+650 µs, and stayed high after the copy had ended, while fewer bytes were written than before. The
+larger stores write 5 GiB more before the run, so a limit of the virtual disk is plausible, but not shown.
