@@ -24,6 +24,8 @@ class InspectReplicaRequest;
 class InspectReplicaResponse;
 class ListHostsRequest;
 class ListHostsResponse;
+class ListVolumesRequest;
+class ListVolumesResponse;
 class MigrateVolumeRequest;
 class NamedVolumeRequest;
 class PrepareHandoverRequest;
@@ -103,6 +105,7 @@ inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeStatus> kShowVol
 inline constexpr Method<proto::NamedVolumeRequest, proto::VerifyVolumeResponse> kVerifyVolume{{72, "volume verify", kAdministrators}};
 inline constexpr Method<proto::SetHostDrainingRequest, proto::Empty> kSetHostDraining{{73, "host drain", kAdministrators}};
 inline constexpr Method<proto::ListHostsRequest, proto::ListHostsResponse> kListHosts{{74, "host list", kReaders}};
+inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
 // clang-format on
 
 }  // namespace remora::rpc
