@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/host_stores.h"
 #include "node/handover_service.h"
 #include "node/volume_commands.h"
 #include "replication/member/member_service.h"
@@ -40,11 +41,13 @@ struct Node::Services {
 
   proto::HostReport make_report(const Store& store) const {
     proto::HostReport report;
-    report.set_store_id(host.store_id.value());
-    report.set_store_failure(std::string(store.get_health().message()));
-    report.set_capacity_bytes(store.get_usage().capacity_bytes);
-    report.set_live_bytes(store.get_usage().live_bytes);
-    report.set_is_copy_blocked(!store.get_usage().has_space_for_copies());
+    proto::StoreReport store_report;
+    store_report.set_id(host.store_id.value());
+    store_report.set_failure(std::string(store.get_health().message()));
+    store_report.set_capacity_bytes(store.get_usage().capacity_bytes);
+    store_report.set_live_bytes(store.get_usage().live_bytes);
+    store_report.set_is_copy_blocked(!store.get_usage().has_space_for_copies());
+    metadata::set_store_reports(report, {store_report});
     members.fill_report(report);
     attachments.fill_report(report);
     return report;
@@ -94,9 +97,9 @@ void Node::start_services() {
   record.set_address(services_->listener->get_address());
   record.set_domain(options_.domain);
   record.set_boot_count(services_->host.boot_count);
-  record.set_store_id(services_->host.store_id.value());
+  record.add_store_ids(services_->host.store_id.value());
   spdlog::info("host {}: boot {} of store {:016x}, listening on {}", record.name(),
-               record.boot_count(), record.store_id(), record.address());
+               record.boot_count(), record.store_ids(0), record.address());
   boot_.register_host(std::move(record), [this] {
     is_registered_ = true;
     notify_if_ready();

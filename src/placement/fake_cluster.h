@@ -64,7 +64,7 @@ class FakeCluster {
     host.record.set_name(name);
     host.record.set_address(name + ":1");
     host.record.set_domain(domain);
-    host.record.set_store_id(1);
+    host.record.add_store_ids(1);
     add_handlers(host);
     host.listener = *host.network.listen(name + ":1", [&host](std::unique_ptr<Stream> stream) {
       host.server.accept(std::move(stream));

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "metadata/host_stores.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
 #include "placement/continuation.h"
@@ -145,7 +146,7 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
   update_view(name, [&](HostView& view) {
     view.is_up = false;  // Until this boot answers.
     view.domain = record->domain().empty() ? name : record->domain();
-    view.store_id = StoreId(record->store_id());
+    view.store_id = StoreId(record->store_ids().empty() ? 0 : *record->store_ids().rbegin());
     view.boot_count = record->boot_count();
   });
   poll_host(name, kPollTimeout, [] {});
@@ -199,6 +200,7 @@ void HostMonitor::apply_poll_result(const std::string& name,
     result = absl::FailedPreconditionError("its store is not the one in its record");
   }
   const bool is_up = result.ok();
+  if (is_up) metadata::upgrade_host_report(*result);
   host.is_silent = absl::IsDeadlineExceeded(result.status());
   if (is_up && host.down_since) {
     spdlog::info("host {} is up", name);

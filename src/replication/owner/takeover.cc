@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/host_stores.h"
+
 namespace remora {
 namespace {
 
@@ -27,7 +29,7 @@ bool Takeover::has_replied(const MemberLink& link) const {
 bool Takeover::is_store_lost(const proto::Member& member) const {
   const proto::HostRecord* host = host_.directory.find_host(member.host());
   return host != nullptr && host->boot_count() > member.boot_count() &&
-         host->store_id() != member.store_id();
+         !metadata::has_store(*host, member.store_id());
 }
 
 bool Takeover::has_enough_replies() const {
