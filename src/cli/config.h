@@ -1,4 +1,4 @@
-// The configuration files of clients and daemons. docs/cli.md lists their keys.
+// The configuration files of clients and daemons. docs/configuration.md lists their keys.
 #pragma once
 
 #include <absl/status/statusor.h>

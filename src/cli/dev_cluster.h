@@ -1,4 +1,4 @@
-// The directory of a dev cluster, and the processes that it describes. See docs/cli.md.
+// The directory of a dev cluster, and the processes that it describes. See docs/dev-clusters.md.
 #pragma once
 
 #include <absl/status/statusor.h>
