@@ -10,6 +10,7 @@ namespace remora::proto {
 class AttachVolumeRequest;
 class AttachmentInfo;
 class ChangeMembersRequest;
+class ClusterStatus;
 class CreateVolumeRequest;
 class DetachVolumeRequest;
 class Empty;
@@ -19,6 +20,7 @@ class ForwardedReadRequest;
 class HostAttachRequest;
 class HostDetachRequest;
 class HostMigrationRequest;
+class HostReadiness;
 class HostReport;
 class InspectReplicaRequest;
 class InspectReplicaResponse;
@@ -26,8 +28,11 @@ class ListHostsRequest;
 class ListHostsResponse;
 class ListVolumesRequest;
 class ListVolumesResponse;
+class MaintenancePlan;
 class MigrateVolumeRequest;
+class NamedHostRequest;
 class NamedVolumeRequest;
+class PlanMaintenanceRequest;
 class PrepareHandoverRequest;
 class PrepareHandoverResponse;
 class ReadTailRequest;
@@ -36,6 +41,7 @@ class ReleaseRequest;
 class ReleaseResponse;
 class ReplicaReport;
 class SetHostDrainingRequest;
+class StartMaintenanceRequest;
 class SyncRequest;
 class VerifyVolumeResponse;
 class VolumeRequest;
@@ -105,6 +111,13 @@ inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeStatus> kShowVol
 inline constexpr Method<proto::NamedVolumeRequest, proto::VerifyVolumeResponse> kVerifyVolume{{72, "volume verify", kAdministrators}};
 inline constexpr Method<proto::SetHostDrainingRequest, proto::Empty> kSetHostDraining{{73, "host drain", kAdministrators}};
 inline constexpr Method<proto::ListHostsRequest, proto::ListHostsResponse> kListHosts{{74, "host list", kReaders}};
+inline constexpr Method<proto::Empty, proto::ClusterStatus> kGetClusterStatus{{80, "status", kReaders}};
+inline constexpr Method<proto::StartMaintenanceRequest, proto::HostReadiness> kStartMaintenance{{81, "host maintenance", kAdministrators}};
+// Ends it at once. Idempotent, so a caller repeats it to wait until the host has caught up.
+inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kEndMaintenance{{82, "host maintenance --end", kAdministrators}};
+inline constexpr Method<proto::PlanMaintenanceRequest, proto::MaintenancePlan> kPlanMaintenance{{83, "host plan", kReaders}};
+// Starts the retirement, and completes it if no replica remains. Idempotent.
+inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHost{{84, "host remove", kAdministrators}};
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
 // clang-format on
 
