@@ -8,6 +8,8 @@ namespace remora {
 namespace {
 
 constexpr Duration kSweepInterval = 5s;
+// Waiting for longer would cost more than the lease that it saves.
+constexpr Duration kLeaseReleaseTimeout = 500ms;
 
 }  // namespace
 
@@ -16,6 +18,7 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
       exporter_(exporter),
       on_loaded_(std::move(on_loaded)),
       sweep_timer_(host.loop),
+      release_timer_(host.loop),
       watch_(host.key_values.watch(
           metadata::get_attachment_prefix(host.host_name),
           [this](const WatchUpdate& update) { handle_watch_update(update); })) {
@@ -100,6 +103,23 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     entry.guest_export = *std::move(guest_export);
   }
   return entries_.emplace(id, std::move(entry)).first->second.attachment.get();
+}
+
+void AttachmentTable::release_leases(Callback<void()> done) {
+  on_released_ = std::move(done);
+  const auto finish_after = [this](Duration delay) {
+    if (on_released_) release_timer_.start(delay, [this] { std::exchange(on_released_, {})(); });
+  };
+  finish_after(kLeaseReleaseTimeout);
+  const auto count_release = [finish_after, pending_count = std::make_shared<size_t>(
+                                                entries_.size() + 1)](const absl::Status&) {
+    if (--*pending_count == 0) finish_after(Duration::zero());
+  };
+  for (const auto& [id, entry] : entries_) {
+    Owner* owner = entry.attachment->get_owner();
+    owner == nullptr ? count_release({}) : owner->release_lease(count_release);
+  }
+  count_release({});
 }
 
 Attachment* AttachmentTable::find_attachment(AttachmentId id) const {

@@ -20,6 +20,10 @@ class AttachmentTable {
   absl::StatusOr<Attachment*> open_attachment(const proto::Attachment& identity,
                                               const proto::VolumeRecord& record);
 
+  // For a planned restart: every owner stops serving, so that the next daemon's takeovers need not
+  // wait for a lease. `done` runs once the records show that, or after a timeout.
+  void release_leases(Callback<void()> done);
+
   Attachment* find_attachment(AttachmentId id) const;
   // Returns an attachment of the volume for which `predicate` holds, or null.
   template <class Predicate>
@@ -55,6 +59,8 @@ class AttachmentTable {
   // Volumes whose record is being read, and whether it must then be read again.
   std::map<VolumeId, bool> refreshes_;
   Timer sweep_timer_;
+  Timer release_timer_;
+  Callback<void()> on_released_;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> watch_;
 };

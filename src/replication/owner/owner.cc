@@ -36,7 +36,7 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
 void Owner::start_takeover(ClaimKind kind) {
   writer_.submit_change(
       [this, kind](proto::VolumeRecord& record) {
-        can_earlier_epoch_hold_lease_ = record.has_attachment();
+        can_earlier_epoch_hold_lease_ = can_epoch_hold_lease(record);
         return claim_epoch(record, attachment_, kind);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
@@ -249,6 +249,18 @@ void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCal
     return done(absl::FailedPreconditionError("the volume is changing its owner"));
   }
   membership_.change_members(request, std::move(done));
+}
+
+// Only an epoch that has served knows that the leases of all earlier ones have expired.
+void Owner::release_lease(StatusCallback done) {
+  if (!is_serving()) return done(absl::OkStatus());
+  set_phase(Phase::kReleasing);
+  writer_.submit_change(
+      [this](proto::VolumeRecord& record) {
+        record.set_leaseless_epoch(get_epoch().value());
+        return absl::OkStatus();
+      },
+      std::move(done));
 }
 
 void Owner::await_record(StatusCallback done) {

@@ -52,6 +52,9 @@ class Owner final : public BlockReader,
   EpochCloser& get_closer() { return closer_; }
 
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
+  // If serving, stops for good and records that, so that the next takeover serves at once. `done`
+  // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
+  void release_lease(StatusCallback done);
   // Runs `done` once the record shows this epoch, or never will.
   void await_record(StatusCallback done);
 

@@ -36,6 +36,10 @@ void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
 
 }  // namespace
 
+bool can_epoch_hold_lease(const proto::VolumeRecord& record) {
+  return record.has_attachment() && record.leaseless_epoch() != record.epoch();
+}
+
 absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
                          ClaimKind kind) {
   if (record.attachment().id() != attachment.id()) {

@@ -15,6 +15,8 @@ enum class ClaimKind : uint8_t {
   kRecovery,      // From itself, or as the recorded successor.
 };
 
+// Returns whether a takeover that starts from `record` must wait for a read lease to expire.
+bool can_epoch_hold_lease(const proto::VolumeRecord& record);
 // Step 1 of a takeover: names `attachment`, with an epoch above every recorded and reserved one.
 absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
                          ClaimKind kind);

@@ -42,6 +42,14 @@ class RecordChangesTest : public testing::Test {
   const Release release{Epoch(4), Sequence(9), AttachmentId(2)};
 };
 
+TEST_F(RecordChangesTest, ReleasedLeaseCountsOnlyUntilTheNextClaim) {
+  EXPECT_TRUE(can_epoch_hold_lease(record));
+  record.set_leaseless_epoch(4);
+  EXPECT_FALSE(can_epoch_hold_lease(record));
+  ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
+  EXPECT_TRUE(can_epoch_hold_lease(record));
+}
+
 TEST_F(RecordChangesTest, ClaimSkipsTheReservedEpochAndKeepsTheSuccessor) {
   ASSERT_TRUE(claim_as(1, ClaimKind::kRecovery).ok());
   EXPECT_EQ(record.epoch(), 6);
