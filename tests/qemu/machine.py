@@ -1,0 +1,157 @@
+"""The guest of scripts/build_guest.sh in a QEMU process, without libvirt."""
+
+import os
+import re
+import subprocess
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+from urllib.parse import parse_qs, urlsplit
+
+from tests.qemu.protocols import GuestShell, JsonConnection
+from tests.support.cluster import GIB, REPOSITORY_DIRECTORY, Json
+from tests.support.waiting import wait_until
+
+GUEST_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest"
+KERNEL_COMMAND_LINE = "console=ttyS0 quiet panic=-1"
+FRONTENDS = ("nbd", "vhost-user")
+RECONNECT_TIMEOUT_S = 600
+
+Disk = list[str]  # QEMU's arguments for one disk, with {id} for a name that is unique in the VM.
+
+
+def is_kvm_usable() -> bool:
+    """/dev/kvm can exist without VMX or SVM, and then boots only paravirtualized kernels."""
+    return (os.access("/dev/kvm", os.R_OK | os.W_OK)
+            and re.search(r"\b(vmx|svm)\b", Path("/proc/cpuinfo").read_text()) is not None)
+
+
+def make_volume_disk(frontend: str, attachment: Json) -> Disk:
+    """`attachment` is the output of `volume attach` or `volume prepare-migration`."""
+    if frontend == "vhost-user":
+        return make_vhost_user_disk(attachment["vhost_user_socket"])
+    socket_path = parse_qs(urlsplit(attachment["nbd_uri"]).query)["socket"][0]
+    return ["-blockdev", f"driver=nbd,node-name={{id}},server.type=unix,server.path={socket_path},"
+            f"reconnect-delay={RECONNECT_TIMEOUT_S},discard=unmap",
+            "-device", "virtio-blk-pci,drive={id}"]
+
+
+def make_vhost_user_disk(socket_path: Path | str) -> Disk:
+    return ["-chardev", f"socket,id={{id}},path={socket_path},reconnect=1",
+            "-device", "vhost-user-blk-pci,chardev={id}"]
+
+
+def make_file_disk(path: Path) -> Disk:
+    return ["-blockdev", f"driver=file,node-name={{id}},filename={path},cache.direct=on,"
+            "discard=unmap", "-device", "virtio-blk-pci,drive={id}"]
+
+
+class Machine(GuestShell):
+    """One QEMU process. The guest sees `disks` as /dev/vdb, /dev/vdc and so on."""
+
+    def __init__(self, directory: Path, disks: Sequence[Disk], is_incoming: bool = False,
+                 cpu_count: int = 2, memory_mib: int = 512) -> None:
+        self.directory = Path(tempfile.mkdtemp(prefix="vm-", dir=directory))
+        arguments = self._make_arguments(disks, cpu_count, memory_mib)
+        if is_incoming:
+            arguments += ["-incoming", f"unix:{self.directory}/migration"]
+        with open(self.directory / "qemu.log", "wb") as log:
+            self.process = subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=log,
+                                            stderr=log)
+        self._connections = ExitStack()
+        try:
+            self.monitor = self._connect("monitor")
+            self.monitor.call("qmp_capabilities")
+            self._agent = self._connect("agent")
+        except BaseException:
+            self.kill()
+            raise
+
+    def call_agent(self, command: str, arguments: Json) -> Any:
+        return self._agent.call(command, arguments)
+
+    def migrate_to(self, destination: "Machine") -> float:
+        """Returns the seconds from the guest's stop here until it runs in `destination`.
+
+        This process stays, with a paused guest.
+        """
+        self.monitor.call("migrate-set-parameters", {"max-bandwidth": 16 * GIB})
+        self.monitor.call("migrate", {"uri": f"unix:{destination.directory}/migration"})
+        result = wait_until(lambda: self.monitor.call("query-migrate"),
+                            lambda result: result["status"] in ("completed", "failed"),
+                            "the migration to end")
+        assert result["status"] == "completed", result
+        wait_until(lambda: destination.monitor.call("query-status")["running"],
+                   description="the destination to resume")
+        return destination._get_event_time_s("RESUME") - self._get_event_time_s("STOP")
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        self._connections.close()
+
+    def read_logs(self) -> str:
+        return "".join(path.read_text(errors="replace") for path in self.directory.glob("*.log"))
+
+    def _get_event_time_s(self, name: str) -> float:
+        timestamp = [event for event in self.monitor.events if event["event"] == name][-1][
+            "timestamp"]
+        return float(timestamp["seconds"] + timestamp["microseconds"] / 1e6)
+
+    def _connect(self, socket_name: str) -> JsonConnection:
+        def try_connection() -> JsonConnection | None:
+            assert self.process.poll() is None, f"QEMU exited: {self.read_logs()}"
+            try:
+                return JsonConnection(self.directory / socket_name)
+            except (FileNotFoundError, ConnectionRefusedError):
+                return None
+        connection = wait_until(try_connection, description=f"QEMU's {socket_name} socket")
+        assert connection is not None
+        self._connections.callback(connection.close)
+        return connection
+
+    def _make_arguments(self, disks: Sequence[Disk], cpu_count: int, memory_mib: int) -> list[str]:
+        return [
+            "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",
+            *(["-accel", "kvm", "-cpu", "host"] if is_kvm_usable() else ["-accel", "tcg"]),
+            "-smp", str(cpu_count), "-machine", "q35,memory-backend=memory",
+            "-object", f"memory-backend-memfd,id=memory,size={memory_mib}M,share=on",
+            "-kernel", f"{GUEST_DIRECTORY}/vmlinuz", "-initrd", f"{GUEST_DIRECTORY}/initrd",
+            "-append", KERNEL_COMMAND_LINE, "-serial", f"file:{self.directory}/console.log",
+            "-qmp", f"unix:{self.directory}/monitor,server=on,wait=off",
+            "-chardev", f"socket,id=agent,path={self.directory}/agent,server=on,wait=off",
+            "-device", "virtio-serial-pci", "-device", "virtserialport,chardev=agent",
+            "-blockdev", f"driver=file,node-name=root,filename={GUEST_DIRECTORY}/root.ext4,"
+            "read-only=on", "-device", "virtio-blk-pci,drive=root",
+            *(argument.replace("{id}", f"disk{index}")
+              for index, disk in enumerate(disks) for argument in disk)]
+
+
+class MachineGroup:
+    """Starts machines, which run_machines() kills at its end."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.machines: list[Machine] = []
+
+    def start(self, disks: Sequence[Disk], **options: Any) -> Machine:
+        """`options` are those of Machine. Returns before the guest has booted."""
+        self.machines.append(Machine(self.directory, disks, **options))
+        return self.machines[-1]
+
+
+@contextmanager
+def run_machines() -> Iterator[MachineGroup]:
+    """After an exception, prints the output of each QEMU and of its guest's console."""
+    with tempfile.TemporaryDirectory(prefix="remora-qemu-") as directory:
+        group = MachineGroup(Path(directory))
+        try:
+            yield group
+        except BaseException:
+            print(*(machine.read_logs() for machine in group.machines), sep="")
+            raise
+        finally:
+            for machine in group.machines:
+                machine.kill()
