@@ -11,6 +11,7 @@
 #include "cli/config_file.h"
 #include "cli/daemons.h"
 #include "cli/dev_commands.h"
+#include "cli/event_commands.h"
 #include "cli/host_commands.h"
 #include "cli/sizes.h"
 #include "cli/volume_commands.h"
@@ -27,6 +28,7 @@ struct Arguments {
   std::string config_path;
   VolumeArguments volume;
   HostArguments host;
+  EventArguments events;
   DevArguments dev;
   std::function<CommandResult()> run_command;
 };
@@ -159,6 +161,28 @@ void add_host_commands(CLI::App& app, Arguments& arguments) {
       ->required();
 }
 
+void add_events_command(CLI::App& app, Arguments& arguments) {
+  EventArguments& events = arguments.events;
+  CLI::App& command =
+      add_command(app, arguments, "events", "Show who moved or fenced which volume, when and why",
+                  [&] { return run_client_command(list_events, arguments, events); });
+  add_parsed_option(command, "--volume", "NAME", events.volume, parse_volume_name,
+                    "Only events of this volume");
+  add_parsed_option(command, "--host", "HOST", events.host, parse_host_name,
+                    "Only events about this host, or moves from or to it");
+  command.add_option("--actor", events.actor, "Only events by this certificate name")
+      ->type_name("NAME");
+  command.add_option("--action", events.action, "Only this action, such as takeover")
+      ->type_name("ACTION");
+  add_parsed_option(command, "--since", "TIME", events.since, parse_event_time,
+                    "An age such as 15m, or an RFC 3339 time");
+  add_parsed_option(command, "--until", "TIME", events.until, parse_event_time,
+                    "Only earlier events");
+  add_parsed_option(command, "--limit", "N", events.limit, parse_count,
+                    "Show the newest N events (default 100)")
+      ->check(CLI::Range(1, 1'000'000));
+}
+
 void add_dev_options(CLI::App& command, DevOptions& options) {
   add_parsed_option(command, "--nodes", "N", options.node_count, parse_count,
                     "Number of hosts, at least 3; required for a new cluster");
@@ -282,6 +306,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   app.get_formatter()->column_width(32);
   add_volume_commands(app, *values);
   add_host_commands(app, *values);
+  add_events_command(app, *values);
   add_dev_commands(app, *values);
   add_daemon_commands(app, *values);
 

@@ -15,6 +15,7 @@ namespace remora {
 using Duration = std::chrono::nanoseconds;
 // A reading of one host's CLOCK_BOOTTIME. Readings of different hosts are not comparable.
 using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using WallTime = std::chrono::sys_time<Duration>;
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
 class EventLoop {
@@ -25,6 +26,8 @@ class EventLoop {
 
   // Reads the clock; never a cached value, because leases depend on it.
   virtual Instant get_time() = 0;
+  // For timestamps that people read. It can jump, so no timeout or lease depends on it.
+  virtual WallTime get_wall_time() = 0;
   // Uniform, and suitable for identifiers that must be unique across hosts and restarts.
   virtual uint64_t draw_random() = 0;
   // Runs `callback` after the events of this iteration and before streams are flushed, in order

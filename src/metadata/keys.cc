@@ -45,6 +45,10 @@ std::string get_attachment_key(std::string_view host, VolumeId volume) {
   return append_id(get_attachment_prefix(host), volume.value());
 }
 
+std::string get_event_key(int64_t unix_time_us, uint64_t recorder_id) {
+  return append_id(append_id(kEventPrefix, unix_time_us) + '-', recorder_id);
+}
+
 std::string_view get_trailing_name(std::string_view key) { return key.substr(key.rfind('/') + 1); }
 
 std::optional<uint64_t> parse_trailing_id(std::string_view key) {

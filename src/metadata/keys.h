@@ -4,6 +4,7 @@
 //   volumes/ID                           VolumeRecord    placement, any host
 //   orders/HOST/tombstones/REPLICA_ID    Tombstone       placement, any host
 //   orders/HOST/attachments/VOLUME_ID    Attachment      placement, any host
+//   orders/placement/events/TIME-ID      Event           placement, any host
 //   hosts/HOST                           HostRecord      that host
 //   watermarks/HOST                      StoreWatermark  that host
 //   names/NAME                           VolumeName      placement
@@ -25,6 +26,8 @@ namespace remora::metadata {
 inline constexpr const char* kRootPrefix = "/remora/v1/";
 inline constexpr const char* kVolumePrefix = "/remora/v1/volumes/";
 inline constexpr const char* kOrderPrefix = "/remora/v1/orders/";
+// No host can be named "placement".
+inline constexpr const char* kEventPrefix = "/remora/v1/orders/placement/events/";
 inline constexpr const char* kHostPrefix = "/remora/v1/hosts/";
 inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
@@ -40,6 +43,8 @@ std::string get_tombstone_prefix(std::string_view host);
 std::string get_tombstone_key(std::string_view host, ReplicaId replica);
 std::string get_attachment_prefix(std::string_view host);
 std::string get_attachment_key(std::string_view host, VolumeId volume);
+// Keys sort by time.
+std::string get_event_key(int64_t unix_time_us, uint64_t recorder_id);
 
 // Returns what follows the last '/' of `key`.
 std::string_view get_trailing_name(std::string_view key);

@@ -17,6 +17,7 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
     : host_(host),
       exporter_(exporter),
       on_loaded_(std::move(on_loaded)),
+      events_(host.loop, host.key_values),
       sweep_timer_(host.loop),
       release_timer_(host.loop),
       watch_(host.key_values.watch(
@@ -85,7 +86,10 @@ void AttachmentTable::reconcile_volume(VolumeId id,
   }
   for (const auto& [attachment_id, entry] : entries_) {
     if (entry.attachment->get_volume_id() != id) continue;
-    if (volume.ok()) entry.attachment->reconcile(*volume);
+    if (volume.ok()) {
+      entry.attachment->reconcile(*volume);
+      entry.reporter->handle_record(volume->record);
+    }
     if (absl::IsNotFound(volume.status())) entry.attachment->handle_volume_deletion();
   }
 }
@@ -97,6 +101,7 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
   Entry entry{.attachment = std::make_unique<Attachment>(
                   host_, identity, record,
                   [this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); })};
+  entry.reporter = std::make_unique<OwnershipReporter>(*entry.attachment, events_, record);
   if (!identity.is_internal()) {
     auto guest_export = exporter_.create_export(record.name(), id, *entry.attachment);
     if (!guest_export.ok()) return guest_export.status();

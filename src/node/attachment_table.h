@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "node/ownership_reporter.h"
 #include "replication/attachment/attachment.h"
 
 namespace remora {
@@ -34,6 +35,7 @@ class AttachmentTable {
     }
     return nullptr;
   }
+  OwnershipReporter& get_reporter(AttachmentId id) const { return *entries_.at(id).reporter; }
   // Empty for an internal attachment.
   std::string get_uri(AttachmentId id) const;
   void fill_report(proto::HostReport& report) const;
@@ -41,6 +43,7 @@ class AttachmentTable {
  private:
   struct Entry {
     std::unique_ptr<Attachment> attachment;
+    std::unique_ptr<OwnershipReporter> reporter;
     std::unique_ptr<Export> guest_export;
     bool was_unused = false;  // At the previous sweep.
   };
@@ -55,6 +58,7 @@ class AttachmentTable {
   HostContext& host_;
   Exporter& exporter_;
   Callback<void()> on_loaded_;
+  metadata::EventRecorder events_;
   std::map<AttachmentId, Entry> entries_;
   // Volumes whose record is being read, and whether it must then be read again.
   std::map<VolumeId, bool> refreshes_;

@@ -99,6 +99,7 @@ void VolumeCommands::commit_migration(const proto::HostMigrationRequest& request
 }
 
 void VolumeCommands::commit_handover(Attachment& attachment, rpc::Responder responder) {
+  attachments_.get_reporter(AttachmentId(attachment.get_identity().id())).handle_migrate_command();
   attachment.request_handover();
   attachment.await_serving(make_attachment_reply(attachment, std::move(responder)));
 }

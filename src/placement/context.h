@@ -4,6 +4,7 @@
 
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
+#include "metadata/event_recorder.h"
 #include "placement/host_monitor.h"
 #include "placement/host_table.h"
 #include "placement/volume_catalog.h"
@@ -18,6 +19,7 @@ struct Context {
   HostTable& hosts;
   HostMonitor& monitor;
   VolumeCatalog& catalog;
+  metadata::EventRecorder& events;
 
   // Identifiers are never zero.
   uint64_t draw_id() const { return std::max<uint64_t>(loop.draw_random(), 1); }

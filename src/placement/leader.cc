@@ -4,15 +4,21 @@
 
 namespace remora::placement {
 
-Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store, Duration replacement_delay)
-    : monitor_(
+Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
+               metadata::EventRecorder& events, Duration replacement_delay)
+    : host_events_(events),
+      monitor_(
           loop, network, store, hosts_, replacement_delay,
           {.on_cache_update = [this] { start_if_ready(); },
-           .on_host_change = std::bind_front(&Reconciler::handle_host_change, &reconciler_),
+           .on_host_change =
+               [this](const HostView& host) {
+                 host_events_.handle_host_change(host);
+                 reconciler_.handle_host_change(host);
+               },
            .on_volume_report = std::bind_front(&Reconciler::handle_volume_report, &reconciler_)}),
       catalog_(store, hosts_, std::bind_front(&Reconciler::handle_record_change, &reconciler_),
                [this] { start_if_ready(); }),
-      context_{loop, store, hosts_, monitor_, catalog_},
+      context_{loop, store, hosts_, monitor_, catalog_, events},
       reconciler_(context_, replacement_delay),
       volume_commands_(context_, reconciler_),
       attachment_commands_(context_, reconciler_),

@@ -4,6 +4,7 @@
 
 #include "placement/attachment_commands.h"
 #include "placement/host_commands.h"
+#include "placement/host_event_reporter.h"
 #include "placement/reconciler.h"
 #include "placement/volume_commands.h"
 
@@ -13,7 +14,8 @@ namespace remora::placement {
 // progress; the next leader continues from etcd and the hosts' reports.
 class Leader {
  public:
-  Leader(EventLoop& loop, Network& network, KeyValueStore& store, Duration replacement_delay);
+  Leader(EventLoop& loop, Network& network, KeyValueStore& store, metadata::EventRecorder& events,
+         Duration replacement_delay);
 
   // Commands need the caches to be loaded.
   bool is_ready() const { return monitor_.is_loaded() && catalog_.is_loaded(); }
@@ -26,6 +28,7 @@ class Leader {
  private:
   void start_if_ready();
 
+  HostEventReporter host_events_;
   HostTable hosts_;
   HostMonitor monitor_;
   VolumeCatalog catalog_;

@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "placement/command_event.h"
+#include "placement/event_log.h"
 #include "placement/leader.h"
 #include "placement/leader_election.h"
 #include "rpc/server.h"
@@ -18,7 +20,12 @@ using placement::VolumeCommands;
 class PlacementService::Instance {
  public:
   Instance(EventLoop& loop, Network& network, KeyValueStore& store, PlacementOptions options)
-      : loop_(loop), network_(network), store_(store), options_(std::move(options)), server_(loop) {
+      : loop_(loop),
+        network_(network),
+        store_(store),
+        options_(std::move(options)),
+        server_(loop),
+        event_log_(loop, store) {
     add_command(rpc::kCreateVolume, &VolumeCommands::create_volume);
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
     add_command(rpc::kShowVolume, &VolumeCommands::show_volume);
@@ -30,6 +37,10 @@ class PlacementService::Instance {
     add_command(rpc::kAbortMigration, &AttachmentCommands::abort_migration);
     add_command(rpc::kSetHostDraining, &HostCommands::set_draining);
     add_command(rpc::kListHosts, &HostCommands::list_hosts);
+    server_.add_handler(rpc::kListEvents, [this](const auto& request, rpc::Responder responder) {
+      if (!leader_) return responder.fail(make_not_leader_error());
+      send_result(responder, event_log_.list_events(request));
+    });
   }
 
   absl::Status start() {
@@ -49,23 +60,43 @@ class PlacementService::Instance {
   template <class Request, class Response, class Commands>
   void add_command(const rpc::Method<Request, Response>& method,
                    void (Commands::*command)(const Request&, ResultCallback<Response>)) {
-    server_.add_handler(method, [this, command](const Request& request, rpc::Responder responder) {
-      if (!leader_ || !leader_->is_ready()) {
-        return responder.fail(absl::UnavailableError(
-            fmt::format("the placement service at {} is not the leader", get_address())));
+    Request::GetDescriptor();  // The first use of reflection is too slow for a migration's pause.
+    server_.add_handler(method, [this, method, command](const Request& request,
+                                                        rpc::Responder responder) {
+      if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
+      std::optional<placement::CommandEvent> event;
+      if (method.roles != rpc::kReaders) {
+        event.emplace(event_log_.get_recorder(), responder.get_caller_name(), method.name, request);
       }
       (leader_->get_commands<Commands>().*command)(
-          request, [responder = std::move(responder)](absl::StatusOr<Response> result) mutable {
-            result.ok() ? responder.reply(*result) : responder.fail(result.status());
+          request, [responder = std::move(responder),
+                    event = std::move(event)](absl::StatusOr<Response> result) mutable {
+            send_result(responder, result);
+            if (event) event->record_outcome(result.status());
           });
     });
+  }
+
+  template <class Response>
+  static void send_result(rpc::Responder& responder, const absl::StatusOr<Response>& result) {
+    result.ok() ? responder.reply(*result) : responder.fail(result.status());
+  }
+
+  absl::Status make_not_leader_error() const {
+    return absl::UnavailableError(
+        fmt::format("the placement service at {} is not the leader", get_address()));
   }
 
   void set_leading(bool is_leading) {
     spdlog::info("the placement service at {} {}", get_address(),
                  is_leading ? "is the leader" : "is no longer the leader");
     leader_.reset();
-    if (is_leading) leader_.emplace(loop_, network_, store_, options_.host_replacement_delay);
+    if (!is_leading) return;
+    metadata::EventRecorder& events = event_log_.get_recorder();
+    leader_.emplace(loop_, network_, store_, events, options_.host_replacement_delay);
+    proto::Event event = metadata::make_event(metadata::kPlacementActor, "leader change");
+    event.set_detail(fmt::format("the instance at {} leads", get_address()));
+    events.record_event(event);
   }
 
   EventLoop& loop_;
@@ -73,6 +104,7 @@ class PlacementService::Instance {
   KeyValueStore& store_;
   PlacementOptions options_;
   rpc::Server server_;
+  placement::EventLog event_log_;
   std::unique_ptr<Listener> listener_;
   std::optional<Leader> leader_;
   std::optional<placement::LeaderElection> election_;

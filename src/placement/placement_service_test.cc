@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "metadata/event_recorder.h"
 #include "placement/fake_cluster.h"
 
 namespace remora::placement {
@@ -100,6 +101,7 @@ TEST_F(PlacementServiceTest, CreatesThreeFullMembersAndASpare) {
   EXPECT_THAT(list_hosts("db"), ElementsAre("host4", "host0", "host1"));
   EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host2"));
   EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->min_durable_copies(), 3);
+  scheduler.run_for(2 * metadata::EventRecorder::kWriteDelay);  // For the command's event.
   expect_no_change();
 }
 

@@ -49,6 +49,7 @@ class Reactor final : public EventLoop {
   void post(Callback<void()> callback);
 
   Instant get_time() override;
+  WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
   uint64_t draw_random() override;
   void defer(Callback<void()> callback) override;
   TimerId start_timer(Instant deadline, Callback<void()> callback) override;

@@ -24,6 +24,8 @@ class HostReadiness;
 class HostReport;
 class InspectReplicaRequest;
 class InspectReplicaResponse;
+class ListEventsRequest;
+class ListEventsResponse;
 class ListHostsRequest;
 class ListHostsResponse;
 class ListVolumesRequest;
@@ -119,6 +121,9 @@ inline constexpr Method<proto::PlanMaintenanceRequest, proto::MaintenancePlan> k
 // Starts the retirement, and completes it if no replica remains. Idempotent.
 inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHost{{84, "host remove", kAdministrators}};
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
+
+// Monitoring.
+inline constexpr Method<proto::ListEventsRequest, proto::ListEventsResponse> kListEvents{{136, "events", kReaders}};
 // clang-format on
 
 }  // namespace remora::rpc

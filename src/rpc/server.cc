@@ -38,6 +38,8 @@ class ServerConnection final : public StreamHandler,
     if (stream_) write_frame(*stream_, frame);
   }
 
+  std::string get_peer_name() const { return stream_ ? stream_->get_peer().name : ""; }
+
   // Removes this connection from the server, which may destroy it.
   void close() {
     stream_.reset();
@@ -122,6 +124,11 @@ void Responder::finish(const absl::Status& status) {
   } else {
     fail(status);
   }
+}
+
+std::string Responder::get_caller_name() const {
+  const std::shared_ptr<ServerConnection> connection = connection_.lock();
+  return connection ? connection->get_peer_name() : "";
 }
 
 void Responder::reject(const absl::Status& status) {

@@ -30,6 +30,7 @@ class Process final : public EventLoop {
   ~Process() override;
 
   Instant get_time() override;
+  WallTime get_wall_time() override { return WallTime(scheduler_.get_time()); }
   uint64_t draw_random() override { return get_random().draw_bits(); }
   void defer(Callback<void()> callback) override;
   TimerId start_timer(Instant deadline, Callback<void()> callback) override;

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "metadata/event_recorder.h"
+
+namespace remora::placement {
+
+// A watched copy of the event log in etcd, which it keeps bounded by deleting the oldest events.
+// Every placement instance has one, so a new leader lists events at once.
+class EventLog {
+ public:
+  // A migration causes about five events, so this holds one move of each of 20,000 volumes.
+  static constexpr size_t kDefaultCapacity = 100'000;
+  static constexpr uint32_t kMaxEventsPerReply = 1000;
+
+  EventLog(EventLoop& loop, KeyValueStore& store, size_t capacity = kDefaultCapacity);
+
+  // Its events are listed at once, before they are in etcd.
+  metadata::EventRecorder& get_recorder() { return recorder_; }
+  // Fails with kUnavailable until the log is loaded.
+  absl::StatusOr<proto::ListEventsResponse> list_events(
+      const proto::ListEventsRequest& request) const;
+
+ private:
+  void apply_update(const WatchUpdate& update);
+  void merge_event(const std::string& key, proto::Event event);
+  void delete_oldest_events();
+
+  KeyValueStore& store_;
+  const size_t capacity_;
+  std::map<std::string, proto::Event, std::less<>> events_;  // By key, and thus by time.
+  bool is_loaded_ = false;
+  bool is_deleting_ = false;
+  metadata::EventRecorder recorder_;
+  Lifetime lifetime_;
+  std::unique_ptr<KeyValueStore::Watch> watch_;
+};
+
+}  // namespace remora::placement
