@@ -25,6 +25,11 @@ Bytes view_struct(const T& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
+template <PackedStruct T>
+MutableBytes view_mutable_struct(T& value) {
+  return std::as_writable_bytes(std::span(&value, 1));
+}
+
 // Removes a T from the front of `bytes`. Returns nothing if `bytes` is too short.
 template <PackedStruct T>
 std::optional<T> consume_struct(Bytes& bytes) {

@@ -96,8 +96,14 @@ void Reactor::schedule_flush(FlushPhase phase, Callback<void()> callback) {
   flushes_[static_cast<size_t>(phase)].push_back(std::move(callback));
 }
 
+void Reactor::add_poller(Poller& poller) { pollers_.push_back(&poller); }
+
+void Reactor::remove_poller(Poller& poller) { std::ranges::replace(pollers_, &poller, nullptr); }
+
 void Reactor::run_iteration() {
-  dispatch_events(prepare_wait());
+  const Duration timeout = prepare_wait();
+  has_polled_event_ = run_pollers(/*is_before_sleep=*/timeout > Duration::zero());
+  dispatch_events(has_polled_event_ || has_queued_callbacks() ? Duration::zero() : timeout);
   const Instant now = get_time();
   while (Callback<void()> callback = timers_.pop_expired(now)) callback();
   while (!deferred_.empty()) run_callbacks(deferred_);
@@ -109,7 +115,7 @@ Duration Reactor::prepare_wait() {
   const Instant now = get_time();
   if (polling_policy_.should_poll(now)) {
     // An iteration that handled events is followed by a check for more, without a yield.
-    if (ready_events_.empty()) {
+    if (ready_events_.empty() && !has_polled_event_) {
       sched_yield();
       polling_policy_.record_yield(now, get_time());
     }
@@ -119,6 +125,18 @@ Duration Reactor::prepare_wait() {
   return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
 }
 
+bool Reactor::run_pollers(bool is_before_sleep) {
+  std::erase(pollers_, nullptr);
+  bool has_event = false;
+  // NOLINTNEXTLINE(modernize-loop-convert): a poller may add another.
+  for (size_t index = 0; index < pollers_.size(); ++index) {
+    if (Poller* poller = pollers_[index]) {
+      has_event |= is_before_sleep ? poller->prepare_sleep() : poller->poll();
+    }
+  }
+  return has_event;
+}
+
 void Reactor::dispatch_events(Duration timeout) {
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
@@ -126,7 +144,7 @@ void Reactor::dispatch_events(Duration timeout) {
                                        /*sigmask=*/nullptr);
   if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
-  if (!ready_events_.empty()) polling_policy_.record_event(get_time());
+  if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(get_time());
   for (const epoll_event& event : ready_events_) {
     if (event.data.ptr == &wakeup_) {
       collect_posted_callbacks();

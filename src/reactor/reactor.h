@@ -22,8 +22,8 @@ struct ReactorOptions {
   Duration poll_duration = 1ms;
 };
 
-// One iteration handles ready descriptors, expired timers, deferred callbacks until none remain,
-// and then flushes. The reactor outlives every object that was given a reference to it.
+// One iteration handles pollers, ready descriptors, expired timers, deferred callbacks until none
+// remain, and then flushes. The reactor outlives every object that was given a reference to it.
 // Thread ownership: one thread at a time, except for stop() and post().
 class Reactor final : public EventLoop {
  public:
@@ -36,6 +36,16 @@ class Reactor final : public EventLoop {
     virtual ~DescriptorHandler() = default;
     // `events` is a set of EPOLL* flags. May destroy the handler.
     virtual void handle_events(uint32_t events) = 0;
+  };
+
+  // A source of events in shared memory. Either method may add and remove pollers.
+  class Poller {
+   public:
+    virtual ~Poller() = default;
+    // Called once per iteration. Returns whether it found an event.
+    virtual bool poll() = 0;
+    // Called before the reactor blocks. Makes later events arrive by a descriptor, then polls.
+    virtual bool prepare_sleep() = 0;
   };
 
   static absl::StatusOr<std::unique_ptr<Reactor>> create(ReactorOptions options = {});
@@ -61,6 +71,8 @@ class Reactor final : public EventLoop {
   void modify_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
   void remove_descriptor(int descriptor, DescriptorHandler& handler);
   void schedule_flush(FlushPhase phase, Callback<void()> callback);
+  void add_poller(Poller& poller);
+  void remove_poller(Poller& poller);
 
  private:
   using CallbackQueue = std::vector<Callback<void()>>;
@@ -70,6 +82,8 @@ class Reactor final : public EventLoop {
   void run_iteration();
   // Returns how long the next wait may block. Yields the core if the reactor is polling.
   Duration prepare_wait();
+  // Returns whether a poller found an event.
+  bool run_pollers(bool is_before_sleep);
   void dispatch_events(Duration timeout);
   void collect_posted_callbacks();
   // Runs the callbacks that `queue` holds now; those that they add stay queued.
@@ -83,6 +97,8 @@ class Reactor final : public EventLoop {
   PollingPolicy polling_policy_;
   std::array<epoll_event, 64> event_storage_{};
   std::span<epoll_event> ready_events_;  // Those being dispatched.
+  std::vector<Poller*> pollers_;         // A removed poller is null until the next iteration.
+  bool has_polled_event_ = false;        // In the last iteration.
   TimerQueue timers_;
   CallbackQueue deferred_;
   std::array<CallbackQueue, 3> flushes_;  // Indexed by FlushPhase.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
-#include "reactor/socket_stream.h"
 #include "reactor/sockets.h"
 #include "reactor/system_error.h"
 
@@ -16,12 +15,12 @@ constexpr Duration kAcceptRetryDelay = 200ms;
 
 SocketListener::SocketListener(Reactor& reactor, FileDescriptor socket, std::string address,
                                std::shared_ptr<HandshakeThread> handshakes,
-                               Network::AcceptCallback on_accept)
+                               AcceptCallback on_accept)
     : reactor_(reactor),
       socket_(std::move(socket)),
       address_(std::move(address)),
       handshakes_(std::move(handshakes)),
-      on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))),
+      on_accept_(std::make_shared<AcceptCallback>(std::move(on_accept))),
       retry_timer_(reactor) {
   reactor_.add_descriptor(socket_.get(), EPOLLIN, *this);
 }
@@ -55,8 +54,8 @@ void SocketListener::handle_connection(absl::StatusOr<Connection> connection) {
     spdlog::warn(std::string(connection.status().message()));
     return;
   }
-  const std::shared_ptr<Network::AcceptCallback> on_accept = on_accept_;
-  (*on_accept)(std::make_unique<SocketStream>(reactor_, *std::move(connection)));
+  const std::shared_ptr<AcceptCallback> on_accept = on_accept_;
+  (*on_accept)(*std::move(connection));
 }
 
 }  // namespace remora

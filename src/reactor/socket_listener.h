@@ -10,9 +10,11 @@ namespace remora {
 // Accepts connections, and pauses while the process lacks descriptors or memory for them.
 class SocketListener final : public Listener, private Reactor::DescriptorHandler {
  public:
+  using AcceptCallback = Callback<void(Connection)>;
+
   // With null `handshakes`, `socket` is a Unix socket and `address` is its path.
   SocketListener(Reactor& reactor, FileDescriptor socket, std::string address,
-                 std::shared_ptr<HandshakeThread> handshakes, Network::AcceptCallback on_accept);
+                 std::shared_ptr<HandshakeThread> handshakes, AcceptCallback on_accept);
   ~SocketListener() override;
 
   std::string get_address() const override { return address_; }
@@ -26,7 +28,7 @@ class SocketListener final : public Listener, private Reactor::DescriptorHandler
   std::string address_;
   std::shared_ptr<HandshakeThread> handshakes_;
   // Shared with the running call, which may destroy the listener.
-  std::shared_ptr<Network::AcceptCallback> on_accept_;
+  std::shared_ptr<AcceptCallback> on_accept_;
   Timer retry_timer_;
   Lifetime lifetime_;
 };

@@ -45,7 +45,7 @@ class TlsNetwork final : public Network {
     if (!socket.ok()) return socket.status();
     std::string bound_address = get_local_address(socket->get());
     return std::make_unique<SocketListener>(reactor_, *std::move(socket), std::move(bound_address),
-                                            handshakes_, std::move(on_accept));
+                                            handshakes_, wrap_in_stream(std::move(on_accept)));
   }
 
   absl::StatusOr<std::unique_ptr<Listener>> listen_unix(const std::string& path,
@@ -53,7 +53,8 @@ class TlsNetwork final : public Network {
     absl::StatusOr<FileDescriptor> socket = open_unix_listener(path);
     if (!socket.ok()) return socket.status();
     return std::make_unique<SocketListener>(reactor_, *std::move(socket), path,
-                                            /*handshakes=*/nullptr, std::move(on_accept));
+                                            /*handshakes=*/nullptr,
+                                            wrap_in_stream(std::move(on_accept)));
   }
 
   std::unique_ptr<Stream> connect(const std::string& address,
@@ -64,6 +65,12 @@ class TlsNetwork final : public Network {
   }
 
  private:
+  SocketListener::AcceptCallback wrap_in_stream(AcceptCallback on_accept) {
+    return [&reactor = reactor_, on_accept = std::move(on_accept)](Connection connection) mutable {
+      on_accept(std::make_unique<SocketStream>(reactor, std::move(connection)));
+    };
+  }
+
   Reactor& reactor_;
   std::shared_ptr<HandshakeThread> handshakes_;
 };
