@@ -18,6 +18,13 @@ struct AllocationExtent {
   bool is_hole = false;  // Holds no data and reads as zeros.
 };
 
+// What a frontend knows of its guest's execution. NBD knows nothing.
+enum class GuestEvent : uint8_t {
+  kStarted,  // The guest runs on this host, for the first time on this connection.
+  kPaused,   // It has stopped, with no request in flight.
+  kResumed,  // It runs again after kPaused on the same connection.
+};
+
 // Ranges are non-empty, sector-aligned and inside the device: the frontend checks that, and bounds
 // the requests in flight. A completed write is durable, so there is no flush. Overlapping requests
 // that are in flight together take effect in any order. A request waits for as long as the volume
@@ -37,6 +44,8 @@ class BlockDevice {
   virtual void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) = 0;
+  // Lets the volume follow the guest: see Attachment.
+  virtual void handle_guest_event(GuestEvent event) = 0;
 };
 
 // One attachment's socket. Destruction closes it and its connections; completions of requests

@@ -45,6 +45,20 @@ void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, Extents
   fail_requests_if_ended();
 }
 
+void Attachment::handle_guest_event(GuestEvent event) {
+  if (event == GuestEvent::kPaused) {
+    was_paused_as_owner_ = get_serving_owner({}).ok();
+  } else if (event == GuestEvent::kStarted || !was_paused_as_owner_) {
+    request_handover();
+  } else if (!is_ended()) {
+    is_return_requested_ = !get_serving_owner({}).ok();  // The release may have begun.
+  } else if (released_to_ != AttachmentId()) {
+    is_return_requested_ = true;
+    set_state(State::kResolving);
+    request_record_();
+  }
+}
+
 void Attachment::fail_requests_if_ended() {
   if (!is_ended() || failure_timer_.is_running()) return;
   failure_timer_.start(Duration::zero(), [this] {
@@ -73,7 +87,7 @@ void Attachment::set_state(State state) {
 void Attachment::end_attachment(const absl::Status& reason) {
   set_state(State::kEnded);
   last_failure_ = reason;
-  is_handover_requested_ = may_claim_ = false;
+  is_handover_requested_ = may_claim_ = is_return_requested_ = false;
   fail_requests_if_ended();
   notify_waiters(preparation_waiters_, reason);
   notify_waiters(serving_waiters_, reason);
@@ -99,6 +113,9 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
     if (Epoch(record.epoch()) > released_epoch_) start_takeover(volume, ClaimKind::kRecovery);
   } else if (is_successor) {
     if (state_ != State::kPrepared && state_ != State::kCommitting) resume_as_successor(volume);
+  } else if (is_return_requested_ && record.predecessor().attachment().id() == identity_.id()) {
+    spdlog::info("volume {}: the guest has resumed here; aborting its migration", volume_name_);
+    start_preparation(record, /*is_abort=*/true, /*adds_replica=*/false);
   } else if (!is_ended()) {
     spdlog::info("volume {}: attachment {:016x} has ended", volume_name_, identity_.id());
     end_attachment(absl::IsFailedPrecondition(last_failure_)
@@ -165,7 +182,9 @@ void Attachment::send_preparation(const proto::VolumeRecord& record,
 void Attachment::handle_preparation(
     bool is_renewal, const absl::StatusOr<proto::PrepareHandoverResponse>& response) {
   if (!response.ok()) {
-    if (is_renewal) return handle_source_failure(response.status());
+    const bool is_refused = absl::IsFailedPrecondition(response.status());
+    if (is_renewal || (is_return_requested_ && !is_refused))
+      return handle_source_failure(response.status());
     end_attachment(response.status());
     return request_record_();
   }
@@ -226,6 +245,7 @@ void Attachment::handle_serving_change() {
   writes_.set_owner(owner);
   if (owner == nullptr) return;
   last_failure_ = absl::OkStatus();
+  is_return_requested_ = false;
   notify_waiters(preparation_waiters_, absl::OkStatus());
   notify_waiters(serving_waiters_, absl::OkStatus());
 }
@@ -238,8 +258,12 @@ void Attachment::handle_epoch_end(const absl::Status& status, AttachmentId succe
   if (status.ok()) {
     released_epoch_ = owner_->get_epoch();
     released_to_ = successor_id;
-    end_attachment(absl::FailedPreconditionError(
-        fmt::format("host {} has released volume {}", host_.host_name, volume_name_)));
+    if (is_return_requested_) {
+      set_state(State::kResolving);
+    } else {
+      end_attachment(absl::FailedPreconditionError(
+          fmt::format("host {} has released volume {}", host_.host_name, volume_name_)));
+    }
     return request_record_();
   }
   set_state(State::kResolving);

@@ -25,6 +25,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
                     BlockDevice::Completion done) override;
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override;
+  // A guest that starts on a prepared destination commits the handover. A guest that was paused on
+  // the owner and resumes after the release aborts the migration; its requests wait for the result.
+  void handle_guest_event(GuestEvent event) override;
 
   // These two start a new or ended attachment.
   void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind);
@@ -99,6 +102,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   std::unique_ptr<Owner> owner_;
   Epoch released_epoch_;
   AttachmentId released_to_;
+  bool was_paused_as_owner_ = false;
+  bool is_return_requested_ = false;  // The guest has resumed, so a release must be aborted.
 
   ReadPath reads_;
   WritePath writes_;

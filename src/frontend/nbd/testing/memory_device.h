@@ -42,6 +42,8 @@ class MemoryDevice final : public BlockDevice {
         });
   }
 
+  void handle_guest_event(GuestEvent /*event*/) override {}
+
   size_t get_pending_count() const { return pending_.size(); }
   void complete_request(size_t index) {
     Callback<void()> request = std::move(pending_.at(index));
