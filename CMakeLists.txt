@@ -32,7 +32,10 @@ add_subdirectory(src/replication/member)
 add_subdirectory(src/replication/owner)
 add_subdirectory(src/replication/attachment)
 
+add_subdirectory(src/frontend/common)
 add_subdirectory(src/frontend/nbd)
+add_subdirectory(src/frontend/vhost_user_blk)
+add_subdirectory(src/frontend/exporter)
 
 add_subdirectory(src/node)
 

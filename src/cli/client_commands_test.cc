@@ -103,8 +103,9 @@ TEST_F(ClientCommandsTest, IdempotentRequestIsResentUntilALeaderAnswers) {
                              responder.reply(info);
                            });
   PlacementClient client = connect_client();
-  EXPECT_EQ(migrate_volume(client, {.name = "db", .host = "host1"}).value().json.dump(),
-            R"({"name":"db","owner":"host1","epoch":3,"nbd_uri":"db@host1"})");
+  EXPECT_EQ(
+      migrate_volume(client, {.name = "db", .host = "host1"}).value().json.dump(),
+      R"({"name":"db","owner":"host1","epoch":3,"nbd_uri":"db@host1","vhost_user_socket":null})");
 }
 
 TEST_F(ClientCommandsTest, ErrorNamesTheCauseAtEachEndpoint) {

@@ -10,7 +10,7 @@
 #include "cli/config.h"
 #include "cli/readiness.h"
 #include "etcd/etcd_store.h"
-#include "frontend/nbd/nbd_exporter.h"
+#include "frontend/exporter/socket_exporter.h"
 #include "reactor/file_disk.h"
 #include "reactor/tls_network.h"
 #include "store/rocksdb_store.h"
@@ -97,8 +97,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.data_directory);
   std::filesystem::create_directories(config.socket_directory);
-  const auto exporter =
-      create_nbd_exporter(reactor, daemon->get_network(), config.socket_directory);
+  SocketExporter exporter(reactor, config.socket_directory);
   REMORA_ASSIGN_OR_RETURN(
       const auto disk,
       open_disk(reactor, config.data_directory + "/" + kStoreLogName,
@@ -110,7 +109,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   const auto start_node = [&](const absl::Status& store_status) {
     if (!store_status.ok()) return daemon->finish_start(store_status);
     node = std::make_unique<Node>(reactor, daemon->get_network(), daemon->get_etcd(), *store,
-                                  *exporter, config.node);
+                                  exporter, config.node);
     node->start([&](const absl::Status& status) { daemon->finish_start(status); });
   };
   const auto post = [&](Callback<void()> callback) { reactor.post(std::move(callback)); };

@@ -115,11 +115,13 @@ Output describe_attachment(const VolumeArguments& arguments, const proto::Attach
   return {{{"name", arguments.name},
            {"owner", arguments.host},
            {"epoch", info.epoch()},
-           {"nbd_uri", info.nbd_uri()}},
+           {"nbd_uri", info.nbd_uri()},
+           {"vhost_user_socket", make_string_or_null(info.vhost_user_socket())}},
           format_table({{"Volume:", arguments.name},
                         {"Owner:", arguments.host},
                         {"Epoch:", std::to_string(info.epoch())},
-                        {"NBD URI:", info.nbd_uri()}})};
+                        {"NBD URI:", info.nbd_uri()},
+                        {"vhost-user socket:", info.vhost_user_socket()}})};
 }
 
 Output describe_completion(const VolumeArguments& arguments, std::string_view action) {
@@ -158,10 +160,12 @@ CommandResult prepare_migration(PlacementClient& client, const VolumeArguments& 
   REMORA_ASSIGN_OR_RETURN(const auto info, client.call_idempotent(rpc::kPrepareMigration, request));
   return Output{{{"name", arguments.name},
                  {"migration_destination", arguments.host},
-                 {"nbd_uri", info.nbd_uri()}},
+                 {"nbd_uri", info.nbd_uri()},
+                 {"vhost_user_socket", make_string_or_null(info.vhost_user_socket())}},
                 format_table({{"Volume:", arguments.name},
                               {"Migrating to:", arguments.host},
-                              {"NBD URI:", info.nbd_uri()}})};
+                              {"NBD URI:", info.nbd_uri()},
+                              {"vhost-user socket:", info.vhost_user_socket()}})};
 }
 
 CommandResult migrate_volume(PlacementClient& client, const VolumeArguments& arguments) {

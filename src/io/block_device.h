@@ -1,4 +1,4 @@
-// The boundary between a frontend (NBD) and an attached volume.
+// The boundary between a frontend (NBD or vhost-user-blk) and an attached volume.
 #pragma once
 
 #include <cstdint>
@@ -48,19 +48,27 @@ class BlockDevice {
   virtual void handle_guest_event(GuestEvent event) = 0;
 };
 
-// One attachment's socket. Destruction closes it and its connections; completions of requests
+struct ExportAddresses {
+  std::string nbd_uri;
+  std::string vhost_user_socket;
+};
+
+// One attachment's sockets. Destruction closes them and their connections; completions of requests
 // still in flight are then ignored.
 class Export {
  public:
   virtual ~Export() = default;
-  virtual std::string get_uri() const = 0;
+  virtual ExportAddresses get_addresses() const = 0;
   virtual size_t get_connection_count() const = 0;
+  // Tells the clients that can be told that the device has grown.
+  virtual void handle_resize() {}
 };
 
 class Exporter {
  public:
   virtual ~Exporter() = default;
-  // The URI depends only on the arguments, so it survives a restart. `device` outlives the export.
+  // The addresses depend only on the arguments, so they survive a restart. `device` outlives the
+  // export.
   virtual absl::StatusOr<std::unique_ptr<Export>> create_export(const std::string& volume_name,
                                                                 AttachmentId attachment_id,
                                                                 BlockDevice& device) = 0;

@@ -132,9 +132,9 @@ Attachment* AttachmentTable::find_attachment(AttachmentId id) const {
   return entry == entries_.end() ? nullptr : entry->second.attachment.get();
 }
 
-std::string AttachmentTable::get_uri(AttachmentId id) const {
+ExportAddresses AttachmentTable::get_addresses(AttachmentId id) const {
   const Entry& entry = entries_.at(id);
-  return entry.guest_export ? entry.guest_export->get_uri() : "";
+  return entry.guest_export ? entry.guest_export->get_addresses() : ExportAddresses();
 }
 
 void AttachmentTable::fill_report(proto::HostReport& report) const {

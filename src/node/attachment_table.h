@@ -37,7 +37,7 @@ class AttachmentTable {
   }
   OwnershipReporter& get_reporter(AttachmentId id) const { return *entries_.at(id).reporter; }
   // Empty for an internal attachment.
-  std::string get_uri(AttachmentId id) const;
+  ExportAddresses get_addresses(AttachmentId id) const;
   void fill_report(proto::HostReport& report) const;
 
  private:

@@ -180,7 +180,10 @@ StatusCallback VolumeCommands::make_attachment_reply(Attachment& attachment,
   return [this, &attachment, responder = std::move(responder)](const absl::Status& status) mutable {
     if (!status.ok()) return responder.fail(status);
     proto::AttachmentInfo info;
-    info.set_nbd_uri(attachments_.get_uri(AttachmentId(attachment.get_identity().id())));
+    const ExportAddresses addresses =
+        attachments_.get_addresses(AttachmentId(attachment.get_identity().id()));
+    info.set_nbd_uri(addresses.nbd_uri);
+    info.set_vhost_user_socket(addresses.vhost_user_socket);
     if (const Owner* owner = attachment.get_owner()) info.set_epoch(owner->get_epoch().value());
     responder.reply(info);
   };

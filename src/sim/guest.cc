@@ -33,7 +33,7 @@ AttachmentId Guest::parse_uri(const std::string& uri) {
   return AttachmentId(std::stoull(uri, nullptr, 16));
 }
 
-std::string Guest::get_uri() const { return fmt::format("{:016x}", id_); }
+ExportAddresses Guest::get_addresses() const { return {.nbd_uri = fmt::format("{:016x}", id_)}; }
 
 size_t Guest::get_connection_count() const {
   return environment_.scheduler.get_time() >= reconnect_time_ || !is_idle() ? 1 : 0;

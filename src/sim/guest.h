@@ -33,7 +33,7 @@ class Guest final : public Export {
 
   // Returns the attachment that a guest's URI names.
   static AttachmentId parse_uri(const std::string& uri);
-  std::string get_uri() const override;
+  ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
 
   // These three start their requests in the host's process.

@@ -1,1 +1,1 @@
-remora_library(nbd DEPENDS remora_io TEST_DEPENDS remora_sim_io)
+remora_library(nbd DEPENDS remora_frontend TEST_DEPENDS remora_sim_io)

@@ -46,7 +46,7 @@ void send_request(FuzzedDataProvider& provider, TestClient& client) {
 void reconnect(FuzzedDataProvider& provider, TestExport& server,
                std::optional<TestClient>& client) {
   // Closed connections count toward the limit until their requests complete.
-  while (server.device.get_pending_count() > kMaxNbdConnections / 2) {
+  while (server.device.get_pending_count() > Server::kMaxConnectionCount / 2) {
     server.device.complete_request(0);
   }
   if (provider.ConsumeBool()) {

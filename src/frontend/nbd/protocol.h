@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "base/types.h"
+#include "frontend/common/request_limits.h"
 
 namespace remora::nbd {
 
@@ -36,7 +37,6 @@ class BigEndian {
 
 inline constexpr uint32_t kMinimumBlockBytes = kSectorBytes;
 inline constexpr uint32_t kPreferredBlockBytes = kBlockBytes;
-inline constexpr uint32_t kMaxPayloadBytes = 32 * kMiB;
 
 // Handshake phase.
 

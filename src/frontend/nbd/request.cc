@@ -30,29 +30,6 @@ std::optional<uint16_t> get_allowed_flags(Command command, const Features& featu
   }
 }
 
-std::optional<RequestError> validate_range(const RequestHeader& request, uint64_t export_bytes) {
-  const Command command = request.command;
-  const uint64_t offset_bytes = request.offset_bytes;
-  const uint32_t length_bytes = request.length_bytes;
-  if (length_bytes == 0) return make_invalid_error("length_bytes is 0");
-  if (transfers_data(command) && length_bytes > kMaxPayloadBytes) {
-    return make_invalid_error("length_bytes={} exceeds the maximum payload of {}", length_bytes,
-                              kMaxPayloadBytes);
-  }
-  if (offset_bytes > export_bytes || length_bytes > export_bytes - offset_bytes) {
-    const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
-    return RequestError{is_write ? ErrorCode::kNoSpace : ErrorCode::kInvalid,
-                        fmt::format("offset_bytes={} length_bytes={} is past the end of the volume "
-                                    "(size_bytes={})",
-                                    offset_bytes, length_bytes, export_bytes)};
-  }
-  if (offset_bytes % kMinimumBlockBytes != 0 || length_bytes % kMinimumBlockBytes != 0) {
-    return make_invalid_error("offset_bytes={} length_bytes={} is not aligned to {} bytes",
-                              offset_bytes, length_bytes, kMinimumBlockBytes);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::optional<RequestError> validate_request(const RequestHeader& request, const Features& features,
@@ -70,7 +47,13 @@ std::optional<RequestError> validate_request(const RequestHeader& request, const
   if (command == Command::kBlockStatus && !features.has_allocation_context) {
     return make_invalid_error("no metadata context was selected");
   }
-  return validate_range(request, export_bytes);
+  const absl::Status status = validate_range(
+      {request.offset_bytes, request.length_bytes, transfers_data(command)}, export_bytes);
+  if (status.ok()) return std::nullopt;
+  const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
+  return RequestError{
+      is_write && absl::IsOutOfRange(status) ? ErrorCode::kNoSpace : ErrorCode::kInvalid,
+      std::string(status.message())};
 }
 
 RequestError describe_device_error(IoError error) {

@@ -5,34 +5,19 @@
 #include <string>
 #include <vector>
 
+#include "frontend/common/export_context.h"
 #include "frontend/nbd/handshake.h"
 #include "frontend/nbd/request.h"
-#include "io/block_device.h"
 #include "io/network.h"
 
 namespace remora::nbd {
 
-// State that the sessions of one export share.
-struct ExportContext {
-  std::string name;
-  BlockDevice& device;
-  // Asks the owner to call resume_input() on every session, and to destroy the finished ones, once
-  // control has returned to the event loop.
-  Callback<void()> schedule_update;
-  // Mutations in flight whose client has disconnected. The client may resend them on another
-  // connection and then overwrite them, so no request reaches the device until this is zero.
-  size_t orphaned_mutation_count = 0;
-};
-
 // One client connection: the handshake, then requests. A session outlives its connection until the
 // device has completed its requests. Valid reads and writes allocate nothing in steady state.
+// Input is paused while a request would exceed kMaxRequestsInFlight or kMaxBufferedBytes, which
+// covers the buffers of requests in flight and unsent replies.
 class Session final : private StreamHandler {
  public:
-  // Input is paused while a request would exceed either limit. The byte limit covers the buffers of
-  // requests in flight and unsent replies.
-  static constexpr size_t kMaxRequestsInFlight = 512;
-  static constexpr size_t kMaxBufferedBytes = kMaxPayloadBytes;
-
   Session(ExportContext& context, std::unique_ptr<Stream> stream);
 
   // Presents paused input again; the session pauses again if it still cannot proceed.

@@ -47,20 +47,20 @@ TEST_F(SessionTest, RepliesInCompletionOrderAndFlushesAtOnce) {
 }
 
 TEST_F(SessionTest, LimitsRequestsInFlight) {
-  constexpr size_t kRequestCount = 3 * Session::kMaxRequestsInFlight;
+  constexpr size_t kRequestCount = 3 * kMaxRequestsInFlight;
   device.is_paused = true;
   for (size_t index = 0; index < kRequestCount; ++index) {
     client->send_request(Command::kWrite, index * 512, 512, 'w');
   }
   scheduler.run_until_idle();
-  EXPECT_EQ(device.get_pending_count(), Session::kMaxRequestsInFlight);
+  EXPECT_EQ(device.get_pending_count(), kMaxRequestsInFlight);
   device.resume();
   for (size_t index = 0; index < kRequestCount; ++index) client->receive_reply();
   EXPECT_EQ(device.contents.find('\0'), kRequestCount * 512);
 }
 
 TEST_F(SessionTest, LimitsBytesInFlightAndUnsentReplies) {
-  constexpr size_t kMaxReadCount = Session::kMaxBufferedBytes / kMiB;
+  constexpr size_t kMaxReadCount = kMaxBufferedBytes / kMiB;
   server.fabric.get_options().split_probability = 0;
   device.is_paused = true;
   client->get_stream().pause_input();
@@ -134,7 +134,7 @@ TEST_F(SessionTest, ClosedConnectionsReadDelaysNobody) {
 
 TEST_F(SessionTest, CloseDropsRequestsThatBackpressureHeld) {
   device.is_paused = true;
-  for (size_t index = 0; index < Session::kMaxRequestsInFlight; ++index) {
+  for (size_t index = 0; index < kMaxRequestsInFlight; ++index) {
     client->send_request(Command::kRead, 0, 512);
   }
   client->send_request(Command::kWrite, 0, 512);

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "base/check.h"
-#include "frontend/nbd/nbd_exporter.h"
+#include "frontend/common/testing/memory_device.h"
 #include "frontend/nbd/protocol.h"
-#include "frontend/nbd/testing/memory_device.h"
+#include "frontend/nbd/server.h"
 #include "sim_io/simulated_network.h"
 
 namespace remora::nbd {
@@ -39,8 +39,15 @@ struct TestExport {
   sim::Process process{scheduler, "host0"};
   sim::SimulatedNetwork network{fabric, process, PeerRole::kHost};
   MemoryDevice device;
-  std::unique_ptr<Export> volume =
-      *create_nbd_exporter(process, network, "/run")->create_export("db", AttachmentId(1), device);
+  ExportContext context{"db", device, [this] {
+                          process.defer([this] {
+                            if (volume) volume->update_sessions();
+                          });
+                        }};
+  std::unique_ptr<Server> volume = std::make_unique<Server>(context);
+  std::unique_ptr<Listener> listener = *network.listen_unix(
+      "/run/0000000000000001.sock",
+      [this](std::unique_ptr<Stream> stream) { volume->accept(std::move(stream)); });
 };
 
 // A client that sends any bytes. Its receive methods run the simulation, and abort on a timeout.

@@ -8,7 +8,7 @@
 #include "io/block_device.h"
 #include "io/event_loop.h"
 
-namespace remora::nbd {
+namespace remora {
 
 // A BlockDevice that aborts if a request violates the contract. A request takes effect when it
 // completes. Each sector is one extent, and is a hole if its first byte is zero.
@@ -42,7 +42,7 @@ class MemoryDevice final : public BlockDevice {
         });
   }
 
-  void handle_guest_event(GuestEvent /*event*/) override {}
+  void handle_guest_event(GuestEvent event) override { guest_events.push_back(event); }
 
   size_t get_pending_count() const { return pending_.size(); }
   void complete_request(size_t index) {
@@ -60,6 +60,7 @@ class MemoryDevice final : public BlockDevice {
   IoError error = IoError::kNone;
   bool is_paused = false;
   size_t request_count = 0;
+  std::vector<GuestEvent> guest_events;
 
  private:
   void submit(uint64_t offset_bytes, uint64_t size_bytes, Completion done,
@@ -81,4 +82,4 @@ class MemoryDevice final : public BlockDevice {
   std::deque<Callback<void()>> pending_;
 };
 
-}  // namespace remora::nbd
+}  // namespace remora

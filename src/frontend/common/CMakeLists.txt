@@ -1,0 +1,1 @@
+remora_library(frontend DEPENDS remora_io)

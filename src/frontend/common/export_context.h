@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "io/block_device.h"
+
+namespace remora {
+
+// State that the sessions of one export share, whatever their protocol.
+struct ExportContext {
+  std::string name;
+  BlockDevice& device;
+  // Asks the owner to call update_sessions() on each of the export's servers, once control has
+  // returned to the event loop.
+  Callback<void()> schedule_update;
+  // Mutations in flight whose client has disconnected. The client may resend them on another
+  // connection and then overwrite them, so no request reaches the device until this is zero.
+  size_t orphaned_mutation_count = 0;
+};
+
+}  // namespace remora

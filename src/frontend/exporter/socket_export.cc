@@ -1,0 +1,52 @@
+#include "frontend/exporter/socket_export.h"
+
+#include "base/status_macros.h"
+#include "reactor/socket_stream.h"
+#include "reactor/sockets.h"
+
+namespace remora {
+
+SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device)
+    : reactor_(reactor),
+      context_{std::move(volume_name), device, [this] { schedule_update(); }},
+      nbd_server_(context_),
+      vhost_server_(reactor, context_) {}
+
+absl::Status SocketExport::listen(const std::string& path_prefix) {
+  const auto accept_nbd = [this](Connection connection) {
+    nbd_server_.accept(std::make_unique<SocketStream>(reactor_, std::move(connection)));
+  };
+  const auto accept_vhost = [this](Connection connection) {
+    vhost_server_.accept(std::move(connection.socket));
+  };
+  REMORA_ASSIGN_OR_RETURN(nbd_listener_, create_listener(path_prefix + ".sock", accept_nbd));
+  REMORA_ASSIGN_OR_RETURN(vhost_listener_, create_listener(path_prefix + ".vblk", accept_vhost));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
+    const std::string& path, SocketListener::AcceptCallback on_accept) {
+  REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, open_unix_listener(path));
+  return std::make_unique<SocketListener>(reactor_, std::move(socket), path, /*handshakes=*/nullptr,
+                                          std::move(on_accept));
+}
+
+ExportAddresses SocketExport::get_addresses() const {
+  return {.nbd_uri = nbd::format_uri(context_.name, nbd_listener_->get_address()),
+          .vhost_user_socket = vhost_listener_->get_address()};
+}
+
+size_t SocketExport::get_connection_count() const {
+  return nbd_server_.get_connection_count() + vhost_server_.get_connection_count();
+}
+
+void SocketExport::schedule_update() {
+  if (std::exchange(is_update_scheduled_, true)) return;
+  reactor_.defer(lifetime_.guard([this] {
+    is_update_scheduled_ = false;
+    nbd_server_.update_sessions();
+    vhost_server_.update_sessions();
+  }));
+}
+
+}  // namespace remora

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "frontend/nbd/server.h"
+#include "frontend/vhost_user_blk/server.h"
+#include "reactor/socket_listener.h"
+
+namespace remora {
+
+// One attachment's NBD and vhost-user-blk servers, and their sockets.
+class SocketExport final : public Export {
+ public:
+  SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device);
+
+  // Each socket's path is `path_prefix` and a suffix of 5 bytes.
+  absl::Status listen(const std::string& path_prefix);
+
+  ExportAddresses get_addresses() const override;
+  size_t get_connection_count() const override;
+  void handle_resize() override { vhost_server_.announce_size(); }
+
+ private:
+  absl::StatusOr<std::unique_ptr<Listener>> create_listener(
+      const std::string& path, SocketListener::AcceptCallback on_accept);
+  void schedule_update();
+
+  Reactor& reactor_;
+  ExportContext context_;
+  nbd::Server nbd_server_;
+  vhost::Server vhost_server_;
+  std::unique_ptr<Listener> nbd_listener_;
+  std::unique_ptr<Listener> vhost_listener_;
+  bool is_update_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora

@@ -1,0 +1,33 @@
+// The NBD frontend (docs/nbd.md).
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+
+#include "frontend/nbd/session.h"
+
+namespace remora::nbd {
+
+std::string format_uri(std::string_view export_name, std::string_view socket_path);
+
+// The NBD connections of one export. Must not be destroyed inside one of its calls to the device.
+class Server {
+ public:
+  // Further connections are closed at once. A closed connection counts until the device has
+  // completed its requests.
+  static constexpr size_t kMaxConnectionCount = 64;
+
+  explicit Server(ExportContext& context) : context_(context) {}
+
+  void accept(std::unique_ptr<Stream> stream);
+  // Destroys finished sessions, and lets the others continue.
+  void update_sessions();
+  size_t get_connection_count() const;
+
+ private:
+  ExportContext& context_;
+  std::list<Session> sessions_;
+};
+
+}  // namespace remora::nbd

@@ -1,0 +1,237 @@
+#include "frontend/vhost_user_blk/backend.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+
+#include "base/status_macros.h"
+#include "reactor/system_error.h"
+
+namespace remora::vhost {
+namespace {
+
+// Any other kind of file could block the reactor, or could not be watched.
+absl::StatusOr<SharedDescriptor> get_event_descriptor(const Message& message) {
+  REMORA_ASSIGN_OR_RETURN(SharedDescriptor descriptor, message.get_descriptor());
+  std::error_code error;
+  if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor->get()), error) !=
+      "anon_inode:[eventfd]") {
+    return absl::InvalidArgumentError("the descriptor is not an eventfd");
+  }
+  if (fcntl(descriptor->get(), F_SETFL, O_NONBLOCK) != 0) return make_errno_status("fcntl");
+  return descriptor;
+}
+
+absl::StatusOr<uint64_t> parse_features(const Message& message) {
+  REMORA_ASSIGN_OR_RETURN(const auto features, message.parse<uint64_t>());
+  // QEMU also passes on feature bits that it implements itself; only these change the ring format.
+  constexpr uint64_t kFeatureIommu = uint64_t{1} << 33;
+  constexpr uint64_t kFeaturePackedRing = uint64_t{1} << 34;
+  if ((features & (kFeatureIommu | kFeaturePackedRing)) == 0) return features;
+  return absl::InvalidArgumentError(
+      fmt::format("features={:#x} select packed rings or an IOMMU", features));
+}
+
+}  // namespace
+
+absl::StatusOr<Backend::Outcome> Backend::handle_message(const Message& message, Message& reply) {
+  switch (message.header.type) {
+    case RequestType::kGetFeatures:
+      reply.append(kOfferedFeatures);
+      break;
+    case RequestType::kGetProtocolFeatures:
+      reply.append(kOfferedProtocolFeatures);
+      break;
+    case RequestType::kGetQueueCount:
+      reply.append(uint64_t{kMaxQueueCount});
+      break;
+    case RequestType::kGetConfig:
+      REMORA_RETURN_IF_ERROR(read_config(message, reply));
+      break;
+    case RequestType::kGetInflightRegion: {
+      REMORA_ASSIGN_OR_RETURN(auto description, message.parse<InflightDescription>());
+      description.range = InflightRegion::kRange;
+      reply.append(description);
+      REMORA_ASSIGN_OR_RETURN(reply.descriptors.emplace_back(), InflightRegion::create_file());
+      break;
+    }
+    case RequestType::kSetLogBase: {
+      REMORA_ASSIGN_OR_RETURN(const auto range, message.parse<FileRange>());
+      REMORA_ASSIGN_OR_RETURN(auto file, message.get_descriptor());
+      REMORA_RETURN_IF_ERROR(environment_.memory.set_log(std::move(file), range));
+      reply.append(uint64_t{0});
+      break;
+    }
+    case RequestType::kGetRingBase:
+      return stop_queue(message, reply);
+    default:
+      REMORA_RETURN_IF_ERROR(apply_message(message));
+      update_guest_state();
+      return Outcome::kApplied;
+  }
+  return Outcome::kAnswered;
+}
+
+absl::Status Backend::apply_message(const Message& message) {
+  switch (message.header.type) {
+    case RequestType::kSetOwner:
+    case RequestType::kSetProtocolFeatures:  // Each feature only permits further messages.
+    case RequestType::kSetRingError:
+    case RequestType::kSetRingBase:  // The used ring and the in-flight record determine it.
+      return absl::OkStatus();
+    case RequestType::kSetFeatures: {
+      REMORA_ASSIGN_OR_RETURN(features_, parse_features(message));
+      environment_.memory.set_logging((features_ & kFeatureLogAll) != 0);
+      return absl::OkStatus();
+    }
+    case RequestType::kSetMemoryTable:
+      return set_memory_table(message);
+    case RequestType::kSetInflightRegion:
+      return set_inflight_region(message);
+    case RequestType::kSetBackendChannel: {
+      REMORA_ASSIGN_OR_RETURN(backend_channel_, message.get_descriptor());
+      return absl::OkStatus();
+    }
+    case RequestType::kSetRingSize:
+    case RequestType::kSetRingEnable: {
+      REMORA_ASSIGN_OR_RETURN(const auto state, message.parse<RingState>());
+      return apply_ring_state(message.header.type, state);
+    }
+    case RequestType::kSetRingAddresses: {
+      REMORA_ASSIGN_OR_RETURN(const auto addresses, message.parse<RingAddresses>());
+      REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(addresses.queue_index));
+      return queue->set_addresses(addresses);
+    }
+    case RequestType::kSetRingKick:
+    case RequestType::kSetRingCall:
+      return apply_ring_descriptor(message);
+    default:
+      return absl::UnimplementedError("the request is not supported");
+  }
+}
+
+absl::Status Backend::apply_ring_state(RequestType type, RingState state) {
+  REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(state.queue_index));
+  if (type == RequestType::kSetRingSize) return queue->set_size(state.value);
+  queue->set_enabled(state.value != 0);
+  return absl::OkStatus();
+}
+
+absl::Status Backend::apply_ring_descriptor(const Message& message) {
+  REMORA_ASSIGN_OR_RETURN(const uint32_t index, message.parse<uint8_t>());
+  REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(index));
+  const bool is_call = message.header.type == RequestType::kSetRingCall;
+  SharedDescriptor descriptor;
+  if (!is_call || !message.descriptors.empty()) {
+    REMORA_ASSIGN_OR_RETURN(descriptor, get_event_descriptor(message));
+  }
+  if (is_call) {
+    queue->set_call_descriptor(std::move(descriptor));
+    return absl::OkStatus();
+  }
+  if ((features_ & kFeatureProtocolFeatures) == 0) queue->set_enabled(true);
+  return queue->start(std::move(descriptor), inflight_region_->get_record(index),
+                      (features_ & kFeatureEventIndex) != 0);
+}
+
+absl::Status Backend::set_memory_table(const Message& message) {
+  REMORA_ASSIGN_OR_RETURN(const auto header, message.parse<MemoryTableHeader>());
+  if (header.region_count != message.descriptors.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("region_count={} differs from descriptor_count={}", header.region_count,
+                    message.descriptors.size()));
+  }
+  std::vector<MemoryRegion> regions;
+  while (regions.size() < header.region_count) {
+    const size_t offset_bytes = sizeof header + regions.size() * sizeof(MemoryRegion);
+    REMORA_ASSIGN_OR_RETURN(regions.emplace_back(), message.parse<MemoryRegion>(offset_bytes));
+  }
+  REMORA_RETURN_IF_ERROR(environment_.memory.set_regions(regions, message.descriptors));
+  for (auto& [index, queue] : queues_) REMORA_RETURN_IF_ERROR(queue.remap_ring());
+  return absl::OkStatus();
+}
+
+absl::Status Backend::set_inflight_region(const Message& message) {
+  if (has_queue(&Queue::is_started)) return absl::FailedPreconditionError("a ring is started");
+  REMORA_ASSIGN_OR_RETURN(const auto description, message.parse<InflightDescription>());
+  REMORA_ASSIGN_OR_RETURN(auto file, message.get_descriptor());
+  REMORA_ASSIGN_OR_RETURN(inflight_region_,
+                          InflightRegion::map_file(std::move(file), description.range));
+  return absl::OkStatus();
+}
+
+absl::Status Backend::read_config(const Message& message, Message& reply) {
+  REMORA_ASSIGN_OR_RETURN(const auto range, message.parse<ConfigRange>());
+  if (uint64_t{range.offset_bytes} + range.size_bytes > kMaxConfigBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("offset_bytes={} size_bytes={} exceeds the configuration's {} bytes",
+                    range.offset_bytes, range.size_bytes, kMaxConfigBytes));
+  }
+  announced_size_bytes_ = environment_.context.device.get_size_bytes();
+  std::array<std::byte, kMaxConfigBytes> config{};
+  copy_bytes(view_struct(make_device_config(announced_size_bytes_)), config.data());
+  reply.append(range).append(Bytes(config).subspan(range.offset_bytes, range.size_bytes));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Backend::Outcome> Backend::stop_queue(const Message& message, Message& reply) {
+  REMORA_ASSIGN_OR_RETURN(const auto state, message.parse<RingState>());
+  REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(state.queue_index));
+  const std::optional<uint16_t> available_index = queue->try_stop();
+  if (!available_index) return Outcome::kDeferred;
+  update_guest_state();
+  reply.append(RingState{state.queue_index, *available_index});
+  return Outcome::kAnswered;
+}
+
+absl::StatusOr<Queue*> Backend::open_queue(uint32_t index) {
+  if (index >= kMaxQueueCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("queue_index={} exceeds queue_count={}", index, kMaxQueueCount));
+  }
+  return &queues_.try_emplace(index, environment_, index).first->second;
+}
+
+bool Backend::has_queue(bool (Queue::*predicate)() const) const {
+  return std::ranges::any_of(queues_,
+                             [&](const auto& entry) { return (entry.second.*predicate)(); });
+}
+
+void Backend::update_guest_state() {
+  BlockDevice& device = environment_.context.device;
+  if (guest_state_ == GuestState::kRunning) {
+    if (has_queue(&Queue::is_started)) return;
+    guest_state_ = GuestState::kPaused;
+    device.handle_guest_event(GuestEvent::kPaused);
+  } else if (has_queue(&Queue::is_running)) {
+    const bool was_paused =
+        std::exchange(guest_state_, GuestState::kRunning) == GuestState::kPaused;
+    device.handle_guest_event(was_paused ? GuestEvent::kResumed : GuestEvent::kStarted);
+    announce_size();
+  }
+}
+
+void Backend::resume_queues() {
+  const auto first = queues_.upper_bound(first_resumed_index_);
+  for (auto entry = first; entry != queues_.end(); ++entry) entry->second.resume_if_blocked();
+  for (auto entry = queues_.begin(); entry != first; ++entry) entry->second.resume_if_blocked();
+  if (!queues_.empty())
+    first_resumed_index_ = (first == queues_.end() ? queues_.begin() : first)->first;
+}
+
+// QEMU ignores the message while the rings are stopped, and reads no size when it reconnects.
+void Backend::announce_size() {
+  if (guest_state_ != GuestState::kRunning || !backend_channel_ ||
+      announced_size_bytes_ == environment_.context.device.get_size_bytes()) {
+    return;
+  }
+  const absl::Status status =
+      send_message(backend_channel_->get(), {.header = {kBackendConfigChange}});
+  if (!status.ok()) {
+    spdlog::warn("volume {}: cannot announce its size to a vhost-user client: {}",
+                 environment_.context.name, std::string(status.message()));
+  }
+}
+
+}  // namespace remora::vhost

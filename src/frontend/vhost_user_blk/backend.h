@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "frontend/vhost_user_blk/message.h"
+#include "frontend/vhost_user_blk/queue.h"
+
+namespace remora::vhost {
+
+// The device that one client configures with vhost-user messages: its features, memory and queues.
+// After an error it must be destroyed, before control returns to the reactor.
+class Backend {
+ public:
+  // What a message needs next.
+  enum class Outcome : uint8_t {
+    kApplied,   // Nothing: it has changed the configuration, and has no reply of its own.
+    kAnswered,  // Its reply is ready.
+    kDeferred,  // To be handled again after the export's next update.
+  };
+
+  // `executor` outlives the backend, and must have abandoned its requests at the destruction.
+  explicit Backend(Queue::Environment environment) : environment_(environment) {}
+
+  // Appends the reply's payload and descriptors to `reply`.
+  absl::StatusOr<Outcome> handle_message(const Message& message, Message& reply);
+  // Call it in each of the export's updates.
+  void resume_queues();
+  // Tells the client if the device's size differs from the one that it has read.
+  void announce_size();
+
+  bool has_inflight_region() const { return inflight_region_.has_value(); }
+
+ private:
+  enum class GuestState : uint8_t { kNeverStarted, kRunning, kPaused };
+
+  absl::Status apply_message(const Message& message);
+  absl::Status apply_ring_state(RequestType type, RingState state);
+  absl::Status apply_ring_descriptor(const Message& message);
+  absl::Status set_memory_table(const Message& message);
+  absl::Status set_inflight_region(const Message& message);
+  absl::Status read_config(const Message& message, Message& reply);
+  absl::StatusOr<Outcome> stop_queue(const Message& message, Message& reply);
+
+  absl::StatusOr<Queue*> open_queue(uint32_t index);
+  bool has_queue(bool (Queue::*predicate)() const) const;
+  void update_guest_state();
+
+  const Queue::Environment environment_;
+  uint64_t features_ = 0;
+  std::optional<InflightRegion> inflight_region_;
+  std::map<uint32_t, Queue> queues_;
+  uint32_t first_resumed_index_ = 0;  // Rotates, so that the queues share the executor's capacity.
+  SharedDescriptor backend_channel_;
+  uint64_t announced_size_bytes_ = 0;
+  GuestState guest_state_ = GuestState::kNeverStarted;
+};
+
+}  // namespace remora::vhost

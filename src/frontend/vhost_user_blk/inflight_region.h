@@ -1,0 +1,40 @@
+// The record of unfinished requests, in memory that the client keeps while the daemon restarts.
+#pragma once
+
+#include <array>
+
+#include "frontend/vhost_user_blk/shared_memory.h"
+
+namespace remora::vhost {
+
+// Only this backend interprets the layout, and a daemon reads what an earlier version wrote.
+// A zeroed record is valid. SplitRing maintains it.
+struct InflightRecord {
+  uint16_t format_version;  // 0.
+  // The used ring's elements from this index on may still be marked in `is_in_flight`.
+  uint16_t cleared_used_index;
+  std::array<uint8_t, 60> padding;
+  std::array<uint8_t, kMaxRingSize> is_in_flight;  // By the index of a chain's head.
+};
+static_assert(sizeof(InflightRecord) == 1088);
+
+// One InflightRecord for each possible queue.
+class InflightRegion {
+ public:
+  static constexpr FileRange kRange{.size_bytes = kMaxQueueCount * sizeof(InflightRecord)};
+
+  // Returns a sparse file that holds an empty region.
+  static absl::StatusOr<SharedDescriptor> create_file();
+  static absl::StatusOr<InflightRegion> map_file(SharedDescriptor file, FileRange range);
+
+  InflightRecord& get_record(uint32_t queue_index) const {
+    return reinterpret_cast<InflightRecord*>(memory_->get_bytes().data())[queue_index];
+  }
+
+ private:
+  explicit InflightRegion(std::unique_ptr<SharedMemory> memory) : memory_(std::move(memory)) {}
+
+  std::unique_ptr<SharedMemory> memory_;
+};
+
+}  // namespace remora::vhost

@@ -1,0 +1,188 @@
+#include "frontend/vhost_user_blk/queue.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include "base/status_macros.h"
+
+namespace remora::vhost {
+namespace {
+
+// What one iteration takes from a ring, so that a guest delays the others by a bounded time.
+constexpr size_t kBatchRequestCount = 32;
+constexpr size_t kBatchBytes = 256 * kKiB;
+// About a millisecond of an otherwise idle reactor. Idle rings must not slow a busy one.
+constexpr uint32_t kMaxEmptyPollCount = 2048;
+
+}  // namespace
+
+Queue::~Queue() {
+  set_state(State::kWaiting);
+  set_kick_descriptor(nullptr);
+}
+
+absl::Status Queue::set_size(uint32_t size) {
+  if (!std::has_single_bit(size) || size > kMaxRingSize) {
+    return absl::InvalidArgumentError(
+        fmt::format("ring_size={} is not a power of two up to {}", size, kMaxRingSize));
+  }
+  if (is_started()) return absl::FailedPreconditionError("the ring is started");
+  size_ = size;
+  return absl::OkStatus();
+}
+
+absl::Status Queue::set_addresses(const RingAddresses& addresses) {
+  addresses_ = addresses;
+  return remap_ring();
+}
+
+absl::Status Queue::remap_ring() {
+  return ring_ ? ring_->set_addresses(addresses_) : absl::OkStatus();
+}
+
+// QEMU replaces the descriptor without waiting for a reply, so it may miss an interrupt on the old.
+void Queue::set_call_descriptor(SharedDescriptor descriptor) {
+  call_ = std::move(descriptor);
+  if (is_running()) send_interrupt();
+}
+
+void Queue::set_enabled(bool is_enabled) {
+  is_enabled_ = is_enabled;
+  if (!is_running()) return;
+  start_polling();
+  send_interrupt();  // The previous daemon may have ended between a publication and its interrupt.
+}
+
+absl::Status Queue::start(SharedDescriptor kick, InflightRecord& record, bool has_event_index) {
+  if (size_ == 0) return absl::FailedPreconditionError("the ring has no size");
+  if (!is_started()) {
+    ring_.emplace(environment_.memory, record, size_, has_event_index);
+    REMORA_RETURN_IF_ERROR(remap_ring());
+    ring_->recover_state();
+  }
+  set_kick_descriptor(std::move(kick));
+  set_enabled(is_enabled_);
+  return absl::OkStatus();
+}
+
+std::optional<uint16_t> Queue::try_stop() {
+  if (!is_started()) return stopped_index_;
+  is_stopping_ = true;
+  // The index that is returned counts the recovered requests, so they must complete too.
+  const bool has_recovered_requests = ring_->has_recovered_chains();
+  if (has_recovered_requests) start_polling();
+  if (has_recovered_requests || request_count_ > 0) return std::nullopt;
+  publish_completions();
+  set_state(State::kWaiting);
+  set_kick_descriptor(nullptr);
+  stopped_index_ = ring_->get_available_index();
+  ring_.reset();
+  is_stopping_ = false;
+  return stopped_index_;
+}
+
+void Queue::resume_if_blocked() {
+  if (state_ == State::kBlocked) set_state(State::kPolling);
+}
+
+void Queue::handle_events(uint32_t /*events*/) {
+  eventfd_t notification_count = 0;
+  eventfd_read(kick_->get(), &notification_count);
+  start_polling();
+  if (state_ == State::kPolling) poll();
+}
+
+void Queue::set_state(State state) {
+  if (state == state_) return;
+  if (state_ == State::kPolling) environment_.reactor.remove_poller(*this);
+  if (state == State::kPolling) environment_.reactor.add_poller(*this);
+  state_ = state;
+  empty_poll_count_ = 0;
+}
+
+void Queue::start_polling() {
+  if (state_ != State::kWaiting) return;
+  // A disabled ring is not written: QEMU has not sent its log yet.
+  if (is_enabled_) ring_->disable_notifications();
+  set_state(State::kPolling);
+}
+
+bool Queue::try_stop_polling() {
+  if (accepts_new_requests()) ring_->enable_notifications();
+  if (has_requests()) {
+    ring_->disable_notifications();
+    return false;
+  }
+  set_state(State::kWaiting);
+  return true;
+}
+
+bool Queue::has_requests() const {
+  return accepts_new_requests() ? ring_->has_chains()
+                                : is_stopping_ && ring_->has_recovered_chains();
+}
+
+bool Queue::prepare_sleep() { return has_requests() || !try_stop_polling() ? poll() : false; }
+
+bool Queue::poll() {
+  size_t request_count = 0;
+  size_t payload_bytes = 0;
+  while (state_ == State::kPolling && request_count < kBatchRequestCount &&
+         payload_bytes < kBatchBytes && has_requests()) {
+    if (environment_.executor.check_capacity()) {
+      payload_bytes += take_request();
+      ++request_count;
+    } else {
+      set_state(State::kBlocked);
+    }
+  }
+  if (request_count > 0) {
+    empty_poll_count_ = 0;
+  } else if (state_ == State::kPolling && ++empty_poll_count_ >= kMaxEmptyPollCount) {
+    try_stop_polling();
+  }
+  return request_count > 0;
+}
+
+size_t Queue::take_request() {
+  DescriptorChain chain;
+  const absl::Status status = ring_->take_chain(chain);
+  if (status.ok()) {
+    ++request_count_;
+    return environment_.executor.execute_request(std::move(chain), *this);
+  }
+  if (!std::exchange(has_logged_violation_, true)) {
+    spdlog::warn("volume {}: vhost-user queue {} is halted until the guest resets it: {}",
+                 environment_.context.name, index_, std::string(status.message()));
+  }
+  set_state(State::kBroken);
+  environment_.context.schedule_update();
+  return 0;
+}
+
+void Queue::handle_completion(uint16_t head_index, uint32_t written_bytes) {
+  ring_->complete_chain(head_index, written_bytes);
+  if (--request_count_ == 0 && is_stopping_) environment_.context.schedule_update();
+  if (std::exchange(is_publication_scheduled_, true)) return;
+  environment_.reactor.schedule_flush(Reactor::FlushPhase::kShortOutput, lifetime_.guard([this] {
+    is_publication_scheduled_ = false;
+    if (is_started()) publish_completions();
+  }));
+}
+
+void Queue::publish_completions() {
+  if (environment_.memory.has_failed()) return environment_.context.schedule_update();
+  if (ring_->publish_chains()) send_interrupt();
+}
+
+void Queue::send_interrupt() {
+  if (call_) eventfd_write(call_->get(), 1);
+}
+
+void Queue::set_kick_descriptor(SharedDescriptor kick) {
+  if (kick_) environment_.reactor.remove_descriptor(kick_->get(), *this);
+  kick_ = std::move(kick);
+  if (kick_) environment_.reactor.add_descriptor(kick_->get(), EPOLLIN, *this);
+}
+
+}  // namespace remora::vhost

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+
+#include "frontend/vhost_user_blk/request_executor.h"
+#include "frontend/vhost_user_blk/split_ring.h"
+#include "reactor/reactor.h"
+
+namespace remora::vhost {
+
+// Drives one virtqueue. After a notification from the guest the ring is polled, with further
+// notifications suppressed, until it has been empty for a while or the reactor sleeps. The requests
+// that complete in one iteration are published together, with at most one interrupt.
+class Queue final : private Reactor::DescriptorHandler,
+                    private Reactor::Poller,
+                    private RequestExecutor::Listener {
+ public:
+  // What the queues of one connection share.
+  struct Environment {
+    Reactor& reactor;
+    ExportContext& context;
+    GuestMemory& memory;
+    RequestExecutor& executor;
+  };
+
+  Queue(Environment environment, uint32_t index) : environment_(environment), index_(index) {}
+  // Requires that no request is in flight, or that the executor has abandoned them.
+  ~Queue() override;
+
+  absl::Status set_size(uint32_t size);
+  absl::Status set_addresses(const RingAddresses& addresses);
+  // Call it after the memory's regions have changed. After an error only destruction is allowed.
+  absl::Status remap_ring();
+  // A null descriptor disables interrupts.
+  void set_call_descriptor(SharedDescriptor descriptor);
+  void set_enabled(bool is_enabled);
+
+  // Requests are taken while the queue is started and enabled. On a started queue this only
+  // replaces `kick`, the descriptor of the guest's notifications. `record` is valid until the stop.
+  absl::Status start(SharedDescriptor kick, InflightRecord& record, bool has_event_index);
+  // Takes no new request. Returns the available index once all others are published, and the queue
+  // is then stopped. If it returns nothing, call it again in each of the export's updates.
+  std::optional<uint16_t> try_stop();
+  // Call it in each of the export's updates, to continue if the executor had no capacity.
+  void resume_if_blocked();
+
+  bool is_started() const { return ring_.has_value(); }
+  bool is_running() const { return is_started() && is_enabled_; }
+
+ private:
+  enum class State : uint8_t {
+    kWaiting,  // For a notification, or to be started and enabled.
+    kPolling,
+    kBlocked,  // The executor has no capacity.
+    kBroken,   // The guest has violated the ring's format, and must reset the device.
+  };
+
+  void handle_events(uint32_t events) override;
+  bool poll() override;
+  bool prepare_sleep() override;
+  void handle_completion(uint16_t head_index, uint32_t written_bytes) override;
+
+  void set_state(State state);
+  void start_polling();
+  // Returns false if the ring has requests, and is therefore still polled.
+  bool try_stop_polling();
+  bool accepts_new_requests() const { return is_enabled_ && !is_stopping_; }
+  bool has_requests() const;
+  // Returns the bytes of payload.
+  size_t take_request();
+  void publish_completions();
+  void send_interrupt();
+  void set_kick_descriptor(SharedDescriptor kick);
+
+  const Environment environment_;
+  const uint32_t index_;
+  uint32_t size_ = 0;
+  RingAddresses addresses_;
+  SharedDescriptor kick_;
+  SharedDescriptor call_;
+  bool is_enabled_ = false;
+
+  std::optional<SplitRing> ring_;
+  State state_ = State::kWaiting;
+  uint32_t empty_poll_count_ = 0;
+  size_t request_count_ = 0;  // In flight.
+  bool is_publication_scheduled_ = false;
+  bool is_stopping_ = false;
+  bool has_logged_violation_ = false;
+  uint16_t stopped_index_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::vhost

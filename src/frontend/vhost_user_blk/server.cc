@@ -1,0 +1,31 @@
+#include "frontend/vhost_user_blk/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <functional>
+
+namespace remora::vhost {
+
+void Server::accept(FileDescriptor socket) {
+  if (sessions_.size() >= kMaxConnectionCount) {
+    spdlog::warn("refusing a vhost-user connection of volume {}: connection_count={} is the limit",
+                 context_.name, sessions_.size());
+    return;
+  }
+  sessions_.emplace_back(reactor_, context_, share_descriptor(std::move(socket)));
+}
+
+void Server::update_sessions() {
+  sessions_.remove_if(std::mem_fn(&Session::is_finished));
+  for (Session& session : sessions_) session.update();
+}
+
+void Server::announce_size() {
+  for (Session& session : sessions_) session.announce_size();
+}
+
+size_t Server::get_connection_count() const {
+  return std::ranges::count_if(sessions_, &Session::is_connected);
+}
+
+}  // namespace remora::vhost

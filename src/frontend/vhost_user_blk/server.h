@@ -1,0 +1,33 @@
+// The vhost-user-blk frontend (docs/vhost-user-blk.md).
+#pragma once
+
+#include <list>
+
+#include "frontend/vhost_user_blk/session.h"
+
+namespace remora::vhost {
+
+// The vhost-user connections of one export. Must not be destroyed inside one of its calls to the
+// device.
+class Server {
+ public:
+  // Further connections are closed at once. A closed connection counts until the device has
+  // completed its requests.
+  static constexpr size_t kMaxConnectionCount = 4;
+
+  Server(Reactor& reactor, ExportContext& context) : reactor_(reactor), context_(context) {}
+
+  void accept(FileDescriptor socket);
+  // Destroys finished sessions, and lets the others continue.
+  void update_sessions();
+  // Call it when the device has grown.
+  void announce_size();
+  size_t get_connection_count() const;
+
+ private:
+  Reactor& reactor_;
+  ExportContext& context_;
+  std::list<Session> sessions_;
+};
+
+}  // namespace remora::vhost

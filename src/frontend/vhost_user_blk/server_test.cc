@@ -1,0 +1,338 @@
+#include "frontend/vhost_user_blk/server.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <climits>
+#include <set>
+
+#include "frontend/common/request_limits.h"
+#include "frontend/vhost_user_blk/testing/test_client.h"
+#include "frontend/vhost_user_blk/testing/test_server.h"
+
+namespace remora::vhost {
+namespace {
+
+using testing::ElementsAre;
+using Segments = std::vector<GuestRing::Segment>;
+
+constexpr uint64_t kDataAddress = 2 * kMiB;
+constexpr uint64_t kRegionBoundary = 4 * kMiB;
+
+class VhostServerTest : public testing::Test {
+ protected:
+  VhostServerTest() { connect_client(); }
+
+  void connect_client() {
+    client.connect(server.connect());
+    client.start_rings();
+  }
+
+  void submit_request(uint16_t slot, Command command, uint64_t sector, const Segments& segments,
+                      size_t queue_index = 0) {
+    client.rings[queue_index].add_request(slot, {command, 0, sector}, segments);
+    client.rings[queue_index].notify_device();
+  }
+  RequestStatus run_request(Command command, uint64_t sector, const Segments& segments) {
+    submit_request(0, command, sector, segments);
+    server.run_iterations();
+    return ring.take_completion().value().status;
+  }
+  RequestStatus run_zero_request(Command command, ZeroRange range) {
+    copy_bytes(view_struct(range), &client.memory.bytes[kDataAddress]);
+    return run_request(command, 0, {{kDataAddress, sizeof range}});
+  }
+  void submit_sector_write(uint16_t slot, char value) {
+    const uint64_t address = kDataAddress + slot * kSectorBytes;
+    fill_memory(address, kSectorBytes, value);
+    submit_request(slot, Command::kWrite, slot, {{address, kSectorBytes}});
+  }
+  std::vector<uint16_t> take_completed_slots() {
+    server.run_iterations();
+    std::vector<uint16_t> slots;
+    while (const auto completion = ring.take_completion()) slots.push_back(completion->slot);
+    return slots;
+  }
+
+  void fill_memory(uint64_t address, size_t size_bytes, char value) {
+    std::memset(&client.memory.bytes[address], value, size_bytes);
+  }
+  std::string read_memory(uint64_t address, size_t size_bytes) {
+    return {reinterpret_cast<char*>(&client.memory.bytes[address]), size_bytes};
+  }
+  uint64_t take_interrupt_count() {
+    eventfd_t count = 0;
+    eventfd_read(ring.call->get(), &count);
+    return count;
+  }
+  bool is_closed() {
+    server.run_iterations();
+    return !client.try_receive().ok();
+  }
+
+  TestServer server;
+  MemoryDevice& device = server.device;
+  TestClient client{{.queue_count = 2, .ring_size = 1024}, [this] { server.run_iterations(1); }};
+  GuestRing& ring = client.rings[0];
+};
+
+TEST_F(VhostServerTest, TransfersScatteredDataAcrossRegions) {
+  fill_memory(kDataAddress, 100, 'a');
+  fill_memory(kRegionBoundary - 400, 924, 'b');
+  ASSERT_EQ(run_request(Command::kWrite, 3, {{kDataAddress, 100}, {kRegionBoundary - 400, 924}}),
+            RequestStatus::kOk);
+  const std::string expected = std::string(100, 'a') + std::string(924, 'b');
+  EXPECT_EQ(device.contents.substr(3 * kSectorBytes, 1024), expected);
+
+  submit_request(7, Command::kRead, 3, {{kRegionBoundary - 1, 1024}}, /*queue_index=*/1);
+  server.run_iterations();
+  EXPECT_EQ(client.rings[1].take_completion(), GuestRing::Completion(7, RequestStatus::kOk, 1025));
+  EXPECT_EQ(read_memory(kRegionBoundary - 1, 1024), expected);
+}
+
+TEST_F(VhostServerTest, WriteUsesTheDataAtItsSubmission) {
+  device.is_paused = true;
+  submit_sector_write(0, 'a');
+  server.run_iterations();
+  fill_memory(kDataAddress, kSectorBytes, 'b');
+  device.resume();
+  EXPECT_EQ(device.contents.substr(0, kSectorBytes), std::string(kSectorBytes, 'a'));
+}
+
+TEST_F(VhostServerTest, ZeroesRangesAndAnswersFlushAndSerial) {
+  std::ranges::fill(device.contents, 'x');
+  EXPECT_EQ(run_zero_request(Command::kDiscard, {1, 1}), RequestStatus::kOk);
+  EXPECT_EQ(run_zero_request(Command::kWriteZeroes, {2, 2, ZeroRange::kFlagUnmap}),
+            RequestStatus::kOk);
+  EXPECT_EQ(device.contents.substr(511, 1538), "x" + std::string(1536, '\0') + "x");
+
+  device.error = IoError::kNotOwner;
+  EXPECT_EQ(run_request(Command::kFlush, 0, {}), RequestStatus::kOk);
+  EXPECT_EQ(run_request(Command::kGetSerial, 0, {{kDataAddress, 20}}), RequestStatus::kOk);
+  EXPECT_EQ(read_memory(kDataAddress, 20), "db" + std::string(18, '\0'));
+}
+
+TEST_F(VhostServerTest, RejectsInvalidRequestsBeforeTheDevice) {
+  constexpr auto kError = RequestStatus::kIoError;
+  const uint64_t sector_count = client.read_config().sector_count;
+  EXPECT_EQ(sector_count, device.contents.size() / kSectorBytes);
+  EXPECT_EQ(run_request(Command::kWrite, sector_count, {{kDataAddress, 512}}), kError);
+  EXPECT_EQ(run_request(Command::kWrite, uint64_t{1} << 55, {{kDataAddress, 512}}), kError);
+  EXPECT_EQ(run_request(Command::kWrite, 0, {{kDataAddress, 511}}), kError);
+  EXPECT_EQ(run_request(Command::kWrite, 0, {{client.memory.bytes.size() - 1, 512}}), kError);
+  EXPECT_EQ(run_request(Command::kRead, 0, {}), kError);
+  EXPECT_EQ(run_request(Command::kRead, 0, {{0, kMaxPayloadBytes + 512}}), kError);
+  EXPECT_EQ(run_zero_request(Command::kDiscard, {sector_count - 1, 2}), kError);
+  EXPECT_EQ(run_request(Command::kDiscard, 0, {{kDataAddress, 32}}), kError);
+  EXPECT_EQ(run_zero_request(Command::kDiscard, {0, 1, 1}), RequestStatus::kUnsupported);
+  EXPECT_EQ(run_request(Command{99}, 0, {}), RequestStatus::kUnsupported);
+  EXPECT_EQ(device.request_count, 0);
+}
+
+TEST_F(VhostServerTest, FailedReadLeavesGuestMemoryUnchanged) {
+  device.error = IoError::kDamaged;
+  fill_memory(kDataAddress, 512, 'g');
+  EXPECT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kIoError);
+  EXPECT_EQ(read_memory(kDataAddress, 512), std::string(512, 'g'));
+}
+
+TEST_F(VhostServerTest, SendsOneInterruptPerBatchAndOnlyOnRequest) {
+  take_interrupt_count();
+  ring.request_interrupt();
+  for (uint16_t slot = 0; slot < 8; ++slot) submit_sector_write(slot, 'a');
+  EXPECT_EQ(take_completed_slots().size(), 8);
+  EXPECT_EQ(take_interrupt_count(), 1);
+  EXPECT_EQ(run_request(Command::kFlush, 0, {}), RequestStatus::kOk);
+  EXPECT_EQ(take_interrupt_count(), 0);
+}
+
+TEST_F(VhostServerTest, PolledRingNeedsNoNotification) {
+  submit_sector_write(0, 'a');
+  server.run_iterations(1);
+  ring.add_request(1, {Command::kFlush}, {});
+  EXPECT_FALSE(ring.notify_device());
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0, 1));
+  ring.add_request(1, {Command::kFlush}, {});
+  EXPECT_TRUE(ring.notify_device());
+}
+
+TEST_F(VhostServerTest, IndexesWrapAround) {
+  for (size_t round = 0; round < 70; ++round) {
+    for (uint16_t slot = 0; slot < 1000; ++slot) submit_request(slot, Command::kFlush, 0, {});
+    ASSERT_EQ(take_completed_slots().size(), 1000);
+  }
+}
+
+TEST_F(VhostServerTest, LimitsRequestsAndBytesInFlight) {
+  device.is_paused = true;
+  for (uint16_t slot = 0; slot < 1000; ++slot) submit_sector_write(slot, 'a');
+  server.run_iterations();
+  EXPECT_EQ(device.get_pending_count(), kMaxRequestsInFlight);
+  device.resume();
+  EXPECT_EQ(take_completed_slots().size(), 1000);
+
+  device.is_paused = true;
+  for (uint16_t slot = 0; slot < 20; ++slot) {
+    submit_request(slot, Command::kRead, 0, {{kDataAddress, 4 * kMiB}});
+  }
+  server.run_iterations();
+  EXPECT_EQ(device.get_pending_count(), kMaxBufferedBytes / (4 * kMiB));
+  device.resume();
+  EXPECT_EQ(take_completed_slots().size(), 20);
+}
+
+TEST_F(VhostServerTest, StopWaitsForRequestsInFlightAndTakesNoOther) {
+  device.is_paused = true;
+  submit_sector_write(0, 'a');
+  server.run_iterations();
+  client.request_stop(0);
+  server.run_iterations();
+  submit_sector_write(1, 'b');
+  server.run_iterations();
+  EXPECT_EQ(client.try_receive().value(), std::nullopt);
+  device.resume();
+  EXPECT_EQ(client.receive().value().parse<RingState>()->value, 1);
+  EXPECT_EQ(ring.get_used_index(), 1);
+
+  client.stop_rings();
+  client.start_rings();
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0, 1));
+  EXPECT_THAT(device.guest_events,
+              ElementsAre(GuestEvent::kStarted, GuestEvent::kPaused, GuestEvent::kResumed));
+}
+
+TEST_F(VhostServerTest, ReconnectionRepeatsExactlyTheUnfinishedRequestsAfterItsOrphans) {
+  device.is_paused = true;
+  for (uint16_t slot = 0; slot < 3; ++slot) submit_sector_write(slot, 'a');
+  server.run_iterations();
+  device.complete_request(1);
+  EXPECT_THAT(take_completed_slots(), ElementsAre(1));
+
+  client.disconnect();
+  server.run_iterations();
+  submit_sector_write(3, 'b');
+  connect_client();
+  server.run_iterations();
+  EXPECT_EQ(device.request_count, 3);
+  device.resume();
+  EXPECT_THAT(take_completed_slots(), testing::UnorderedElementsAre(0, 2, 3));
+  EXPECT_EQ(device.request_count, 6);
+  EXPECT_THAT(device.guest_events, ElementsAre(GuestEvent::kStarted, GuestEvent::kStarted));
+}
+
+TEST_F(VhostServerTest, LogsEveryChangedPage) {
+  const MemoryFile log(client.memory.bytes.size() / kLogPageBytes / CHAR_BIT);
+  client.start_logging(log);
+  ASSERT_EQ(run_request(Command::kWrite, 0, {{kDataAddress, 4096}}), RequestStatus::kOk);
+  ASSERT_EQ(run_request(Command::kRead, 0, {{kRegionBoundary - 1, 4608}}), RequestStatus::kOk);
+  std::set<uint64_t> pages;
+  for (uint64_t page = 0; page < log.bytes.size() * CHAR_BIT; ++page) {
+    if ((std::to_integer<int>(log.bytes[page / CHAR_BIT]) >> page % CHAR_BIT & 1) != 0) {
+      pages.insert(page * kLogPageBytes);
+    }
+  }
+  const uint64_t used_address = ring.get_addresses(0).used_log_address;
+  const uint64_t event_index_page = used_address + ring.get_size() * sizeof(UsedElement);
+  EXPECT_THAT(pages, ElementsAre(used_address, event_index_page,
+                                 ring.get_status_address(0) / kLogPageBytes * kLogPageBytes,
+                                 kRegionBoundary - 4096, kRegionBoundary, kRegionBoundary + 4096));
+}
+
+TEST_F(VhostServerTest, PageOutsideTheLogClosesTheConnection) {
+  const MemoryFile log(16);
+  client.start_logging(log);
+  submit_request(0, Command::kRead, 0, {{kDataAddress, 512}});
+  EXPECT_TRUE(is_closed());
+  EXPECT_FALSE(ring.has_completion());
+}
+
+TEST_F(VhostServerTest, TruncatedMemoryClosesTheConnectionAndWritesNothing) {
+  ring.add_request(0, {Command::kWrite}, Segments{{kRegionBoundary, 512}});
+  ASSERT_EQ(ftruncate(client.memory.descriptor->get(), kRegionBoundary), 0);
+  ring.notify_device();
+  EXPECT_TRUE(is_closed());
+  EXPECT_EQ(device.request_count, 0);
+}
+
+TEST_F(VhostServerTest, InvalidChainHaltsOnlyItsQueue) {
+  ring.add_head(ring.get_size());
+  submit_sector_write(0, 'a');
+  submit_request(0, Command::kFlush, 0, {}, /*queue_index=*/1);
+  EXPECT_THAT(take_completed_slots(), ElementsAre());
+  EXPECT_TRUE(client.rings[1].has_completion());
+  client.stop_rings();
+  std::memset(client.memory.bytes.data(), 0, client.get_data_address());
+  GuestRing reset_ring(client.memory.bytes, 0, ring.get_size());
+  reset_ring.add_request(0, {Command::kFlush}, {});
+  client.start_rings();
+  server.run_iterations();
+  EXPECT_TRUE(reset_ring.has_completion());
+}
+
+TEST_F(VhostServerTest, MemoryTableMayChangeWithRequestsInFlight) {
+  device.contents[0] = 'x';
+  device.is_paused = true;
+  submit_request(0, Command::kRead, 0, {{kRegionBoundary, 512}});
+  server.run_iterations();
+  const uint64_t size_bytes = client.memory.bytes.size();
+  client.send(TestClient::make_message(RequestType::kSetMemoryTable, MemoryTableHeader{1},
+                                       MemoryRegion{.size_bytes = size_bytes}),
+              {client.memory.descriptor});
+  client.synchronize();
+  device.resume();
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0));
+  EXPECT_EQ(read_memory(kRegionBoundary, 1), "x");
+}
+
+TEST_F(VhostServerTest, AnnouncesGrowthOnceTheRingsRun) {
+  auto [channel, server_channel] = create_socket_pair();
+  client.send(TestClient::make_message(RequestType::kSetBackendChannel),
+              {share_descriptor(std::move(server_channel))});
+  const uint64_t sector_count = client.read_config().sector_count;
+  client.stop_rings();
+  device.contents.resize(device.contents.size() + kMiB);
+  server.server->announce_size();
+  EXPECT_EQ(MessageReader().read_message(channel.get()).value(), std::nullopt);
+  client.start_rings();
+  EXPECT_EQ(MessageReader().read_message(channel.get()).value().value().header.type,
+            kBackendConfigChange);
+  EXPECT_EQ(client.read_config().sector_count, sector_count + kMiB / kSectorBytes);
+  EXPECT_EQ(run_request(Command::kRead, sector_count, {{kDataAddress, 512}}), RequestStatus::kOk);
+}
+
+TEST_F(VhostServerTest, InvalidMessageClosesTheConnection) {
+  using enum RequestType;
+  const auto make = [](RequestType type, const auto&... parts) {
+    return TestClient::make_message(type, parts...);
+  };
+  const SharedDescriptor file = client.memory.descriptor;
+  const std::vector<std::pair<Message, std::vector<SharedDescriptor>>> cases = {
+      {make(RequestType{999}), {}},
+      {Message{.header = {kGetFeatures, /*flags=*/2}}, {}},
+      {Message{.header = {kGetFeatures, kFlagVersion, /*payload_bytes=*/1 << 30}}, {}},
+      {make(kSetFeatures, uint8_t{0}), {}},
+      {make(kSetRingSize, RingState{5, 100}), {}},
+      {make(kSetRingSize, RingState{0, 8}), {}},
+      {make(kSetRingEnable, RingState{kMaxQueueCount, 1}), {}},
+      {make(kSetRingKick, uint64_t{0}), {file}},
+      {make(kSetRingKick, uint64_t{5}), {ring.kick}},
+      {make(kSetRingAddresses, RingAddresses{.used_user_address = 8 * kMiB - 4}), {}},
+      {make(kSetRingAddresses, RingAddresses{.used_user_address = 2}), {}},
+      {make(kSetMemoryTable, MemoryTableHeader{1}, MemoryRegion{.size_bytes = kGiB}), {file}},
+      {make(kSetMemoryTable, MemoryTableHeader{1}, MemoryRegion{.size_bytes = kKiB}), {file}},
+      {make(kSetMemoryTable, MemoryTableHeader{2}), {file}},
+      {make(kSetInflightRegion, InflightDescription{InflightRegion::kRange}), {file}},
+      {make(kGetConfig, ConfigRange{UINT32_MAX, 2}), {}},
+  };
+  for (const auto& [message, descriptors] : cases) {
+    SCOPED_TRACE(static_cast<uint32_t>(message.header.type));
+    client.send(message, descriptors);
+    ASSERT_TRUE(is_closed());
+    EXPECT_EQ(server.server->get_connection_count(), 0);
+    connect_client();
+  }
+  EXPECT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kOk);
+}
+
+}  // namespace
+}  // namespace remora::vhost

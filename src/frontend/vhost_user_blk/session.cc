@@ -1,0 +1,104 @@
+#include "frontend/vhost_user_blk/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status_macros.h"
+
+namespace remora::vhost {
+namespace {
+
+// QEMU sends a ring's messages without waiting, inside a migration's pause.
+constexpr size_t kBatchMessageCount = 64;
+
+}  // namespace
+
+Session::Session(Reactor& reactor, ExportContext& context, SharedDescriptor socket)
+    : reactor_(reactor),
+      context_(context),
+      socket_(std::move(socket)),
+      executor_(context, memory_),
+      backend_(Queue::Environment{reactor, context, memory_, executor_}) {
+  reactor_.add_descriptor(socket_->get(), EPOLLIN, *this);
+}
+
+Session::~Session() {
+  if (is_connected()) reactor_.remove_descriptor(socket_->get(), *this);
+}
+
+void Session::update() {
+  if (!is_connected()) return;
+  if (memory_.has_failed()) {
+    return close_on_error(absl::DataLossError(
+        "a shared memory file was truncated, or the dirty-page log is too small"));
+  }
+  backend_->resume_queues();
+  if (!deferred_message_) return;
+  const absl::Status status = answer_message(*std::exchange(deferred_message_, {}));
+  if (!deferred_message_) reactor_.modify_descriptor(socket_->get(), EPOLLIN, *this);
+  close_on_error(status);
+}
+
+void Session::announce_size() {
+  if (is_connected()) backend_->announce_size();
+}
+
+void Session::handle_events(uint32_t /*events*/) {
+  // While a message is deferred, the only events are a hang-up and an error.
+  close_on_error(deferred_message_ ? absl::UnavailableError("") : receive_messages());
+}
+
+absl::Status Session::receive_messages() {
+  for (size_t count = 0; count < kBatchMessageCount && !deferred_message_; ++count) {
+    REMORA_ASSIGN_OR_RETURN(std::optional<Message> message, reader_.read_message(socket_->get()));
+    if (!message) break;
+    REMORA_RETURN_IF_ERROR(answer_message(*std::move(message)));
+  }
+  if (deferred_message_) reactor_.modify_descriptor(socket_->get(), 0, *this);
+  return absl::OkStatus();
+}
+
+absl::Status Session::answer_message(Message message) {
+  Message reply{.header = {message.header.type, kFlagVersion | kFlagReply}};
+  REMORA_ASSIGN_OR_RETURN(const Backend::Outcome outcome, apply_message(message, reply));
+  if (outcome == Backend::Outcome::kDeferred) {
+    deferred_message_ = std::move(message);
+    return absl::OkStatus();
+  }
+  if (outcome == Backend::Outcome::kApplied) {
+    if ((message.header.flags & kFlagNeedsReply) == 0) return absl::OkStatus();
+    reply.append(uint64_t{0});
+  }
+  return send_message(socket_->get(), reply);
+}
+
+absl::StatusOr<Backend::Outcome> Session::apply_message(const Message& message, Message& reply) {
+  // A client that keeps no in-flight region gets a private one.
+  if (message.header.type == RequestType::kSetRingKick && !backend_->has_inflight_region()) {
+    Message region{.header = {RequestType::kSetInflightRegion}};
+    region.append(InflightDescription{InflightRegion::kRange});
+    REMORA_ASSIGN_OR_RETURN(region.descriptors.emplace_back(), InflightRegion::create_file());
+    REMORA_RETURN_IF_ERROR(apply_message(region, reply).status());
+  }
+  const absl::StatusOr<Backend::Outcome> outcome = backend_->handle_message(message, reply);
+  if (outcome.ok()) return outcome;
+  return absl::InvalidArgumentError(fmt::format("request={}: {}",
+                                                static_cast<uint32_t>(message.header.type),
+                                                std::string(outcome.status().message())));
+}
+
+void Session::close_on_error(const absl::Status& status) {
+  if (status.ok()) return;
+  if (!absl::IsUnavailable(status)) {
+    spdlog::warn("closing a vhost-user connection of volume {}: {}", context_.name,
+                 std::string(status.message()));
+  }
+  executor_.abandon_requests();
+  backend_.reset();
+  deferred_message_.reset();
+  memory_ = {};
+  reactor_.remove_descriptor(socket_->get(), *this);
+  socket_.reset();
+  context_.schedule_update();
+}
+
+}  // namespace remora::vhost

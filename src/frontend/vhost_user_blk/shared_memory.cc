@@ -1,0 +1,108 @@
+#include "frontend/vhost_user_blk/shared_memory.h"
+
+#include <sys/mman.h>
+
+#include <mutex>
+#include <thread>
+
+#include "base/check.h"
+#include "base/types.h"
+#include "reactor/system_error.h"
+
+namespace remora::vhost {
+namespace {
+
+// Unmapping takes time in proportion to the pages that were accessed, and freeing the memory of a
+// guest that has exited takes longer still. Above this size another thread does both.
+constexpr size_t kUnmapStepBytes = 16 * kMiB;
+
+constinit thread_local SharedMemory* first_mapping = nullptr;
+struct sigaction previous_bus_action;
+
+// Steps bound the time for which the process's memory map is locked.
+void unmap_in_steps(MutableBytes mapping) {
+  for (size_t offset = 0; offset < mapping.size(); offset += kUnmapStepBytes) {
+    madvise(mapping.data() + offset, std::min(kUnmapStepBytes, mapping.size() - offset),
+            MADV_DONTNEED);
+  }
+  munmap(mapping.data(), mapping.size());
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::map_file(SharedDescriptor file,
+                                                                     FileRange range) {
+  static std::once_flag handler_flag;
+  std::call_once(handler_flag, [] {
+    struct sigaction action{};
+    action.sa_sigaction = handle_bus_error;
+    action.sa_flags = SA_SIGINFO;
+    REMORA_CHECK(sigaction(SIGBUS, &action, &previous_bus_action) == 0);
+  });
+
+  struct stat attributes{};
+  if (fstat(file->get(), &attributes) != 0) return make_errno_status("fstat");
+  const uint64_t file_bytes = S_ISREG(attributes.st_mode) ? attributes.st_size : 0;
+  if (range.size_bytes == 0 || range.offset_bytes > file_bytes ||
+      range.size_bytes > file_bytes - range.offset_bytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("offset_bytes={} size_bytes={} is not a range of the file (size_bytes={})",
+                    range.offset_bytes, range.size_bytes, file_bytes));
+  }
+  // hugetlbfs reports its page size as the block size, and maps only whole pages.
+  const uint64_t page_bytes = std::max<uint64_t>(attributes.st_blksize, getpagesize());
+  const uint64_t skipped_bytes = range.offset_bytes % page_bytes;
+  const uint64_t mapped_bytes =
+      divide_rounding_up(skipped_bytes + range.size_bytes, page_bytes) * page_bytes;
+  void* address = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
+                       file->get(), range.offset_bytes - skipped_bytes);
+  if (address == MAP_FAILED) return make_errno_status("cannot map {} bytes", mapped_bytes);
+  madvise(address, mapped_bytes, MADV_DONTDUMP);
+  const MutableBytes mapping(static_cast<std::byte*>(address), mapped_bytes);
+  return std::unique_ptr<SharedMemory>(new SharedMemory(
+      std::move(file), range, mapping, mapping.subspan(skipped_bytes, range.size_bytes)));
+}
+
+SharedMemory::SharedMemory(SharedDescriptor file, FileRange range, MutableBytes mapping,
+                           MutableBytes bytes)
+    : file_(std::move(file)),
+      range_(range),
+      mapping_(mapping),
+      bytes_(bytes),
+      next_(std::exchange(first_mapping, this)) {}
+
+SharedMemory::~SharedMemory() {
+  SharedMemory** link = &first_mapping;
+  while (*link != this) link = &(*link)->next_;
+  *link = next_;
+  if (mapping_.size() <= kUnmapStepBytes) {
+    munmap(mapping_.data(), mapping_.size());
+    return;
+  }
+  std::thread([mapping = mapping_, file = std::move(file_)] { unmap_in_steps(mapping); }).detach();
+}
+
+bool SharedMemory::is_mapping_of(const FileDescriptor& file, FileRange range) const {
+  struct stat mapped{};
+  struct stat other{};
+  return range == range_ && fstat(file_->get(), &mapped) == 0 && fstat(file.get(), &other) == 0 &&
+         mapped.st_dev == other.st_dev && mapped.st_ino == other.st_ino;
+}
+
+void SharedMemory::handle_bus_error(int /*signal_number*/, siginfo_t* information,
+                                    void* /*context*/) {
+  const auto address = reinterpret_cast<uintptr_t>(information->si_addr);
+  for (SharedMemory* memory = first_mapping; memory != nullptr; memory = memory->next_) {
+    const MutableBytes mapping = memory->mapping_;
+    if (address - reinterpret_cast<uintptr_t>(mapping.data()) < mapping.size() &&
+        mmap(mapping.data(), mapping.size(), PROT_READ | PROT_WRITE,
+             MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0) != MAP_FAILED) {
+      memory->has_faulted_ = 1;
+      return;
+    }
+  }
+  // The access is repeated on return, and then has its usual effect.
+  sigaction(SIGBUS, &previous_bus_action, nullptr);
+}
+
+}  // namespace remora::vhost

@@ -1,0 +1,153 @@
+#include "frontend/vhost_user_blk/split_ring.h"
+
+#include "base/status_macros.h"
+
+namespace remora::vhost {
+namespace {
+
+template <class T>
+T load_shared(T& value) {
+  return std::atomic_ref(value).load(std::memory_order_acquire);
+}
+
+template <class T>
+void store_shared(T& destination, std::type_identity_t<T> value) {
+  std::atomic_ref(destination).store(value, std::memory_order_release);
+}
+
+absl::StatusOr<std::byte*> find_ring_part(const GuestMemory& memory, std::string_view name,
+                                          uint64_t user_address, size_t size_bytes,
+                                          size_t alignment_bytes) {
+  std::byte* part = memory.find_user_range(user_address, size_bytes);
+  if (part != nullptr && reinterpret_cast<uintptr_t>(part) % alignment_bytes == 0) return part;
+  return absl::InvalidArgumentError(
+      fmt::format("{} at user_address={:#x} with size_bytes={} is misaligned or not in one region",
+                  name, user_address, size_bytes));
+}
+
+}  // namespace
+
+absl::Status SplitRing::set_addresses(const RingAddresses& addresses) {
+  constexpr size_t kFixedBytes = sizeof(RingHeader) + sizeof(uint16_t);
+  const size_t table_bytes = size_ * sizeof(Descriptor);
+  REMORA_ASSIGN_OR_RETURN(std::byte* const table,
+                          find_ring_part(memory_, "descriptor table",
+                                         addresses.descriptor_user_address, table_bytes, 1));
+  REMORA_ASSIGN_OR_RETURN(
+      std::byte* const available,
+      find_ring_part(memory_, "available ring", addresses.available_user_address,
+                     kFixedBytes + size_ * sizeof(uint16_t), alignof(uint16_t)));
+  REMORA_ASSIGN_OR_RETURN(
+      std::byte* const used,
+      find_ring_part(memory_, "used ring", addresses.used_user_address,
+                     kFixedBytes + size_ * sizeof(UsedElement), alignof(UsedElement)));
+  addresses_ = addresses;
+  descriptor_table_ = {table, table_bytes};
+  available_header_ = reinterpret_cast<RingHeader*>(available);
+  available_heads_ = reinterpret_cast<uint16_t*>(available + sizeof(RingHeader));
+  used_header_ = reinterpret_cast<RingHeader*>(used);
+  used_elements_ = reinterpret_cast<UsedElement*>(used + sizeof(RingHeader));
+  return absl::OkStatus();
+}
+
+void SplitRing::recover_state() {
+  used_index_ = load_shared(used_header_->index);
+  // The previous daemon may have ended inside publish_chains(). In a new record nothing is marked.
+  const uint16_t uncleared_count = used_index_ - load_shared(record_.cleared_used_index);
+  for (uint16_t age = 1; age <= std::min(uncleared_count, size_); ++age) {
+    const uint32_t head_index = load_shared(used_elements_[get_slot(used_index_ - age)].head_index);
+    if (head_index < size_) store_shared(record_.is_in_flight[head_index], 0);
+  }
+  store_shared(record_.cleared_used_index, used_index_);
+
+  for (uint16_t head_index = 0; head_index < size_; ++head_index) {
+    if (load_shared(record_.is_in_flight[head_index]) != 0) recovered_heads_.push_back(head_index);
+  }
+  available_index_ = used_index_ + recovered_heads_.size();
+}
+
+bool SplitRing::has_chains() const {
+  return has_recovered_chains() || load_shared(available_header_->index) != available_index_;
+}
+
+absl::Status SplitRing::take_chain(DescriptorChain& chain) {
+  if (has_recovered_chains()) {
+    const uint16_t head_index = recovered_heads_.back();
+    absl::Status status = parse_chain(memory_, descriptor_table_, head_index, chain);
+    if (status.ok()) {
+      recovered_heads_.pop_back();
+    } else {
+      // The marks must not outlive the guest's reset.
+      for (const uint16_t index : std::exchange(recovered_heads_, {})) {
+        store_shared(record_.is_in_flight[index], 0);
+      }
+    }
+    return status;
+  }
+  // Also bounds the completions that a guest can have in flight or unpublished.
+  const uint16_t unfinished_count = load_shared(available_header_->index) - used_index_;
+  if (unfinished_count > size_ || static_cast<uint16_t>(available_index_ - used_index_) >= size_) {
+    return absl::InvalidArgumentError(fmt::format(
+        "available index is {} past the used index, with ring_size={}", unfinished_count, size_));
+  }
+  const uint16_t head_index = load_shared(available_heads_[get_slot(available_index_)]);
+  REMORA_RETURN_IF_ERROR(parse_chain(memory_, descriptor_table_, head_index, chain));
+  store_shared(record_.is_in_flight[head_index], 1);
+  ++available_index_;
+  return absl::OkStatus();
+}
+
+void SplitRing::complete_chain(uint16_t head_index, uint32_t written_bytes) {
+  UsedElement& element = used_elements_[get_slot(used_index_ + unpublished_heads_.size())];
+  element = {head_index, written_bytes};
+  log_used_write(&element, sizeof element);
+  unpublished_heads_.push_back(head_index);
+}
+
+bool SplitRing::publish_chains() {
+  const uint16_t count = unpublished_heads_.size();
+  if (count == 0) return false;
+  const uint16_t old_index = std::exchange(used_index_, used_index_ + count);
+  store_used_field(used_header_->index, used_index_);
+  for (const uint16_t head_index : unpublished_heads_) {
+    store_shared(record_.is_in_flight[head_index], 0);
+  }
+  store_shared(record_.cleared_used_index, used_index_);
+  unpublished_heads_.clear();
+
+  // The guest asks for an interrupt and then reads the index, so one side sees the other's store.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (has_event_index_) {
+    return static_cast<uint16_t>(load_shared(available_heads_[size_]) - old_index) < count;
+  }
+  return (load_shared(available_header_->flags) & RingHeader::kFlagNoNotification) == 0;
+}
+
+void SplitRing::enable_notifications() {
+  if (has_event_index_) {
+    store_used_field(*reinterpret_cast<uint16_t*>(used_elements_ + size_), available_index_);
+  } else {
+    store_used_field(used_header_->flags, 0);
+  }
+  // The guest stores the index and then reads this request, so one side sees the other's store.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+// An event index that is not advanced requests no further notification.
+void SplitRing::disable_notifications() {
+  if (!has_event_index_) store_used_field(used_header_->flags, RingHeader::kFlagNoNotification);
+}
+
+void SplitRing::store_used_field(uint16_t& field, uint16_t value) {
+  store_shared(field, value);
+  log_used_write(&field, sizeof field);
+}
+
+void SplitRing::log_used_write(const void* field, size_t size_bytes) {
+  if ((addresses_.flags & RingAddresses::kFlagLog) == 0) return;
+  const size_t offset_bytes =
+      static_cast<const std::byte*>(field) - reinterpret_cast<const std::byte*>(used_header_);
+  memory_.log_write(addresses_.used_log_address + offset_bytes, size_bytes);
+}
+
+}  // namespace remora::vhost

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <vector>
+
+#include "frontend/vhost_user_blk/descriptor_chain.h"
+#include "frontend/vhost_user_blk/inflight_region.h"
+
+namespace remora::vhost {
+
+// The device's side of a split virtqueue. Performs no system calls.
+//
+// Invariant, at every instruction: each chain that was taken from the available ring is either
+// published in the used ring or marked in the InflightRecord. So a daemon that is killed at any
+// point leaves what the next one needs to repeat exactly the unfinished requests.
+class SplitRing {
+ public:
+  // `size` is a power of two, at most kMaxRingSize. `memory` and `record` outlive the ring.
+  SplitRing(GuestMemory& memory, InflightRecord& record, uint16_t size, bool has_event_index)
+      : memory_(memory), record_(record), size_(size), has_event_index_(has_event_index) {}
+
+  // Must succeed before any other call, and again after the memory's regions have changed.
+  absl::Status set_addresses(const RingAddresses& addresses);
+  // Continues from the used ring and the record. Only reads guest memory. Call it once.
+  void recover_state();
+
+  // True while chains that were in flight before recover_state() have not been taken again.
+  bool has_recovered_chains() const { return !recovered_heads_.empty(); }
+  bool has_chains() const;
+  // Takes the next chain; requires has_chains(). After an error the ring is unusable until the
+  // guest resets it, but the chains that were taken earlier can be completed.
+  absl::Status take_chain(DescriptorChain& chain);
+  // The count of chains taken since the guest's last reset, modulo 2^16.
+  uint16_t get_available_index() const { return available_index_; }
+
+  // The guest sees the chain after the next publish_chains().
+  void complete_chain(uint16_t head_index, uint32_t written_bytes);
+  // Returns whether the guest has asked for an interrupt.
+  bool publish_chains();
+
+  // After enabling them, check has_chains(): a chain that was added earlier sends no notification.
+  void enable_notifications();
+  void disable_notifications();
+
+ private:
+  uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
+  void store_used_field(uint16_t& field, uint16_t value);
+  void log_used_write(const void* field, size_t size_bytes);
+
+  GuestMemory& memory_;
+  InflightRecord& record_;
+  const uint16_t size_;
+  const bool has_event_index_;
+
+  RingAddresses addresses_;
+  Bytes descriptor_table_;
+  RingHeader* available_header_ = nullptr;
+  uint16_t* available_heads_ = nullptr;  // Followed by the used event index.
+  RingHeader* used_header_ = nullptr;
+  UsedElement* used_elements_ = nullptr;  // Followed by the available event index.
+
+  uint16_t available_index_ = 0;
+  uint16_t used_index_ = 0;  // As published.
+  std::vector<uint16_t> unpublished_heads_;
+  std::vector<uint16_t> recovered_heads_;
+};
+
+}  // namespace remora::vhost

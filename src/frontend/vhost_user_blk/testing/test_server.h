@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include "frontend/common/testing/memory_device.h"
+#include "frontend/vhost_user_blk/server.h"
+
+namespace remora::vhost {
+
+inline std::pair<FileDescriptor, FileDescriptor> create_socket_pair() {
+  std::array<int, 2> sockets{};
+  REMORA_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0);
+  return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+}
+
+// Volume "db", served on the calling thread.
+struct TestServer {
+  explicit TestServer(size_t size_bytes = 4 * kMiB) : device(*reactor, size_bytes) {}
+
+  // Returns the client's end of a new connection.
+  FileDescriptor connect() {
+    auto [client_socket, server_socket] = create_socket_pair();
+    server->accept(std::move(server_socket));
+    return std::move(client_socket);
+  }
+
+  // Nothing here waits for time, so a count of iterations bounds what can still happen. In each
+  // the reactor prepares to sleep, and a posted callback wakes it.
+  void run_iterations(size_t count = 40) {
+    for (; count > 0; --count) {
+      reactor->post([this] { reactor->stop(); });
+      reactor->run();
+    }
+  }
+
+  std::unique_ptr<Reactor> reactor = Reactor::create({.poll_duration = Duration::zero()}).value();
+  MemoryDevice device;
+  ExportContext context{"db", device, [this] {
+                          reactor->defer([this] {
+                            if (server) server->update_sessions();
+                          });
+                        }};
+  std::unique_ptr<Server> server = std::make_unique<Server>(*reactor, context);
+};
+
+}  // namespace remora::vhost
