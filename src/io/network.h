@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/callback.h"
@@ -10,6 +11,10 @@
 namespace remora {
 
 enum class PeerRole : uint8_t { kNone, kReadOnly, kHypervisor, kHost, kAdministrator };
+
+std::string_view get_role_name(PeerRole role);
+// Returns kNone for an unknown name.
+PeerRole parse_role_name(std::string_view name);
 
 // From the peer's verified certificate. Unix sockets have an empty name and role kNone.
 struct PeerIdentity {
@@ -68,7 +73,8 @@ class Network {
   // `address` is "IP:PORT"; port 0 selects a free port. Peers need this cluster's certificate.
   virtual absl::StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                                            AcceptCallback on_accept) = 0;
-  // Replaces a stale socket at `path`. Only this process's user can connect.
+  // Replaces a stale socket at `path`. Only this process's user can connect, and the group of a
+  // setgid directory.
   virtual absl::StatusOr<std::unique_ptr<Listener>> listen_unix(const std::string& path,
                                                                 AcceptCallback on_accept) = 0;
   // The stream closes, with nothing sent, unless the peer's certificate names `peer_name`.

@@ -37,6 +37,9 @@ class PlacementService::Instance {
     add_command(rpc::kAbortMigration, &AttachmentCommands::abort_migration);
     add_command(rpc::kSetHostDraining, &HostCommands::set_draining);
     add_command(rpc::kListHosts, &HostCommands::list_hosts);
+    server_.add_handler(rpc::kCheckLeader, [this](const proto::Empty&, rpc::Responder responder) {
+      responder.finish(leader_ && leader_->is_ready() ? absl::OkStatus() : make_not_leader_error());
+    });
     server_.add_handler(rpc::kListEvents, [this](const auto& request, rpc::Responder responder) {
       if (!leader_) return responder.fail(make_not_leader_error());
       send_result(responder, event_log_.list_events(request));

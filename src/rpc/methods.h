@@ -121,6 +121,8 @@ inline constexpr Method<proto::PlanMaintenanceRequest, proto::MaintenancePlan> k
 // Starts the retirement, and completes it if no replica remains. Idempotent.
 inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHost{{84, "host remove", kAdministrators}};
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
+// Succeeds on the leader, without reading etcd.
+inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check leader", kReaders}};
 
 // Monitoring.
 inline constexpr Method<proto::ListEventsRequest, proto::ListEventsResponse> kListEvents{{136, "events", kReaders}};

@@ -5,25 +5,6 @@
 #include "base/check.h"
 
 namespace remora::rpc {
-namespace {
-
-const char* get_role_name(PeerRole role) {
-  switch (role) {
-    case PeerRole::kReadOnly:
-      return "read-only";
-    case PeerRole::kHypervisor:
-      return "hypervisor";
-    case PeerRole::kHost:
-      return "host";
-    case PeerRole::kAdministrator:
-      return "administrator";
-    case PeerRole::kNone:
-      break;
-  }
-  return "none";
-}
-
-}  // namespace
 
 // Owned by the server, and by handle_input() while it runs, since a handler may destroy the server.
 class ServerConnection final : public StreamHandler,
@@ -162,6 +143,9 @@ void Server::dispatch_request(const Frame& request, const PeerIdentity& peer, Re
   }
   const auto entry = registrations_.find(request.code);
   if (entry == registrations_.end()) {
+    if (default_handler_) {
+      return default_handler_(request.code, request.payload, std::move(responder));
+    }
     responder.reject(absl::UnimplementedError(fmt::format("unknown method_id={}", request.code)));
     return;
   }

@@ -60,6 +60,7 @@ static_assert(sizeof(Responder) <= 24);
 class Server {
  public:
   using RawHandler = Callback<void(Payload, Responder)>;
+  using DefaultHandler = Callback<void(uint16_t method_id, Payload, Responder)>;
 
   // A connection's input is paused from this many bytes of unsent replies until all are sent.
   static constexpr size_t kMaxQueuedBytes = 4 * kMiB;
@@ -71,6 +72,8 @@ class Server {
 
   // A method has at most one handler.
   void add_raw_handler(const RawMethod& method, RawHandler handler);
+  // Receives the calls of methods that have no handler, whatever the peer's role.
+  void set_default_handler(DefaultHandler handler) { default_handler_ = std::move(handler); }
 
   // Calls handler(const Request&, Responder).
   template <class Request, class Response, class Function>
@@ -100,6 +103,7 @@ class Server {
   void dispatch_request(const Frame& request, const PeerIdentity& peer, Responder responder);
 
   std::map<uint16_t, Registration> registrations_;
+  DefaultHandler default_handler_;
   std::list<std::shared_ptr<ServerConnection>> connections_;
 };
 

@@ -1,0 +1,42 @@
+#include "rpc/relay.h"
+
+namespace remora::rpc {
+
+Relay::Relay(EventLoop& loop, std::vector<std::unique_ptr<Channel>> servers)
+    : server_(loop),
+      channels_(std::move(servers)),
+      leader_(channels_.at(0).get()),
+      check_timer_(loop) {
+  server_.set_default_handler([this](uint16_t method_id, Payload request, Responder responder) {
+    forward_call(method_id, request, std::move(responder));
+  });
+  check_leaders();
+}
+
+void Relay::check_leaders() {
+  check_timer_.start(kLeaderCheckInterval, [this] { check_leaders(); });
+  for (const std::unique_ptr<Channel>& channel : channels_) {
+    channel->call_raw(kCheckLeader, {}, kLeaderCheckInterval,
+                      [this, checked = channel.get()](const absl::Status& status, Payload) {
+                        if (status.ok()) leader_ = checked;
+                      });
+  }
+}
+
+void Relay::forward_call(uint16_t method_id, Payload request, Responder responder) {
+  if (pending_call_count_ == kMaxPendingCalls) {
+    return responder.fail(absl::UnavailableError(
+        fmt::format("the relay already has {} pending calls", pending_call_count_)));
+  }
+  ++pending_call_count_;
+  // The client has its own timeout, and the channel's keepalives detect a dead server.
+  leader_->call_raw(
+      {.id = method_id, .name = "relayed"}, request, kNoTimeout,
+      [this, responder = std::move(responder)](const absl::Status& status, Payload reply) mutable {
+        --pending_call_count_;
+        status.ok() ? responder.reply(reply) : responder.fail(status);
+        if (absl::IsUnavailable(status)) check_leaders();
+      });
+}
+
+}  // namespace remora::rpc
