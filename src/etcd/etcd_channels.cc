@@ -5,7 +5,6 @@
 #include <openssl/crypto.h>
 
 #include <fstream>
-#include <sstream>
 
 #include "reactor/system_error.h"
 
@@ -18,15 +17,23 @@ namespace {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
-absl::Status read_file(const std::string& path, std::string& contents) {
-  const std::ifstream file(path);
-  std::ostringstream stream;
+absl::Status check_file(const std::string& path) {
+  std::ifstream file(path);
   if (!file) return make_errno_status("cannot read {}", path);
-  stream << file.rdbuf();
-  contents = stream.str();
-  // Without an authority, gRPC would trust the system's.
-  if (contents.empty()) return absl::InvalidArgumentError(path + " is empty");
+  if (file.peek() == EOF) return absl::InvalidArgumentError(path + " is empty");
   return absl::OkStatus();
+}
+
+// New connections use the files' current content, so a renewal needs no restart.
+std::shared_ptr<grpc::ChannelCredentials> make_credentials(const TlsFiles& files) {
+  constexpr unsigned kReloadIntervalSeconds = 2;
+  grpc::experimental::TlsChannelCredentialsOptions options;
+  options.set_certificate_provider(
+      std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+          files.key_path, files.certificate_path, files.ca_path, kReloadIntervalSeconds));
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+  return grpc::experimental::TlsCredentials(options);
 }
 
 grpc::ChannelArguments make_channel_arguments() {
@@ -53,14 +60,13 @@ absl::StatusOr<std::vector<std::shared_ptr<grpc::Channel>>> create_etcd_channels
   if (endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoint is configured");
   // Debian's Abseil enables this debugging aid, which maintains a graph of all of gRPC's locks.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  grpc::SslCredentialsOptions options;
-  absl::Status status = read_file(files.ca_path, options.pem_root_certs);
-  status.Update(read_file(files.certificate_path, options.pem_cert_chain));
-  status.Update(read_file(files.key_path, options.pem_private_key));
+  absl::Status status = check_file(files.ca_path);
+  status.Update(check_file(files.certificate_path));
+  status.Update(check_file(files.key_path));
   // Callers would take kNotFound for a statement about a key or a lease.
   if (!status.ok()) return absl::FailedPreconditionError(status.message());
 
-  const std::shared_ptr<grpc::ChannelCredentials> credentials = grpc::SslCredentials(options);
+  const std::shared_ptr<grpc::ChannelCredentials> credentials = make_credentials(files);
   std::vector<std::shared_ptr<grpc::Channel>> channels;
   channels.reserve(endpoints.size());
   for (const std::string& endpoint : endpoints) {

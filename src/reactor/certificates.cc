@@ -8,11 +8,13 @@
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
+#include <ctime>
 
 #include "base/check.h"
+#include "base/status_macros.h"
 #include "reactor/durable_file.h"
 #include "reactor/openssl.h"
 #include "reactor/system_error.h"
@@ -20,18 +22,10 @@
 namespace remora {
 namespace {
 
-constexpr int kValidityDays = 3653;
 // A certificate is valid at once on a host whose clock is behind.
 constexpr int kBackdatingDays = 1;
 constexpr mode_t kKeyMode = 0600;
 constexpr mode_t kCertificateMode = 0644;
-
-constexpr std::array<std::pair<PeerRole, std::string_view>, 4> kRoleNames{{
-    {PeerRole::kReadOnly, "read-only"},
-    {PeerRole::kHypervisor, "hypervisor"},
-    {PeerRole::kHost, "host"},
-    {PeerRole::kAdministrator, "administrator"},
-}};
 
 struct Credentials {
   OpenSslPointer<X509> certificate;
@@ -44,16 +38,13 @@ uint64_t draw_serial_number() {
   return number;
 }
 
-// Returns a new key and its certificate, which has no subject, issuer or signature yet.
+// Returns a new key and its certificate, which has no subject, issuer, validity or signature yet.
 Credentials generate_credentials() {
   Credentials credentials{OpenSslPointer<X509>(X509_new()),
                           OpenSslPointer<EVP_PKEY>(EVP_EC_gen("P-256"))};
   X509* certificate = credentials.certificate.get();
   REMORA_CHECK(certificate != nullptr && credentials.key != nullptr);
   X509_set_version(certificate, X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), draw_serial_number());
-  X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr);
-  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr);
   REMORA_CHECK(X509_set_pubkey(certificate, credentials.key.get()) == 1);
   return credentials;
 }
@@ -103,8 +94,10 @@ absl::Status add_alternative_names(const Credentials& subject,
   return absl::OkStatus();
 }
 
-void sign_certificate(const Credentials& subject, const Credentials& issuer) {
-  X509* certificate = subject.certificate.get();
+void sign_certificate(X509* certificate, const Credentials& issuer, std::chrono::seconds validity) {
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), draw_serial_number());
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), 0, validity.count(), nullptr);
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get()));
   REMORA_CHECK(X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
 }
@@ -113,12 +106,20 @@ void sign_certificate(const Credentials& subject, const Credentials& issuer) {
 template <class WritePem>
 absl::Status create_pem_file(const std::string& path, mode_t mode, WritePem write_pem) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-  if (!file.is_open()) return make_errno_status("cannot create {}", path);
+  // The umask must not hide a certificate, which is copied to machines with its mode.
+  if (!file.is_open() || fchmod(file.get(), mode) != 0) {
+    return make_errno_status("cannot create {}", path);
+  }
   const OpenSslPointer<BIO> bio(BIO_new_fd(file.get(), BIO_NOCLOSE));
   absl::Status status = write_pem(bio.get()) == 1 ? sync_file_and_directory(file, path)
                                                   : make_errno_status("cannot write {}", path);
   if (!status.ok()) unlink(path.c_str());
   return status;
+}
+
+absl::Status create_certificate_file(const std::string& path, X509* certificate) {
+  return create_pem_file(path, kCertificateMode,
+                         [&](BIO* bio) { return PEM_write_bio_X509(bio, certificate); });
 }
 
 // Creates both files or neither.
@@ -129,9 +130,7 @@ absl::Status save_credentials(const Credentials& credentials, const std::string&
                                     nullptr);
   });
   if (!status.ok()) return status;
-  status = create_pem_file(certificate_path, kCertificateMode, [&](BIO* bio) {
-    return PEM_write_bio_X509(bio, credentials.certificate.get());
-  });
+  status = create_certificate_file(certificate_path, credentials.certificate.get());
   if (!status.ok()) unlink(key_path.c_str());
   return status;
 }
@@ -143,6 +142,12 @@ OpenSslPointer<T> read_pem_file(const std::string& path,
   const OpenSslPointer<BIO> bio(BIO_new_file(path.c_str(), "r"));
   if (bio == nullptr) return nullptr;
   return OpenSslPointer<T>(read_pem(bio.get(), nullptr, nullptr, nullptr));
+}
+
+absl::StatusOr<OpenSslPointer<X509>> load_certificate(const std::string& path) {
+  OpenSslPointer<X509> certificate = read_pem_file(path, PEM_read_bio_X509);
+  if (certificate == nullptr) return make_load_error("certificate", path);
+  return certificate;
 }
 
 absl::StatusOr<Credentials> load_authority(const AuthorityFiles& files) {
@@ -168,7 +173,7 @@ absl::Status create_certificate_authority(const AuthorityFiles& authority) {
                                  fmt::format("remora cluster {:016x}", draw_serial_number())));
   add_extension(credentials, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(credentials, NID_key_usage, "critical,keyCertSign,cRLSign");
-  sign_certificate(credentials, credentials);
+  sign_certificate(credentials.certificate.get(), credentials, kDefaultCertificateValidity);
   return save_credentials(credentials, authority.certificate_path, authority.key_path);
 }
 
@@ -179,10 +184,9 @@ absl::StatusOr<TlsFiles> issue_certificate(const AuthorityFiles& authority,
   const absl::StatusOr<Credentials> issuer = load_authority(authority);
   if (!issuer.ok()) return issuer.status();
   const Credentials subject = generate_credentials();
-  for (const auto& [role, name] : kRoleNames) {
-    if (role == request.role) {
-      REMORA_CHECK(add_subject_field(subject, NID_organizationalUnitName, name));
-    }
+  if (request.role != PeerRole::kNone) {
+    REMORA_CHECK(
+        add_subject_field(subject, NID_organizationalUnitName, get_role_name(request.role)));
   }
   if (request.name.empty() || !add_subject_field(subject, NID_commonName, request.name)) {
     ERR_clear_error();
@@ -194,24 +198,45 @@ absl::StatusOr<TlsFiles> issue_certificate(const AuthorityFiles& authority,
   add_extension(subject, NID_ext_key_usage, "serverAuth,clientAuth");
   absl::Status status = add_alternative_names(subject, request.alternative_names);
   if (!status.ok()) return status;
-  sign_certificate(subject, *issuer);
+  sign_certificate(subject.certificate.get(), *issuer, request.validity);
   status = save_credentials(subject, certificate_path, key_path);
   if (!status.ok()) return status;
   return TlsFiles{authority.certificate_path, certificate_path, key_path};
 }
 
-PeerIdentity get_certificate_identity(const X509* certificate) {
-  PeerIdentity identity{.name = get_subject_field(certificate, NID_commonName)};
-  const std::string role_name = get_subject_field(certificate, NID_organizationalUnitName);
-  for (const auto& [role, name] : kRoleNames) {
-    if (name == role_name) identity.role = role;
+absl::Status renew_certificate(const AuthorityFiles& authority, const std::string& certificate_path,
+                               std::chrono::seconds validity) {
+  REMORA_ASSIGN_OR_RETURN(const Credentials issuer, load_authority(authority));
+  REMORA_ASSIGN_OR_RETURN(const auto certificate, load_certificate(certificate_path));
+  if (X509_verify(certificate.get(), issuer.key.get()) != 1) {
+    ERR_clear_error();
+    return absl::InvalidArgumentError(fmt::format("{} was not issued by the authority in {}",
+                                                  certificate_path, authority.certificate_path));
   }
-  return identity;
+  sign_certificate(certificate.get(), issuer, validity);
+  const std::string temporary_path = certificate_path + ".new";
+  unlink(temporary_path.c_str());  // An interrupted renewal may have left it.
+  REMORA_RETURN_IF_ERROR(create_certificate_file(temporary_path, certificate.get()));
+  return rename_durably(temporary_path, certificate_path);
+}
+
+absl::StatusOr<std::chrono::sys_seconds> read_certificate_expiry(
+    const std::string& certificate_path) {
+  REMORA_ASSIGN_OR_RETURN(const auto certificate, load_certificate(certificate_path));
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
+    return make_load_error("certificate's expiry", certificate_path);
+  }
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry)));
+}
+
+PeerIdentity get_certificate_identity(const X509* certificate) {
+  return {.name = get_subject_field(certificate, NID_commonName),
+          .role = parse_role_name(get_subject_field(certificate, NID_organizationalUnitName))};
 }
 
 absl::StatusOr<PeerIdentity> read_certificate_identity(const std::string& certificate_path) {
-  const OpenSslPointer<X509> certificate = read_pem_file(certificate_path, PEM_read_bio_X509);
-  if (certificate == nullptr) return make_load_error("certificate", certificate_path);
+  REMORA_ASSIGN_OR_RETURN(const auto certificate, load_certificate(certificate_path));
   return get_certificate_identity(certificate.get());
 }
 

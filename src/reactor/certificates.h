@@ -3,6 +3,7 @@
 
 #include <openssl/types.h>
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -22,21 +23,31 @@ struct AuthorityFiles {
   std::string key_path;
 };
 
+inline constexpr std::chrono::seconds kDefaultCertificateValidity = std::chrono::days(3653);
+
 struct CertificateRequest {
   std::string name;                 // Also the etcd user name. At most 64 bytes.
   PeerRole role = PeerRole::kNone;  // kNone for etcd's own certificates.
   // IP addresses and DNS names. Only etcd's certificates need them: its clients verify the address.
-  std::vector<std::string> alternative_names;
+  std::vector<std::string> alternative_names{};
+  std::chrono::seconds validity = kDefaultCertificateValidity;
 };
 
 // These two create keys with mode 0600, make their files durable, and fail with kAlreadyExists
-// instead of overwriting a file. Certificates are valid for ten years.
+// instead of overwriting a file.
 absl::Status create_certificate_authority(const AuthorityFiles& authority);
 // The certificate authenticates both servers and clients.
 absl::StatusOr<TlsFiles> issue_certificate(const AuthorityFiles& authority,
                                            const CertificateRequest& request,
                                            const std::string& certificate_path,
                                            const std::string& key_path);
+
+// Atomically replaces a certificate of `authority`, or the authority's own, by one that differs
+// only in its serial number and validity. The key stays, so old and new certificates work together.
+absl::Status renew_certificate(const AuthorityFiles& authority, const std::string& certificate_path,
+                               std::chrono::seconds validity);
+absl::StatusOr<std::chrono::sys_seconds> read_certificate_expiry(
+    const std::string& certificate_path);
 
 // An unknown or missing OU gives role kNone. Neither function verifies the certificate.
 PeerIdentity get_certificate_identity(const X509* certificate);

@@ -18,4 +18,12 @@ absl::Status sync_file_and_directory(const FileDescriptor& file, const std::stri
   return absl::OkStatus();
 }
 
+absl::Status rename_durably(const std::string& source_path, const std::string& path) {
+  const FileDescriptor file(open(source_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() || rename(source_path.c_str(), path.c_str()) != 0) {
+    return make_errno_status("cannot rename {} to {}", source_path, path);
+  }
+  return sync_file_and_directory(file, path);
+}
+
 }  // namespace remora

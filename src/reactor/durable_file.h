@@ -10,5 +10,7 @@ namespace remora {
 
 // Makes `file` durable, together with its directory entry `path`. Blocks.
 absl::Status sync_file_and_directory(const FileDescriptor& file, const std::string& path);
+// Atomically replaces `path` by the file at `source_path`, in the same directory. Blocks.
+absl::Status rename_durably(const std::string& source_path, const std::string& path);
 
 }  // namespace remora

@@ -62,7 +62,7 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
  private:
   void attach_socket(FileDescriptor socket) {
     connection_.socket = std::move(socket);
-    connection_.ssl.reset(SSL_new(owner_.context_.get()));
+    connection_.ssl = owner_.context_.create_connection();
     SSL* ssl = connection_.ssl.get();
     REMORA_CHECK(ssl != nullptr && SSL_set_fd(ssl, connection_.socket.get()) == 1);
     if (request_.expected_peer_name) {
@@ -128,7 +128,7 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
 };
 
 HandshakeThread::HandshakeThread(Reactor& caller, std::unique_ptr<Reactor> reactor,
-                                 OpenSslPointer<SSL_CTX> context)
+                                 TlsContext context)
     : caller_(caller), reactor_(std::move(reactor)), context_(std::move(context)) {
   // The thread inherits a full signal mask: it must not take the process's signals, and OpenSSL's
   // socket writes raise SIGPIPE.

@@ -5,6 +5,7 @@
 
 #include "reactor/connection.h"
 #include "reactor/reactor.h"
+#include "reactor/tls_context.h"
 
 namespace remora {
 
@@ -19,8 +20,7 @@ class HandshakeThread {
   static constexpr size_t kMaxPendingHandshakes = 512;
 
   // `reactor` is for the new thread alone.
-  HandshakeThread(Reactor& caller, std::unique_ptr<Reactor> reactor,
-                  OpenSslPointer<SSL_CTX> context);
+  HandshakeThread(Reactor& caller, std::unique_ptr<Reactor> reactor, TlsContext context);
   ~HandshakeThread();
 
   void connect(std::string address, std::string peer_name, ResultCallback<Connection> done);
@@ -31,7 +31,7 @@ class HandshakeThread {
 
   Reactor& caller_;
   std::unique_ptr<Reactor> reactor_;
-  OpenSslPointer<SSL_CTX> context_;
+  TlsContext context_;
   std::list<Handshake> handshakes_;
   std::thread thread_;
 };

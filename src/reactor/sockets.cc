@@ -13,6 +13,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "base/status_macros.h"
 #include "reactor/system_error.h"
 
 namespace remora {
@@ -48,6 +49,25 @@ absl::StatusOr<SocketAddress> parse_tcp_address(const std::string& text) {
     }
   }
   return absl::InvalidArgumentError(fmt::format("address \"{}\" is not IP:PORT", text));
+}
+
+absl::StatusOr<SocketAddress> parse_unix_address(const std::string& path) {
+  SocketAddress address{.local = {.sun_family = AF_UNIX}};
+  constexpr size_t kMaxPathBytes = sizeof address.local.sun_path - 1;
+  if (path.empty() || path.size() > kMaxPathBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("socket path \"{}\" has {} bytes, but a Unix socket path must have 1 to {}",
+                    path, path.size(), kMaxPathBytes));
+  }
+  path.copy(address.local.sun_path, path.size());
+  return address;
+}
+
+mode_t get_socket_mode(const std::string& directory) {
+  struct stat attributes{};
+  const bool is_shared =
+      stat(directory.c_str(), &attributes) == 0 && (attributes.st_mode & S_ISGID) != 0;
+  return S_IRUSR | S_IWUSR | (is_shared ? S_IRGRP | S_IWGRP : 0);
 }
 
 std::string query_tcp_address(int socket, decltype(getsockname) query) {
@@ -117,15 +137,17 @@ absl::StatusOr<FileDescriptor> open_tcp_listener(const std::string& address) {
   return socket;
 }
 
-absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path) {
-  SocketAddress address{.local = {.sun_family = AF_UNIX}};
-  constexpr size_t kMaxPathBytes = sizeof address.local.sun_path - 1;
-  if (path.empty() || path.size() > kMaxPathBytes) {
-    return absl::InvalidArgumentError(
-        fmt::format("socket path \"{}\" has {} bytes, but a Unix socket path must have 1 to {}",
-                    path, path.size(), kMaxPathBytes));
+absl::StatusOr<FileDescriptor> open_unix_connection(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const SocketAddress address, parse_unix_address(path));
+  FileDescriptor socket = open_socket(address);
+  if (!socket.is_open() || connect(socket.get(), &address.generic, sizeof address.local) != 0) {
+    return make_errno_status("cannot connect to {}", path);
   }
-  path.copy(address.local.sun_path, path.size());
+  return socket;
+}
+
+absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const SocketAddress address, parse_unix_address(path));
   const std::string directory = std::filesystem::path(path).parent_path();
   if (!directory.empty() && mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_errno_status("cannot create directory {}", directory);
@@ -134,7 +156,8 @@ absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path) {
   FileDescriptor socket = open_socket(address);
   // Nobody can connect before listen(), so the mode is restricted in time.
   if (!socket.is_open() || bind(socket.get(), &address.generic, sizeof address.local) != 0 ||
-      chmod(path.c_str(), S_IRUSR | S_IWUSR) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
+      chmod(path.c_str(), get_socket_mode(directory)) != 0 ||
+      listen(socket.get(), SOMAXCONN) != 0) {
     return make_errno_status("cannot listen on {}", path);
   }
   return socket;

@@ -12,7 +12,9 @@ namespace remora {
 // The socket becomes writable when the attempt has finished.
 absl::StatusOr<FileDescriptor> start_tcp_connection(const std::string& address);
 absl::StatusOr<FileDescriptor> open_tcp_listener(const std::string& address);
-// The socket file has mode 0600, and a missing parent directory is created with mode 0700.
+absl::StatusOr<FileDescriptor> open_unix_connection(const std::string& path);
+// The socket file has mode 0600. In a setgid directory it has mode 0660, which admits that
+// directory's group. A missing parent directory is created with mode 0700.
 // Replaces a socket file on which no process listens.
 absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path);
 

@@ -1,38 +1,12 @@
 #include "reactor/tls_network.h"
 
-#include "base/check.h"
 #include "reactor/handshake_thread.h"
-#include "reactor/openssl.h"
 #include "reactor/socket_listener.h"
 #include "reactor/socket_stream.h"
 #include "reactor/sockets.h"
 
 namespace remora {
 namespace {
-
-absl::StatusOr<OpenSslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files) {
-  OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
-  SSL_CTX* context = owner.get();
-  REMORA_CHECK(context != nullptr);
-  REMORA_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
-  REMORA_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // Every peer has the authority's certificate, and parsing it again would slow each handshake.
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-
-  if (SSL_CTX_load_verify_file(context, files.ca_path.c_str()) != 1) {
-    return make_load_error("certificate authority", files.ca_path);
-  }
-  if (SSL_CTX_use_certificate_chain_file(context, files.certificate_path.c_str()) != 1) {
-    return make_load_error("certificate", files.certificate_path);
-  }
-  if (SSL_CTX_use_PrivateKey_file(context, files.key_path.c_str(), SSL_FILETYPE_PEM) != 1) {
-    return make_load_error("private key", files.key_path);
-  }
-  return owner;
-}
 
 class TlsNetwork final : public Network {
  public:
@@ -78,7 +52,7 @@ class TlsNetwork final : public Network {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const TlsFiles& files) {
-  absl::StatusOr<OpenSslPointer<SSL_CTX>> context = create_tls_context(files);
+  absl::StatusOr<TlsContext> context = TlsContext::load(files);
   if (!context.ok()) return context.status();
   absl::StatusOr<std::unique_ptr<Reactor>> handshake_reactor =
       Reactor::create({.poll_duration = Duration::zero()});
@@ -86,6 +60,17 @@ absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const 
   return std::make_unique<TlsNetwork>(
       reactor, std::make_shared<HandshakeThread>(reactor, *std::move(handshake_reactor),
                                                  *std::move(context)));
+}
+
+std::unique_ptr<Stream> connect_unix(Reactor& reactor, const std::string& path) {
+  absl::StatusOr<FileDescriptor> socket = open_unix_connection(path);
+  if (socket.ok())
+    return std::make_unique<SocketStream>(reactor, Connection{.socket = *std::move(socket)});
+  auto stream = std::make_unique<SocketStream>(reactor);
+  reactor.defer([close = stream->make_connect_callback(), error = socket.status()]() mutable {
+    close(error);
+  });
+  return stream;
 }
 
 }  // namespace remora

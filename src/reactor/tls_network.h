@@ -9,8 +9,11 @@
 
 namespace remora {
 
-// Fails, naming the file, unless `files` hold a certificate, its key and an authority.
+// Fails if `files` are unusable, and follows their changes: see reactor/tls_context.h.
 // Handshakes run on a thread that the network owns, so they never delay `reactor`.
 absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const TlsFiles& files);
+
+// Needs no certificate and does not initialize OpenSSL. A failure closes the stream.
+std::unique_ptr<Stream> connect_unix(Reactor& reactor, const std::string& path);
 
 }  // namespace remora
