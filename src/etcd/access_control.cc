@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/status_macros.h"
 #include "etcd/conversions.h"
 #include "etcd/etcd_client.h"
 #include "etcd_api/rpc.grpc.pb.h"
@@ -29,18 +30,20 @@ class AccessEditor {
   AccessEditor(Reactor& reactor, const std::vector<std::string>& endpoints, const TlsFiles& files)
       : reactor_(reactor), client_(reactor, endpoints, files) {}
 
-  // Creates the user and the role. Without a password, only a certificate authenticates the user.
+  const absl::Status& get_status() const { return status_; }
+
+  // Creates the role and the user. Without a password, only a certificate authenticates the user.
   void add_user_with_role(const std::string& user, const std::string& role) {
-    if (!absl::c_linear_search(call(&AuthStub::PrepareAsyncUserList, {}).users(), user)) {
+    if (!has_role(role)) {
+      api::AuthRoleAddRequest request;
+      request.set_name(role);
+      call(&AuthStub::PrepareAsyncRoleAdd, request);
+    }
+    if (!has_user(user)) {
       api::AuthUserAddRequest request;
       request.set_name(user);
       request.mutable_options()->set_no_password(true);
       call(&AuthStub::PrepareAsyncUserAdd, request);
-    }
-    if (!absl::c_linear_search(call(&AuthStub::PrepareAsyncRoleList, {}).roles(), role)) {
-      api::AuthRoleAddRequest request;
-      request.set_name(role);
-      call(&AuthStub::PrepareAsyncRoleAdd, request);
     }
     api::AuthUserGrantRoleRequest request;
     request.set_user(user);
@@ -52,9 +55,7 @@ class AccessEditor {
   void grant_range(const std::string& role, authpb::Permission::Type type, const std::string& key,
                    const std::string& range_end) {
     // Even a repeated grant would fail the requests that other clients have in flight.
-    api::AuthRoleGetRequest query;
-    query.set_role(role);
-    const api::AuthRoleGetResponse existing = call(&AuthStub::PrepareAsyncRoleGet, query);
+    const api::AuthRoleGetResponse existing = get_role(role);
     for (const authpb::Permission& granted : existing.perm()) {
       if (granted.permtype() == type && granted.key() == key && granted.range_end() == range_end) {
         return;
@@ -73,15 +74,66 @@ class AccessEditor {
     grant_range(role, type, prefix, get_prefix_end(prefix));
   }
 
-  absl::Status enable_authentication() {
-    call(&AuthStub::PrepareAsyncAuthEnable, {});
-    return status_;
+  void enable_authentication() { call(&AuthStub::PrepareAsyncAuthEnable, {}); }
+
+  // Fails if the user or the role called `name` is not one that add_user_with_role(name, name) and
+  // grants of remora's keys could have made.
+  void check_name_is_available(const std::string& name) {
+    const auto is_remora_permission = [](const authpb::Permission& permission) {
+      return permission.key().starts_with(metadata::kRootPrefix);
+    };
+    const bool is_role_present = has_role(name);
+    bool is_available =
+        !is_role_present || absl::c_all_of(get_role(name).perm(), is_remora_permission);
+    if (has_user(name)) {
+      api::AuthUserGetRequest request;
+      request.set_name(name);
+      is_available &=
+          is_role_present && absl::c_all_of(call(&AuthStub::PrepareAsyncUserGet, request).roles(),
+                                            [&](const std::string& role) { return role == name; });
+    }
+    if (is_available) return;
+    status_.Update(absl::AlreadyExistsError(
+        fmt::format("etcd has a user or role \"{}\" that is not remora's", name)));
+  }
+
+  // Two clusters would overwrite each other's keys.
+  void claim_keys(const std::string& cluster_name) {
+    api::TxnRequest request;
+    api::Compare& is_absent = *request.add_compare();
+    is_absent.set_key(metadata::kClusterNameKey);
+    is_absent.set_target(api::Compare::VERSION);
+    is_absent.set_version(0);
+    api::PutRequest& put = *request.add_success()->mutable_request_put();
+    put.set_key(metadata::kClusterNameKey);
+    put.set_value(cluster_name);
+    request.add_failure()->mutable_request_range()->set_key(metadata::kClusterNameKey);
+    const api::TxnResponse response = call(&api::KV::Stub::PrepareAsyncTxn, request);
+    if (!status_.ok() || response.succeeded()) return;
+    const std::string& owner = response.responses(0).response_range().kvs(0).value();
+    if (owner == cluster_name) return;
+    status_ = absl::FailedPreconditionError(
+        fmt::format("etcd holds the keys of {}, and can serve only one remora cluster", owner));
   }
 
  private:
+  bool has_user(const std::string& user) {
+    return absl::c_linear_search(call(&AuthStub::PrepareAsyncUserList, {}).users(), user);
+  }
+
+  bool has_role(const std::string& role) {
+    return absl::c_linear_search(call(&AuthStub::PrepareAsyncRoleList, {}).roles(), role);
+  }
+
+  api::AuthRoleGetResponse get_role(const std::string& role) {
+    api::AuthRoleGetRequest request;
+    request.set_role(role);
+    return call(&AuthStub::PrepareAsyncRoleGet, request);
+  }
+
   // Returns an empty response after a failure.
-  template <class Request, class Response>
-  Response call(UnaryMethod<AuthStub, Request, Response> method, const Request& request) {
+  template <class Stub, class Request, class Response>
+  Response call(UnaryMethod<Stub, Request, Response> method, const Request& request) {
     Response response;
     const Instant deadline = reactor_.get_time() + kRetryTimeout;
     while (status_.ok()) {
@@ -115,31 +167,55 @@ void add_host(AccessEditor& editor, const std::string& host) {
   editor.grant_range(host, authpb::Permission::WRITE, metadata::get_watermark_key(host), "");
 }
 
+void add_daemons(AccessEditor& editor, const std::vector<std::string>& host_names) {
+  editor.add_user_with_role(kPlacementName, kPlacementName);
+  editor.grant_prefix(kPlacementName, authpb::Permission::READWRITE, metadata::kRootPrefix);
+  for (const std::string& host : host_names) add_host(editor, host);
+}
+
+template <class Function>
+absl::Status edit_access(const std::vector<std::string>& endpoints, const TlsFiles& administrator,
+                         const std::vector<std::string>& host_names, Function edit) {
+  REMORA_ASSIGN_OR_RETURN(const PeerIdentity identity,
+                          read_certificate_identity(administrator.certificate_path));
+  for (const std::string& host : host_names) {
+    if (host == kRootName || host == kPlacementName || host == identity.name) {
+      return absl::InvalidArgumentError(
+          fmt::format("host name \"{}\" is reserved for a privileged etcd user", host));
+    }
+  }
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  AccessEditor editor(*reactor, endpoints, administrator);
+  edit(editor, identity.name);
+  return editor.get_status();
+}
+
 }  // namespace
 
 absl::Status enable_etcd_access_control(const std::vector<std::string>& endpoints,
                                         const TlsFiles& administrator,
                                         const std::vector<std::string>& host_names) {
-  const absl::StatusOr<PeerIdentity> identity =
-      read_certificate_identity(administrator.certificate_path);
-  if (!identity.ok()) return identity.status();
-  for (const std::string& host : host_names) {
-    if (host == kRootName || host == kPlacementName || host == identity->name) {
-      return absl::InvalidArgumentError(
-          fmt::format("host name \"{}\" is reserved for a privileged etcd user", host));
-    }
-  }
-  const absl::StatusOr<std::unique_ptr<Reactor>> reactor =
-      Reactor::create({.poll_duration = Duration::zero()});
-  if (!reactor.ok()) return reactor.status();
+  return edit_access(endpoints, administrator, host_names,
+                     [&](AccessEditor& editor, const std::string& administrator_name) {
+                       editor.add_user_with_role(kRootName, kRootName);
+                       editor.add_user_with_role(administrator_name, kRootName);
+                       add_daemons(editor, host_names);
+                       editor.enable_authentication();
+                     });
+}
 
-  AccessEditor editor(**reactor, endpoints, administrator);
-  editor.add_user_with_role(kRootName, kRootName);
-  editor.add_user_with_role(identity->name, kRootName);
-  editor.add_user_with_role(kPlacementName, kPlacementName);
-  editor.grant_prefix(kPlacementName, authpb::Permission::READWRITE, metadata::kRootPrefix);
-  for (const std::string& host : host_names) add_host(editor, host);
-  return editor.enable_authentication();
+absl::Status grant_external_etcd_access(const std::vector<std::string>& endpoints,
+                                        const TlsFiles& administrator,
+                                        const std::string& cluster_name,
+                                        const std::vector<std::string>& host_names) {
+  return edit_access(endpoints, administrator, host_names,
+                     [&](AccessEditor& editor, const std::string& /*administrator_name*/) {
+                       editor.check_name_is_available(kPlacementName);
+                       for (const std::string& host : host_names)
+                         editor.check_name_is_available(host);
+                       editor.claim_keys(cluster_name);
+                       add_daemons(editor, host_names);
+                     });
 }
 
 }  // namespace remora

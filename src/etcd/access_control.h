@@ -18,4 +18,13 @@ absl::Status enable_etcd_access_control(const std::vector<std::string>& endpoint
                                         const TlsFiles& administrator,
                                         const std::vector<std::string>& host_names);
 
+// The same grants to "placement" and `host_names`, in an etcd that others administer or use. Leaves
+// authentication on or off, and changes nothing outside remora's keys, users and roles. Fails if
+// one of the names is in use for something else, or if etcd holds the keys of a cluster other than
+// `cluster_name`. With authentication on, `administrator` needs etcd's root role.
+absl::Status grant_external_etcd_access(const std::vector<std::string>& endpoints,
+                                        const TlsFiles& administrator,
+                                        const std::string& cluster_name,
+                                        const std::vector<std::string>& host_names);
+
 }  // namespace remora

@@ -10,6 +10,7 @@
 //   names/NAME                           VolumeName      placement
 //   policies/HOST                        HostPolicy      placement
 //   last-deletion                        (empty)         placement
+//   cluster                              (its name)      set-up, in an external etcd
 //   leader                               Leader          placement
 //
 // Ids are 16 hexadecimal digits. Names satisfy metadata/names.h, so they contain no '/'.
@@ -32,6 +33,7 @@ inline constexpr const char* kHostPrefix = "/remora/v1/hosts/";
 inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
+inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
 inline constexpr const char* kLeaderKey = "/remora/v1/leader";
 
 std::string get_volume_key(VolumeId volume);
