@@ -8,11 +8,13 @@
 #include <memory>
 
 #include "base/status_macros.h"
+#include "cli/command_definition.h"
 #include "cli/config_file.h"
 #include "cli/daemons.h"
 #include "cli/dev_commands.h"
 #include "cli/event_commands.h"
 #include "cli/host_commands.h"
+#include "cli/setup_command_line.h"
 #include "cli/sizes.h"
 #include "cli/volume_commands.h"
 #include "metadata/names.h"
@@ -22,15 +24,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Arguments {
-  std::string cluster_directory;
-  bool is_json = false;
+struct Arguments : CommonArguments {
   std::string config_path;
   VolumeArguments volume;
   HostArguments host;
   EventArguments events;
   DevArguments dev;
-  std::function<CommandResult()> run_command;
 };
 
 absl::StatusOr<Duration> parse_seconds(const std::string& text) {
@@ -56,36 +55,14 @@ absl::StatusOr<std::string> parse_host_name(const std::string& text) {
   return text;
 }
 
-template <class Value, class Parser>
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const char* type_name,
-                               Value& value, Parser parse, const std::string& description) {
-  const auto store_value = [&value, name, parse](const std::string& text) {
-    const auto result = parse(text);
-    if (!result.ok()) throw CLI::ValidationError(name, std::string(result.status().message()));
-    value = *result;
-  };
-  return command.add_option_function<std::string>(name, store_value, description)
-      ->type_name(type_name);
-}
-
-CLI::App& add_command(CLI::App& group, Arguments& arguments, const char* name,
-                      const char* description, const std::function<CommandResult()>& run_command) {
-  CLI::App& command = *group.add_subcommand(name, description);
-  command.callback([&arguments, run_command] { arguments.run_command = run_command; });
-  return command;
-}
-
-absl::StatusOr<fs::path> get_cluster_directory(const Arguments& arguments) {
-  if (!arguments.cluster_directory.empty()) return arguments.cluster_directory;
-  return absl::InvalidArgumentError(
-      "no cluster directory: pass --cluster DIR or set REMORA_CLUSTER");
-}
-
 template <class CommandArguments>
 CommandResult run_client_command(CommandResult (*run)(PlacementClient&, const CommandArguments&),
                                  const Arguments& arguments,
                                  const CommandArguments& command_arguments) {
-  REMORA_ASSIGN_OR_RETURN(const fs::path directory, get_cluster_directory(arguments));
+  const fs::path directory = arguments.get_directory_or_default();
+  if (arguments.cluster_directory.empty() && !fs::exists(directory / kClientConfigName)) {
+    return arguments.get_required_directory().status();
+  }
   REMORA_ASSIGN_OR_RETURN(PlacementClient client, PlacementClient::create(directory));
   return run(client, command_arguments);
 }
@@ -204,7 +181,7 @@ void add_dev_commands(CLI::App& app, Arguments& arguments) {
       *app.add_subcommand("dev", "Run a cluster of local processes, and inject faults");
   const auto add_dev_command = [&](const char* name, auto run, const char* description) -> auto& {
     return add_command(group, arguments, name, description, [&arguments, run]() -> CommandResult {
-      REMORA_ASSIGN_OR_RETURN(const fs::path directory, get_cluster_directory(arguments));
+      REMORA_ASSIGN_OR_RETURN(const fs::path directory, arguments.get_required_directory());
       return run(directory, arguments.dev);
     });
   };
@@ -302,12 +279,14 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   app.add_flag("--json", values->is_json, "Print one JSON value on stdout");
   // Commands inherit these three settings. Fallthrough passes the two options above to `app`.
   app.fallthrough()->require_subcommand(0, 1);
-  app.footer("Every command accepts --cluster DIR (default: $REMORA_CLUSTER) and --json.");
+  app.footer(
+      "Every command accepts --cluster DIR (default: $REMORA_CLUSTER, or /etc/remora) and --json.");
   app.get_formatter()->column_width(32);
   add_volume_commands(app, *values);
   add_host_commands(app, *values);
   add_events_command(app, *values);
   add_dev_commands(app, *values);
+  add_setup_commands(app, *values);
   add_daemon_commands(app, *values);
 
   try {

@@ -58,7 +58,7 @@ TEST(CommandLineTest, VolumeMayHaveTheNameOfACommand) {
 
 TEST(CommandLineTest, UsageErrorsNameTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"", "expected a command: volume, host, dev"},
+      {"", "expected a command: volume, host, "},
       {"volume", "expected a command: create, attach"},
       {"volume resize a", "unexpected argument 'resize'; expected a command: create"},
       {"volume create a", "--size is required\nRun `remora volume create --help`"},

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "cli/addresses.h"
 #include "cli/config_file.h"
+#include "cli/files.h"
 #include "cli/sizes.h"
 #include "metadata/names.h"
 
@@ -27,29 +28,53 @@ absl::Status validate_log_level(const std::string& level) {
                                     "'");
 }
 
-absl::Status validate_domain(const std::string& domain) {
-  return domain.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
-}
-
 void read_tls_files(ConfigFile& file, TlsFiles& tls) {
   file.read_path("ca_file", tls.ca_path);
   file.read_path("certificate_file", tls.certificate_path);
   file.read_path("key_file", tls.key_path);
 }
 
+void read_etcd_tls_files(ConfigFile& file, TlsFiles& tls) {
+  file.read_optional_path("etcd_ca_file", tls.ca_path);
+  file.read_optional_path("etcd_certificate_file", tls.certificate_path);
+  file.read_optional_path("etcd_key_file", tls.key_path);
+}
+
 void read_daemon_config(ConfigFile& file, DaemonConfig& config) {
   file.read_strings("etcd_endpoints", config.etcd_endpoints, validate_etcd_endpoint);
   read_tls_files(file, config.tls);
+  config.etcd_tls = config.tls;
+  read_etcd_tls_files(file, config.etcd_tls);
+  file.read_optional_paths("relayed_clients", config.relayed_client_paths);
   file.read_string("log_level", kOptional, config.log_level, validate_log_level);
 }
 
 }  // namespace
 
+absl::Status ClusterConfig::set_etcd_certificate(const TlsFiles& tls) {
+  if (tls.certificate_path.empty()) return absl::OkStatus();
+  etcd_tls.certificate_path = std::filesystem::absolute(tls.certificate_path);
+  etcd_tls.key_path = std::filesystem::absolute(tls.key_path);
+  REMORA_RETURN_IF_ERROR(read_certificate_identity(etcd_tls.certificate_path).status());
+  return read_file(etcd_tls.key_path).status();
+}
+
 absl::StatusOr<ClientConfig> load_client_config(const std::filesystem::path& path) {
   ClientConfig config;
   ConfigFile file(path);
   file.read_strings("placement_endpoints", config.placement_endpoints, validate_endpoint);
+  file.read_optional_path("socket", config.socket_path);
   read_tls_files(file, config.tls);
+  REMORA_RETURN_IF_ERROR(file.finish());
+  return config;
+}
+
+absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
+  ClusterConfig config;
+  ConfigFile file(path);
+  file.read_strings("placement_endpoints", config.placement_endpoints, validate_endpoint);
+  file.read_strings("etcd_endpoints", config.etcd_endpoints, validate_etcd_endpoint);
+  read_etcd_tls_files(file, config.etcd_tls);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;
 }
@@ -91,6 +116,10 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   read_daemon_config(file, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;
+}
+
+absl::Status validate_domain(const std::string& domain) {
+  return domain.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
 }
 
 absl::Status validate_capacity(uint64_t capacity_bytes) {

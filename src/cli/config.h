@@ -16,6 +16,8 @@ namespace remora::cli {
 
 // The file in a cluster directory that clients read.
 inline constexpr const char* kClientConfigName = "client.toml";
+// The file with a ClusterConfig.
+inline constexpr const char* kClusterConfigName = "cluster.toml";
 // The store's disk, in a host's data directory. The daemon holds an flock() on it.
 inline constexpr const char* kStoreLogName = "log";
 // The name in the placement service's certificate.
@@ -23,12 +25,15 @@ inline constexpr const char* kPlacementName = "placement";
 
 struct ClientConfig {
   std::vector<std::string> placement_endpoints;
+  std::string socket_path;  // Of a daemon that relays this client's commands, or empty.
   TlsFiles tls;
 };
 
 struct DaemonConfig {
   std::vector<std::string> etcd_endpoints;
+  TlsFiles etcd_tls;  // As `tls`, unless etcd has an authority of its own.
   TlsFiles tls;
+  std::vector<std::string> relayed_client_paths;
   std::string log_level = "info";
 };
 
@@ -46,11 +51,26 @@ struct PlacementConfig {
   PlacementOptions placement;
 };
 
+// What every machine needs to reach the cluster. The set-up commands keep it in cluster.toml.
+struct ClusterConfig {
+  std::vector<std::string> placement_endpoints;
+  std::vector<std::string> etcd_endpoints;
+  TlsFiles etcd_tls;  // An empty path selects the cluster's own file.
+
+  // Whether etcd was set up by others, who keep control of it.
+  bool has_external_etcd() const { return !etcd_tls.ca_path.empty(); }
+  // Takes the certificate and key of `tls` as absolute paths, if it has them. Fails if they are
+  // missing.
+  absl::Status set_etcd_certificate(const TlsFiles& tls);
+};
+
 // Paths in the results are absolute. Errors name the file, the line and the expected form.
 absl::StatusOr<ClientConfig> load_client_config(const std::filesystem::path& path);
+absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
 absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path);
 absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path);
 
+absl::Status validate_domain(const std::string& domain);
 absl::Status validate_capacity(uint64_t capacity_bytes);
 // Fails if the path of an attachment's socket in `directory` would not fit in a sockaddr_un.
 absl::Status validate_socket_directory(const std::string& directory);

@@ -39,6 +39,30 @@ absl::Status validate_path(const std::string& path) {
   return absl::InvalidArgumentError("expected a non-empty path without NUL characters");
 }
 
+absl::StatusOr<std::string> convert_path(const toml::node& node,
+                                         const std::filesystem::path& config_path,
+                                         const ConfigFile::Validator& validate = {}) {
+  REMORA_ASSIGN_OR_RETURN(const std::string path, convert_string(node, validate_path));
+  // Only the directory is resolved: a symbolic link in `path` may be there to keep it short.
+  const auto directory = std::filesystem::absolute(config_path).parent_path();
+  std::string resolved = (std::filesystem::canonical(directory) / path).lexically_normal();
+  if (validate) REMORA_RETURN_IF_ERROR(validate(resolved));
+  return resolved;
+}
+
+template <class Converter>
+absl::StatusOr<std::vector<std::string>> convert_array(const toml::node& node,
+                                                       Converter convert_element) {
+  const toml::array* array = node.as_array();
+  if (array == nullptr) return make_type_error(node, R"(an array such as ["a", "b"])");
+  if (array->empty()) return absl::InvalidArgumentError("expected at least one element");
+  std::vector<std::string> strings;
+  for (const toml::node& element : *array) {
+    REMORA_ASSIGN_OR_RETURN(strings.emplace_back(), convert_element(element));
+  }
+  return strings;
+}
+
 }  // namespace
 
 class ConfigFile::Document {
@@ -113,28 +137,29 @@ void ConfigFile::read_string(const std::string& key, Presence presence, std::str
 
 void ConfigFile::read_strings(const std::string& key, std::vector<std::string>& value,
                               const Validator& validate) {
-  using Result = absl::StatusOr<std::vector<std::string>>;
-  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) -> Result {
-    const toml::array* array = node.as_array();
-    if (array == nullptr) return make_type_error(node, R"(an array such as ["a", "b"])");
-    if (array->empty()) return absl::InvalidArgumentError("expected at least one element");
-    std::vector<std::string> strings;
-    for (const toml::node& element : *array) {
-      REMORA_ASSIGN_OR_RETURN(strings.emplace_back(), convert_string(element, validate));
-    }
-    return strings;
+  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) {
+    return convert_array(
+        node, [&](const toml::node& element) { return convert_string(element, validate); });
   });
 }
 
 void ConfigFile::read_path(const std::string& key, std::string& value, const Validator& validate) {
-  using Result = absl::StatusOr<std::string>;
-  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) -> Result {
-    REMORA_ASSIGN_OR_RETURN(const std::string path, convert_string(node, validate_path));
-    // Only the directory is resolved: a symbolic link in `path` may be there to keep it short.
-    const auto directory = std::filesystem::absolute(document_->get_path()).parent_path();
-    std::string resolved = (std::filesystem::canonical(directory) / path).lexically_normal();
-    if (validate) REMORA_RETURN_IF_ERROR(validate(resolved));
-    return resolved;
+  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) {
+    return convert_path(node, document_->get_path(), validate);
+  });
+}
+
+void ConfigFile::read_optional_path(const std::string& key, std::string& value) {
+  document_->read_value(key, Presence::kOptional, value, [&](const toml::node& node) {
+    return convert_path(node, document_->get_path());
+  });
+}
+
+void ConfigFile::read_optional_paths(const std::string& key, std::vector<std::string>& value) {
+  document_->read_value(key, Presence::kOptional, value, [&](const toml::node& node) {
+    return convert_array(node, [&](const toml::node& element) {
+      return convert_path(element, document_->get_path());
+    });
   });
 }
 

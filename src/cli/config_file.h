@@ -32,6 +32,9 @@ class ConfigFile {
                     const Validator& validate);
   // A required path. The result is absolute; a relative path starts at the file's directory.
   void read_path(const std::string& key, std::string& value, const Validator& validate = {});
+  // The same for an optional path, and for an optional array of paths.
+  void read_optional_path(const std::string& key, std::string& value);
+  void read_optional_paths(const std::string& key, std::vector<std::string>& value);
   // A required, positive integer.
   void read_count(const std::string& key, int& value);
   // A positive integer of bytes, or a string for parse_size().

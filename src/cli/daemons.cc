@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/status_macros.h"
+#include "cli/command_relay.h"
 #include "cli/config.h"
 #include "cli/readiness.h"
 #include "etcd/etcd_store.h"
@@ -53,7 +54,10 @@ class Daemon {
     REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(reactor_options));
     auto daemon = std::make_unique<Daemon>(std::move(reactor));
     REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls));
-    daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.tls);
+    daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls);
+    for (const std::string& path : config.relayed_client_paths) {
+      REMORA_ASSIGN_OR_RETURN(daemon->relays_.emplace_back(), CommandRelay::start(path));
+    }
     return daemon;
   }
 
@@ -85,6 +89,7 @@ class Daemon {
   TerminationHandler termination_handler_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<KeyValueStore> etcd_;
+  std::vector<std::unique_ptr<CommandRelay>> relays_;
   absl::Status start_status_;
 };
 

@@ -41,7 +41,7 @@ absl::StatusOr<DevCluster> DevCluster::open(const std::filesystem::path& directo
 
 DevCluster::DevCluster(std::filesystem::path directory, int node_count,
                        std::string external_socket_directory)
-    : directory_(std::move(directory)),
+    : ClusterDirectory(std::move(directory)),
       node_count_(node_count),
       external_socket_directory_(std::move(external_socket_directory)) {}
 
@@ -66,26 +66,19 @@ absl::Status DevCluster::validate_process_name(const std::string& name) const {
 }
 
 std::filesystem::path DevCluster::get_config_path(const std::string& name) const {
-  return directory_ / "config" / (name + (name == kEtcdName ? ".yaml" : ".toml"));
+  return get_directory() / "config" / (name + (name == kEtcdName ? ".yaml" : ".toml"));
 }
 
 std::filesystem::path DevCluster::get_data_directory(const std::string& name) const {
-  return directory_ / "data" / name;
+  return get_directory() / "data" / name;
 }
 
 std::filesystem::path DevCluster::get_log_path(const std::string& name) const {
-  return directory_ / "logs" / (name + ".log");
+  return get_directory() / "logs" / (name + ".log");
 }
 
 std::filesystem::path DevCluster::get_lock_path(const std::string& name) const {
   return get_run_directory() / (name + ".lock");
-}
-
-TlsFiles DevCluster::get_tls_files(const std::string& name) const {
-  const std::filesystem::path certificates = directory_ / "certificates";
-  return {.ca_path = certificates / "ca.crt",
-          .certificate_path = certificates / (name + ".crt"),
-          .key_path = certificates / (name + ".key")};
 }
 
 absl::StatusOr<std::string> DevCluster::get_listen_address(const std::string& name) const {

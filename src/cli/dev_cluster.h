@@ -8,16 +8,13 @@
 #include <string>
 #include <vector>
 
+#include "cli/cluster_directory.h"
 #include "cli/process.h"
-#include "reactor/certificates.h"
 
 namespace remora::cli {
 
-inline constexpr const char* kEtcdName = "etcd";
-inline constexpr const char* kAdministratorName = "administrator";
-
 // Holds no state of the processes, so several commands can use one directory at once.
-class DevCluster {
+class DevCluster : public ClusterDirectory {
  public:
   static constexpr const char* kManifestName = "dev.toml";
   // Followed by hex digits.
@@ -30,8 +27,7 @@ class DevCluster {
   DevCluster(std::filesystem::path directory, int node_count,
              std::string external_socket_directory);
 
-  const std::filesystem::path& get_directory() const { return directory_; }
-  // Holds the guests' sockets if their paths would be too long inside the cluster's directory.
+  // Holds the Unix sockets if their paths would be too long inside the cluster's directory.
   // Otherwise empty.
   const std::string& get_external_socket_directory() const { return external_socket_directory_; }
 
@@ -44,10 +40,8 @@ class DevCluster {
   std::filesystem::path get_data_directory(const std::string& name) const;
   std::filesystem::path get_log_path(const std::string& name) const;
   // Holds the lock files, and is the working directory of every process.
-  std::filesystem::path get_run_directory() const { return directory_ / "run"; }
+  std::filesystem::path get_run_directory() const { return get_directory() / "run"; }
   std::filesystem::path get_lock_path(const std::string& name) const;
-  // `name` is a process or a client role.
-  TlsFiles get_tls_files(const std::string& name) const;
 
   // As the configuration files give it now.
   absl::StatusOr<std::string> get_listen_address(const std::string& name) const;
@@ -55,7 +49,6 @@ class DevCluster {
   absl::StatusOr<std::optional<Process>> find_process(const std::string& name) const;
 
  private:
-  std::filesystem::path directory_;
   int node_count_;
   std::string external_socket_directory_;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <random>
@@ -9,8 +10,8 @@
 #include "base/status_macros.h"
 #include "cli/addresses.h"
 #include "cli/config.h"
+#include "cli/config_templates.h"
 #include "cli/files.h"
-#include "cli/sizes.h"
 
 namespace remora::cli {
 namespace {
@@ -26,13 +27,9 @@ constexpr Duration kDefaultReplacementDelay = 5s;
 // Below the ephemeral range, so no outgoing connection takes the port of a stopped process.
 constexpr int kFirstPort = 17398;
 
-struct ClientRole {
-  const char* name;
-  PeerRole role;
-};
-constexpr std::array kClientRoles{ClientRole{kAdministratorName, PeerRole::kAdministrator},
-                                  ClientRole{"hypervisor", PeerRole::kHypervisor},
-                                  ClientRole{"read-only", PeerRole::kReadOnly}};
+// A dev cluster has one client of each, with the role's name.
+constexpr std::array kClientRoles{PeerRole::kAdministrator, PeerRole::kHypervisor,
+                                  PeerRole::kReadOnly};
 
 absl::Status validate_options(const DevOptions& options) {
   if (!options.node_count) return absl::InvalidArgumentError("a new cluster requires --nodes N");
@@ -53,16 +50,6 @@ absl::Status validate_options(const DevOptions& options) {
         "--preallocate requires --capacity, which every host writes out");
   }
   return validate_capacity(options.capacity_bytes.value_or(kDefaultCapacityBytes));
-}
-
-absl::Status check_directory_is_empty(const fs::path& directory) {
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (entry.path().filename() == "lost+found") continue;
-    return absl::FailedPreconditionError(
-        fmt::format("{} is neither empty nor a dev cluster's directory: it contains {}",
-                    directory.string(), entry.path().filename().string()));
-  }
-  return absl::OkStatus();
 }
 
 std::string choose_external_socket_directory(const fs::path& directory, int node_count) {
@@ -94,60 +81,46 @@ absl::StatusOr<AddressMap> choose_addresses(const DevCluster& cluster, const Dev
   return addresses;
 }
 
-absl::Status create_certificates(const DevCluster& cluster, const AddressMap& addresses) {
-  const TlsFiles files = cluster.get_tls_files("ca");
-  const AuthorityFiles authority{files.certificate_path, files.key_path};
-  fs::create_directory(fs::path(authority.key_path).parent_path());
-  REMORA_RETURN_IF_ERROR(create_certificate_authority(authority));
-
-  std::vector<CertificateRequest> requests{
-      {kEtcdName, PeerRole::kNone, {get_address_host(addresses.at(kEtcdName))}},
-      {kPlacementName, PeerRole::kAdministrator, {}}};
-  for (const auto& [name, role] : kClientRoles) requests.push_back({name, role, {}});
-  for (const auto& name : cluster.get_host_names()) requests.push_back({name, PeerRole::kHost, {}});
-  for (const CertificateRequest& request : requests) {
-    const TlsFiles tls = cluster.get_tls_files(request.name);
-    REMORA_RETURN_IF_ERROR(
-        issue_certificate(authority, request, tls.certificate_path, tls.key_path).status());
-  }
+absl::Status create_certificates(const DevCluster& cluster, const ClusterConfig& config) {
+  REMORA_RETURN_IF_ERROR(cluster.create_authority());
+  std::vector<CertificateRequest> requests{make_etcd_request(config), make_placement_request()};
+  for (const PeerRole role : kClientRoles)
+    requests.push_back({std::string(get_role_name(role)), role});
+  for (const auto& name : cluster.get_host_names()) requests.push_back({name, PeerRole::kHost});
+  for (const auto& request : requests) REMORA_RETURN_IF_ERROR(cluster.issue_certificate(request));
   return absl::OkStatus();
 }
 
-TlsFiles get_relative_tls_files(const DevCluster& cluster, const std::string& name,
-                                const fs::path& base_directory) {
-  const TlsFiles tls = cluster.get_tls_files(name);
-  return {fs::path(tls.ca_path).lexically_relative(base_directory),
-          fs::path(tls.certificate_path).lexically_relative(base_directory),
-          fs::path(tls.key_path).lexically_relative(base_directory)};
+fs::path get_socket_directory(const DevCluster& cluster, const std::string& name) {
+  const fs::path external_directory = cluster.get_external_socket_directory();
+  return (external_directory.empty() ? cluster.get_directory() / "sockets" : external_directory) /
+         name;
 }
 
-// `settings` are followed by the keys that select `certificate_name`.
-absl::Status create_config(const DevCluster& cluster, const fs::path& path,
-                           const std::string& certificate_name, const std::string& settings) {
-  const TlsFiles tls = get_relative_tls_files(cluster, certificate_name, path.parent_path());
-  return create_file(
-      path, fmt::format("{}ca_file = \"{}\"\ncertificate_file = \"{}\"\nkey_file = \"{}\"\n",
-                        settings, tls.ca_path, tls.certificate_path, tls.key_path));
+fs::path get_client_config_path(const DevCluster& cluster, PeerRole role) {
+  return cluster.get_directory() / "clients" / get_role_name(role) / kClientConfigName;
 }
 
-absl::Status create_client_configs(const DevCluster& cluster, const AddressMap& addresses) {
-  const std::string settings =
-      fmt::format("placement_endpoints = [\"{}\"]\n", addresses.at(kPlacementName));
-  for (const auto& [name, role] : kClientRoles) {
-    const fs::path path = cluster.get_directory() / "clients" / name / kClientConfigName;
-    REMORA_RETURN_IF_ERROR(create_config(cluster, path, name, settings));
+absl::Status create_client_configs(const DevCluster& cluster, const ClusterConfig& config) {
+  const auto create_config = [&](const fs::path& path, PeerRole role) {
+    const std::string name(get_role_name(role));
+    return make_client_config(cluster, path, config, name,
+                              get_socket_directory(cluster, "clients") / (name + ".sock"))
+        .create_file();
+  };
+  for (const PeerRole role : kClientRoles) {
+    REMORA_RETURN_IF_ERROR(create_config(get_client_config_path(cluster, role), role));
   }
-  return create_config(cluster, cluster.get_directory() / kClientConfigName, kAdministratorName,
-                       settings);
+  return create_config(cluster.get_directory() / kClientConfigName, PeerRole::kAdministrator);
 }
 
 absl::Status create_etcd_config(const DevCluster& cluster, const AddressMap& addresses) {
-  const fs::path base_directory = cluster.get_run_directory();
-  const TlsFiles tls = get_relative_tls_files(cluster, kEtcdName, base_directory);
-  const fs::path data_directory = cluster.get_data_directory(kEtcdName);
-  return create_file(
-      cluster.get_config_path(kEtcdName),
-      fmt::format(R"(# Paths are relative to etcd's working directory, run/.
+  const auto make_relative = [&](const fs::path& path) {
+    return path.lexically_relative(cluster.get_run_directory()).string();
+  };
+  const TlsFiles tls = cluster.get_tls_files(kEtcdName);
+  return create_file(cluster.get_config_path(kEtcdName),
+                     fmt::format(R"(# Paths are relative to etcd's working directory, run/.
 name: etcd
 data-dir: {0}
 listen-client-urls: https://{1}
@@ -169,50 +142,43 @@ enable-grpc-gateway: false
 logger: zap
 log-level: warn
 )",
-                  data_directory.lexically_relative(base_directory).string(),
-                  addresses.at(kEtcdName), tls.ca_path, tls.certificate_path, tls.key_path));
+                                 make_relative(cluster.get_data_directory(kEtcdName)),
+                                 addresses.at(kEtcdName), make_relative(tls.ca_path),
+                                 make_relative(tls.certificate_path), make_relative(tls.key_path)));
 }
 
-std::string format_seconds_setting(std::string_view key, Duration duration) {
-  return fmt::format("{} = {}\n", key, std::chrono::duration<double>(duration).count());
-}
-
-std::string format_host_settings(const DevCluster& cluster, const std::string& name,
-                                 const DevOptions& options) {
-  const fs::path base_directory = cluster.get_config_path(name).parent_path();
-  const std::string& external_directory = cluster.get_external_socket_directory();
-  std::string settings = fmt::format(
-      "name = \"{0}\"\ndomain = \"{0}\"\ndata_directory = \"{1}\"\ncapacity = \"{2}\"\n"
-      "socket_directory = \"{3}/{0}\"\n",
-      name, cluster.get_data_directory(name).lexically_relative(base_directory).string(),
-      format_exact_size(options.capacity_bytes.value_or(kDefaultCapacityBytes)),
-      external_directory.empty() ? "../sockets" : external_directory);
-  settings += fmt::format("thin = {}\n", !options.is_preallocated);
+absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& config,
+                                const std::string& name, const std::string& address,
+                                const DevOptions& options) {
+  ConfigWriter writer =
+      make_node_config(cluster, cluster.get_config_path(name), config,
+                       {.name = name,
+                        .domain = name,
+                        .listen_address = address,
+                        .data_directory = cluster.get_data_directory(name),
+                        .capacity_bytes = options.capacity_bytes.value_or(kDefaultCapacityBytes),
+                        .is_thin = !options.is_preallocated,
+                        .socket_directory = get_socket_directory(cluster, name)});
   if (options.copy_bytes_per_second) {
-    settings += fmt::format("copy_rate_min = \"{0}\"\ncopy_rate_max = \"{0}\"\n",
-                            format_exact_size(*options.copy_bytes_per_second));
+    writer.add_size("copy_rate_min", *options.copy_bytes_per_second);
+    writer.add_size("copy_rate_max", *options.copy_bytes_per_second);
   }
-  if (options.scrub_period) {
-    settings += format_seconds_setting("scrub_period_seconds", *options.scrub_period);
-  }
-  return settings;
+  if (options.scrub_period) writer.add_seconds("scrub_period_seconds", *options.scrub_period);
+  return writer.create_file();
 }
 
-absl::Status create_daemon_configs(const DevCluster& cluster, const AddressMap& addresses,
-                                   const DevOptions& options) {
-  const auto create_daemon_config = [&](const std::string& name, const std::string& settings) {
-    return create_config(cluster, cluster.get_config_path(name), name,
-                         fmt::format("{}listen_address = \"{}\"\netcd_endpoints = [\"{}\"]\n",
-                                     settings, addresses.at(name), addresses.at(kEtcdName)));
-  };
-  for (const std::string& name : cluster.get_host_names()) {
-    REMORA_RETURN_IF_ERROR(
-        create_daemon_config(name, format_host_settings(cluster, name, options)));
-  }
-  return create_daemon_config(
-      kPlacementName,
-      format_seconds_setting("replacement_delay_seconds",
-                             options.replacement_delay.value_or(kDefaultReplacementDelay)));
+// The placement service relays the clients' commands, because any host may be stopped.
+absl::Status create_placement_config(const DevCluster& cluster, const ClusterConfig& config,
+                                     const DevOptions& options) {
+  ConfigWriter writer = make_placement_config(cluster, cluster.get_config_path(kPlacementName),
+                                              config, config.placement_endpoints.front());
+  writer.add_seconds("replacement_delay_seconds",
+                     options.replacement_delay.value_or(kDefaultReplacementDelay));
+  std::vector<fs::path> client_paths(kClientRoles.size());
+  std::ranges::transform(kClientRoles, client_paths.begin(),
+                         [&](PeerRole role) { return get_client_config_path(cluster, role); });
+  writer.add_paths("relayed_clients", client_paths);
+  return writer.create_file();
 }
 
 absl::Status create_manifest(const DevCluster& cluster) {
@@ -228,17 +194,22 @@ absl::Status create_manifest(const DevCluster& cluster) {
 absl::StatusOr<DevCluster> create_dev_cluster(const fs::path& directory,
                                               const DevOptions& options) {
   REMORA_RETURN_IF_ERROR(validate_options(options));
-  REMORA_RETURN_IF_ERROR(check_directory_is_empty(directory));
+  REMORA_RETURN_IF_ERROR(check_directory_is_empty(directory, "a dev cluster"));
   const fs::path canonical_directory = fs::canonical(directory);
   DevCluster cluster(canonical_directory, *options.node_count,
                      choose_external_socket_directory(canonical_directory, *options.node_count));
   REMORA_ASSIGN_OR_RETURN(const AddressMap addresses, choose_addresses(cluster, options));
 
   fs::permissions(directory, fs::perms::owner_all);
-  REMORA_RETURN_IF_ERROR(create_certificates(cluster, addresses));
-  REMORA_RETURN_IF_ERROR(create_client_configs(cluster, addresses));
+  const ClusterConfig config{.placement_endpoints = {addresses.at(kPlacementName)},
+                             .etcd_endpoints = {addresses.at(kEtcdName)}};
+  REMORA_RETURN_IF_ERROR(create_certificates(cluster, config));
+  REMORA_RETURN_IF_ERROR(create_client_configs(cluster, config));
   REMORA_RETURN_IF_ERROR(create_etcd_config(cluster, addresses));
-  REMORA_RETURN_IF_ERROR(create_daemon_configs(cluster, addresses, options));
+  REMORA_RETURN_IF_ERROR(create_placement_config(cluster, config, options));
+  for (const std::string& name : cluster.get_host_names()) {
+    REMORA_RETURN_IF_ERROR(create_host_config(cluster, config, name, addresses.at(name), options));
+  }
   REMORA_RETURN_IF_ERROR(create_manifest(cluster));  // Last: it marks the directory as complete.
   return cluster;
 }

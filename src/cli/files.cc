@@ -46,6 +46,15 @@ absl::Status create_file(const std::filesystem::path& path, const std::string& c
   return sync_file_and_directory(file, path);
 }
 
+absl::Status replace_file(const std::filesystem::path& path, const std::string& content,
+                          mode_t mode) {
+  const std::string temporary_path = path.string() + ".new";
+  std::filesystem::remove(temporary_path);  // An interrupted call may have left it.
+  REMORA_RETURN_IF_ERROR(create_file(temporary_path, content));
+  std::filesystem::permissions(temporary_path, static_cast<std::filesystem::perms>(mode));
+  return rename_durably(temporary_path, path);
+}
+
 absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path) {
   REMORA_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
   if (flock(file.get(), LOCK_EX) != 0) {
@@ -64,6 +73,17 @@ absl::Status wait_until_unlocked(const std::filesystem::path& path, Duration tim
     std::this_thread::sleep_for(kPollInterval);
   }
   return absl::FailedPreconditionError(path.string() + " is locked by a running process");
+}
+
+absl::Status check_directory_is_empty(const std::filesystem::path& directory,
+                                      std::string_view purpose) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().filename() == "lost+found") continue;
+    return absl::FailedPreconditionError(
+        fmt::format("cannot create {} in {}, which is not empty: it contains {}", purpose,
+                    directory.string(), entry.path().filename().string()));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status create_private_directory(const std::filesystem::path& path) {

@@ -20,11 +20,19 @@ absl::StatusOr<std::string> read_file(const std::filesystem::path& path, uint64_
 // Creates the file, and its directory if needed. The content is durable on return.
 absl::Status create_file(const std::filesystem::path& path, const std::string& content);
 
+// The same, but atomically replaces an existing file, and sets `mode` whatever the umask.
+absl::Status replace_file(const std::filesystem::path& path, const std::string& content,
+                          mode_t mode);
+
 // Waits for an exclusive flock() on an existing file or directory. The descriptor holds it.
 absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path);
 
 // Fails with kFailedPrecondition if the file exists and an flock() on it outlasts `timeout`.
 absl::Status wait_until_unlocked(const std::filesystem::path& path, Duration timeout);
+
+// Ignores lost+found. `purpose` names what the directory is needed for, as in "a dev cluster".
+absl::Status check_directory_is_empty(const std::filesystem::path& directory,
+                                      std::string_view purpose);
 
 // Creates a directory with mode 0700. An existing one must belong to this user with that mode, so
 // the parent may be writable by others.

@@ -2,12 +2,12 @@
 
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "base/status_macros.h"
-#include "cli/config.h"
 #include "reactor/tls_network.h"
 
 namespace remora::cli {
@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kRelayPingTimeout = 1s;
 
 std::string describe_cause(const absl::Status& status, const std::string& address) {
   std::string message(status.message());
@@ -22,24 +23,66 @@ std::string describe_cause(const absl::Status& status, const std::string& addres
   return fmt::format("{} (placement endpoint {})", message, address);
 }
 
+// A user of the socket need not be able to read the key, so the command then waits for the socket.
+absl::Status describe_tls_failure(const absl::Status& status, const std::string& socket_path) {
+  if (socket_path.empty()) return status;
+  const std::string message(status.message());
+  if (access(socket_path.c_str(), W_OK) == 0 || errno != EACCES) {
+    return absl::UnavailableError(message);
+  }
+  return absl::PermissionDeniedError(
+      fmt::format("this user may not open the socket {}, and {}", socket_path, message));
+}
+
 }  // namespace
 
 absl::StatusOr<PlacementClient> PlacementClient::create(
     const std::filesystem::path& cluster_directory, Duration retry_period) {
-  REMORA_ASSIGN_OR_RETURN(const ClientConfig config,
-                          load_client_config(cluster_directory / kClientConfigName));
   PlacementClient client;
+  REMORA_ASSIGN_OR_RETURN(client.config_,
+                          load_client_config(cluster_directory / kClientConfigName));
   client.retry_period_ = retry_period;
   REMORA_ASSIGN_OR_RETURN(client.reactor_, Reactor::create({.poll_duration = Duration::zero()}));
-  REMORA_ASSIGN_OR_RETURN(client.network_, create_network(*client.reactor_, config.tls));
-  for (const std::string& address : config.placement_endpoints) {
-    auto open_stream = [&network = *client.network_, address] {
-      return network.connect(address, kPlacementName);
-    };
+  if (const std::string& path = client.config_.socket_path; !path.empty()) {
+    auto open_stream = [&reactor = *client.reactor_, path] { return connect_unix(reactor, path); };
     client.endpoints_.push_back(
-        {address, std::make_unique<rpc::Channel>(*client.reactor_, kPlacementName, open_stream)});
+        {.address = path,
+         .uses_tls = false,
+         .channel = std::make_unique<rpc::Channel>(*client.reactor_, kPlacementName, open_stream)});
+  }
+  for (const std::string& address : client.config_.placement_endpoints) {
+    client.endpoints_.push_back({.address = address});
   }
   return client;
+}
+
+absl::Status PlacementClient::initialize_tls() {
+  if (network_) return absl::OkStatus();
+  absl::StatusOr<std::unique_ptr<Network>> network = create_network(*reactor_, config_.tls);
+  if (!network.ok()) return describe_tls_failure(network.status(), config_.socket_path);
+  network_ = *std::move(network);
+  for (Endpoint& endpoint : endpoints_) {
+    if (!endpoint.uses_tls) continue;
+    auto open_stream = [&network = *network_, address = endpoint.address] {
+      return network.connect(address, kPlacementName);
+    };
+    endpoint.channel = std::make_unique<rpc::Channel>(*reactor_, kPlacementName, open_stream);
+  }
+  return absl::OkStatus();
+}
+
+// A request must not wait in the socket of a paused daemon, which would forward it on resuming,
+// long after this command has used another endpoint.
+absl::Status PlacementClient::ping_relay() {
+  absl::Status result;
+  endpoints_[current_index_].channel->call_raw(
+      {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kRelayPingTimeout,
+      [&](const absl::Status& status, rpc::Payload) {
+        if (!status.ok()) result = absl::UnavailableError(status.message());
+        reactor_->stop();
+      });
+  reactor_->run();
+  return result;
 }
 
 absl::Status PlacementClient::find_leader() {

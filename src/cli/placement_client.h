@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status_macros.h"
+#include "cli/config.h"
 #include "proto/admin.pb.h"
 #include "reactor/reactor.h"
 #include "rpc/channel.h"
@@ -21,7 +22,8 @@ class PlacementClient {
   // Longer than the service's own timeouts, whose errors are more specific.
   static constexpr Duration kCallTimeout = 120s;
 
-  // Reads client.toml in `cluster_directory`. Does not connect yet.
+  // Reads client.toml in `cluster_directory`. Does not connect yet. If the file names a socket,
+  // that is the first endpoint, and TLS is initialized only once it has failed.
   static absl::StatusOr<PlacementClient> create(const std::filesystem::path& cluster_directory,
                                                 Duration retry_period = kRetryPeriod);
 
@@ -60,7 +62,8 @@ class PlacementClient {
  private:
   struct Endpoint {
     std::string address;
-    std::unique_ptr<rpc::Channel> channel;
+    bool uses_tls = true;
+    std::unique_ptr<rpc::Channel> channel;  // With TLS, null until initialize_tls().
   };
 
   PlacementClient() = default;
@@ -68,6 +71,7 @@ class PlacementClient {
   template <class Request, class Response>
   absl::StatusOr<Response> call_current_endpoint(const rpc::Method<Request, Response>& method,
                                                  const Request& request, Duration timeout) {
+    REMORA_RETURN_IF_ERROR(endpoints_[current_index_].uses_tls ? initialize_tls() : ping_relay());
     absl::StatusOr<Response> response;
     endpoints_[current_index_].channel->call(method, request, timeout,
                                              [&](absl::StatusOr<Response> reply) {
@@ -78,9 +82,12 @@ class PlacementClient {
     return response;
   }
 
+  absl::Status initialize_tls();
+  absl::Status ping_relay();
   absl::Status retry_while_unavailable(const std::function<absl::Status()>& attempt);
   static absl::Status annotate_unknown_outcome(const absl::Status& status);
 
+  ClientConfig config_;
   std::unique_ptr<Reactor> reactor_;
   std::unique_ptr<Network> network_;
   std::vector<Endpoint> endpoints_;

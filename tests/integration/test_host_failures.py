@@ -220,6 +220,7 @@ def test_hosts_restart_with_each_others_ports(cluster):
 def test_connection_to_the_wrong_daemon_is_rejected_by_identity(cluster):
     processes = cluster.get_processes()
     replace_address(cluster.directory / "client.toml", processes["placement"], processes["host1"])
+    (cluster.directory / "sockets/clients/administrator.sock").unlink()  # The CLI then uses TLS.
     with pytest.raises(CommandError, match="host1"):
         cluster.run("host list")
 

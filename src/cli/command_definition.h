@@ -1,0 +1,57 @@
+// What the files that define commands for CLI11 share.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "cli/output.h"
+
+namespace remora::cli {
+
+// The cluster directory of a machine that has joined a cluster.
+inline constexpr const char* kSystemClusterDirectory = "/etc/remora";
+
+// What parsing produces for every command.
+struct CommonArguments {
+  std::string cluster_directory;  // Empty if neither --cluster nor $REMORA_CLUSTER is given.
+  bool is_json = false;
+  std::function<CommandResult()> run_command;
+
+  std::filesystem::path get_directory_or_default() const {
+    return cluster_directory.empty() ? kSystemClusterDirectory : cluster_directory;
+  }
+  // For the commands that create a cluster's authority, or need it.
+  absl::StatusOr<std::filesystem::path> get_required_directory() const {
+    if (!cluster_directory.empty()) return cluster_directory;
+    return absl::InvalidArgumentError(
+        "no cluster directory: pass --cluster DIR or set REMORA_CLUSTER");
+  }
+};
+
+// If the command is given, parsing stores `run_command` in `arguments`.
+inline CLI::App& add_command(CLI::App& group, CommonArguments& arguments, const char* name,
+                             const char* description,
+                             const std::function<CommandResult()>& run_command) {
+  CLI::App& command = *group.add_subcommand(name, description);
+  command.callback([&arguments, run_command] { arguments.run_command = run_command; });
+  return command;
+}
+
+// `parse` converts a string to an absl::StatusOr. Its error becomes a usage error.
+template <class Value, class Parser>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const char* type_name,
+                               Value& value, Parser parse, const std::string& description) {
+  const auto store_value = [&value, name, parse](const std::string& text) {
+    const auto result = parse(text);
+    if (!result.ok()) throw CLI::ValidationError(name, std::string(result.status().message()));
+    value = *result;
+  };
+  return command.add_option_function<std::string>(name, store_value, description)
+      ->type_name(type_name);
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,196 @@
+#include "cli/setup_command_line.h"
+
+#include <absl/strings/numbers.h>
+
+#include <memory>
+
+#include "base/status_macros.h"
+#include "cli/addresses.h"
+#include "cli/cluster_commands.h"
+#include "cli/join_commands.h"
+#include "cli/sizes.h"
+
+namespace remora::cli {
+namespace {
+
+// Converts a function that returns an absl::Status.
+template <class Function>
+CLI::Validator make_validator(Function validate) {
+  return {[validate](const std::string& text) { return std::string(validate(text).message()); },
+          ""};
+}
+
+absl::StatusOr<std::chrono::seconds> parse_validity(const std::string& text) {
+  using Days = std::chrono::duration<double, std::chrono::days::period>;
+  double day_count = 0;
+  // A NaN fails the first comparison.
+  if (absl::SimpleAtod(text, &day_count) && day_count > 0 &&
+      Days(day_count) <= kDefaultCertificateValidity) {
+    return std::chrono::ceil<std::chrono::seconds>(Days(day_count));
+  }
+  return absl::InvalidArgumentError("expected a number of days above 0 and up to 3653, found '" +
+                                    text + "'");
+}
+
+absl::StatusOr<PeerRole> parse_client_role(const std::string& text) {
+  const PeerRole role = parse_role_name(text);
+  if (role != PeerRole::kNone && role != PeerRole::kHost) return role;
+  return absl::InvalidArgumentError("expected administrator, hypervisor or read-only, found '" +
+                                    text + "'");
+}
+
+// Returns the option for the certificate, which requires that for the key.
+CLI::Option* add_etcd_certificate_options(CLI::App& command, TlsFiles& tls,
+                                          const char* description) {
+  CLI::Option* certificate =
+      command.add_option("--etcd-certificate", tls.certificate_path, description)
+          ->type_name("FILE");
+  CLI::Option* key =
+      command.add_option("--etcd-key", tls.key_path, "The key of --etcd-certificate")
+          ->type_name("FILE");
+  key->needs(certificate);
+  return certificate->needs(key);
+}
+
+void add_init_options(CLI::App& command, ClusterConfig& config) {
+  command
+      .add_option("--placement", config.placement_endpoints,
+                  "The placement service's instances, separated by commas")
+      ->type_name("IP:PORT")
+      ->delimiter(',')
+      ->check(make_validator(validate_endpoint))
+      ->required();
+  command.add_option("--etcd", config.etcd_endpoints, "etcd's members, separated by commas")
+      ->type_name("HOST:PORT")
+      ->delimiter(',')
+      ->check(make_validator(validate_etcd_endpoint))
+      ->required();
+  CLI::Option* authority =
+      command
+          .add_option("--etcd-ca", config.etcd_tls.ca_path,
+                      "Use an existing etcd, whose servers this authority certifies")
+          ->type_name("FILE");
+  add_etcd_certificate_options(command, config.etcd_tls,
+                               "Of a user of that etcd who may add users and roles")
+      ->needs(authority);
+}
+
+void add_cluster_commands(CLI::App& app, CommonArguments& common) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add_cluster_command = [&](CLI::App& group, const char* name, auto run,
+                                       const char* description) -> auto& {
+    return add_command(
+        group, common, name, description, [&common, arguments, run]() -> CommandResult {
+          REMORA_ASSIGN_OR_RETURN(const auto directory, common.get_required_directory());
+          return run(directory, *arguments);
+        });
+  };
+  const auto add_validity_option = [&](CLI::App& command) {
+    add_parsed_option(command, "--days", "N", arguments->validity, parse_validity,
+                      "The certificates' validity (default 3653)");
+  };
+
+  CLI::App& group = *app.add_subcommand("cluster", "Create a cluster and manage its certificates");
+  add_init_options(add_cluster_command(group, "init", create_cluster,
+                                       "Create the certificate authority and an administrator"),
+                   arguments->config);
+
+  CLI::App& issue =
+      *group.add_subcommand("issue", "Write the credentials of a machine or a client");
+  const auto add_issue_command = [&](const char* name, auto run, const char* description) -> auto& {
+    CLI::App& command = add_cluster_command(issue, name, run, description);
+    command.add_option("--output", arguments->output_directory, "An absent or empty directory")
+        ->type_name("DIR")
+        ->required();
+    add_validity_option(command);
+    return command;
+  };
+  const auto add_name_option = [&](CLI::App& command, const char* description) {
+    command.add_option("NAME", arguments->name, description)
+        ->type_name("")
+        ->check(make_validator(validate_certificate_name))
+        ->required();
+  };
+  add_issue_command("etcd", issue_etcd, "Write the credentials for `join etcd`");
+  add_issue_command("placement", issue_placement, "Write the credentials for `join placement`");
+  add_name_option(add_issue_command("host", issue_host, "Write the credentials for `join host`"),
+                  "The host");
+  auto& client =
+      add_issue_command("client", issue_client, "Write a cluster directory for a client");
+  add_name_option(client, "The person or program");
+  add_parsed_option(client, "--role", "ROLE", arguments->role, parse_client_role,
+                    "administrator, hypervisor or read-only")
+      ->required();
+
+  add_cluster_command(group, "certificates", list_certificates,
+                      "List the certificates in the cluster directory, with their expiry");
+  auto& renew = add_cluster_command(group, "renew", renew_certificates,
+                                    "Extend certificates, and keep their keys");
+  renew.add_option("NAME", arguments->names, "Certificates (default: all)")->type_name("");
+  add_validity_option(renew);
+  add_cluster_command(group, "grant-etcd-access", restore_etcd_access,
+                      "Create the etcd users of all daemons again, as in a new etcd");
+}
+
+void add_host_options(CLI::App& command, JoinArguments& arguments) {
+  command.add_option("--domain", arguments.host.domain, "The failure domain, such as a rack")
+      ->type_name("NAME")
+      ->check(make_validator(validate_domain))
+      ->required();
+  command.add_option("--data-directory", arguments.host.data_directory, "Holds the store")
+      ->type_name("DIR")
+      ->required();
+  add_parsed_option(command, "--capacity", "SIZE", arguments.host.capacity_bytes, parse_size,
+                    "The store's size")
+      ->required();
+  command.add_flag("--thin", arguments.host.is_thin,
+                   "Allocate the capacity on use, which is slower");
+  command
+      .add_option("--runtime-directory", arguments.runtime_directory,
+                  "Holds the sockets (default /run/remora)")
+      ->type_name("DIR");
+}
+
+void add_join_commands(CLI::App& app, CommonArguments& common) {
+  const auto arguments = std::make_shared<JoinArguments>();
+  CLI::App& group = *app.add_subcommand("join", "Configure a daemon on this machine");
+  const auto add_join_command = [&](const char* name, auto run, const char* description) -> auto& {
+    CLI::App& command = add_command(group, common, name, description, [&common, arguments, run] {
+      return run(common.get_directory_or_default(), *arguments);
+    });
+    command
+        .add_option("CREDENTIALS", arguments->credentials_directory,
+                    "The output of `cluster issue`")
+        ->type_name("")
+        ->required();
+    command.add_option("--address", arguments->address, "Where the daemon listens")
+        ->type_name("IP:PORT")
+        ->check(make_validator(validate_endpoint))
+        ->required();
+    command.add_option("--user", arguments->user, "Who runs the daemon (default remora)")
+        ->type_name("NAME");
+    return command;
+  };
+  const char* const certificate_description =
+      "This daemon's certificate from an existing etcd's authority";
+
+  add_join_command("etcd", join_etcd, "Configure a member of the cluster's own etcd")
+      .add_option("--data-directory", arguments->etcd_data_directory,
+                  "Holds etcd's data (default /var/lib/remora/etcd)")
+      ->type_name("DIR");
+  add_etcd_certificate_options(add_join_command("placement", join_placement,
+                                                "Configure an instance of the placement service"),
+                               arguments->etcd_tls, certificate_description);
+  auto& host = add_join_command("host", join_host, "Configure a host, and its hypervisor's client");
+  add_host_options(host, *arguments);
+  add_etcd_certificate_options(host, arguments->etcd_tls, certificate_description);
+}
+
+}  // namespace
+
+void add_setup_commands(CLI::App& app, CommonArguments& common) {
+  add_cluster_commands(app, common);
+  add_join_commands(app, common);
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,207 @@
+"""Set-up without `dev up`, and the renewal of certificates."""
+
+import http.client
+import re
+import shutil
+import ssl
+import stat
+import subprocess
+import time
+import tomllib
+
+import pytest
+
+from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
+from tests.support.deployment import (choose_address, create_deployment, run_etcdctl,
+                                      start_cluster)
+from tests.support.guest import create_filled_guest, run_load, run_tool
+from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S
+
+
+@pytest.fixture
+def deployment():
+    with create_deployment() as new_deployment:
+        yield new_deployment
+
+
+def distribute_certificates(deployment):
+    """Runs the command of docs/deployment.md for each machine."""
+    for target in deployment.directory.glob("*/etc/certificates"):
+        run_tool("rsync", "--existing",
+                 *deployment.administrator.directory.glob("certificates/*.crt"), target)
+
+
+def read_served_certificate(deployment, host):
+    config = tomllib.loads((deployment.get_machine(host).directory / "node.toml").read_text())
+    ip, port = config["listen_address"].split(":")
+    return ssl.get_server_certificate((ip, int(port)), timeout=TIMEOUT_S)
+
+
+@pytest.mark.sanitized
+def test_cluster_grows_under_load_and_survives_the_loss_of_a_metadata_machine(deployment):
+    start_cluster(deployment, etcd_count=3, placement_count=2)
+    volume = Volume(deployment.administrator, "db", 8 * MIB)
+    with run_load(volume.attach("host0")) as load:
+        deployment.add_host("host3")
+        assert deployment.administrator.get_host("host3")["domain"] == "rack-host3"
+        deployment.kill("etcd0")
+        deployment.kill("placement0")
+        deployment.wait_until_up("host3")
+        # Without its key, a host's client can only use the socket.
+        hypervisor = deployment.get_machine("host3")
+        (hypervisor.directory / "certificates/host3.hypervisor.key").unlink()
+        load.send_command("pause")
+        load.resume_on(hypervisor.run("volume migrate db --to host3")["nbd_uri"])
+        load.wait_for_writes()
+    volume.wait_until_converged()
+    with pytest.raises(CommandError, match='"host3.hypervisor" has role hypervisor'):
+        hypervisor.run("volume create other --size 1GiB")
+
+    reader = Cluster(deployment.issue("client alice --role read-only"))
+    assert reader.run("volume show db")["owner"] == "host3"
+    with pytest.raises(CommandError, match='"alice" has role read-only'):
+        reader.run("volume detach db")
+
+
+def test_renewal_reaches_every_new_connection_without_a_restart(deployment):
+    start_cluster(deployment)
+    volume = Volume(deployment.administrator, "db", 8 * MIB)
+    path = deployment.get_machine("host0").directory / "certificates/host0.crt"
+    original = path.read_text()
+    with run_load(volume.attach("host0")) as load:
+        path.write_text(original[:100])
+        assert read_served_certificate(deployment, "host0") == original
+        deployment.administrator.run("cluster renew")
+        distribute_certificates(deployment)
+        assert read_served_certificate(deployment, "host0") == path.read_text() != original
+        # host0 must now connect to each of its peers again.
+        for name in ("etcd0", "placement0", "host1"):
+            deployment.kill(name)
+            deployment.start(name)
+        deployment.wait_until_up("host1")
+        load.wait_for_writes()
+    volume.wait_until_converged()
+
+
+def test_expired_certificate_is_refused_with_its_cause(deployment):
+    start_cluster(deployment)
+    deployment.administrator.run("cluster renew administrator host0 --days 0.00001")
+    distribute_certificates(deployment)
+    time.sleep(2)
+    with pytest.raises(CommandError, match="administrator.crt has expired.*cluster renew"):
+        deployment.administrator.run("host list")
+    assert re.search(r"host0 .*\(expired\)",
+                     deployment.get_machine("host0").run_as_text("cluster certificates"))
+    deployment.kill("host0")
+    result = subprocess.run([BUILD_DIRECTORY / "remora", "node", "--config",
+                             deployment.get_machine("host0").directory / "node.toml"],
+                            capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 1 and "host0.crt has expired" in result.stderr
+
+    deployment.administrator.run("cluster renew")
+    distribute_certificates(deployment)
+    deployment.start("host0")
+    deployment.wait_until_up("host0")
+    create_filled_guest(deployment.administrator, MIB).check_content()
+
+
+def test_only_members_can_use_the_peer_port_of_etcd(deployment):
+    address = choose_address()
+    deployment.administrator.run(f"cluster init --etcd {address} --placement {choose_address()}")
+    deployment.add_etcd_member("etcd0", address)
+    deployment.issue("host host0")
+    certificates = deployment.administrator.directory / "certificates"
+
+    def request_version(name):
+        context = ssl.create_default_context(cafile=certificates / "ca.crt")
+        context.load_cert_chain(certificates / f"{name}.crt", certificates / f"{name}.key")
+        ip, port = address.split(":")
+        connection = http.client.HTTPSConnection(ip, int(port) + 1, context=context)
+        connection.request("GET", "/version")
+        return connection.getresponse().status
+
+    assert request_version("etcd") == 200
+    with pytest.raises(OSError):
+        request_version("host0")
+
+
+def test_machine_gets_only_its_own_keys(deployment):
+    start_cluster(deployment)
+    machine = deployment.get_machine("host0").directory
+    modes = {str(path.relative_to(machine)): stat.S_IMODE(path.stat().st_mode)
+             for path in machine.glob("**/*")}
+    assert modes == {
+        "client.toml": 0o644, "node.toml": 0o644, "certificates": 0o755,
+        "certificates/ca.crt": 0o644, "certificates/host0.crt": 0o644,
+        "certificates/host0.key": 0o600, "certificates/host0.hypervisor.crt": 0o644,
+        "certificates/host0.hypervisor.key": 0o600}
+    assert stat.S_IMODE((machine.parent / "data").stat().st_mode) == 0o700
+
+
+def test_new_etcd_gets_the_users_of_all_hosts(deployment):
+    address = choose_address()
+    deployment.administrator.run(f"cluster init --etcd {address} --placement {choose_address()}")
+    deployment.add_etcd_member("etcd0", address)
+    deployment.issue("host host0")
+    deployment.kill("etcd0")
+    shutil.rmtree(deployment.directory / "etcd0/data/member")
+    deployment.start("etcd0")
+    assert deployment.administrator.run("cluster grant-etcd-access")["hosts"] == ["host0"]
+    certificates = deployment.administrator.directory / "certificates"
+    for key, exit_code in [("hosts/host0", 0), ("hosts/host1", 1)]:
+        assert run_etcdctl(address, certificates, "host0", f"put /remora/v1/{key} x"
+                           ).returncode == exit_code
+
+
+def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
+    administrator = deployment.administrator
+    etcd, placement = choose_address(), choose_address()
+    for options, cause in [(f"--etcd {etcd} --placement {etcd}", "given twice"),
+                           (f"--etcd localhost:1 --placement {placement}", "expected IP:PORT"),
+                           (f"--etcd {etcd} --placement 0.0.0.0:1", "other machines"),
+                           (f"--etcd {etcd} --placement {placement} --etcd-ca /none", "/none")]:
+        with pytest.raises(CommandError, match=cause):
+            administrator.run(f"cluster init {options}")
+    assert not administrator.directory.exists()
+    administrator.run(f"cluster init --etcd {etcd} --placement {placement}")
+    deployment.add_etcd_member("etcd0", etcd)
+    credentials = deployment.issue("host host0")
+    certificates = administrator.run("cluster certificates")
+
+    output = f"--output {deployment.directory / 'output'}"
+    for command, cause in [
+            (f"cluster init --etcd {etcd} --placement {placement}", "not empty"),
+            (f"cluster issue host root {output}", "reserved"),
+            (f"cluster issue client etcd --role read-only {output}", "reserved"),
+            (f"cluster issue host {'a' * 54} {output}", "at most 53"),
+            (f"cluster issue host ../a {output}", "only letters"),
+            (f"cluster issue client host0 --role read-only {output}", "with role host"),
+            (f"cluster issue client a --role host {output}", "expected administrator"),
+            (f"cluster issue host host1 --output {credentials}", "not empty"),
+            ("cluster renew host0 host9", "no certificate named 'host9'"),
+            ("cluster renew --days 0", "number of days"),
+            (f"join placement {credentials} --address {placement}", "certificate authority")]:
+        with pytest.raises(CommandError, match=cause):
+            administrator.run(command)
+    assert administrator.run("cluster certificates") == certificates
+
+    options = deployment.get_host_options("host0")
+    for kind, bad_options, cause in [
+            ("placement", f"--address {choose_address()}", "expected one of"),
+            ("placement", f"--address {placement}", "no credentials for placement"),
+            ("host", re.sub(r"--address \S+", f"--address {etcd}", options), "already in use"),
+            ("host", options.replace("256MiB --thin", "1000TiB"), "are free in"),
+            ("host", options.replace("256MiB", "1MiB"), "below the minimum"),
+            ("host", options.replace("rack-host0", "''"), "--domain")]:
+        with pytest.raises(CommandError, match=cause):
+            deployment.join("host0", kind, credentials, bad_options)
+    deployment.join("host0", "host", credentials, options)
+    with pytest.raises(CommandError, match="node.toml exists"):
+        deployment.join("host0", "host", credentials, options)
+
+    other = Cluster(deployment.directory / "other")
+    other.run(f"cluster init --etcd {etcd} --placement {placement}")
+    other.run(f"cluster issue etcd {output}")
+    with pytest.raises(CommandError, match="belongs to remora cluster"):
+        deployment.join("host0", "etcd", deployment.directory / "output", f"--address {etcd}")

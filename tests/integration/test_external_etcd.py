@@ -1,0 +1,135 @@
+"""A cluster on an etcd that has its own authority, administrator and other users."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
+from tests.support.deployment import choose_address, create_deployment, run_etcdctl
+from tests.support.guest import create_filled_guest, run_tool
+from tests.support.waiting import wait_until
+
+HOSTS = ["host0", "host1", "host2"]
+
+
+class ExternalEtcd:
+    def __init__(self, deployment):
+        self.deployment = deployment
+        self.address = choose_address()
+        self.certificates = deployment.directory / "etcd-certificates"
+        self.certificates.mkdir()
+        self._run_openssl("ca")
+        for user in ("root", "tenant"):
+            self.issue(user)
+        self.issue("server", "-addext", "subjectAltName=IP:127.0.0.1")
+
+    def issue(self, user, *options):
+        """Returns the options that select the new certificate."""
+        path = self.certificates / user
+        self._run_openssl(user, "-CA", self.certificates / "ca.crt", "-CAkey",
+                          self.certificates / "ca.key", *options)
+        return f"--etcd-certificate {path}.crt --etcd-key {path}.key"
+
+    def start(self, *trusted_paths):
+        trusted_path = self.certificates / "trusted.pem"
+        trusted_path.write_text("".join(
+            path.read_text() for path in (self.certificates / "ca.crt", *trusted_paths)))
+        peer_url = f"http://{choose_address()}"
+        self.deployment.start("etcd", [
+            "etcd", f"--data-dir={self.deployment.directory / 'etcd'}", "--client-cert-auth",
+            f"--listen-client-urls=https://{self.address}", f"--listen-peer-urls={peer_url}",
+            f"--advertise-client-urls=https://{self.address}", f"--trusted-ca-file={trusted_path}",
+            f"--cert-file={self.certificates}/server.crt", "--enable-grpc-gateway=false",
+            f"--key-file={self.certificates}/server.key"])
+        wait_until(lambda: self.run("tenant", "put /tenant/key value").returncode == 0)
+
+    def enable_authentication(self):
+        for command in ("user add root --no-password", "role add root", "user grant-role root root",
+                        "user add tenant --no-password", "role add tenant",
+                        "role grant-permission tenant --prefix readwrite /tenant/",
+                        "user grant-role tenant tenant", "auth enable"):
+            assert self.run("root", command).returncode == 0
+
+    def run(self, user, command):
+        return run_etcdctl(self.address, self.certificates, user, command)
+
+    def initialize(self, administrator, options=""):
+        """Returns the placement service's address."""
+        address = choose_address()
+        administrator.run(f"cluster init --placement {address} --etcd {self.address} "
+                          f"--etcd-ca {self.certificates}/ca.crt {options}")
+        return address
+
+    def _run_openssl(self, name, *options):
+        run_tool("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                 "-noenc", "-subj", f"/CN={name}", "-out", self.certificates / f"{name}.crt",
+                 "-keyout", self.certificates / f"{name}.key", *options)
+
+
+@pytest.fixture
+def etcd():
+    with create_deployment() as deployment:
+        yield ExternalEtcd(deployment)
+
+
+def test_etcd_without_authentication_keeps_serving_its_other_users(etcd):
+    deployment = etcd.deployment
+    address = etcd.initialize(deployment.administrator)
+    etcd.start(deployment.administrator.directory / "certificates/ca.crt")
+    deployment.add_placement("placement", address)
+    for host in HOSTS:
+        deployment.add_host(host)
+    create_filled_guest(deployment.administrator, MIB).check_content()
+    assert etcd.run("tenant", "get --print-value-only /tenant/key").stdout == "value\n"
+    assert etcd.run("root", "user list").stdout.split() == [*HOSTS, "placement"]
+
+
+def test_etcd_with_authentication_confines_remora_to_its_keys(etcd):
+    deployment = etcd.deployment
+    root_options = etcd.issue("root")
+    address = etcd.initialize(deployment.administrator, root_options)
+    etcd.start()
+    etcd.enable_authentication()
+    deployment.add_placement("placement", address, etcd.issue("placement"))
+    for host in HOSTS:
+        deployment.add_host(host, etcd.issue(host))
+    guest = create_filled_guest(deployment.administrator, MIB)
+    guest.connect(guest.volume.migrate("host1"))
+    guest.check_content()
+    assert etcd.run("tenant", "get --print-value-only /tenant/key").stdout == "value\n"
+    for user in ("placement", "host0"):
+        assert "permission denied" in etcd.run(user, "get /tenant/key").stderr
+    assert "root" not in (deployment.issue("host host0") / "cluster.toml").read_text()
+
+    with pytest.raises(CommandError, match='"tenant" that is not remora\'s'):
+        deployment.issue("host tenant")
+    assert "permission denied" in etcd.run("tenant", "get /remora/v1/leader").stderr
+    with pytest.raises(CommandError, match="uses an existing etcd"):
+        deployment.issue("etcd")
+    other = Cluster(deployment.directory / "other")
+    etcd.initialize(other, root_options)
+    with pytest.raises(CommandError, match="can serve only one remora cluster"):
+        other.run(f"cluster issue placement --output {deployment.directory / 'output'}")
+
+
+def test_daemon_verifies_etcd_and_follows_a_change_of_its_own_certificate(etcd):
+    deployment = etcd.deployment
+    address = etcd.initialize(deployment.administrator, etcd.issue("root"))
+    etcd.start()
+    etcd.enable_authentication()
+    deployment.add_placement("placement", address, etcd.issue("placement"))
+    options = etcd.issue("host0")
+    for suffix in ("crt", "key"):  # etcd does not trust the cluster's authority.
+        shutil.copy(deployment.administrator.directory / f"certificates/placement.{suffix}",
+                    etcd.certificates / f"host0.{suffix}")
+    deployment.start_host("host0", options)
+    wait_until(lambda: "etcd at" in deployment.read_log("host0"))
+    etcd.issue("host0")
+    deployment.wait_until_up("host0")
+
+    # etcd reads its certificate for each connection.
+    etcd.issue("server", "-addext", "subjectAltName=IP:127.0.0.2")
+    result = subprocess.run([BUILD_DIRECTORY / "remora", "cluster", "grant-etcd-access",
+                             "--cluster", deployment.administrator.directory], capture_output=True)
+    assert result.returncode == 1 and b"Hostname Verification" in result.stderr

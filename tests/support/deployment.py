@@ -1,0 +1,141 @@
+"""A cluster that is set up as docs/deployment.md describes, with a directory for each machine."""
+
+import getpass
+import os
+import random
+import shlex
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from tests.support.cluster import BUILD_DIRECTORY, CRASH_PATTERN, Cluster, CommandError
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+# etcd compares a peer's source address with its certificate, and on loopback that is always this.
+IP_ADDRESS = "127.0.0.1"
+HOST_OPTIONS = "--capacity 256MiB --thin"
+
+
+def choose_address() -> str:
+    """Returns an address whose port, and etcd's peer port after it, are free and not ephemeral."""
+    while True:
+        port = random.SystemRandom().randrange(20000, 30000, 2)
+        with suppress(OSError), socket.create_server((IP_ADDRESS, port)), \
+                socket.create_server((IP_ADDRESS, port + 1)):
+            return f"{IP_ADDRESS}:{port}"
+
+
+def run_etcdctl(address: str, certificates: Path, user: str,
+                command: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        ["etcdctl", f"--endpoints=https://{address}", f"--cacert={certificates}/ca.crt",
+         f"--cert={certificates}/{user}.crt", f"--key={certificates}/{user}.key",
+         *command.split()], capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+class Deployment:
+    """Runs the daemons as the systemd units do. Each has a machine of its own, with its name."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.administrator = Cluster(directory / "administrator")
+        self._commands: dict[str, list[str | Path]] = {}
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def get_machine(self, name: str) -> Cluster:
+        return Cluster(self.directory / name / "etc")
+
+    def issue(self, subject: str) -> Path:
+        output_directory = Path(tempfile.mkdtemp(prefix="credentials-", dir=self.directory))
+        self.administrator.run(f"cluster issue {subject} --output {output_directory}")
+        return output_directory
+
+    def join(self, name: str, kind: str, credentials: Path, options: str) -> Path:
+        """Returns the daemon's configuration file."""
+        return Path(self.get_machine(name).run(
+            f"join {kind} {credentials} --user {getpass.getuser()} {options}")["config_path"])
+
+    def add_etcd_member(self, name: str, address: str) -> None:
+        path = self.join(name, "etcd", self.issue("etcd"),
+                         f"--address {address} --data-directory {self.directory / name / 'data'}")
+        self.start(name, ["env", *shlex.split(path.read_text()), "etcd"])
+
+    def add_placement(self, name: str, address: str, options: str = "") -> None:
+        path = self.join(name, "placement", self.issue("placement"),
+                         f"--address {address} {options}")
+        self.start(name, [BUILD_DIRECTORY / "remora", "placement", "--config", path])
+
+    def get_host_options(self, name: str) -> str:
+        root = self.directory / name
+        return (f"--address {choose_address()} --domain rack-{name} {HOST_OPTIONS} "
+                f"--data-directory {root / 'data'} --runtime-directory {root / 'run'}")
+
+    def start_host(self, name: str, options: str = "") -> None:
+        path = self.join(name, "host", self.issue(f"host {name}"),
+                         f"{self.get_host_options(name)} {options}")
+        self.start(name, [BUILD_DIRECTORY / "remora", "node", "--config", path])
+
+    def add_host(self, name: str, options: str = "") -> None:
+        self.start_host(name, options)
+        self.wait_until_up(name)
+
+    def wait_until_up(self, host: str) -> None:
+        def is_up() -> bool:
+            assert self._processes[host].poll() is None, self.read_log(host)
+            with suppress(CommandError):
+                return bool(self.administrator.get_host(host)["is_up"])
+            return False
+        wait_until(is_up, description=f"{host} to be up")
+
+    def start(self, name: str, command: list[str | Path] | None = None) -> None:
+        """Without `command`, repeats the last one."""
+        self._commands[name] = command or self._commands[name]
+        with open(self.directory / f"{name}.log", "ab") as log:
+            self._processes[name] = subprocess.Popen(self._commands[name], stdout=log, stderr=log)
+
+    def send_signal(self, name: str, signal_number: int) -> None:
+        os.kill(self._processes[name].pid, signal_number)
+
+    def kill(self, name: str) -> None:
+        with self._processes.pop(name) as process:
+            process.kill()
+
+    def read_log(self, name: str) -> str:
+        return (self.directory / f"{name}.log").read_text(errors="replace")
+
+    def stop(self) -> None:
+        """Fails if a daemon has crashed."""
+        exited_names = [name for name, process in self._processes.items()
+                        if process.poll() is not None]
+        for name in list(self._processes):
+            self.kill(name)
+        for name in self._commands:
+            print(f"--- {name}", self.read_log(name)[-3000:], sep="\n")
+        assert not exited_names
+        assert not [name for name in self._commands if CRASH_PATTERN.search(self.read_log(name))]
+
+
+@contextmanager
+def create_deployment() -> Iterator[Deployment]:
+    with ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="remora-test-"))
+        deployment = Deployment(Path(directory))
+        stack.callback(deployment.stop)
+        yield deployment
+
+
+def start_cluster(deployment: Deployment, etcd_count: int = 1, placement_count: int = 1) -> None:
+    """Starts etcdN, placementN, and host0 to host2."""
+    etcd_addresses = [choose_address() for _ in range(etcd_count)]
+    placement_addresses = [choose_address() for _ in range(placement_count)]
+    deployment.administrator.run(f"cluster init --etcd {','.join(etcd_addresses)} "
+                                 f"--placement {','.join(placement_addresses)}")
+    for index, address in enumerate(etcd_addresses):
+        deployment.add_etcd_member(f"etcd{index}", address)
+    for index, address in enumerate(placement_addresses):
+        deployment.add_placement(f"placement{index}", address)
+    for index in range(3):
+        deployment.add_host(f"host{index}")
