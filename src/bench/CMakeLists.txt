@@ -8,3 +8,6 @@ remora_library(bench DEPENDS remora_base absl::cleanup absl::random_distribution
 
 add_executable(remora-bench main.cc)
 target_link_libraries(remora-bench remora_bench)
+
+add_executable(remora-vhost-load vhost_load_main.cc)
+target_link_libraries(remora-vhost-load remora_bench remora_vhost_user_blk)

@@ -1,0 +1,90 @@
+import pytest
+
+from tests.support.cluster import MIB
+from tests.support.guest import connect_nbd
+from tests.support.vhost_user import VhostUserClient
+from tests.support.volume import Volume
+
+pytestmark = pytest.mark.sanitized
+
+
+def start_source(cluster):
+    """Returns a volume that is prepared to move to host1, and the clients of both hosts."""
+    volume = Volume(cluster, "db", 16 * MIB)
+    source = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
+    source.start_ring()
+    source.write(0, b"s" * 4096)
+    destination = VhostUserClient(
+        volume.run("prepare-migration", "--to host1")["vhost_user_socket"])
+    return volume, source, destination
+
+
+def wait_for_owner(volume, host):
+    volume.wait_for_status(lambda status: status["owner"] == host, f"owner {host}")
+
+
+def test_both_frontends_serve_the_same_data(cluster):
+    attachment = Volume(cluster, "db", 16 * MIB).run("attach", "--host host0")
+    handle = connect_nbd(attachment["nbd_uri"])
+    client = VhostUserClient(attachment["vhost_user_socket"])
+    client.start_ring()
+    handle.pwrite(b"n" * 8192, 0)
+    client.write(512, b"v" * 512)
+    assert client.read(0, 8192) == handle.pread(8192, 0) == b"n" * 512 + b"v" * 512 + b"n" * 7168
+    with pytest.raises(OSError):
+        client.write(16 * MIB, bytes(512))
+
+
+def test_ring_start_moves_the_volume_and_a_resumed_source_takes_it_back(cluster):
+    volume, source, destination = start_source(cluster)
+    source.stop_ring()
+    assert volume.get_status()["owner"] == "host0"
+    destination.start_ring()
+    wait_for_owner(volume, "host1")
+    assert destination.read(0, 4096) == b"s" * 4096
+
+    source.start_ring()
+    source.write(0, b"r" * 4096)
+    wait_for_owner(volume, "host0")
+    with pytest.raises(OSError):
+        destination.read(0, 4096)
+    volume.wait_until_converged()
+
+
+def test_source_that_resumes_before_the_switchover_is_recorded_waits_for_it(cluster):
+    volume, source, destination = start_source(cluster)
+    source.stop_ring()
+    cluster.run("dev pause etcd")
+    destination.start_ring()
+    assert destination.read(0, 4096) == b"s" * 4096
+    source.start_ring()
+    source.start_write(0, b"r" * 4096)
+    cluster.run("dev resume etcd")
+    source.wait_for_completion()
+    wait_for_owner(volume, "host0")
+
+
+def test_resumed_source_is_rejected_once_the_destination_has_written(cluster):
+    volume, source, destination = start_source(cluster)
+    source.stop_ring()
+    destination.start_ring()
+    destination.write(0, b"d" * 4096)
+    source.start_ring()
+    with pytest.raises(OSError):
+        source.write(0, b"r" * 4096)
+    with pytest.raises(OSError):
+        source.read(0, 4096)
+    assert destination.read(0, 4096) == b"d" * 4096
+    wait_for_owner(volume, "host1")
+
+
+def test_guest_that_ran_during_the_switchover_never_takes_the_volume_back(cluster):
+    volume, source, _ = start_source(cluster)
+    late_client = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
+    volume.migrate("host1")
+    source.stop_ring()
+    for client in (source, late_client):
+        client.start_ring()
+        with pytest.raises(OSError):
+            client.write(0, b"r" * 4096)
+    wait_for_owner(volume, "host1")
