@@ -88,7 +88,8 @@ proto::ListHostsResponse make_host_list(bool is_draining, uint32_t replica_count
   host.set_name("host0");
   host.set_is_draining(is_draining);
   host.set_replica_count(replica_count);
-  if (replica_count > 0) host.add_drain_wait_reasons("volume db is attached here");
+  host.mutable_drain()->mutable_progress()->set_remaining_volume_count(replica_count);
+  if (replica_count > 0) host.mutable_drain()->add_stuck_volumes()->set_reason("is attached here");
   return response;
 }
 
@@ -177,7 +178,7 @@ TEST_F(ClientCommandsTest, DrainWaitsThroughAnOutage) {
   testing::internal::CaptureStderr();
   EXPECT_TRUE(drain_host(client, {.name = "host0", .waits = true}).ok());
   EXPECT_THAT(testing::internal::GetCapturedStderr(),
-              testing::ContainsRegex("db is attached here.*restarting.*replicas remaining: 1"));
+              testing::ContainsRegex("1 volume and .*is attached here.*restarting"));
 }
 
 TEST_F(ClientCommandsTest, DrainStopsWaitingOnceTheHostIsUndrained) {

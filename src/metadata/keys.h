@@ -9,6 +9,7 @@
 //   watermarks/HOST                      StoreWatermark  that host
 //   names/NAME                           VolumeName      placement
 //   policies/HOST                        HostPolicy      placement
+//   maintenance                          MaintenanceRecord  placement
 //   last-deletion                        (empty)         placement
 //   cluster                              (its name)      set-up, in an external etcd
 //   leader                               Leader          placement
@@ -34,6 +35,7 @@ inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
 inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
+inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
 inline constexpr const char* kLeaderKey = "/remora/v1/leader";
 
 std::string get_volume_key(VolumeId volume);

@@ -2,6 +2,7 @@
 
 #include "placement/continuation.h"
 #include "placement/planner.h"
+#include "placement/volume_reasons.h"
 
 namespace remora::placement {
 namespace {
@@ -29,6 +30,19 @@ proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
 
 absl::Status make_not_attached_error(const proto::VolumeRecord& record) {
   return absl::FailedPreconditionError(fmt::format("volume '{}' is not attached", record.name()));
+}
+
+// A guest that arrived on such a host could be stopped by its reboot. Until the grant, a host may
+// still complete a migration, or take back an aborted one.
+absl::Status check_maintenance(const HostView& host, const proto::VolumeRecord& record,
+                               bool is_abort) {
+  const bool has_volume = !describe_guest_on_host(record, host.name).empty();
+  if (host.maintenance == proto::MAINTENANCE_STATE_NONE || has_volume ||
+      (is_abort && !host.has_grant())) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "host '{0}' is in maintenance; end it with `remora host maintenance {0} --end`", host.name));
 }
 
 }  // namespace
@@ -79,6 +93,10 @@ void AttachmentCommands::attach_volume(const proto::AttachVolumeRequest& request
 void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
                                         const proto::AttachVolumeRequest& request,
                                         AttachmentCallback done) {
+  const HostView& host = context_.hosts.get_host(request.host());
+  if (absl::Status status = check_maintenance(host, volume.record, false); !status.ok()) {
+    return done(status);
+  }
   const VolumeId id(volume.record.id());
   proto::HostAttachRequest attach;
   attach.set_volume_id(id.value());
@@ -152,7 +170,7 @@ void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& reque
       (record.has_successor() ? record.successor().attachment().host() == request.host()
                               : record.attachment().host() != request.host());
   if (!is_plausible) return read_and_migrate(rpc::kHostCommitMigration, request, std::move(done));
-  call_destination(rpc::kHostCommitMigration, VolumeId(record.id()), request.host(), false,
+  call_destination(rpc::kHostCommitMigration, record, request.host(), false,
                    [this, request, done = std::move(done)](auto result) mutable {
                      if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
                        return done(std::move(result));
@@ -166,7 +184,7 @@ void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
                                           AttachmentCallback done) {
   auto migrate = [this, method, request](const VersionedVolume& volume, AttachmentCallback done) {
     if (!has_guest(volume.record)) return done(make_not_attached_error(volume.record));
-    call_destination(method, VolumeId(volume.record.id()), request.host(), false, std::move(done));
+    call_destination(method, volume.record, request.host(), false, std::move(done));
   };
   auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
     read_settled_volume(context_, request.name(), on_success(std::move(done), migrate));
@@ -174,12 +192,18 @@ void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
 }
 
-void AttachmentCommands::call_destination(const MigrationMethod& method, VolumeId volume,
+void AttachmentCommands::call_destination(const MigrationMethod& method,
+                                          const proto::VolumeRecord& record,
                                           const std::string& host, bool is_abort,
                                           AttachmentCallback done) {
+  const HostView& view = context_.hosts.get_host(host);
+  if (absl::Status status = check_maintenance(view, record, is_abort); !status.ok()) {
+    return done(status);
+  }
   proto::HostMigrationRequest request;
-  request.set_volume_id(volume.value());
-  request.set_adds_replica(context_.hosts.get_host(host).is_eligible());
+  request.set_volume_id(record.id());
+  request.set_adds_replica(
+      choose_copy_store(context_.make_layout(record), view, kAdmissionPercent) != nullptr);
   request.set_is_abort(is_abort);
   context_.monitor.call_host(host, method, request, kHandoverTimeout, std::move(done));
 }
@@ -222,8 +246,8 @@ void AttachmentCommands::return_to_source(const proto::VolumeRecord& record, Emp
     return done(absl::FailedPreconditionError(
         fmt::format("volume '{}' has no migration to abort", record.name())));
   }
-  call_destination(rpc::kHostCommitMigration, VolumeId(record.id()),
-                   record.predecessor().attachment().host(), true,
+  call_destination(rpc::kHostCommitMigration, record, record.predecessor().attachment().host(),
+                   true,
                    on_success(std::move(done), [](const proto::AttachmentInfo& /*info*/,
                                                   EmptyCallback done) { done(proto::Empty()); }));
 }

@@ -45,8 +45,8 @@ class AttachmentCommands {
   void fence_owner(const proto::VolumeRecord& record, EmptyCallback done);
   void read_and_migrate(const MigrationMethod& method, const proto::MigrateVolumeRequest& request,
                         AttachmentCallback done);
-  void call_destination(const MigrationMethod& method, VolumeId volume, const std::string& host,
-                        bool is_abort, AttachmentCallback done);
+  void call_destination(const MigrationMethod& method, const proto::VolumeRecord& record,
+                        const std::string& host, bool is_abort, AttachmentCallback done);
   void cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done);
   void return_to_source(const proto::VolumeRecord& record, EmptyCallback done);
   // Returns a callback that brings the cached record up to date, then calls `done`.

@@ -8,6 +8,7 @@
 #include "placement/host_monitor.h"
 #include "placement/host_table.h"
 #include "placement/volume_catalog.h"
+#include "placement/volume_layout.h"
 
 namespace remora::placement {
 
@@ -20,6 +21,11 @@ struct Context {
   HostMonitor& monitor;
   VolumeCatalog& catalog;
   metadata::EventRecorder& events;
+
+  VolumeLayout make_layout(const proto::VolumeRecord& record) const {
+    return {record, hosts,
+            monitor.find_owned_volume(record.attachment().host(), VolumeId(record.id()))};
+  }
 
   // Identifiers are never zero.
   uint64_t draw_id() const { return std::max<uint64_t>(loop.draw_random(), 1); }

@@ -4,8 +4,9 @@
 #include <iterator>
 #include <memory>
 #include <utility>
+#include <vector>
 
-#include "base/callback.h"
+#include "io/event_loop.h"
 
 namespace remora::placement {
 
@@ -32,6 +33,23 @@ void run_in_parallel(Range&& items, Function start, Callback<void()> done) {
   };
   for (auto& item : items) start(item, finish);
   finish();
+}
+
+// Calls visit(item) for each item, and then `done`. Each `slice_size` items have their own
+// iteration of the event loop, so that long work never delays a migration. Ends silently with
+// `lifetime`.
+template <class Item, class Function>
+void visit_in_slices(EventLoop& loop, const Lifetime& lifetime, std::vector<Item> items,
+                     size_t slice_size, Function visit, Callback<void()> done, size_t begin = 0) {
+  auto visit_slice = [&loop, &lifetime, items = std::move(items), slice_size,
+                      visit = std::move(visit), done = std::move(done), begin]() mutable {
+    const size_t end = std::min(begin + slice_size, items.size());
+    for (size_t index = begin; index < end; ++index) visit(items[index]);
+    if (end == items.size()) return done();
+    visit_in_slices(loop, lifetime, std::move(items), slice_size, std::move(visit), std::move(done),
+                    end);
+  };
+  loop.start_timer(loop.get_time(), lifetime.guard(std::move(visit_slice)));
 }
 
 }  // namespace remora::placement

@@ -1,27 +1,94 @@
 #include "placement/host_commands.h"
 
 #include "metadata/keys.h"
+#include "placement/cluster_status.h"
 #include "placement/continuation.h"
-#include "placement/planner.h"
+#include "placement/volume_reasons.h"
 
 namespace remora::placement {
+namespace {
+
+using ReadinessReply = ResultCallback<proto::HostReadiness>;
+
+constexpr size_t kHostsPerSlice = 8;
+
+proto::HostPolicy make_policy(bool is_draining, bool is_retiring) {
+  proto::HostPolicy policy;
+  policy.set_is_draining(is_draining);
+  policy.set_is_retiring(is_retiring);
+  return policy;
+}
+
+proto::HostReadiness make_ready_result() {
+  proto::HostReadiness readiness;
+  readiness.set_is_ready(true);
+  return readiness;
+}
+
+}  // namespace
 
 void HostCommands::set_draining(const proto::SetHostDrainingRequest& request,
                                 ResultCallback<proto::Empty> done) {
-  proto::HostPolicy policy;
-  policy.set_is_draining(request.is_draining());
-  auto merge_policy = [this, policy, name = request.host()](const TransactionResult& result,
-                                                            ResultCallback<proto::Empty> done) {
-    context_.monitor.merge_policy(name, {policy, result.revision});
-    done(proto::Empty());
+  auto write = [this, is_draining = request.is_draining()](const HostView* host,
+                                                           ResultCallback<proto::Empty> done) {
+    write_policy(host->name, make_policy(is_draining, is_draining && host->is_retiring),
+                 [done = std::move(done)](const absl::Status& status) mutable {
+                   status.ok() ? done(proto::Empty()) : done(status);
+                 });
   };
-  auto write_policy = [this, policy, merge_policy](const HostView* host,
-                                                   ResultCallback<proto::Empty> done) {
-    context_.store.commit(
-        {.puts = {{metadata::get_host_policy_key(host->name), metadata::encode_value(policy)}}},
-        lifetime_.guard(on_success(std::move(done), merge_policy)));
+  context_.monitor.refresh_host(request.host(), on_success(std::move(done), write));
+}
+
+void HostCommands::write_policy(const std::string& host, const proto::HostPolicy& policy,
+                                StatusCallback done) {
+  auto merge_policy = [this, host, policy](const TransactionResult& result, StatusCallback done) {
+    context_.monitor.merge_policy(host, {policy, result.revision});
+    done(absl::OkStatus());
   };
-  context_.monitor.refresh_host(request.host(), on_success(std::move(done), write_policy));
+  context_.store.commit(
+      {.puts = {{metadata::get_host_policy_key(host), metadata::encode_value(policy)}}},
+      lifetime_.guard(on_success(std::move(done), merge_policy)));
+}
+
+void HostCommands::remove_host(const proto::NamedHostRequest& request, ReadinessReply done) {
+  context_.monitor.refresh_host(request.host(), [this, request, done = std::move(done)](
+                                                    absl::StatusOr<const HostView*> found) mutable {
+    const HostView& host = context_.hosts.get_host(request.host());
+    if (absl::IsNotFound(found.status()) && host.is_retiring) return done(make_ready_result());
+    if (!found.ok()) return done(found.status());
+    if (request.is_repeated()) {
+      if (host.is_retiring) return unregister_if_empty(host, std::move(done));
+      return done(absl::AbortedError(fmt::format("host '{}' was undrained", host.name)));
+    }
+    write_policy(host.name, make_policy(true, true),
+                 [this, &host, done = std::move(done)](const absl::Status& status) mutable {
+                   status.ok() ? unregister_if_empty(host, std::move(done)) : done(status);
+                 });
+  });
+}
+
+// The policy and the tombstones stay. If the host's daemon ever starts again, it therefore deletes
+// its old replicas and receives no new one.
+void HostCommands::unregister_if_empty(const HostView& host, ReadinessReply done) {
+  proto::HostReadiness readiness;
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
+    const std::string reason = progress_.get_drain_wait_reason(*record, host);
+    readiness.set_blocking_volume_count(readiness.blocking_volume_count() + 1);
+    add_volume_reason(*readiness.mutable_blocking_volumes(), record->name(),
+                      reason.empty() ? "its replica is being replaced" : reason);
+  }
+  if (readiness.blocking_volume_count() != 0 || progress_.count_replicas(host) != 0) {
+    return done(readiness);
+  }
+  maintenance_.erase_entry(
+      host.name, [this, &host, done = std::move(done)](const absl::Status& status) mutable {
+        if (!status.ok()) return done(status);
+        context_.store.commit(
+            {.deletes = {metadata::get_host_key(host.name)}},
+            lifetime_.guard(on_success(std::move(done), [](const auto& /*result*/, auto done) {
+              done(make_ready_result());
+            })));
+      });
 }
 
 void HostCommands::list_hosts(const proto::ListHostsRequest& request,
@@ -35,58 +102,68 @@ void HostCommands::list_hosts(const proto::ListHostsRequest& request,
     return context_.monitor.refresh_host(request.host(), on_success(std::move(done), reply));
   }
   context_.monitor.refresh_all_hosts([this, done = std::move(done)]() mutable {
-    proto::ListHostsResponse response;
-    for (const std::string& name : context_.monitor.list_hosts()) {
-      *response.add_hosts() = make_host_status(context_.hosts.get_host(name));
-    }
-    done(std::move(response));
+    const auto response = std::make_shared<proto::ListHostsResponse>();
+    visit_in_slices(
+        context_.loop, lifetime_, context_.monitor.list_hosts(), kHostsPerSlice,
+        [this, response](const std::string& name) {
+          *response->add_hosts() = make_host_status(context_.hosts.get_host(name));
+        },
+        [response, done = std::move(done)]() mutable { done(std::move(*response)); });
   });
 }
 
 proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
-  const proto::HostReport& report = context_.monitor.get_report(host.name);
   proto::HostStatus status;
   status.set_name(host.name);
   status.set_domain(host.domain);
   status.set_is_up(host.is_up);
   status.set_is_draining(host.is_draining);
-  status.set_store_failure(report.store_failure());
-  status.set_capacity_bytes(host.capacity_bytes);
-  status.set_live_bytes(host.live_bytes);
-
-  std::set<uint64_t> replicas;
-  // A failed store cannot delete its replicas.
-  if (!host.is_failed) replicas.insert(report.replica_ids().begin(), report.replica_ids().end());
-  for (const auto& [volume, listed_record] : context_.catalog.get_volumes_on(host.name)) {
-    const proto::VolumeRecord& record = *listed_record;
-    if (has_guest(record) && record.attachment().host() == host.name) {
-      status.add_attached_volumes(record.name());
+  status.set_is_retiring(host.is_retiring);
+  status.set_maintenance(host.maintenance);
+  *status.mutable_stores() = context_.monitor.get_report(host.name).stores();
+  for (const proto::StoreReport& store : status.stores()) {
+    if (store.failure().empty() || !status.store_failure().empty()) continue;
+    status.set_store_failure(store.path().empty() ? store.failure()
+                                                  : store.path() + ": " + store.failure());
+  }
+  status.set_capacity_bytes(host.get_capacity_bytes());
+  status.set_live_bytes(host.get_live_bytes());
+  status.set_replica_count(progress_.count_replicas(host));
+  if (host.is_draining) *status.mutable_drain() = progress_.describe_drain(host);
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
+    if (has_guest(*record) && record->attachment().host() == host.name) {
+      status.add_attached_volumes(record->name());
     }
-    bool has_member = false;
-    for (const proto::Member& member : record.members()) {
-      if (member.host() != host.name) continue;
-      replicas.insert(member.replica_id());
-      has_member = true;
+    if (!host.is_draining ||
+        std::ranges::count(record->members(), host.name, &proto::Member::host) == 0) {
+      continue;
     }
-    if (!host.is_draining || !has_member) continue;
-    if (const std::string reason = get_drain_wait_reason(record, host); !reason.empty()) {
-      status.add_drain_wait_reasons(fmt::format("volume {}: {}", record.name(), reason));
+    if (const std::string reason = progress_.get_drain_wait_reason(*record, host);
+        !reason.empty()) {
+      status.add_drain_wait_reasons(fmt::format("volume {}: {}", record->name(), reason));
     }
   }
   std::ranges::sort(*status.mutable_attached_volumes());
-  status.set_replica_count(replicas.size());
   return status;
 }
 
-std::string HostCommands::get_drain_wait_reason(const proto::VolumeRecord& record,
-                                                const HostView& host) const {
-  if (has_guest(record) && record.attachment().host() == host.name) {
-    return "it is still attached to this host; migrate or detach it";
-  }
-  if (record.successor().attachment().host() == host.name) {
-    return "a migration to this host is prepared; abort it";
-  }
-  return reconciler_.get_wait_reason(VolumeId(record.id()));
+void HostCommands::get_cluster_status(const proto::Empty& /*request*/,
+                                      ResultCallback<proto::ClusterStatus> done) {
+  reconciler_.call_when_planned([this, done = std::move(done)]() mutable {
+    const auto status =
+        std::make_shared<proto::ClusterStatus>(summarize_cluster(context_, reconciler_));
+    progress_.describe_copies(*status);
+    std::vector<std::string> draining_hosts;
+    for (const proto::ClusterStatus::Host& host : status->hosts()) {
+      if (host.is_draining()) draining_hosts.push_back(host.name());
+    }
+    visit_in_slices(
+        context_.loop, lifetime_, std::move(draining_hosts), 1,
+        [this, status](const std::string& name) {
+          *status->add_drains() = progress_.describe_drain(context_.hosts.get_host(name));
+        },
+        [status, done = std::move(done)]() mutable { done(std::move(*status)); });
+  });
 }
 
 }  // namespace remora::placement

@@ -1,7 +1,5 @@
 #include "placement/host_monitor.h"
 
-#include <tuple>
-
 #include "metadata/host_stores.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
@@ -16,11 +14,6 @@ constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRequestedPollDelay = 5ms;
 // How long a command waits to learn of a host that has just started.
 constexpr Duration kRefreshTimeout = 1s;
-
-auto get_planning_state(const HostView& host) {
-  return std::tuple(host.domain, host.store_id, host.boot_count, host.is_up, host.is_absent,
-                    host.is_draining, host.is_failed, host.has_space(), host.is_copy_blocked);
-}
 
 std::string get_host_name(const std::string& key) {
   return std::string(metadata::get_trailing_name(key));
@@ -46,6 +39,7 @@ HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store
           [this](const std::string& key, const auto* /*previous*/, const auto* current) {
             update_view(get_host_name(key), [&](HostView& host) {
               host.is_draining = current != nullptr && current->record.is_draining();
+              host.is_retiring = current != nullptr && current->record.is_retiring();
             });
           },
           [this] { events_.on_cache_update(); }),
@@ -79,7 +73,7 @@ bool HostMonitor::is_unsettled(const std::string& name, VolumeId volume) const {
 
 bool HostMonitor::is_replica_missing(const proto::Member& member) const {
   const HostView& view = table_.get_host(member.host());
-  if (!view.is_up || view.boot_count == member.boot_count()) return false;
+  if (!view.can_serve(member) || view.boot_count == member.boot_count()) return false;
   return std::ranges::count(hosts_.at(member.host()).report.replica_ids(), member.replica_id()) ==
          0;
 }
@@ -143,20 +137,15 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
   Host& host = hosts_.try_emplace(name, loop_).first->second;
   host.is_silent = false;
   host.applied_poll_id = poll_count_;  // Pending polls may have gone to the previous boot.
-  update_view(name, [&](HostView& view) {
-    view.is_up = false;  // Until this boot answers.
-    view.domain = record->domain().empty() ? name : record->domain();
-    view.store_id = StoreId(record->store_ids().empty() ? 0 : *record->store_ids().rbegin());
-    view.boot_count = record->boot_count();
-  });
+  update_view(name, [&](HostView& view) { view.apply_record(*record); });
   poll_host(name, kPollTimeout, [] {});
 }
 
 void HostMonitor::update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update) {
-  const auto previous_state = get_planning_state(table_.get_host(name));
+  const auto previous_state = table_.get_host(name).encode_planning_state();
   table_.update_host(name, update);
   const HostView& view = table_.get_host(name);
-  if (get_planning_state(view) != previous_state) events_.on_host_change(view);
+  if (view.encode_planning_state() != previous_state) events_.on_host_change(view);
 }
 
 void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<void()> done) {
@@ -166,12 +155,12 @@ void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<
   host.last_poll_id = ++poll_count_;
   channels_.get_channel(name).call(
       rpc::kGetHostReport, proto::Empty(), timeout,
-      [this, name, poll_id = poll_count_,
+      [this, name, poll_id = poll_count_, send_time = loop_.get_time(),
        done = std::move(done)](absl::StatusOr<proto::HostReport> result) mutable {
         if (is_registered(name) && poll_id > hosts_.at(name).applied_poll_id) {
           Host& polled = hosts_.at(name);
           polled.applied_poll_id = poll_id;
-          apply_poll_result(name, std::move(result));
+          apply_poll_result(name, send_time, std::move(result));
           // A silent host always has a poll pending, so that it is up as soon as it resumes.
           const bool is_urgent = polled.is_report_requested || polled.is_silent;
           if (poll_id == polled.last_poll_id) {
@@ -193,14 +182,14 @@ void HostMonitor::schedule_poll(const std::string& name, Duration delay) {
   hosts_.at(name).poll_timer.start(delay, [this, name] { poll_host(name, kPollTimeout, [] {}); });
 }
 
-void HostMonitor::apply_poll_result(const std::string& name,
+void HostMonitor::apply_poll_result(const std::string& name, Instant send_time,
                                     absl::StatusOr<proto::HostReport> result) {
   Host& host = hosts_.at(name);
-  if (result.ok() && StoreId(result->store_id()) != table_.get_host(name).store_id) {
-    result = absl::FailedPreconditionError("its store is not the one in its record");
+  if (result.ok()) metadata::upgrade_host_report(*result);
+  if (result.ok() && !table_.get_host(name).matches_report(*result)) {
+    result = absl::FailedPreconditionError("its stores are not those in its record");
   }
   const bool is_up = result.ok();
-  if (is_up) metadata::upgrade_host_report(*result);
   host.is_silent = absl::IsDeadlineExceeded(result.status());
   if (is_up && host.down_since) {
     spdlog::info("host {} is up", name);
@@ -212,12 +201,9 @@ void HostMonitor::apply_poll_result(const std::string& name,
   replace_report(host, std::move(result).value_or(proto::HostReport()));
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;
-    view.is_absent = !is_up && loop_.get_time() - *host.down_since >= replacement_delay_;
-    if (!is_up) return;
-    view.is_failed = !host.report.store_failure().empty();
-    view.capacity_bytes = host.report.capacity_bytes();
-    view.live_bytes = host.report.live_bytes();
-    view.is_copy_blocked = host.report.is_copy_blocked();
+    view.is_absent =
+        !is_up && loop_.get_time() - *host.down_since >= view.extend_delay(replacement_delay_);
+    if (is_up) view.apply_report(host.report, send_time, replacement_delay_);
   });
 }
 

@@ -96,7 +96,8 @@ class HostMonitor {
   void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
   void poll_host_if_down(const std::string& name, Callback<void()> done);
   void schedule_poll(const std::string& name, Duration delay);
-  void apply_poll_result(const std::string& name, absl::StatusOr<proto::HostReport> result);
+  void apply_poll_result(const std::string& name, Instant send_time,
+                         absl::StatusOr<proto::HostReport> result);
   void replace_report(Host& host, proto::HostReport report);
 
   EventLoop& loop_;

@@ -20,9 +20,13 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                [this] { start_if_ready(); }),
       context_{loop, store, hosts_, monitor_, catalog_, events},
       reconciler_(context_, replacement_delay),
+      balancer_(context_, reconciler_, replacement_delay),
+      maintenance_(context_, std::bind_front(&Reconciler::handle_host_change, &reconciler_),
+                   [this] { start_if_ready(); }),
       volume_commands_(context_, reconciler_),
       attachment_commands_(context_, reconciler_),
-      host_commands_(context_, reconciler_) {}
+      host_commands_(context_, reconciler_, maintenance_),
+      maintenance_commands_(context_, reconciler_, maintenance_) {}
 
 // Planning waits until every host was polled once: before that, all of them seem down.
 void Leader::start_if_ready() {

@@ -3,8 +3,10 @@
 #include <tuple>
 
 #include "placement/attachment_commands.h"
+#include "placement/balancer.h"
 #include "placement/host_commands.h"
 #include "placement/host_event_reporter.h"
+#include "placement/maintenance_commands.h"
 #include "placement/reconciler.h"
 #include "placement/volume_commands.h"
 
@@ -18,11 +20,14 @@ class Leader {
          Duration replacement_delay);
 
   // Commands need the caches to be loaded.
-  bool is_ready() const { return monitor_.is_loaded() && catalog_.is_loaded(); }
+  bool is_ready() const {
+    return monitor_.is_loaded() && catalog_.is_loaded() && maintenance_.is_loaded();
+  }
 
   template <class Commands>
   Commands& get_commands() {
-    return std::get<Commands&>(std::tie(volume_commands_, attachment_commands_, host_commands_));
+    return std::get<Commands&>(
+        std::tie(volume_commands_, attachment_commands_, host_commands_, maintenance_commands_));
   }
 
  private:
@@ -34,9 +39,12 @@ class Leader {
   VolumeCatalog catalog_;
   Context context_;
   Reconciler reconciler_;
+  Balancer balancer_;
+  MaintenanceRegistry maintenance_;
   VolumeCommands volume_commands_;
   AttachmentCommands attachment_commands_;
   HostCommands host_commands_;
+  MaintenanceCommands maintenance_commands_;
   bool is_started_ = false;
 };
 

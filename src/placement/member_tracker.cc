@@ -29,9 +29,8 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     const ReplicaId id(member.replica_id());
     Observation& observation = observations_[id] = previous[id];
     const auto* state = find_member_state(report, member);
-    const bool is_blocked =
-        member.role() == proto::ROLE_INCOMING && hosts.get_host(member.host()).is_copy_blocked;
-    if (state != nullptr && state->is_accepting_writes() && !is_blocked) {
+    const HostView& host = hosts.get_host(member.host());
+    if (state != nullptr && state->is_accepting_writes() && !host.is_copy_blocked(member)) {
       observation = {.has_accepted_writes = true};
       continue;
     }
@@ -39,6 +38,9 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     observation.rejecting_since = since;
     if (!observation.has_accepted_writes && !has_passed(since + kConnectTimeout)) {
       result.history.connecting_members.insert(id);
+    } else if (host.has_grant()) {
+      // The member's delay starts when the maintenance ends.
+      observation = {.has_accepted_writes = true};
     } else if (has_passed(since + replacement_delay_)) {
       result.history.unwritable_members.insert(id);
     }

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "io/event_loop.h"
-#include "placement/planner.h"
+#include "placement/volume_layout.h"
 
 namespace remora::placement {
 

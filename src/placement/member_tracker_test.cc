@@ -44,9 +44,23 @@ TEST_F(MemberTrackerTest, IncomingMemberIsUnwritableOnceItsCopyWasBlockedForTheD
   record.mutable_members(0)->set_host("A");
   record.mutable_members(0)->set_role(proto::ROLE_INCOMING);
   update(0s, true);
-  hosts.update_host("A", [](HostView& host) { host.is_copy_blocked = true; });
+  hosts.update_host("A", [](HostView& host) { host.stores = {{.is_copy_blocked = true}}; });
   EXPECT_THAT(update(1s, true).history.unwritable_members, IsEmpty());
   EXPECT_THAT(update(11s, true).history.unwritable_members, ElementsAre(ReplicaId(1)));
+}
+
+TEST_F(MemberTrackerTest, DelayStartsWhenTheMaintenanceEnds) {
+  const auto set_maintenance = [this](proto::MaintenanceState state) {
+    hosts.update_host("A", [&](HostView& host) { host.maintenance = state; });
+  };
+  record.mutable_members(0)->set_host("A");
+  update(0s, true);
+  set_maintenance(proto::MAINTENANCE_STATE_GRANTED);
+  update(1s, false);
+  EXPECT_THAT(update(60s, false).history.unwritable_members, IsEmpty());
+  set_maintenance(proto::MAINTENANCE_STATE_NONE);
+  EXPECT_THAT(update(61s, false).history.unwritable_members, IsEmpty());
+  EXPECT_THAT(update(71s, false).history.unwritable_members, ElementsAre(ReplicaId(1)));
 }
 
 TEST_F(MemberTrackerTest, RepeatedRemovalDoesNotLengthenAnExclusion) {

@@ -15,7 +15,19 @@ namespace remora {
 using placement::AttachmentCommands;
 using placement::HostCommands;
 using placement::Leader;
+using placement::MaintenanceCommands;
 using placement::VolumeCommands;
+
+namespace {
+
+// A command that waits is one event, however often it polls.
+template <class Request>
+bool is_repetition(const Request& request) {
+  if constexpr (requires { request.is_repeated(); }) return request.is_repeated();
+  return false;
+}
+
+}  // namespace
 
 class PlacementService::Instance {
  public:
@@ -44,6 +56,11 @@ class PlacementService::Instance {
       if (!leader_) return responder.fail(make_not_leader_error());
       send_result(responder, event_log_.list_events(request));
     });
+    add_command(rpc::kRemoveHost, &HostCommands::remove_host);
+    add_command(rpc::kGetClusterStatus, &HostCommands::get_cluster_status);
+    add_command(rpc::kStartMaintenance, &MaintenanceCommands::start_maintenance);
+    add_command(rpc::kEndMaintenance, &MaintenanceCommands::end_maintenance);
+    add_command(rpc::kPlanMaintenance, &MaintenanceCommands::plan_maintenance);
   }
 
   absl::Status start() {
@@ -68,7 +85,7 @@ class PlacementService::Instance {
                                                         rpc::Responder responder) {
       if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
       std::optional<placement::CommandEvent> event;
-      if (method.roles != rpc::kReaders) {
+      if (method.roles != rpc::kReaders && !is_repetition(request)) {
         event.emplace(event_log_.get_recorder(), responder.get_caller_name(), method.name, request);
       }
       (leader_->get_commands<Commands>().*command)(

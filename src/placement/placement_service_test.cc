@@ -230,11 +230,11 @@ TEST_F(PlacementServiceTest, DrainRespectsTheCopyLimitAndSurvivesARestart) {
     for (const auto& host : list_hosts(std::to_string(index), proto::ROLE_INCOMING))
       ++copy_counts[host];
   }
-  EXPECT_THAT(
-      copy_counts,
-      ::testing::AllOf(SizeIs(3),
-                       ::testing::Each(::testing::Pair(
-                           ::testing::_, get_copy_limits(CopyPurpose::kDrain).per_target_host))));
+  EXPECT_THAT(copy_counts,
+              ::testing::AllOf(
+                  SizeIs(3),
+                  ::testing::Each(::testing::Pair(
+                      ::testing::_, get_copy_limits(proto::COPY_PURPOSE_DRAIN).per_target_host))));
   finishes_copies = true;
   scheduler.run_for(10s);
   EXPECT_EQ(get_host_status("host0").replica_count(), 0);

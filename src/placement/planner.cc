@@ -14,209 +14,219 @@ constexpr int kMaxReachableMembers = 8;
 // One entry stays free for a migration's destination.
 constexpr int kMaxPlannedMembers = metadata::kMaxMembers - 1;
 
-struct MemberView {
-  ReplicaId id;
-  proto::Role role = proto::ROLE_UNSPECIFIED;
-  const HostView* host = nullptr;
-  bool is_lost = false;         // Its host has another store, and can receive a new member.
-  bool is_dead = false;         // It must be replaced.
-  bool is_accepting = false;    // The owner reports that it accepts writes.
-  bool is_writable = false;     // Its host is up, and it accepts writes or should soon.
-  bool is_complete = false;     // It is one of the three full members that permit a removal.
-  bool is_local = false;        // It is on the guest's host.
-  bool is_destination = false;  // It is on the host of a prepared migration.
-  bool is_kept = false;         // It is part of the goal.
-
-  bool is_spare() const { return role == proto::ROLE_SPARE; }
-  bool is_live_copy() const { return !is_dead && !is_spare(); }
-  bool is_live_full() const { return !is_dead && role == proto::ROLE_FULL; }
-  bool is_reachable() const { return !is_lost && host->is_healthy(); }
-  // Returns why a member that is not writable accepts no writes.
-  const char* describe_rejection() const {
-    if (is_lost) return "has lost its store";
-    if (!host->is_up) return "is down";
-    if (host->is_failed) return "has a failed store";
-    return host->has_space() ? "is unreachable from the owner, or full" : "is full";
-  }
-};
-
 class Planner {
  public:
-  Planner(const proto::VolumeRecord& record, const HostTable& hosts,
-          const proto::OwnedVolumeReport* report, const MemberHistory& history)
-      : record_(record), hosts_(hosts), report_(report), history_(history) {
-    for (const proto::Member& member : record.members()) members_.push_back(make_view(member));
-    select_kept_members();
-  }
+  Planner(const VolumeLayout& layout, const HostTable& hosts, const CopyAdmission& admission)
+      : layout_(layout),
+        record_(layout.get_record()),
+        members_(layout.get_members()),
+        hosts_(hosts),
+        admission_(admission),
+        is_repair_(layout.count_members(&MemberView::is_live_copy) < kCopyCount),
+        max_percent_(is_repair_ ? kRepairAdmissionPercent : kAdmissionPercent) {}
 
-  Plan make_plan() && {
-    if (is_stalled()) plan_stall_spares();
+  Plan make_plan(const std::optional<BalanceMove>& move) && {
+    if (layout_.is_stalled()) plan_stall_spares();
     if (!plan_.has_step()) plan_copy();
     if (!plan_.has_step()) plan_spare();
+    if (!plan_.has_step()) plan_maintenance_spare();
     for (const MemberView& member : members_) {
-      if (member.role == proto::ROLE_INCOMING && member.host->is_copy_blocked) {
+      if (member.host->is_copy_blocked(*member.entry)) {
         set_wait_reason(fmt::format("the copy to {} waits for space", member.host->name));
       }
     }
     if (!plan_.has_step()) plan_removal();
+    if (!plan_.has_step() && !plan_.copy && move) plan_move(*move);
     return std::move(plan_);
   }
 
  private:
-  MemberView make_view(const proto::Member& member) const {
-    const HostView& host = hosts_.get_host(member.host());
-    MemberView view{.id = ReplicaId(member.replica_id()), .role = member.role(), .host = &host};
-    view.is_lost = host.has_lost(member);
-    view.is_dead = view.is_lost || host.is_failed || host.is_absent ||
-                   history_.unwritable_members.contains(view.id);
-    const auto* state = find_member_state(report_, member);
-    view.is_accepting = state != nullptr && state->is_accepting_writes();
-    view.is_writable =
-        view.is_reachable() && (view.is_accepting || history_.connecting_members.contains(view.id));
-    view.is_complete = view.is_live_full() && host.is_up &&
-                       (!record_.has_attachment() || (view.is_accepting && state->is_complete()));
-    view.is_local = has_guest(record_) && member.host() == record_.attachment().host();
-    view.is_destination = member.host() == record_.successor().attachment().host();
-    return view;
-  }
-
-  // Sorts the members from the most to the least valuable, and keeps the first three copies and
-  // the first spare whose domains differ. The destination of a prepared migration comes last, so
-  // that it displaces nothing before the switchover.
-  void select_kept_members() {
-    std::ranges::sort(members_, {}, [](const MemberView& member) {
-      return std::tuple(member.is_spare(), !member.is_local, member.is_destination,
-                        member.role != proto::ROLE_FULL, !member.is_complete, !member.host->is_up,
-                        member.host->get_load(), member.id);
-    });
-    for (MemberView& member : members_) {
-      const bool must_leave = member.host->is_draining && (!member.is_local || member.is_spare());
-      const bool is_needed = member.is_spare() ? !has_kept_spare_ : kept_copy_count_ < kCopyCount;
-      if (member.is_dead || must_leave || !is_needed) continue;
-      if (kept_domains_.contains(member.host->domain)) continue;
-      member.is_kept = true;
-      if (member.is_spare()) {
-        has_kept_spare_ = true;
-      } else {
-        kept_domains_.insert(member.host->domain);
-        ++kept_copy_count_;
-      }
-    }
-  }
-
-  // A poll of a paused host times out sooner than the owner's connection to it does.
-  bool is_stalled() const {
-    return (report_ != nullptr && report_->is_stalled()) ||
-           (count_members(&MemberView::is_accepting) >= kCopyCount &&
-            count_members(&MemberView::is_writable) < kCopyCount);
-  }
-
   void plan_stall_spares() {
     plan_.wait_reason = "writes wait: fewer than three hosts accept them";
     for (const MemberView& member : members_) {
       if (member.is_writable) continue;
-      plan_.wait_reason += fmt::format("; {} {}", member.host->name, member.describe_rejection());
+      plan_.wait_reason += fmt::format("; {} {}", member.host->name, member.describe_outage());
     }
-    DomainSet domains = collect_domains(&MemberView::is_writable);
-    const auto is_unused = [this](const HostView& host) {
-      return find_member_on(host) == nullptr &&
-             std::ranges::count(plan_.additions, &host, &Addition::host) == 0;
-    };
-    // Resuming writes outranks domains and the admission limit; stores reserve space for spares.
-    for (int count = count_members(&MemberView::is_writable); count < kCopyCount && has_room();
-         ++count) {
-      const HostView* host = hosts_.find_least_loaded(domains, [&](const HostView& candidate) {
-        return is_unused(candidate) && candidate.has_space();
-      });
-      if (host == nullptr) host = hosts_.find_least_loaded({}, is_unused);
+    DomainSet domains = layout_.collect_domains(&MemberView::is_writable);
+    for (int count = layout_.count_members(&MemberView::is_writable);
+         count < kCopyCount && has_room(); ++count) {
+      const HostView* host = find_spare_host(domains);
+      if (host == nullptr) host = find_emergency_host();
       if (host == nullptr) {
         plan_.needs_host = true;
-        plan_.wait_reason += "; no other host is in service";
+        plan_.wait_reason += "; no other host is up";
         return;
       }
       domains.insert(host->domain);
-      plan_.additions.push_back({host, proto::ROLE_SPARE});
+      add_spare(*host);
     }
+  }
+
+  const HostView* find_spare_host(const DomainSet& excluded_domains) const {
+    return hosts_.find_least_loaded(excluded_domains, [this](const HostView& host) {
+      return is_unused(host) && host.has_space();
+    });
+  }
+
+  // Resuming writes outranks domains, drains, maintenance and the admission limit. Stores reserve
+  // space for spares.
+  const HostView* find_emergency_host() const {
+    const auto get_rank = [](const HostView& host) {
+      return std::tuple(host.has_grant(), host.is_retiring, host.is_draining, host.get_load());
+    };
+    const HostView* best = nullptr;
+    for (const auto& [name, host] : hosts_.get_hosts()) {
+      if (!host.is_healthy() || !is_unused(host)) continue;
+      if (best == nullptr || get_rank(host) < get_rank(*best)) best = &host;
+    }
+    return best;
+  }
+
+  bool is_unused(const HostView& host) const {
+    return layout_.find_member_on(host) == nullptr &&
+           std::ranges::count(plan_.additions, &host, &Addition::host) == 0;
+  }
+
+  void add_spare(const HostView& host) {
+    const StoreView* store =
+        host.has_space() ? host.choose_store(0) : host.choose_emergency_store();
+    plan_.additions.push_back({&host, store->id, proto::ROLE_SPARE});
   }
 
   void plan_copy() {
-    const bool is_repair = count_members(&MemberView::is_live_copy) < kCopyCount;
+    if (!has_room()) return;
     const HostView* guest_host = find_locality_target();
-    if (!has_room() || (kept_copy_count_ == kCopyCount && guest_host == nullptr)) return;
-    const CopyPurpose purpose = is_repair               ? CopyPurpose::kRepair
-                                : guest_host != nullptr ? CopyPurpose::kLocality
-                                                        : CopyPurpose::kDrain;
-    const auto find_target = [&](const auto& predicate) {
-      if (guest_host != nullptr && predicate(*guest_host)) return guest_host;
-      if (purpose == CopyPurpose::kLocality) return static_cast<const HostView*>(nullptr);
-      return find_far_target(is_repair, predicate);
-    };
-    if (find_target([](const HostView&) { return true; }) == nullptr) {
-      plan_.needs_host = true;
-      set_wait_reason(fmt::format(
-          "no eligible host for a new copy: it must be up, not draining, below {}% full{}",
-          kAdmissionPercent, is_repair ? " and without a copy" : " and in an unused domain"));
+    if (guest_host == nullptr && layout_.count_members(&MemberView::is_kept_copy) == kCopyCount) {
       return;
     }
-    plan_.copy = CopyRank{purpose, count_members(&MemberView::is_live_full)};
-    const CopyLimits limits = get_copy_limits(purpose);
-    const HostView* target = hosts_.get_total_copy_count() >= limits.total
-                                 ? nullptr
-                                 : find_target([&](const HostView& host) {
-                                     return host.copy_count < limits.per_target_host;
-                                   });
-    if (target == nullptr) return set_wait_reason("a copy waits for other copies to finish");
-    plan_.additions.push_back({target, proto::ROLE_INCOMING});
+    const proto::CopyPurpose purpose = is_repair_              ? layout_.get_repair_purpose()
+                                       : guest_host != nullptr ? proto::COPY_PURPOSE_LOCALITY
+                                                               : proto::COPY_PURPOSE_DRAIN;
+    const auto find_target = [&](HostPredicate predicate) -> const HostView* {
+      if (guest_host != nullptr && predicate(*guest_host)) return guest_host;
+      return purpose == proto::COPY_PURPOSE_LOCALITY ? nullptr : find_far_target(predicate);
+    };
+    if (find_target([](const HostView&) { return true; }) == nullptr) {
+      plan_.needs_host = plan_.needs_space = true;
+      return set_wait_reason(describe_missing_target());
+    }
+    plan_.copy = Copy{purpose,
+                      layout_.list_copy_sources(),
+                      is_repair_ ? nullptr : guest_host,
+                      {.total_bytes = layout_.get_copy_bytes()}};
+    const HostView* target =
+        !admission_.admits_copy(*plan_.copy) ? nullptr : find_target([&](const HostView& host) {
+          return admission_.admits_target(purpose, host);
+        });
+    if (target == nullptr) return set_wait_reason(kAdmissionWaitReason);
+    start_copy(*target, ReplicaId());
+  }
+
+  void start_copy(const HostView& target, ReplicaId replaced_replica) {
+    const StoreId store = choose_copy_store(layout_, target, max_percent_)->id;
+    plan_.copy->reservation.store = store;
+    plan_.additions.push_back({&target, store, proto::ROLE_INCOMING, replaced_replica});
   }
 
   // Returns the guest's host if it should receive a copy. A guest that is about to leave gets none.
-  const HostView* find_locality_target() const {
+  const HostView* find_locality_target() {
     if (!has_guest(record_) || record_.has_successor()) return nullptr;
     const HostView& host = hosts_.get_host(record_.attachment().host());
-    return can_receive_copy(host) ? &host : nullptr;
+    if (can_receive_copy(host)) return &host;
+    const MemberView* member = layout_.find_member_on(host);
+    plan_.needs_space = host.is_in_service() && (member == nullptr || member->is_spare());
+    return nullptr;
   }
 
   // Prefers the spare, which has the newest writes and an unused domain. For a repair, a third
   // copy in a used domain is better than none.
-  const HostView* find_far_target(bool is_repair,
-                                  absl::FunctionRef<bool(const HostView&)> predicate) const {
+  const HostView* find_far_target(HostPredicate predicate) const {
     const auto is_target = [&](const HostView& host) {
-      return can_receive_copy(host) && predicate(host);
+      return predicate(host) && can_receive_copy(host);
     };
     for (const MemberView& member : members_) {
-      if (member.is_spare() && member.is_kept && is_target(*member.host)) return member.host;
+      if (member.is_kept_spare() && is_target(*member.host)) return member.host;
     }
-    if (const HostView* host = hosts_.find_least_loaded(kept_domains_, is_target)) return host;
+    const DomainSet domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    if (const HostView* host = hosts_.find_least_loaded(domains, is_target)) return host;
     const bool has_busy_target =
-        hosts_.find_least_loaded(kept_domains_, std::bind_front(&Planner::can_receive_copy, this));
-    return is_repair && !has_busy_target ? hosts_.find_least_loaded({}, is_target) : nullptr;
+        hosts_.find_least_loaded(domains, std::bind_front(&Planner::can_receive_copy, this));
+    return is_repair_ && !has_busy_target ? hosts_.find_least_loaded({}, is_target) : nullptr;
   }
 
   bool can_receive_copy(const HostView& host) const {
-    const MemberView* member = find_member_on(host);
-    return host.is_eligible() && !history_.overflowed_hosts.contains(host.name) &&
-           (member == nullptr || (member->is_spare() && !member->is_dead));
+    return choose_copy_store(layout_, host, max_percent_) != nullptr;
+  }
+
+  std::string describe_missing_target() const {
+    const DomainSet domains =
+        is_repair_ ? DomainSet() : layout_.collect_domains(&MemberView::is_kept_copy);
+    const HostView* full_host = hosts_.find_least_loaded(domains, [this](const HostView& host) {
+      const MemberView* member = layout_.find_member_on(host);
+      return member == nullptr || member->is_spare();
+    });
+    const char* condition = is_repair_ ? "without a copy" : "in an unused domain";
+    if (full_host == nullptr) {
+      return fmt::format("no eligible host for a new copy: none {} is in service", condition);
+    }
+    return fmt::format("no eligible host for a new copy: none {} has capacity for {} MiB",
+                       condition, (layout_.get_copy_bytes() + kMiB - 1) / kMiB);
   }
 
   void plan_spare() {
-    if (has_kept_spare_ || !has_room()) return;
-    const HostView* host = hosts_.find_least_loaded(
-        collect_domains(&MemberView::is_live_copy), [this](const HostView& candidate) {
-          return candidate.has_space() && find_member_on(candidate) == nullptr;
-        });
+    if (layout_.count_members(&MemberView::is_kept_spare) != 0 || !has_room()) return;
+    const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_live_copy));
     plan_.needs_host |= host == nullptr;
-    if (host != nullptr) plan_.additions.push_back({host, proto::ROLE_SPARE});
+    if (host != nullptr) add_spare(*host);
+  }
+
+  // Returns how many more members the volume needs to keep three online while the granted hosts
+  // and one requested host are down, if `removed` is not counted.
+  int count_maintenance_deficit(bool counts_draining, const MemberView* removed = nullptr) const {
+    bool has_maintenance = false;
+    bool has_request = false;
+    int online_count = 0;
+    for (const MemberView& member : members_) {
+      if (&member == removed || member.is_dead) continue;
+      has_maintenance |= member.host->maintenance != proto::MAINTENANCE_STATE_NONE;
+      if (!member.is_reachable || member.host->has_grant()) continue;
+      if (member.host->is_draining && !counts_draining) continue;
+      has_request |= member.host->maintenance == proto::MAINTENANCE_STATE_REQUESTED;
+      ++online_count;
+    }
+    return has_maintenance ? std::max(kCopyCount + (has_request ? 1 : 0) - online_count, 0) : 0;
+  }
+
+  // Without it, a cluster of three domains could never grant maintenance.
+  void plan_maintenance_spare() {
+    if (count_maintenance_deficit(/*counts_draining=*/false) == 0 || !has_room()) return;
+    const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_reachable));
+    if (host == nullptr) host = find_spare_host({});
+    plan_.needs_host |= host == nullptr;
+    if (host != nullptr) add_spare(*host);
+  }
+
+  bool is_needed_for_maintenance(const MemberView& member) const {
+    return count_maintenance_deficit(true, &member) > count_maintenance_deficit(true) ||
+           count_maintenance_deficit(false, &member) > count_maintenance_deficit(false);
   }
 
   // Of two removable full members, the one that shares a domain goes first, then a draining one.
   void plan_removal() {
     std::vector<const MemberView*> surplus;
     for (const MemberView& member : members_) {
-      const bool is_pinned = member.is_destination && !member.is_dead;
-      if (!member.is_kept && !is_pinned) surplus.push_back(&member);
+      if (member.is_kept || (member.is_destination && !member.is_dead)) continue;
+      if (!is_needed_for_maintenance(member)) {
+        surplus.push_back(&member);
+      } else if (member.host->is_draining) {
+        set_wait_reason(fmt::format("the member on {} stays until another host's maintenance ends",
+                                    member.host->name));
+      }
     }
-    std::ranges::sort(surplus, {}, [this](const MemberView* member) {
-      return std::tuple(member->is_live_full(), !kept_domains_.contains(member->host->domain),
+    if (surplus.empty()) return;
+    const DomainSet kept_domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    std::ranges::sort(surplus, {}, [&](const MemberView* member) {
+      return std::tuple(member->is_live_full(), !kept_domains.contains(member->host->domain),
                         !member->host->is_draining, member->id);
     });
     for (const MemberView* member : surplus) {
@@ -225,9 +235,9 @@ class Planner {
       return;
     }
     const bool is_copying = std::ranges::any_of(members_, [](const MemberView& member) {
-      return member.is_kept && member.role == proto::ROLE_INCOMING && member.is_writable;
+      return member.is_kept && member.is_incoming() && member.is_writable;
     });
-    if (!surplus.empty() && !is_copying) {
+    if (!is_copying) {
       set_wait_reason(fmt::format("the member on {} stays until three other copies are complete",
                                   surplus.front()->host->name));
     }
@@ -240,38 +250,26 @@ class Planner {
       return &member != &removed && member.is_complete &&
              (member.is_kept || !member.is_destination);
     };
-    const DomainSet domains = collect_domains(remains);
-    return count_members(remains) >= kCopyCount &&
+    const DomainSet domains = layout_.collect_domains(remains);
+    return layout_.count_members(remains) >= kCopyCount &&
            (!removed.is_live_full() || std::ssize(domains) >= kCopyCount ||
             domains.contains(removed.host->domain));
+  }
+
+  void plan_move(const BalanceMove& move) {
+    Copy copy{proto::COPY_PURPOSE_BALANCE,
+              layout_.list_copy_sources(),
+              move.target,
+              {.total_bytes = layout_.get_copy_bytes()}};
+    if (!can_move_copy(layout_, move) || !admission_.admits_copy(copy)) return;
+    plan_.copy = std::move(copy);
+    start_copy(*move.target, move.replica);
   }
 
   bool has_room() const {
     const auto added_count = std::ssize(plan_.additions);
     return std::ssize(members_) + added_count < kMaxPlannedMembers &&
-           count_members(&MemberView::is_reachable) + added_count < kMaxReachableMembers;
-  }
-
-  // Ignores members on a store that the host no longer has.
-  const MemberView* find_member_on(const HostView& host) const {
-    const auto found = std::ranges::find_if(members_, [&](const MemberView& member) {
-      return member.host == &host && !member.is_lost;
-    });
-    return found == members_.end() ? nullptr : &*found;
-  }
-
-  template <class Predicate>
-  int count_members(Predicate predicate) const {
-    return static_cast<int>(std::ranges::count_if(members_, predicate));
-  }
-
-  template <class Predicate>
-  DomainSet collect_domains(Predicate predicate) const {
-    DomainSet domains;
-    for (const MemberView& member : members_) {
-      if (std::invoke(predicate, member)) domains.insert(member.host->domain);
-    }
-    return domains;
+           layout_.count_members(&MemberView::is_reachable) + added_count < kMaxReachableMembers;
   }
 
   // The first reason is the most urgent.
@@ -279,28 +277,49 @@ class Planner {
     if (plan_.wait_reason.empty()) plan_.wait_reason = std::move(reason);
   }
 
+  const VolumeLayout& layout_;
   const proto::VolumeRecord& record_;
+  const std::vector<MemberView>& members_;
   const HostTable& hosts_;
-  const proto::OwnedVolumeReport* report_;
-  const MemberHistory& history_;
-  std::vector<MemberView> members_;
-  DomainSet kept_domains_;  // Of the kept full and incoming members.
-  int kept_copy_count_ = 0;
-  bool has_kept_spare_ = false;
+  const CopyAdmission& admission_;
+  const bool is_repair_;
+  const uint64_t max_percent_;
   Plan plan_;
 };
 
 }  // namespace
 
-CopyLimits get_copy_limits(CopyPurpose purpose) {
-  if (purpose == CopyPurpose::kRepair) return {.per_target_host = 6, .total = 512};
-  if (purpose == CopyPurpose::kLocality) return {.per_target_host = 4, .total = 384};
-  return {.per_target_host = 2, .total = 256};
+const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& host,
+                                   uint64_t max_percent) {
+  if (!host.is_in_service() || layout.get_history().overflowed_hosts.contains(host.name)) {
+    return nullptr;
+  }
+  const MemberView* member = layout.find_member_on(host);
+  if (member == nullptr) return host.choose_store(layout.get_copy_bytes(), max_percent);
+  if (!member->is_spare() || member->is_dead) return nullptr;
+  const StoreView* store = host.find_store(*member->entry);
+  return host.admits_bytes(*store, layout.get_copy_bytes(), max_percent) ? store : nullptr;
 }
 
-Plan plan_members(const proto::VolumeRecord& record, const HostTable& hosts,
-                  const proto::OwnedVolumeReport* report, const MemberHistory& history) {
-  return Planner(record, hosts, report, history).make_plan();
+Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
+                  const CopyAdmission& admission, const std::optional<BalanceMove>& move) {
+  return Planner(layout, hosts, admission).make_plan(move);
+}
+
+// The target must have no member, because the promotion of a spare records no replaced replica.
+bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
+  const auto permits_move = [&](const MemberView& member) {
+    if (!member.is_kept || !member.is_reachable || member.is_incoming() ||
+        member.host == move.target || member.host->maintenance != proto::MAINTENANCE_STATE_NONE) {
+      return false;
+    }
+    if (member.id == move.replica) return member.is_full() && !member.is_local;
+    return member.is_spare() || member.host->domain != move.target->domain;
+  };
+  return !layout.get_record().has_successor() &&
+         std::ranges::all_of(layout.get_members(), permits_move) &&
+         std::ranges::count(layout.get_members(), move.replica, &MemberView::id) == 1 &&
+         choose_copy_store(layout, *move.target, kAdmissionPercent) != nullptr;
 }
 
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
@@ -319,7 +338,8 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
             : hosts.find_least_loaded(domains, std::mem_fn(&HostView::has_space));
     if (host == nullptr) break;
     domains.insert(host->domain);
-    members.push_back({host, index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});
+    members.push_back({host, host->choose_store(0)->id,
+                       index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});
   }
   if (std::ssize(members) < kCopyCount) {
     return absl::FailedPreconditionError(
@@ -331,24 +351,26 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
 }
 
 const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts) {
-  std::optional<std::tuple<bool, bool, std::string>> best;
+  std::optional<std::tuple<proto::MaintenanceState, bool, bool, std::string>> best;
   for (const proto::Member& member : record.members()) {
     const HostView& host = hosts.get_host(member.host());
     if (!host.is_healthy() || host.name == record.attachment().host()) continue;
-    const bool has_data = member.role() == proto::ROLE_FULL && !host.has_lost(member);
-    const auto rank = std::tuple(host.is_draining, !has_data, host.name);
+    const bool has_data = member.role() == proto::ROLE_FULL && host.can_serve(member);
+    const auto rank = std::tuple(host.maintenance, host.is_draining, !has_data, host.name);
     if (!best || rank < *best) best = rank;
   }
   return best ? &hosts.get_host(std::get<std::string>(*best)) : nullptr;
 }
 
-const proto::OwnedVolumeReport::MemberState* find_member_state(
-    const proto::OwnedVolumeReport* report, const proto::Member& member) {
-  if (report == nullptr) return nullptr;
-  for (const auto& state : report->members()) {
-    if (state.replica_id() == member.replica_id()) return &state;
-  }
-  return nullptr;
+proto::Member make_member(const Addition& addition, ReplicaId replica) {
+  proto::Member member;
+  member.set_replica_id(replica.value());
+  member.set_host(addition.host->name);
+  member.set_store_id(addition.store.value());
+  member.set_role(addition.role);
+  member.set_boot_count(addition.host->boot_count);
+  member.set_replaced_replica_id(addition.replaced_replica.value());
+  return member;
 }
 
 }  // namespace remora::placement

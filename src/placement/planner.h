@@ -8,51 +8,37 @@
 #include <absl/status/statusor.h>
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "placement/host_table.h"
-#include "proto/host_control.pb.h"
+#include "placement/volume_layout.h"
 
 namespace remora::placement {
 
-enum class CopyPurpose : uint8_t { kRepair, kLocality, kDrain };
-
-// A copy starts only while fewer copies than this run. Running copies are never preempted, so each
-// purpose has higher limits than those below it.
-struct CopyLimits {
-  int per_target_host;
-  int total;
-};
-CopyLimits get_copy_limits(CopyPurpose purpose);
-
-// Copies with a lower rank start first.
-struct CopyRank {
-  CopyPurpose purpose = CopyPurpose::kRepair;
-  int full_member_count = 0;
-  auto operator<=>(const CopyRank&) const = default;
-};
-
-// The planner's inputs that depend on time.
-struct MemberHistory {
-  std::set<ReplicaId> connecting_members;  // So new that the owner may not have reached them yet.
-  std::set<ReplicaId> unwritable_members;  // Accepted no writes or fills for the replacement delay.
-  std::set<std::string> overflowed_hosts;  // Recently ran out of space with this volume on them.
-};
+// The one wait reason that needs no operator.
+inline constexpr const char* kAdmissionWaitReason = "a copy waits for other copies to finish";
 
 struct Addition {
   const HostView* host = nullptr;
-  proto::Role role = proto::ROLE_UNSPECIFIED;  // Incoming on the spare's host promotes the spare.
+  StoreId store;
+  proto::Role role = proto::ROLE_UNSPECIFIED;  // Incoming on the spare's store promotes the spare.
+  ReplicaId replaced_replica = {};             // Not zero in a move for balance.
+};
+
+// The balancer's proposal to move a far copy.
+struct BalanceMove {
+  ReplicaId replica;
+  const HostView* target = nullptr;
 };
 
 // The step is either `additions` or `removal`, or there is none.
 struct Plan {
   std::vector<Addition> additions;
   std::optional<ReplicaId> removal;
-  std::optional<CopyRank> copy;  // Set if the step starts a copy, or a copy waits for its limits.
-  bool needs_host = false;       // Another eligible host may change the plan.
-  std::string wait_reason;       // Why writes, repair or a drain cannot progress, or empty.
+  std::optional<Copy> copy;  // Set if the step starts this copy, or it waits for admission.
+  bool needs_host = false;   // Another host in service may change the plan.
+  bool needs_space = false;  // So may more free space on a host that is in service.
+  std::string wait_reason;   // Why writes, repair or a drain cannot progress, or empty.
 
   bool has_step() const { return !additions.empty() || removal.has_value(); }
   bool starts_copy() const {
@@ -60,10 +46,17 @@ struct Plan {
   }
 };
 
-// `report` is the latest one from the attachment's host, or null. For a detached volume the result
-// is the step that would be possible once it is attached.
-Plan plan_members(const proto::VolumeRecord& record, const HostTable& hosts,
-                  const proto::OwnedVolumeReport* report, const MemberHistory& history);
+// For a detached volume the result is the step that would be possible once it is attached. `move`
+// is ignored unless can_move_copy() holds and admission permits it.
+Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
+                  const CopyAdmission& admission, const std::optional<BalanceMove>& move = {});
+
+// Returns the store of `host` that would receive a new copy, or null if the host cannot take one.
+const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& host,
+                                   uint64_t max_percent);
+
+// True if the volume is at its goal, and would be at it again with the copy on the move's target.
+bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move);
 
 // Chooses a new volume's members. `first_host`, if not null, receives a full member.
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
@@ -73,12 +66,6 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
 // Never returns the host of the record's attachment.
 const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts);
 
-inline bool has_guest(const proto::VolumeRecord& record) {
-  return record.has_attachment() && !record.attachment().is_internal();
-}
-
-// Returns null if `report` is null or does not list `member`.
-const proto::OwnedVolumeReport::MemberState* find_member_state(
-    const proto::OwnedVolumeReport* report, const proto::Member& member);
+proto::Member make_member(const Addition& addition, ReplicaId replica);
 
 }  // namespace remora::placement

@@ -16,9 +16,8 @@ class ConvergenceModel {
       names_.emplace_back(1, 'A' + index);
       hosts_.update_host(names_.back(), [&](HostView& host) {
         host.domain = std::to_string(index % domain_count);
-        host.store_id = StoreId(1);
         host.is_up = true;
-        host.capacity_bytes = 100 * kGiB;
+        host.stores = {{.id = StoreId(1), .capacity_bytes = 100 * kGiB}};
       });
     }
     has_fourth_domain_ = domain_count > kCopyCount;
@@ -28,7 +27,7 @@ class ConvergenceModel {
 
   void apply_random_event() {
     const std::string& name = random_.draw_element(names_);
-    switch (random_.draw_index(8)) {
+    switch (random_.draw_index(10)) {
       case 0:
         return record_.mutable_attachment()->set_host(name);
       case 1:
@@ -39,10 +38,19 @@ class ConvergenceModel {
           host.is_absent = !host.is_up && random_.draw_boolean();
         });
       case 3:
-        return hosts_.update_host(name, [](HostView& host) { ++host.store_id; });
+        return hosts_.update_host(name, [](HostView& host) { ++host.stores[0].id; });
       case 4:
-        return hosts_.update_host(
-            name, [this](HostView& host) { host.live_bytes = random_.draw_index(100) * kGiB; });
+        return hosts_.update_host(name, [this](HostView& host) {
+          host.stores[0].live_bytes = random_.draw_index(100) * kGiB;
+        });
+      case 5:
+        return hosts_.update_host(name, [this](HostView& host) {
+          host.maintenance = static_cast<proto::MaintenanceState>(random_.draw_index(3));
+        });
+      case 6:
+        move_ = {ReplicaId(record_.members(random_.draw_index(kCopyCount)).replica_id()),
+                 &hosts_.get_host(name)};
+        return;
       default:
         finish_copies();
     }
@@ -53,7 +61,8 @@ class ConvergenceModel {
       hosts_.update_host(name, [](HostView& host) {
         host.is_up = true;
         host.is_absent = host.is_draining = false;
-        host.live_bytes /= 2;
+        host.stores[0].live_bytes /= 2;
+        host.maintenance = proto::MAINTENANCE_STATE_NONE;
       });
     }
   }
@@ -70,7 +79,8 @@ class ConvergenceModel {
     report.set_is_stalled(std::ranges::count_if(record_.members(), [this](const auto& member) {
                             return is_reachable(member);
                           }) < kCopyCount);
-    const Plan plan = plan_members(record_, hosts_, &report, {});
+    const Plan plan =
+        plan_members({record_, hosts_, &report}, hosts_, admission_, std::exchange(move_, {}));
     add_members(plan.additions);
     if (plan.removal) {
       auto& members = *record_.mutable_members();
@@ -120,14 +130,16 @@ class ConvergenceModel {
   }
 
   void add_members(const std::vector<Addition>& additions) {
-    for (const auto& [host, role] : additions) {
-      EXPECT_TRUE(host->is_in_service());
+    for (const Addition& addition : additions) {
+      const HostView* host = addition.host;
+      const proto::Role role = addition.role;
+      EXPECT_TRUE(role == proto::ROLE_SPARE ? host->is_healthy() : host->is_in_service());
       auto& members = *record_.mutable_members();
       const auto existing = std::ranges::find_if(members, [&](const proto::Member& member) {
         return member.host() == host->name && !host->has_lost(member);
       });
       if (existing == members.end()) {
-        *members.Add() = make_member(*host, role, ReplicaId(random_.draw_bits()));
+        *members.Add() = make_member(addition, ReplicaId(random_.draw_bits()));
         continue;
       }
       EXPECT_TRUE(existing->role() == proto::ROLE_SPARE && role == proto::ROLE_INCOMING);
@@ -137,6 +149,8 @@ class ConvergenceModel {
 
   sim::Random random_;
   HostTable hosts_;
+  CopyAdmission admission_{hosts_};
+  std::optional<BalanceMove> move_;
   std::vector<std::string> names_;
   bool has_fourth_domain_ = false;
   proto::VolumeRecord record_;

@@ -21,14 +21,23 @@ void add_host(HostTable& hosts, const std::string& description, uint64_t live_by
   const auto has = [&](const char* text) { return description.find(text) != std::string::npos; };
   hosts.update_host(description.substr(0, 1), [&](HostView& host) {
     host.domain = description.substr(has("=") ? 2 : 0, 1);
-    host.store_id = StoreId(has(":wiped") ? 2 : 1);
     host.is_absent = has(":absent");
     host.is_up = !host.is_absent && !has(":down");
-    host.is_draining = has(":draining");
-    host.is_failed = has(":failed");
-    host.capacity_bytes = 100 * kGiB;
-    host.live_bytes = has(":full") ? 80 * kGiB : live_bytes;
-    host.copy_count = has(":busy") ? 4 : has(":saturated") ? 6 : 0;
+    host.is_retiring = has(":retiring");
+    host.is_draining = has(":draining") || host.is_retiring;
+    if (has(":requested")) host.maintenance = proto::MAINTENANCE_STATE_REQUESTED;
+    if (has(":granted")) host.maintenance = proto::MAINTENANCE_STATE_GRANTED;
+    host.stores.push_back({
+        .id = StoreId(has(":wiped") ? 2 : 1),
+        .is_failed = has(":failed"),
+        .missing_since = has(":missing") ? std::optional(Instant()) : std::nullopt,
+        .is_absent = has(":missing-long"),
+        .capacity_bytes = 100 * kGiB,
+        .live_bytes = has(":full")    ? 80 * kGiB
+                      : has(":tight") ? 75 * kGiB
+                                      : live_bytes,
+    });
+    if (has(":two-stores")) host.stores.push_back({.id = StoreId(2), .capacity_bytes = 100 * kGiB});
   });
 }
 
@@ -46,8 +55,14 @@ struct Scenario {
 struct Inputs {
   explicit Inputs(const Scenario& scenario) {
     uint64_t live_bytes = 0;
-    for (const std::string& host : split_words(scenario.hosts))
+    for (const std::string& host : split_words(scenario.hosts)) {
       add_host(hosts, host, live_bytes += kGiB);
+      if (host.ends_with(":busy")) add_copies(proto::COPY_PURPOSE_LOCALITY, "X", host.substr(0, 1));
+      if (host.ends_with(":saturated"))
+        add_copies(proto::COPY_PURPOSE_REPAIR, "Y", host.substr(0, 1));
+      if (host.ends_with(":sending"))
+        add_copies(proto::COPY_PURPOSE_LOCALITY, host.substr(0, 1), "Z");
+    }
     if (!scenario.guest.empty()) record.mutable_attachment()->set_host(scenario.guest);
     if (!scenario.successor.empty()) {
       record.mutable_successor()->mutable_attachment()->set_host(scenario.successor);
@@ -58,6 +73,17 @@ struct Inputs {
                           }) < kCopyCount);
   }
 
+  // Starts four copies of other volumes.
+  void add_copies(proto::CopyPurpose purpose, const std::string& source, const std::string& target,
+                  uint64_t bytes = 0) {
+    for (const std::string& name : {source, target}) hosts.update_host(name, [](HostView&) {});
+    for (int index = 0; index < 4; ++index) {
+      admission.set_copies(
+          ++last_volume,
+          {{purpose, {&hosts.get_host(source)}, &hosts.get_host(target), {StoreId(1), {}, bytes}}});
+    }
+  }
+
   void add_member(const std::string& description) {
     const auto has = [&](const char* text) { return description.find(text) != std::string::npos; };
     const ReplicaId id(record.members_size() + 1);
@@ -65,8 +91,12 @@ struct Inputs {
     const proto::Role role = has("+")   ? proto::ROLE_INCOMING
                              : has("?") ? proto::ROLE_SPARE
                                         : proto::ROLE_FULL;
-    proto::Member& member = *record.add_members() = make_member(host, role, id);
-    if (!has(":new-store")) member.set_store_id(1);
+    proto::Member& member = *record.add_members() =
+        make_member({&host, StoreId(has(":new-store") ? 2 : 1), role}, id);
+    if (has(":replaces-B")) member.set_replaced_replica_id(2);
+    if (has(":large")) {
+      hosts.update_host(host.name, [&](HostView& view) { view.replicas = {{id, {}, 10 * kGiB}}; });
+    }
     if (has(":unwritable")) history.unwritable_members.insert(id);
     if (has(":connecting")) history.connecting_members.insert(id);
     auto& state = *report.add_members();
@@ -77,11 +107,14 @@ struct Inputs {
     state.set_is_complete(role == proto::ROLE_FULL && !has(":behind"));
   }
 
-  Plan make_plan() const {
-    return plan_members(record, hosts, record.has_attachment() ? &report : nullptr, history);
+  Plan make_plan(const std::optional<BalanceMove>& move = {}) const {
+    return plan_members({record, hosts, record.has_attachment() ? &report : nullptr, history},
+                        hosts, admission, move);
   }
 
   HostTable hosts;
+  CopyAdmission admission{hosts};
+  VolumeId last_volume;
   proto::VolumeRecord record;
   proto::OwnedVolumeReport report;
   MemberHistory history;
@@ -145,7 +178,10 @@ const std::vector<Scenario> kScenarios = {
     {"StallNamesItsCauses", "A B:full C:down", "A B:unwritable C", "A", "", "", "B is full; C is down"},
     {"StallCountsConnectingMember", "A B:down C:down D E F", "A B C D? E?:connecting", "A", ""},
     {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
-    {"StallDoesNotUseDrainingHost", "A B C:down D:draining", "A B C", "A", "", "", "no other host"},
+    {"StallUsesDrainingHostLast", "A B:down C:down D:draining E:full", "A B C", "A", "?E ?D"},
+    {"StallUsesGrantedHostAfterDrainingHost", "A B C:down D:granted E:draining", "A B C", "A", "?E"},
+    {"StallWithoutAnotherHost", "A B C:down D:down", "A B C", "A", "", "", "no other host"},
+    {"EmergencySpareStaysOnDrainingHost", "A B C:down D:draining", "A B C D?", "A", "", "", "three other copies"},
     {"IsolatedOwnerGetsBoundedMembers", "A B C D E F G H I",
      "A B:partitioned C:partitioned D?:partitioned E?:partitioned F?:partitioned G?:partitioned H?:partitioned", "A", ""},
 
@@ -158,8 +194,37 @@ const std::vector<Scenario> kScenarios = {
 
     {"DrainAvoidsBusyTarget", "A B C:draining D:busy E", "A B C D?", "A", "+E"},
     {"LocalityWaitsForBusyGuestHost", "A B C D E:busy", "A B C D?", "E", "", "", "other copies"},
-    {"RepairHasHigherLimit", "A B C:absent D:busy", "A B C D?", "A", "+D"},
+    {"DrainWaitsForBusySource", "A B:sending C:draining D E", "A B C D?", "A", "", "", "other copies"},
+    {"OwnersCopyIsNoSource", "A:sending B C:draining D E", "A B C D?", "A", "+D"},
+    {"RelocationDoesNotDelayRepair", "A B:sending C:absent D:busy", "A B C D?", "A", "+D"},
+    {"RepairDoesNotDelayUrgentRepair", "A B:absent C:absent D:saturated E:full F:full", "A B C D? E?", "A", "+D"},
     {"RepairWaitsForUnusedDomain", "A B C:absent D:saturated E=A", "A B C D?", "A", "", "", "other copies"},
+
+    {"DrainSkipsHostThatTheCopyWouldFill", "A B C:draining D:tight E", "A:large B C D?", "A", "+E"},
+    {"DrainNamesMissingCapacity", "A B C:draining D:tight", "A:large B C D?", "A", "", "", "capacity for 10240 MiB"},
+    {"LocalityCountsTheCopysSize", "A B C D E:tight", "A:large B C D?", "E", ""},
+    {"RepairMayExceedTheAdmissionLimit", "A B C:absent D:tight", "A:large B C D?", "A", "+D"},
+
+    {"ReusesHostWithAnotherStore", "A B C:failed:two-stores", "A B C", "", "+C"},
+    {"KeepsMemberOnHealthyStoreOfThatHost", "A B C:failed:two-stores D", "A B C:new-store D?", "A", ""},
+    {"WaitsForMissingStore", "A B C:missing D", "A B C D?", "A", ""},
+    {"ReplacesStoreThatStaysMissing", "A B C:missing-long D", "A B C D?", "A", "+D"},
+    {"ReplacesRetiringHostThatIsDown", "A B C:retiring:down D=B", "A B C", "", "+D"},
+
+    {"RequestNeedsNoStepWithASpare", "A B C:requested D E", "A B C D?", "A", ""},
+    {"RequestAddsSpareInUsedDomain", "A B C:requested D=A", "A B C", "A", "?D"},
+    {"RequestAddsSpareForOneThatIsDown", "A B C:requested D:down E", "A B C D?", "A", "?E"},
+    {"MaintenanceKeepsItsSpare", "A B C:requested D=A", "A B C D?", "A", ""},
+    {"SpareInUsedDomainEndsWithTheMaintenance", "A B C D=A", "A B C D?", "A", "-D"},
+    {"GrantedHostReceivesNothing", "A B C:draining D:granted E", "A B C E?", "", "+E"},
+    {"GrantKeepsCopyOnDrainingHost", "A B:granted C:draining D E", "A B C D E?", "A", "", "", "three other copies"},
+    {"SurplusCopyRetiresOnGrantedHost", "B:granted A C D E", "A B C D? E", "E", "-B"},
+
+    {"MoveKeepsItsIncomingMember", "A B C D E", "A B C D? E+:replaces-B", "A", ""},
+    {"MoveRetiresTheReplacedCopy", "A B C D E", "A B C D? E:replaces-B", "A", "-B"},
+    {"MoveEndsIfTheGuestArrivesAtItsSource", "A B C D E", "A B C D? E+:replaces-B", "B", "-E"},
+    {"MoveEndsIfItsTargetIsDrained", "A B C D E:draining", "A B C D? E+:replaces-B", "A", "-E"},
+    {"MoveBecomesARepair", "A B C:absent D E", "A B C D? E:replaces-B", "A", "-C"},
 };
 // clang-format on
 
@@ -177,11 +242,42 @@ INSTANTIATE_TEST_SUITE_P(, PlannerScenarioTest, ::testing::ValuesIn(kScenarios),
 
 TEST(PlannerTest, RanksCopiesByPurposeAndRemainingCopies) {
   const auto rank = [](const char* hosts, const char* guest) {
-    return *Inputs({.hosts = hosts, .members = "A B C D? F?", .guest = guest}).make_plan().copy;
+    return Inputs({.hosts = hosts, .members = "A B C D? F?", .guest = guest})
+        .make_plan()
+        .copy->purpose;
   };
   EXPECT_LT(rank("A B:absent C:absent D E F", "A"), rank("A B C:absent D E F", "A"));
   EXPECT_LT(rank("A B C:absent D E F", "A"), rank("A B C D E F", "E"));
   EXPECT_LT(rank("A B C D E F", "E"), rank("A B C:draining D E F", "A"));
+}
+
+TEST(PlannerTest, CountsCopiesInFlight) {
+  Inputs inputs({.hosts = "A B C:draining D E", .members = "A:large B C D?", .guest = "A"});
+  // The limits ignore balance copies, so only their space matters.
+  inputs.add_copies(proto::COPY_PURPOSE_BALANCE, "X", "D", 17 * kGiB);
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "+E");
+}
+
+TEST(PlannerTest, ChoosesTheLeastLoadedStoreAndPromotesASpareInItsOwn) {
+  const auto choose_store = [](const char* members) {
+    const Inputs inputs({.hosts = "A B C:draining D:two-stores", .members = members});
+    return inputs.make_plan().additions.at(0).store;
+  };
+  EXPECT_EQ(choose_store("A B C"), StoreId(2));
+  EXPECT_EQ(choose_store("A B C D?"), StoreId(1));
+}
+
+TEST(PlannerTest, MovesOnlyAFarCopyAndKeepsThreeDomains) {
+  const Inputs inputs({.hosts = "A B C D E F=C G=B", .members = "A B C D?", .guest = "A"});
+  const auto move_copy = [&](uint64_t replica, const char* target) {
+    const BalanceMove move{ReplicaId(replica), &inputs.hosts.get_host(target)};
+    return describe_step(inputs.record, inputs.make_plan(move));
+  };
+  EXPECT_EQ(move_copy(2, "E"), "+E");
+  EXPECT_EQ(move_copy(2, "G"), "+G");
+  EXPECT_EQ(move_copy(2, "F"), "");
+  EXPECT_EQ(move_copy(2, "D"), "");
+  EXPECT_EQ(move_copy(1, "E"), "");
 }
 
 TEST(PlannerTest, AvoidsHostThatOverflowed) {

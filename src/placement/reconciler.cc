@@ -9,15 +9,23 @@ constexpr int kMaxVolumesPerBatch = 64;
 }  // namespace
 
 Reconciler::Entry::Entry(Reconciler& reconciler, VolumeId volume)
-    : controller(reconciler.context_, volume, reconciler.replacement_delay_,
+    : controller(reconciler.context_, reconciler.admission_, volume, reconciler.replacement_delay_,
                  [&reconciler, volume] { reconciler.request_run(volume); }) {}
 
 Reconciler::Reconciler(Context context, Duration replacement_delay)
-    : context_(context), replacement_delay_(replacement_delay), batch_timer_(context.loop) {}
+    : context_(context),
+      replacement_delay_(replacement_delay),
+      admission_(context.hosts),
+      batch_timer_(context.loop) {}
 
 void Reconciler::start() {
   is_started_ = true;
   schedule_batch();
+}
+
+void Reconciler::call_when_planned(Callback<void()> done) {
+  if (is_planned_) return done();
+  planning_waiters_.push_back(std::move(done));
 }
 
 void Reconciler::handle_record_change(VolumeId volume) {
@@ -37,11 +45,19 @@ void Reconciler::handle_host_change(const HostView& host) {
     get_entry(volume).controller.allow_internal_attachment();
     runnable_volumes_.insert(volume);
   }
-  if (host.is_in_service()) {
+  if (host.is_healthy()) {
     runnable_volumes_.merge(volumes_needing_host_);
     needs_admission_ = true;
   }
   schedule_batch();
+}
+
+bool Reconciler::start_move(VolumeId volume, const BalanceMove& move) {
+  VolumeController& controller = get_entry(volume).controller;
+  if (controller.is_moving()) return false;
+  controller.propose_move(move);
+  run_volume(volume, true);
+  return controller.is_moving();
 }
 
 std::string Reconciler::get_wait_reason(VolumeId volume) const {
@@ -69,35 +85,51 @@ void Reconciler::run_batch() {
     run_volume(runnable_volumes_.extract(runnable_volumes_.begin()).value(), false);
   }
   if (!runnable_volumes_.empty()) return schedule_batch();
-  if (std::exchange(needs_admission_, false)) admit_copies();
+  is_planned_ = true;
+  for (Callback<void()>& waiter : std::exchange(planning_waiters_, {})) waiter();
+  admit_copies();
 }
 
 void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   Entry& entry = get_entry(volume);
-  if (entry.queued_rank) copy_queue_.erase({*entry.queued_rank, volume});
+  const VolumeCondition& condition = entry.controller.get_condition();
+  if (entry.queued_purpose) copy_queue_.erase({*entry.queued_purpose, volume});
   volumes_needing_host_.erase(volume);
-  const int previous_copy_count = context_.hosts.get_total_copy_count();
+  volumes_by_risk_[condition.risk].erase(volume);
+  attached_volume_count_ -= condition.has_guest ? 1 : 0;
+  const uint64_t previous_change_count = admission_.get_change_count();
 
   if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
     const Plan plan = entry.controller.run(*current, may_start_copy);
-    entry.queued_rank = plan.copy;
-    if (plan.copy) copy_queue_.emplace(*plan.copy, volume);
+    entry.queued_purpose = plan.copy ? std::optional(plan.copy->purpose) : std::nullopt;
+    if (plan.copy) copy_queue_.emplace(std::pair(plan.copy->purpose, volume), *plan.copy);
     if (plan.needs_host) volumes_needing_host_.insert(volume);
+    volumes_by_risk_[condition.risk].insert(volume);
+    attached_volume_count_ += condition.has_guest ? 1 : 0;
     needs_admission_ |= plan.starts_copy() && !may_start_copy;
   } else {
     entries_.erase(volume);
   }
-  needs_admission_ |= context_.hosts.get_total_copy_count() < previous_copy_count;
+  needs_admission_ |= admission_.get_change_count() != previous_change_count;
 }
 
+// Continues a pass over the queue, from the most urgent purpose. Only the volumes whose sources and
+// fixed target have room are planned again.
 void Reconciler::admit_copies() {
-  auto next = copy_queue_.begin();
-  while (next != copy_queue_.end() &&
-         context_.hosts.get_total_copy_count() < get_copy_limits(next->first.purpose).total) {
-    const auto current = *next;
-    run_volume(current.second, true);
-    next = copy_queue_.upper_bound(current);
+  if (!admission_cursor_ && !std::exchange(needs_admission_, false)) return;
+  auto next = admission_cursor_ ? copy_queue_.upper_bound(*admission_cursor_) : copy_queue_.begin();
+  for (int count = 0; count < kMaxVolumesPerBatch && next != copy_queue_.end();) {
+    admission_cursor_ = next->first;
+    if (admission_.admits_copy(next->second)) {
+      run_volume(admission_cursor_->second, true);
+      next = copy_queue_.upper_bound(*admission_cursor_);
+      ++count;
+    } else {
+      ++next;
+    }
   }
+  if (next == copy_queue_.end()) admission_cursor_.reset();
+  if (admission_cursor_ || needs_admission_) schedule_batch();
 }
 
 }  // namespace remora::placement

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "placement/context.h"
 #include "placement/volume_controller.h"
@@ -15,13 +16,20 @@ namespace remora::placement {
 // volumes that it concerns; a cluster in which nothing changes runs none.
 class Reconciler {
  public:
+  using CopyQueue = std::map<std::pair<proto::CopyPurpose, VolumeId>, Copy>;
+  using VolumesByRisk = std::map<VolumeCondition::Risk, std::set<VolumeId>>;
+
   Reconciler(Context context, Duration replacement_delay);
 
   // Events before this call are remembered, and cause no action yet.
   void start();
+  // Calls `done`, possibly inside this call, once every host was polled and every volume planned.
+  void call_when_planned(Callback<void()> done);
   void handle_record_change(VolumeId volume);
   void handle_volume_report(VolumeId volume, bool is_newly_unsettled);
   void handle_host_change(const HostView& host);
+  // Returns whether the planner and admission accepted the move.
+  bool start_move(VolumeId volume, const BalanceMove& move);
 
   // Keeps internal attachments of `volume` from competing with a command, until the returned
   // callback runs. That callback calls `done`.
@@ -37,13 +45,21 @@ class Reconciler {
 
   // Returns why the volume's writes, repair or drain cannot progress, or an empty string.
   std::string get_wait_reason(VolumeId volume) const;
+  // `volume` must be in get_volumes_by_risk().
+  const VolumeCondition& get_condition(VolumeId volume) const {
+    return entries_.at(volume).controller.get_condition();
+  }
+  const VolumesByRisk& get_volumes_by_risk() const { return volumes_by_risk_; }
+  int get_attached_volume_count() const { return attached_volume_count_; }
+  const CopyAdmission& get_admission() const { return admission_; }
+  const CopyQueue& get_waiting_copies() const { return copy_queue_; }
 
  private:
   struct Entry {
     Entry(Reconciler& reconciler, VolumeId volume);
 
     VolumeController controller;
-    std::optional<CopyRank> queued_rank;
+    std::optional<proto::CopyPurpose> queued_purpose;
   };
 
   Entry& get_entry(VolumeId volume);
@@ -55,12 +71,18 @@ class Reconciler {
 
   Context context_;
   Duration replacement_delay_;
+  CopyAdmission admission_;
   std::map<VolumeId, Entry> entries_;
   std::set<VolumeId> runnable_volumes_;
   std::set<VolumeId> volumes_needing_host_;
-  std::set<std::pair<CopyRank, VolumeId>> copy_queue_;
+  VolumesByRisk volumes_by_risk_;
+  int attached_volume_count_ = 0;
+  CopyQueue copy_queue_;
   bool needs_admission_ = false;  // An entry of `copy_queue_` may be able to start.
+  std::optional<CopyQueue::key_type> admission_cursor_;  // Set while a pass over the queue runs.
   bool is_started_ = false;
+  bool is_planned_ = false;
+  std::vector<Callback<void()>> planning_waiters_;
   Timer batch_timer_;
 };
 

@@ -31,8 +31,8 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   record.set_id(context.draw_id());
   record.set_name(request.name());
   record.set_size_bytes(request.size_bytes());
-  for (const auto& [host, role] : members) {
-    *record.add_members() = make_member(*host, role, ReplicaId(context.draw_id()));
+  for (const Addition& addition : members) {
+    *record.add_members() = make_member(addition, ReplicaId(context.draw_id()));
   }
   return record;
 }

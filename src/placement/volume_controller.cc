@@ -8,6 +8,8 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
+// Free space changes without an event.
+constexpr Duration kSpaceRetryDelay = 5s;
 constexpr Duration kReadRetryDelay = 500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 6;
@@ -30,27 +32,65 @@ int count_reachable_members(const proto::VolumeRecord& record, const HostTable& 
       record.members(), [&](const proto::Member& member) { return is_reachable(member, hosts); }));
 }
 
+const char* describe_removal(const MemberView& member) {
+  if (member.is_dead) return "repair";
+  if (member.host->is_draining) return "drain";
+  if (member.is_replaced) return "balance";
+  return member.is_incoming() ? "no longer needed" : "surplus copy";
+}
+
+VolumeCondition assess_condition(const VolumeLayout& layout) {
+  using Risk = VolumeCondition::Risk;
+  const int online_count = layout.count_members(&MemberView::is_online_full);
+  const int expected_count = layout.count_members([](const MemberView& member) {
+    return member.is_online_full() || (member.is_live_full() && member.host->has_grant());
+  });
+  const Risk risk = layout.is_stalled() || online_count < kCopyCount - 1 ? Risk::kCritical
+                    : expected_count < kCopyCount                        ? Risk::kDegraded
+                    : online_count < kCopyCount                          ? Risk::kMaintenance
+                                                                         : Risk::kNone;
+  return {risk, online_count, layout.is_stalled(), has_guest(layout.get_record())};
+}
+
 }  // namespace
 
-VolumeController::VolumeController(Context context, VolumeId id, Duration replacement_delay,
-                                   Callback<void()> request_run)
+VolumeController::VolumeController(Context context, CopyAdmission& admission, VolumeId id,
+                                   Duration replacement_delay, Callback<void()> request_run)
     : context_(context),
+      admission_(admission),
       id_(id),
       request_run_(std::move(request_run)),
       tracker_(replacement_delay),
       history_timer_(context.loop),
+      space_timer_(context.loop),
       member_call_(context.loop),
       attachment_call_(context.loop),
       reattach_timer_(context.loop) {}
 
-VolumeController::~VolumeController() { set_copy_targets({}); }
+VolumeController::~VolumeController() { admission_.set_copies(id_, {}); }
 
 Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   const proto::VolumeRecord& record = volume.record;
+  const proto::OwnedVolumeReport* report =
+      context_.monitor.find_owned_volume(record.attachment().host(), id_);
+  const VolumeLayout layout(record, context_.hosts, report, update_history(record, report));
+  condition_ = assess_condition(layout);
+  // A copy that awaited an internal attachment is planned again, and keeps its turn.
+  if (!member_call_.is_pending && std::exchange(requested_copy_, std::nullopt)) {
+    may_start_copy = true;
+  }
+  register_copies(layout);
+  Plan plan = take_step(volume, layout, report, may_start_copy);
+  if (requested_copy_) register_copies(layout);
+  if (!requested_copy_ || requested_copy_->purpose != proto::COPY_PURPOSE_BALANCE) move_.reset();
+  if (plan.needs_space) space_timer_.start(kSpaceRetryDelay, [this] { request_run_(); });
+  return plan;
+}
+
+Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayout& layout,
+                                 const proto::OwnedVolumeReport* report, bool may_start_copy) {
+  const proto::VolumeRecord& record = volume.record;
   const std::string& owner = record.attachment().host();
-  const proto::OwnedVolumeReport* report = context_.monitor.find_owned_volume(owner, id_);
-  const MemberHistory history = update_history(record, report);
-  update_copy_targets(record, report, history);
   if (has_guest(record)) allow_internal_attachment();
   const bool may_change_attachment =
       !has_guest(record) && suspension_count_ == 0 && attachment_call_.is_ready(volume.revision);
@@ -62,14 +102,17 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   }
   if (!member_call_.is_ready(volume.revision)) return {};
 
-  Plan plan = plan_members(record, context_.hosts, report, history);
+  Plan plan = plan_members(layout, context_.hosts, admission_, move_);
   wait_reason_ = plan.wait_reason;
   if (plan.starts_copy() && !may_start_copy) return plan;
+  if (plan.starts_copy()) {
+    requested_copy_ = std::exchange(plan.copy, std::nullopt);
+    requested_copy_->target = plan.additions.front().host;
+  }
   if (!record.has_attachment()) {
     if (may_change_attachment && needs_internal_attachment(record, plan)) attach_internally(volume);
   } else if (plan.has_step()) {
-    change_members(volume, plan, history);
-    update_copy_targets(record, report, history);
+    change_members(volume, layout, plan);
     return {};
   } else if (may_change_attachment && !plan.copy && is_settled(record, report)) {
     detach_internally(volume);
@@ -87,59 +130,58 @@ MemberHistory VolumeController::update_history(const proto::VolumeRecord& record
   return std::move(result.history);
 }
 
-// A copy counts toward the limits only while its owner and its target can make progress.
-void VolumeController::update_copy_targets(const proto::VolumeRecord& record,
-                                           const proto::OwnedVolumeReport* report,
-                                           const MemberHistory& history) {
-  const bool is_owner_up = context_.hosts.get_host(record.attachment().host()).is_up;
-  std::vector<std::string> targets;
-  for (const proto::Member& member : record.members()) {
-    const auto* state = find_member_state(report, member);
-    const bool is_progressing = state == nullptr || state->is_accepting_writes() ||
-                                history.connecting_members.contains(ReplicaId(member.replica_id()));
-    if (member.role() == proto::ROLE_INCOMING && is_owner_up && is_progressing &&
-        member.host() != requested_copy_target_) {
-      targets.push_back(member.host());
-    }
+void VolumeController::register_copies(const VolumeLayout& layout) {
+  std::vector<Copy> copies = layout.list_copies();
+  if (requested_copy_ && std::ranges::count(copies, requested_copy_->target, &Copy::target) == 0) {
+    copies.push_back(*requested_copy_);
   }
-  if (!requested_copy_target_.empty()) targets.push_back(requested_copy_target_);
-  set_copy_targets(std::move(targets));
+  admission_.set_copies(id_, std::move(copies));
 }
 
-void VolumeController::set_copy_targets(std::vector<std::string> targets) {
-  for (const std::string& name : copy_targets_) {
-    context_.hosts.update_host(name, [](HostView& host) { --host.copy_count; });
-  }
-  copy_targets_ = std::move(targets);
-  for (const std::string& name : copy_targets_) {
-    context_.hosts.update_host(name, [](HostView& host) { ++host.copy_count; });
-  }
-}
-
-void VolumeController::change_members(const VersionedVolume& volume, const Plan& plan,
-                                      const MemberHistory& history) {
+void VolumeController::change_members(const VersionedVolume& volume, const VolumeLayout& layout,
+                                      const Plan& plan) {
   const proto::VolumeRecord& record = volume.record;
   allow_internal_attachment();  // The change may overtake a detach, and then needs an owner.
   proto::ChangeMembersRequest request;
   request.set_volume_id(id_.value());
   request.set_record_revision(volume.revision);
-  for (const auto& [host, role] : plan.additions) {
-    spdlog::info("volume {}: adding a member with {} on {}", record.name(), proto::Role_Name(role),
-                 host->name);
-    *request.add_additions() = make_member(*host, role, ReplicaId(context_.draw_id()));
+  for (const Addition& addition : plan.additions) {
+    spdlog::info("volume {}: adding a member with {} on {}", record.name(),
+                 proto::Role_Name(addition.role), addition.host->name);
+    *request.add_additions() = make_member(addition, ReplicaId(context_.draw_id()));
   }
-  if (plan.starts_copy()) requested_copy_target_ = plan.additions.front().host->name;
   if (plan.removal) {
-    const std::string& host = metadata::find_member(record, *plan.removal)->host();
-    spdlog::info("volume {}: removing the member on {}", record.name(), host);
-    request.set_removed_replica_id(plan.removal->value());
-    if (history.unwritable_members.contains(*plan.removal) &&
-        !context_.hosts.get_host(host).has_space()) {
-      tracker_.exclude_host(host, context_.loop.get_time());
+    const MemberView& member = layout.get_member(*plan.removal);
+    const HostView& host = *member.host;
+    spdlog::info("volume {}: removing the member on {}", record.name(), host.name);
+    request.set_removed_replica_id(member.id.value());
+    if (layout.get_history().unwritable_members.contains(member.id) && member.is_reachable &&
+        !host.admits_bytes(*host.find_store(*member.entry), 0, kAdmissionPercent)) {
+      tracker_.exclude_host(host.name, context_.loop.get_time());
     }
   }
+  if (member_call_.failure_count == 0) record_step(layout, plan);
   call_host(member_call_, volume.revision, record.attachment().host(), rpc::kChangeMembers,
             request);
+}
+
+// Spares hold no copy, and are not worth an event.
+void VolumeController::record_step(const VolumeLayout& layout, const Plan& plan) {
+  proto::Event event;
+  if (plan.starts_copy()) {
+    event = metadata::make_event(metadata::kPlacementActor, "add replica");
+    event.set_host(requested_copy_->target->name);
+    event.set_detail(format_copy_purpose(requested_copy_->purpose));
+  } else if (plan.removal && !layout.get_member(*plan.removal).is_spare()) {
+    const MemberView& member = layout.get_member(*plan.removal);
+    event = metadata::make_event(metadata::kPlacementActor, "remove replica");
+    event.set_previous_host(member.host->name);
+    event.set_detail(describe_removal(member));
+  } else {
+    return;
+  }
+  event.set_volume(layout.get_record().name());
+  context_.events.record_event(event);
 }
 
 void VolumeController::allow_internal_attachment() {
@@ -242,7 +284,7 @@ void VolumeController::read_outcome(CallState& call) {
 
 void VolumeController::finish_call(CallState& call, bool has_record_changed) {
   call.is_pending = false;
-  if (&call == &member_call_) requested_copy_target_.clear();
+  if (&call == &member_call_) requested_copy_.reset();
   if (has_record_changed) {
     call.failure_count = 0;
   } else {

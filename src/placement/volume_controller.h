@@ -10,19 +10,34 @@
 
 namespace remora::placement {
 
+// A volume's availability, as of its controller's last run.
+struct VolumeCondition {
+  // From the most to the least severe. proto::Health describes the first two.
+  enum class Risk : uint8_t { kCritical, kDegraded, kMaintenance, kNone };
+
+  Risk risk = Risk::kNone;
+  int online_copy_count = 0;
+  bool is_stalled = false;
+  bool has_guest = false;
+};
+
 // Sends one volume's planned steps to its owner, and attaches the volume internally while it has
 // no guest and needs an owner. Level-triggered: run() derives its action from the current state,
 // so a lost reply or a new leader only causes another run.
 class VolumeController {
  public:
   // `request_run` asks for a later call of run().
-  VolumeController(Context context, VolumeId id, Duration replacement_delay,
-                   Callback<void()> request_run);
+  VolumeController(Context context, CopyAdmission& admission, VolumeId id,
+                   Duration replacement_delay, Callback<void()> request_run);
   ~VolumeController();
 
   // Starts at most one action. A step that starts a copy is sent only if `may_start_copy`.
   // Returns the plan, which is empty if no step can be sent now.
   Plan run(const VersionedVolume& volume, bool may_start_copy);
+
+  // The next run starts this move if the planner accepts it, and otherwise forgets it.
+  void propose_move(const BalanceMove& move) { move_ = move; }
+  bool is_moving() const { return move_.has_value(); }
 
   // Reports that an internal attachment may achieve more than the last one did.
   void allow_internal_attachment();
@@ -32,6 +47,7 @@ class VolumeController {
 
   // Why writes, repair or a drain cannot progress, or empty.
   const std::string& get_wait_reason() const { return wait_reason_; }
+  const VolumeCondition& get_condition() const { return condition_; }
 
  private:
   // At most one call at a time, with exponential backoff after a call that changed nothing.
@@ -49,11 +65,11 @@ class VolumeController {
 
   MemberHistory update_history(const proto::VolumeRecord& record,
                                const proto::OwnedVolumeReport* report);
-  void update_copy_targets(const proto::VolumeRecord& record,
-                           const proto::OwnedVolumeReport* report, const MemberHistory& history);
-  void set_copy_targets(std::vector<std::string> targets);
-  void change_members(const VersionedVolume& volume, const Plan& plan,
-                      const MemberHistory& history);
+  Plan take_step(const VersionedVolume& volume, const VolumeLayout& layout,
+                 const proto::OwnedVolumeReport* report, bool may_start_copy);
+  void register_copies(const VolumeLayout& layout);
+  void change_members(const VersionedVolume& volume, const VolumeLayout& layout, const Plan& plan);
+  void record_step(const VolumeLayout& layout, const Plan& plan);
   bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
   bool is_settled(const proto::VolumeRecord& record, const proto::OwnedVolumeReport* report) const;
   void attach_internally(const VersionedVolume& volume);
@@ -65,19 +81,23 @@ class VolumeController {
   void finish_call(CallState& call, bool has_record_changed);
 
   Context context_;
+  CopyAdmission& admission_;
   VolumeId id_;
   Callback<void()> request_run_;
   MemberTracker tracker_;
   Timer history_timer_;
+  Timer space_timer_;
   CallState member_call_;
   CallState attachment_call_;  // Separate, because a takeover can wait for additional members.
-  std::string requested_copy_target_;      // Of the pending `member_call_`, or empty.
-  std::vector<std::string> copy_targets_;  // Counted in the HostTable.
-  bool has_attempted_repair_ = false;      // Since the members' hosts last changed.
-  int internal_attachment_count_ = 0;      // Since the volume last needed none.
+  // Admitted, and not yet in the record: `member_call_` adds it, or awaits an internal attachment.
+  std::optional<Copy> requested_copy_;
+  std::optional<BalanceMove> move_;
+  bool has_attempted_repair_ = false;  // Since the members' hosts last changed.
+  int internal_attachment_count_ = 0;  // Since the volume last needed none.
   Timer reattach_timer_;
   int suspension_count_ = 0;
   std::string wait_reason_;
+  VolumeCondition condition_;
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,118 @@
+// What placement decisions know about a host and its stores. Performs no I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "io/event_loop.h"
+#include "proto/host_control.pb.h"
+
+namespace remora::placement {
+
+// A store receives a replica only if it then is at most this full.
+inline constexpr uint64_t kAdmissionPercent = 80;
+// A repair may fill a store that is below kAdmissionPercent up to this.
+inline constexpr uint64_t kRepairAdmissionPercent = 90;
+
+struct StoreView {
+  StoreId id;
+  bool is_failed = false;
+  std::optional<Instant> missing_since;  // Not opened at the host's boot. It may return intact.
+  bool is_absent = false;                // Missing for the host's replacement delay.
+  bool is_copy_blocked = false;          // Its incoming members are not filled, for lack of space.
+  uint64_t capacity_bytes = 0;
+  uint64_t live_bytes = 0;
+
+  bool is_in_service() const { return !is_failed && !missing_since; }
+};
+
+struct ReplicaView {
+  ReplicaId id;
+  VolumeId volume;
+  uint64_t live_bytes = 0;  // Zero on a host of version 0.1.0.
+};
+
+// What the volume records place on one store.
+struct StoreAllocation {
+  uint64_t provisioned_bytes = 0;  // Sum of the volume sizes of its full and incoming members.
+  int member_count = 0;
+};
+
+// Space for a copy that is requested or running.
+struct Reservation {
+  StoreId store;
+  ReplicaId replica;  // Zero until the volume record lists the member.
+  uint64_t total_bytes = 0;
+};
+
+struct HostView {
+  std::string name;
+  std::string domain;  // Empty if the host has never had a record.
+  uint64_t boot_count = 0;
+  bool is_up = false;      // It answered the last poll.
+  bool is_absent = false;  // It has been down for its replacement delay.
+  bool is_draining = false;
+  bool is_retiring = false;
+  proto::MaintenanceState maintenance = proto::MAINTENANCE_STATE_NONE;
+  Duration max_downtime{};               // Zero unless maintenance is granted.
+  Instant report_time = Instant::min();  // When the last answered poll was sent.
+  // These two keep the last report's values while the host is down.
+  std::vector<StoreView> stores;
+  std::vector<ReplicaView> replicas;  // By ascending id.
+  std::map<StoreId, StoreAllocation> allocations;
+  std::map<VolumeId, Reservation> reservations;
+
+  // The host is down until its next report.
+  void apply_record(const proto::HostRecord& record);
+  // True if `report` lists the stores of the host's record.
+  bool matches_report(const proto::HostReport& report) const;
+  // `report` must match. `time` is when it was requested.
+  void apply_report(const proto::HostReport& report, Instant time, Duration replacement_delay);
+  // Returns how long the host, or a store of it, may be away before its members are replaced.
+  Duration extend_delay(Duration replacement_delay) const {
+    return std::max(replacement_delay, max_downtime);
+  }
+  // Returns the properties whose change requires new plans for the host's volumes.
+  std::vector<uint64_t> encode_planning_state() const;
+
+  bool has_grant() const { return maintenance == proto::MAINTENANCE_STATE_GRANTED; }
+  bool is_healthy() const;  // Up, with a store in service.
+  bool is_in_service() const { return is_healthy() && !is_draining && !has_grant(); }
+  bool has_space() const { return choose_store(0) != nullptr; }
+  bool is_eligible() const { return is_in_service() && has_space(); }
+  // Returns why the host is not eligible, such as "is draining", or an empty string.
+  std::string describe_ineligibility() const;
+
+  // These take a member that is listed on this host.
+  const StoreView* find_store(const proto::Member& member) const;
+  bool has_lost(const proto::Member& member) const {
+    return !domain.empty() && find_store(member) == nullptr;
+  }
+  bool can_serve(const proto::Member& member) const;
+  bool is_copy_blocked(const proto::Member& member) const;
+  // Returns zero for a replica that the host has not reported.
+  uint64_t get_replica_bytes(ReplicaId replica) const;
+
+  uint64_t get_unfilled_bytes(const Reservation& reservation) const;
+  // Returns the live bytes of `store` once its copies have finished.
+  uint64_t get_committed_bytes(const StoreView& store) const;
+  // True if `store` is in service, below kAdmissionPercent, and at most `max_percent` full with
+  // `added_bytes`. Copies in flight count.
+  bool admits_bytes(const StoreView& store, uint64_t added_bytes, uint64_t max_percent) const;
+  // Returns the least loaded store that admits `added_bytes`, or null.
+  const StoreView* choose_store(uint64_t added_bytes,
+                                uint64_t max_percent = kAdmissionPercent) const;
+  // Returns the least loaded store in service, however full, or null.
+  const StoreView* choose_emergency_store() const;
+
+  // These four are totals of the stores in service.
+  uint64_t get_capacity_bytes() const;
+  uint64_t get_live_bytes() const;
+  uint64_t get_committed_bytes() const;
+  double get_load() const;  // Orders hosts for new members: the lowest receives the next.
+};
+
+}  // namespace remora::placement

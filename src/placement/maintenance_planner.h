@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/volume_layout.h"
+
+namespace remora::placement {
+
+// Computes one MaintenancePlan. Performs no I/O. Call add_volume() for every volume, then
+// form_batches(), and then plan_moves() for each batch in order.
+class MaintenancePlanner {
+ public:
+  using HostIndex = size_t;
+  using Batch = std::vector<HostIndex>;
+
+  // `hosts` includes those that the request names.
+  MaintenancePlanner(const std::vector<const HostView*>& hosts,
+                     const proto::PlanMaintenanceRequest& request);
+
+  void add_volume(const VolumeLayout& layout);
+  // No two hosts of a batch have members of the same volume.
+  std::vector<Batch> form_batches() const;
+  // Gives each guest of the batch's hosts the least busy host that holds a copy, or else one that
+  // has space for it.
+  proto::MaintenancePlan::Batch plan_moves(const Batch& batch);
+
+ private:
+  struct Guest {
+    std::string volume;
+    uint64_t copy_bytes;
+    std::vector<HostIndex> copy_hosts;
+  };
+
+  struct Host {
+    std::string name;
+    std::string domain;
+    bool is_pending;  // Selected, and in no batch that plan_moves() has seen.
+    bool accepts_guests;
+    uint64_t free_bytes;
+    std::vector<bool> peers;  // By host: whether the two have members of the same volume.
+    std::vector<Guest> guests;
+  };
+
+  std::optional<HostIndex> find_host(const std::string& name) const;
+  size_t get_max_batch_size() const;
+  size_t get_max_guest_count(const std::vector<HostIndex>& destinations) const;
+  std::optional<HostIndex> choose_destination(const Guest& guest,
+                                              const std::vector<HostIndex>& destinations,
+                                              size_t max_guest_count) const;
+  void move_guest(Guest guest, HostIndex source, HostIndex destination,
+                  proto::MaintenancePlan::Move& move);
+
+  proto::PlanMaintenanceRequest request_;
+  std::vector<Host> hosts_;  // By domain, then by name.
+  std::map<std::string, HostIndex> index_by_name_;
+  size_t guest_count_ = 0;
+};
+
+}  // namespace remora::placement

@@ -1,0 +1,126 @@
+#include "placement/progress_tracker.h"
+
+#include "placement/continuation.h"
+#include "placement/volume_reasons.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kSampleInterval = 1s;
+
+// Returns the bytes to copy before the volume's member on the draining `host` can be removed.
+uint64_t get_drain_bytes(const VolumeLayout& layout, const HostView& host) {
+  const MemberView* leaving = layout.find_member_on(host);
+  if (leaving != nullptr && !leaving->is_full()) return 0;
+  const uint64_t copy_bytes = layout.get_copy_bytes();
+  int full_count = 0;
+  uint64_t filled_bytes = 0;
+  for (const MemberView& member : layout.get_members()) {
+    if (!member.is_live_copy() || member.host->is_draining) continue;
+    full_count += member.is_full() ? 1 : 0;
+    if (member.is_incoming()) filled_bytes = std::max(filled_bytes, member.live_bytes);
+  }
+  return full_count >= kCopyCount ? 0 : copy_bytes - filled_bytes;
+}
+
+}  // namespace
+
+ProgressTracker::ProgressTracker(Context context, const Reconciler& reconciler)
+    : context_(context), reconciler_(reconciler), timer_(context.loop) {
+  timer_.start(kSampleInterval, [this] { take_samples(); });
+}
+
+proto::DrainStatus ProgressTracker::describe_drain(const HostView& host) const {
+  const RemainingBytes remaining = measure_drain(host);
+  const auto meter = drain_meters_.find(host.name);
+  proto::DrainStatus status;
+  status.set_host(host.name);
+  *status.mutable_progress() = meter == drain_meters_.end()
+                                   ? ProgressMeter().make_progress(remaining)
+                                   : meter->second.make_progress(remaining);
+  status.set_is_complete(remaining.empty() && count_replicas(host) == 0);
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
+    if (!remaining.contains(volume)) continue;
+    const std::string reason = get_drain_wait_reason(*record, host);
+    if (reason.empty() || reason == kAdmissionWaitReason) continue;
+    status.set_stuck_volume_count(status.stuck_volume_count() + 1);
+    add_volume_reason(*status.mutable_stuck_volumes(), record->name(), reason);
+  }
+  return status;
+}
+
+std::string ProgressTracker::get_drain_wait_reason(const proto::VolumeRecord& record,
+                                                   const HostView& host) const {
+  const std::string reason = describe_guest_on_host(record, host.name);
+  return reason.empty() ? reconciler_.get_wait_reason(VolumeId(record.id())) : reason;
+}
+
+size_t ProgressTracker::count_replicas(const HostView& host) const {
+  std::vector<uint64_t> replicas;
+  // A failed store cannot delete its replicas.
+  if (host.is_up && std::ranges::none_of(host.stores, &StoreView::is_failed)) {
+    for (const ReplicaView& replica : host.replicas) replicas.push_back(replica.id.value());
+  }
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
+    for (const proto::Member& member : record->members()) {
+      if (member.host() == host.name) replicas.push_back(member.replica_id());
+    }
+  }
+  std::ranges::sort(replicas);
+  return replicas.size() - std::ranges::unique(replicas).size();
+}
+
+void ProgressTracker::describe_copies(proto::ClusterStatus& status) const {
+  const ByPurpose<CopySet> sets = measure_copies();
+  for (size_t purpose = 0; purpose < sets.size(); ++purpose) {
+    proto::ClusterStatus::Copies& copies = *status.add_copies();
+    copies.set_purpose(static_cast<proto::CopyPurpose>(purpose));
+    copies.set_running_count(sets[purpose].running_count);
+    copies.set_waiting_count(sets[purpose].waiting_count);
+    *copies.mutable_progress() = copy_meters_[purpose].make_progress(sets[purpose].remaining);
+  }
+}
+
+void ProgressTracker::take_samples() {
+  ByPurpose<CopySet> sets = measure_copies();
+  for (size_t purpose = 0; purpose < sets.size(); ++purpose) {
+    copy_meters_[purpose].add_sample(context_.loop.get_time(), std::move(sets[purpose].remaining));
+  }
+  std::erase_if(drain_meters_, [this](const auto& entry) {
+    return !context_.hosts.get_host(entry.first).is_draining;
+  });
+  std::vector<const HostView*> draining_hosts;
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (host.is_draining) draining_hosts.push_back(&host);
+  }
+  visit_in_slices(
+      context_.loop, lifetime_, std::move(draining_hosts), 1,
+      [this](const HostView* host) {
+        drain_meters_[host->name].add_sample(context_.loop.get_time(), measure_drain(*host));
+      },
+      [this] { timer_.start(kSampleInterval, [this] { take_samples(); }); });
+}
+
+RemainingBytes ProgressTracker::measure_drain(const HostView& host) const {
+  RemainingBytes remaining;
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
+    if (std::ranges::count(record->members(), host.name, &proto::Member::host) == 0) continue;
+    remaining[volume] = get_drain_bytes(context_.make_layout(*record), host);
+  }
+  return remaining;
+}
+
+ProgressTracker::ByPurpose<ProgressTracker::CopySet> ProgressTracker::measure_copies() const {
+  ByPurpose<CopySet> sets;
+  reconciler_.get_admission().visit_copies([&](VolumeId volume, const Copy& copy) {
+    ++sets[copy.purpose].running_count;
+    sets[copy.purpose].remaining[volume] += copy.target->get_unfilled_bytes(copy.reservation);
+  });
+  for (const auto& [key, copy] : reconciler_.get_waiting_copies()) {
+    ++sets[copy.purpose].waiting_count;
+    sets[copy.purpose].remaining[key.second] += copy.reservation.total_bytes;
+  }
+  return sets;
+}
+
+}  // namespace remora::placement

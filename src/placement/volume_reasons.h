@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "proto/maintenance.pb.h"
+
+namespace remora::placement {
+
+// Bounds every list of volumes in a status, whatever the fleet's size.
+inline constexpr int kMaxListedVolumes = 20;
+
+// Appends an entry unless `list` is full.
+inline void add_volume_reason(google::protobuf::RepeatedPtrField<proto::VolumeReason>& list,
+                              const std::string& volume, const std::string& reason) {
+  if (list.size() == kMaxListedVolumes) return;
+  proto::VolumeReason& entry = *list.Add();
+  entry.set_volume(volume);
+  entry.set_reason(reason);
+}
+
+// Returns why a guest of the volume keeps `host` busy, or an empty string.
+inline std::string describe_guest_on_host(const proto::VolumeRecord& record,
+                                          const std::string& host) {
+  if (record.attachment().host() == host && !record.attachment().is_internal()) {
+    return "it is still attached to this host; migrate or detach it";
+  }
+  if (record.successor().attachment().host() == host) {
+    return "a migration to this host is prepared; abort it";
+  }
+  return "";
+}
+
+}  // namespace remora::placement
