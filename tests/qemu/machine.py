@@ -28,6 +28,12 @@ def is_kvm_usable() -> bool:
             and re.search(r"\b(vmx|svm)\b", Path("/proc/cpuinfo").read_text()) is not None)
 
 
+def get_memory_size_kib(memory_mib: int) -> int:
+    """Under software emulation, QEMU before 9.0 loses stores of a guest that it migrates, on any
+    disk, if the memory size is a multiple of 256 KiB (fixed by QEMU's commit 03bfc2188f)."""
+    return memory_mib * 1024 + (0 if is_kvm_usable() else 128)
+
+
 def make_volume_disk(frontend: str, attachment: Json) -> Disk:
     """`attachment` is the output of `volume attach` or `volume prepare-migration`."""
     if frontend == "vhost-user":
@@ -117,7 +123,8 @@ class Machine(GuestShell):
             "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",
             *(["-accel", "kvm", "-cpu", "host"] if is_kvm_usable() else ["-accel", "tcg"]),
             "-smp", str(cpu_count), "-machine", "q35,memory-backend=memory",
-            "-object", f"memory-backend-memfd,id=memory,size={memory_mib}M,share=on",
+            "-object",
+            f"memory-backend-memfd,id=memory,size={get_memory_size_kib(memory_mib)}K,share=on",
             "-kernel", f"{GUEST_DIRECTORY}/vmlinuz", "-initrd", f"{GUEST_DIRECTORY}/initrd",
             "-append", KERNEL_COMMAND_LINE, "-serial", f"file:{self.directory}/console.log",
             "-qmp", f"unix:{self.directory}/monitor,server=on,wait=off",
@@ -141,16 +148,19 @@ class MachineGroup:
         self.machines.append(Machine(self.directory, disks, **options))
         return self.machines[-1]
 
+    def print_logs(self) -> None:
+        """Prints the output of each QEMU and of its guest's console."""
+        print(*(machine.read_logs() for machine in self.machines), sep="")
+
 
 @contextmanager
 def run_machines() -> Iterator[MachineGroup]:
-    """After an exception, prints the output of each QEMU and of its guest's console."""
     with tempfile.TemporaryDirectory(prefix="remora-qemu-") as directory:
         group = MachineGroup(Path(directory))
         try:
             yield group
         except BaseException:
-            print(*(machine.read_logs() for machine in group.machines), sep="")
+            group.print_logs()
             raise
         finally:
             for machine in group.machines:

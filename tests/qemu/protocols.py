@@ -5,6 +5,7 @@ import itertools
 import json
 import socket
 import time
+from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import Any
 
@@ -54,11 +55,17 @@ class JsonConnection:
         return message
 
 
-class GuestShell:
+def decode_output(status: Json) -> str:
+    """`status` is a result of guest-exec-status."""
+    return base64.b64decode(status.get("out-data", "")).decode(errors="replace")
+
+
+class GuestShell(ABC):
     """Runs shell commands in the guest. Process ids stay valid across migrations."""
 
+    @abstractmethod
     def call_agent(self, command: str, arguments: Json) -> Any:
-        raise NotImplementedError
+        """Sends a request to the guest agent, and returns its result."""
 
     def start_command(self, command: str) -> int:
         """Returns the process id."""
@@ -73,9 +80,10 @@ class GuestShell:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"guest process {process_id} exceeded timeout_s={timeout_s}")
             time.sleep(POLL_INTERVAL_S)
-        output = base64.b64decode(status.get("out-data", "")).decode(errors="replace")
+        output = decode_output(status)
         if status.get("exitcode") != 0:
-            raise GuestCommandError(f"exit code {status.get('exitcode')}:\n{output}")
+            raise GuestCommandError(f"exit_code={status.get('exitcode')} "
+                                    f"signal={status.get('signal')}:\n{output}")
         return output
 
     def run_command(self, command: str, timeout_s: float = TIMEOUT_S) -> str:
