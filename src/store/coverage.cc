@@ -74,6 +74,14 @@ void Coverage::remove_through(Sequence sequence) {
   remove_from_additions(Sequence(), sequence + 1);
 }
 
+void Coverage::grow(uint64_t chunk_count) {
+  REMORA_CHECK_LT(chunk_count_, chunk_count);
+  if (!additions_.empty() && !additions_.rbegin()->second.empty()) {
+    additions_.try_emplace(ChunkIndex(chunk_count_));
+  }
+  chunk_count_ = chunk_count;
+}
+
 Coverage::Run Coverage::get_run(ChunkIndex chunk) const {
   REMORA_CHECK_LT(chunk.value(), chunk_count_);
   Run run{ChunkIndex(chunk_count_), all_chunks_};

@@ -30,6 +30,8 @@ class Coverage {
   void add_to_all_chunks(Sequence sequence);
   void add(ChunkIndex begin_chunk, ChunkIndex end_chunk, const SequenceSet& sequences);
   void remove_through(Sequence sequence);
+  // Adds chunks that cover what every chunk covers. `chunk_count` is above the current count.
+  void grow(uint64_t chunk_count);
 
   // Returns the run that starts at `chunk`.
   Run get_run(ChunkIndex chunk) const;

@@ -4,6 +4,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <variant>
 #include <vector>
 
@@ -86,10 +87,20 @@ struct FillSyncedEntry {
   uint64_t fill_number = 0;
 };
 
+struct GrowEntry {
+  uint64_t chunk_count = 0;
+};
+// One part of a label. A label's parts are consecutive records, and it changes with the last one.
+struct LabelEntry {
+  uint32_t label_bytes = 0;
+  uint32_t offset_bytes = 0;
+  std::array<char, 32> part{};
+};
+
 // The index of an alternative is its type on disk: only append to this list.
 using LogEntry = std::variant<CreateEntry, DeleteEntry, PromiseEntry, Release, PromoteEntry,
                               CommitEntry, EndEpochEntry, TrimEntry, AppendEntry, FillRunEntry,
-                              FillCoverageEntry, FillSyncedEntry>;
+                              FillCoverageEntry, FillSyncedEntry, GrowEntry, LabelEntry>;
 
 // One mutation of one replica. On disk: a prefix, the entry, and a checksum per data block.
 struct LogRecord {

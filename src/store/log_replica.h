@@ -23,7 +23,12 @@ class LogReplica final : public Replica {
   bool is_promoted() const override { return state_.is_promoted(); }
   ChunkSet get_written_chunks() const override { return state_.get_map().get_written_chunks(); }
   const BlockSet& get_damaged_blocks() const override { return state_.get_damaged_blocks(); }
+  const std::string& get_label() const override { return state_.get_label(); }
 
+  void set_label(std::string_view label) override { mutations_.set_label(state_, label); }
+  void grow(uint64_t chunk_count) override {
+    if (chunk_count > get_info().chunk_count) mutations_.record(state_, GrowEntry{chunk_count});
+  }
   void raise_promised_epoch(Epoch epoch) override {
     if (epoch > state_.get_promised_epoch()) mutations_.record(state_, PromiseEntry{epoch});
   }

@@ -24,6 +24,16 @@ void MutationLog::commit(ReplicaState& state, const CommitEntry& entry) {
   apply_record(state, {.entry = entry});
 }
 
+void MutationLog::set_label(ReplicaState& state, std::string_view label) {
+  REMORA_CHECK(!label.empty());
+  const auto label_bytes = static_cast<uint32_t>(label.size());
+  for (uint32_t offset = 0; offset < label_bytes; offset += sizeof(LabelEntry::part)) {
+    LabelEntry entry{label_bytes, offset};
+    label.copy(entry.part.data(), entry.part.size(), offset);
+    record(state, entry);
+  }
+}
+
 IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica::Completion done) {
   if (device_.is_failed()) return IoError::kDeviceFailed;
   if (state.find_tail_record(view.header.epoch, view.header.sequence) == nullptr) {

@@ -22,6 +22,7 @@ class MutationLog {
   void record(ReplicaState& state, const LogEntry& entry, std::span<const uint32_t> checksums = {},
               Bytes data = {});
   void commit(ReplicaState& state, const CommitEntry& entry);
+  void set_label(ReplicaState& state, std::string_view label);
   IoError append(ReplicaState& state, const RecordView& view, Replica::Completion done);
   void flush(ReplicaState& state, Replica::Completion done);
   void write_blocks(ReplicaState& state, std::span<const BlockRun> runs,

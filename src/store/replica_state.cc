@@ -40,6 +40,14 @@ bool ReplicaState::is_valid(const LogRecord& record) const {
                                [&](const FillCoverageEntry& entry) {
                                  return entry.end_chunk.value() <= info_.chunk_count;
                                },
+                               [&](const GrowEntry& entry) {
+                                 return entry.chunk_count > info_.chunk_count &&
+                                        is_valid(ReplicaInfo{.chunk_count = entry.chunk_count});
+                               },
+                               [&](const LabelEntry& entry) {
+                                 return entry.offset_bytes == 0 ||
+                                        entry.offset_bytes == label_parts_.size();
+                               },
                                [](const auto&) { return true; }},
                     record.entry);
 }
@@ -100,7 +108,8 @@ void ReplicaState::apply(const LogRecord& record) {
             coverage_.add(entry.begin_chunk, entry.end_chunk,
                           {entry.begin_sequence, entry.end_sequence});
           },
-          [](const FillSyncedEntry&) {}},
+          [](const FillSyncedEntry&) {}, [&](const GrowEntry& entry) { grow(entry.chunk_count); },
+          [&](const LabelEntry& entry) { add_label_part(entry); }},
       record.entry);
 }
 
@@ -172,6 +181,19 @@ void ReplicaState::trim(Sequence through) {
     map_.drop_chunk(chunk);
     clear_damage(get_first_block(chunk), get_first_block(chunk + 1), through);
     context_.trigger.note_reclaimable_space();
+  }
+}
+
+void ReplicaState::grow(uint64_t chunk_count) {
+  info_.chunk_count = chunk_count;
+  coverage_.grow(chunk_count);
+}
+
+void ReplicaState::add_label_part(const LabelEntry& entry) {
+  label_parts_.resize(entry.offset_bytes);  // A crash may have left parts of an earlier label.
+  label_parts_.append(entry.part.data(), entry.part.size());
+  if (label_parts_.size() >= entry.label_bytes) {
+    label_ = std::exchange(label_parts_, {}).substr(0, entry.label_bytes);
   }
 }
 
@@ -265,6 +287,7 @@ proto::ReplicaCheckpoint ReplicaState::encode() const {
   message.mutable_release()->set_successor_id(release_.successor_id.value());
   message.set_is_promoted(is_promoted_);
   message.set_is_deleted(is_deleted_);
+  message.set_label(label_);
   for (const auto& [key, record] : tail_) {
     proto::ReplicaCheckpoint::TailRecord& encoded = *message.add_tail();
     encoded.set_header(&record.header, sizeof(record.header));
@@ -291,6 +314,7 @@ bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
               AttachmentId(message.release().successor_id())};
   is_promoted_ = message.is_promoted();
   is_deleted_ = message.is_deleted();
+  label_ = message.label();
   for (const proto::ReplicaCheckpoint::TailRecord& record : message.tail()) {
     Bytes header_bytes = std::as_bytes(std::span(record.header()));
     const auto header = consume_struct<RecordHeader>(header_bytes);

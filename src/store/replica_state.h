@@ -69,6 +69,7 @@ class ReplicaState {
   const Release& get_release() const { return release_; }
   bool is_promoted() const { return is_promoted_; }
   bool is_deleted() const { return is_deleted_; }
+  const std::string& get_label() const { return label_; }
   const BlockSet& get_damaged_blocks() const { return damaged_blocks_; }
   const TailRecord* find_tail_record(Epoch epoch, Sequence sequence) const;
   std::vector<EpochTail> get_tails() const;
@@ -86,6 +87,8 @@ class ReplicaState {
   void append(const RecordHeader& header, std::span<const uint32_t> checksums, Address address);
   void commit(Epoch epoch, Sequence through);
   void trim(Sequence through);
+  void grow(uint64_t chunk_count);
+  void add_label_part(const LabelEntry& entry);
   void mark_deleted();
   // `address` is zero for zeros.
   void write_run(BlockIndex first_block, uint64_t block_count, Sequence version, Address address,
@@ -107,6 +110,8 @@ class ReplicaState {
   bool is_promoted_ = false;
   bool is_deleted_ = false;
   bool is_modified_ = false;
+  std::string label_;
+  std::string label_parts_;  // Of the next label.
   Tail tail_;
   BlockMap map_;
   absl::btree_map<BlockIndex, Sequence> damaged_versions_;

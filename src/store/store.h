@@ -12,6 +12,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
@@ -57,7 +58,7 @@ struct EpochTail {
 struct ReplicaInfo {
   ReplicaId id;
   VolumeId volume_id;
-  uint64_t chunk_count = 0;
+  uint64_t chunk_count = 0;  // Only grows.
 };
 
 // Every completion runs, with kDeleted or kDeviceFailed if need be, unless the store is destroyed.
@@ -81,7 +82,14 @@ class Replica {
   // Blocks whose current version failed verification in a read, in cleaning or in a scrub.
   virtual const BlockSet& get_damaged_blocks() const = 0;
 
-  // These four ignore values that are not newer, and need no free space.
+  // Empty until set_label().
+  virtual const std::string& get_label() const = 0;
+
+  // Replaces the label with a non-empty one, which is opaque. Needs no free space.
+  virtual void set_label(std::string_view label) = 0;
+  // These five ignore values that are not newer, and need no free space.
+  // New chunks are unwritten, and cover the sequences that every chunk covers.
+  virtual void grow(uint64_t chunk_count) = 0;
   virtual void raise_promised_epoch(Epoch epoch) = 0;
   virtual void merge_release(const Release& release) = 0;  // The higher epoch wins.
   virtual void mark_promoted() = 0;

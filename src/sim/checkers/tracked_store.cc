@@ -19,6 +19,9 @@ class TrackedStore::TrackedReplica final : public Replica {
   bool is_promoted() const override { return replica_.is_promoted(); }
   ChunkSet get_written_chunks() const override { return replica_.get_written_chunks(); }
   const BlockSet& get_damaged_blocks() const override { return replica_.get_damaged_blocks(); }
+  const std::string& get_label() const override { return replica_.get_label(); }
+  void set_label(std::string_view label) override { replica_.set_label(label); }
+  void grow(uint64_t chunk_count) override { replica_.grow(chunk_count); }
   void raise_promised_epoch(Epoch epoch) override { replica_.raise_promised_epoch(epoch); }
   void merge_release(const Release& release) override { replica_.merge_release(release); }
   void mark_promoted() override { replica_.mark_promoted(); }
