@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "store/block_lister.h"
 #include "store/block_reader.h"
 #include "store/mutation_log.h"
@@ -27,6 +29,7 @@ class LogReplica final : public Replica {
 
   void set_label(std::string_view label) override { mutations_.set_label(state_, label); }
   void grow(uint64_t chunk_count) override {
+    chunk_count = std::min(chunk_count, get_chunk_count(kMaxVolumeBytes));
     if (chunk_count > get_info().chunk_count) mutations_.record(state_, GrowEntry{chunk_count});
   }
   void raise_promised_epoch(Epoch epoch) override {

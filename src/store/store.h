@@ -88,7 +88,8 @@ class Replica {
   // Replaces the label with a non-empty one, which is opaque. Needs no free space.
   virtual void set_label(std::string_view label) = 0;
   // These five ignore values that are not newer, and need no free space.
-  // New chunks are unwritten, and cover the sequences that every chunk covers.
+  // New chunks are unwritten, and cover the sequences that every chunk covers. Stops at the
+  // largest volume size.
   virtual void grow(uint64_t chunk_count) = 0;
   virtual void raise_promised_epoch(Epoch epoch) = 0;
   virtual void merge_release(const Release& release) = 0;  // The higher epoch wins.

@@ -37,6 +37,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // Acts on what the record says about this attachment. Ignores records older than it has seen.
   void reconcile(const metadata::VersionedVolume& volume);
   void handle_volume_deletion();
+  // `size_bytes` is that of a record, and not below the current size.
+  void set_size_bytes(uint64_t size_bytes) { size_bytes_ = size_bytes; }
 
   // Each runs `done`, possibly at once, in the named state or when the attachment has ended.
   void await_preparation(StatusCallback done);
@@ -84,7 +86,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   const proto::Attachment identity_;
   const VolumeId volume_id_;
   const std::string volume_name_;
-  const uint64_t size_bytes_;
+  uint64_t size_bytes_;
   Callback<void()> request_record_;
 
   State state_ = State::kResolving;

@@ -62,6 +62,7 @@ struct FillSource::Slice {
 };
 
 void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder responder) {
+  replica_.grow(request.chunk_count());
   const BlockIndex first_block(request.first_block());
   const BlockIndex end_block(request.end_block());
   const BlockIndex volume_end = get_first_block(ChunkIndex(replica_.get_info().chunk_count));
@@ -147,6 +148,7 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
     last->set_block_count(last->block_count() + run.block_count);
   }
   response.set_end_block(slice.end_block.value());
+  response.set_chunk_count(replica_.get_info().chunk_count);
   *response.mutable_coverage() = encode_intervals(slice.noted_coverage);
   *response.mutable_release() = encode_release(replica_.get_release());
   slice.responder.reply(response, data.bytes());

@@ -145,6 +145,7 @@ void FillTarget::request_slice(PassIterator pass) {
       metadata::make_replica_address(replica_.get_info().volume_id, pass->source);
   request.set_first_block(pass->next_block.value());
   request.set_end_block(get_first_block(pass->end_chunk).value());
+  request.set_chunk_count(replica_.get_info().chunk_count);
   *request.mutable_known_versions() = encode_intervals(pass->known_versions);
   BlockSet damaged_blocks(pass->next_block, get_first_block(pass->end_chunk));
   damaged_blocks.intersect(replica_.get_damaged_blocks());
@@ -172,6 +173,9 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   if (!coverage.ok()) return coverage.status();
   if (!data.empty() && !has_space()) return convert_to_status(IoError::kNoSpace);
 
+  // The source's coverage may include writes to chunks that a resize has added. A sequence that all
+  // chunks cover also counts for those added later, so the replica must have them first.
+  replica_.grow(response.chunk_count());
   // A takeover that finds this replica's coverage must also find the release that it includes.
   replica_.merge_release(decode_release(response.release()));
   pass->source_coverage.intersect(*coverage);

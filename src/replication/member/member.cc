@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "proto/conversions.h"
+#include "replication/protocol/stored_record.h"
 
 namespace remora {
 namespace {
@@ -138,6 +139,14 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
   if (!has_valid_sequences(request)) {
     return responder.fail(
         absl::InvalidArgumentError(fmt::format("sync names a sequence above {}", kMaxSequence)));
+  }
+  if (request.has_record()) {
+    const proto::VolumeRecord& record = request.record().record();
+    if (get_last_writable_epoch(record) < Epoch(load_record(replica_).record().opened_epoch())) {
+      return responder.fail(absl::FailedPreconditionError(
+          "the sender's record is older than an epoch that has been opened"));
+    }
+    store_record(replica_, record, request.record().revision());
   }
   close_epochs(request);
   replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));

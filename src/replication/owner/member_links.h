@@ -37,6 +37,7 @@ struct MemberLink {
     // `report` shows every sequence that the stream had passed when it was requested.
     bool is_complete = false;
     bool has_applied_ends = false;  // Of all epochs before the owner's.
+    Revision stored_revision = 0;   // Of the newest record that the member has been given.
     bool is_sync_running = false;
     bool is_sync_requested = false;
     // The last sequence that had been issued when the member reconnected.

@@ -30,22 +30,33 @@ bool MemberSync::is_settled() const {
   }) == 0;
 }
 
+bool MemberSync::is_opening_stored() const {
+  return links_.has_quorum([](const MemberLink& link) { return link.session.has_applied_ends; }) ||
+         links_.select([](const MemberLink& link) {
+           return link.is_streaming() && !link.session.has_applied_ends;
+         }) == 0;
+}
+
 void MemberSync::request_sync(MemberLink& link) {
   link.session.is_sync_requested = link.session.is_sync_running;
   if (std::exchange(link.session.is_sync_running, true)) return;
   const proto::SyncRequest request = make_request(link);
-  link.channel.call(
-      rpc::kSync, request, kSyncTimeout,
-      link.session_lifetime.guard(
-          [this, &link, request, round = round_,
-           send_time = loop_.get_time()](absl::StatusOr<proto::ReplicaReport> message) {
-            if (!message.ok()) return listener_.handle_link_failure(link, message.status());
-            auto report = ReplicaReport::decode(*message, get_chunk_count(record_.size_bytes()));
-            if (!report.ok()) return listener_.handle_link_failure(link, report.status());
-            link.lease_start = send_time;
-            link.session.report_round = round;
-            handle_reply(link, request, *std::move(report));
-          }));
+  link.channel.call(rpc::kSync, request, kSyncTimeout,
+                    link.session_lifetime.guard(
+                        [this, &link, request, round = round_, send_time = loop_.get_time()](
+                            absl::StatusOr<proto::ReplicaReport> message) {
+                          if (!message.ok())
+                            return listener_.handle_link_failure(link, message.status());
+                          // The member may know of a resize that a handover has not shown this
+                          // owner yet.
+                          auto report =
+                              ReplicaReport::decode(*message, get_chunk_count(kMaxVolumeBytes));
+                          if (!report.ok())
+                            return listener_.handle_link_failure(link, report.status());
+                          link.lease_start = send_time;
+                          link.session.report_round = round;
+                          handle_reply(link, request, *std::move(report));
+                        }));
 }
 
 proto::SyncRequest MemberSync::make_request(const MemberLink& link) const {
@@ -57,6 +68,10 @@ proto::SyncRequest MemberSync::make_request(const MemberLink& link) const {
   request.set_opened_epoch(record_.opened_epoch());
   *request.mutable_ends() = record_.ends();
   request.set_role(link.member.role());
+  if (link.session.stored_revision != record_revision_) {
+    *request.mutable_record()->mutable_record() = record_;
+    request.mutable_record()->set_revision(record_revision_);
+  }
   // A takeover only seals. It cannot know yet what a member should have.
   if (Epoch(record_.opened_epoch()) != header.sender_epoch) return request;
   if (link.session.has_applied_ends) {
@@ -114,7 +129,11 @@ void MemberSync::handle_reply(MemberLink& link, const proto::SyncRequest& reques
   link.is_nearly_full = report.is_nearly_full;
   session.report = std::move(report);
   session.is_sync_running = false;
-  if (!link.is_streaming()) {
+  if (request.has_record()) session.stored_revision = request.record().revision();
+  // A member stores the record of an opened epoch before any of its writes.
+  const bool is_late_seal =
+      !session.has_applied_ends && record_.opened_epoch() == request.sender_epoch();
+  if (!link.is_streaming() && !is_late_seal) {
     stream_.start_link(link);
     stream_.handle_link_change();
   }

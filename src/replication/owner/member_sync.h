@@ -6,8 +6,8 @@
 namespace remora {
 
 // Exchanges state between an owner and its members. A sync tells a member the epoch, commit point,
-// epoch ends, its role, and what to fill or trim. The reply is a durable report, renews the read
-// lease, and resumes the stream after a failure. A member has one sync running at a time.
+// epoch ends, the record, its role, and what to fill or trim. The reply is a durable report, renews
+// the read lease, and resumes the stream after a failure. A member has one sync running at a time.
 class MemberSync {
  public:
   class Listener {
@@ -17,10 +17,11 @@ class MemberSync {
     virtual void handle_link_failure(MemberLink& link, const absl::Status& status) = 0;
   };
 
-  MemberSync(EventLoop& loop, const proto::VolumeRecord& record, MemberLinks& links,
-             WriteStream& stream, const ReadHeat& heat, Listener& listener)
+  MemberSync(EventLoop& loop, const proto::VolumeRecord& record, const Revision& record_revision,
+             MemberLinks& links, WriteStream& stream, const ReadHeat& heat, Listener& listener)
       : loop_(loop),
         record_(record),
+        record_revision_(record_revision),
         links_(links),
         stream_(stream),
         heat_(heat),
@@ -34,6 +35,8 @@ class MemberSync {
   Sequence get_complete_through() const;
   // True if every reachable member is complete or trimmed, and confirmed.
   bool is_settled() const;
+  // True if three hosts, or all that receive the stream, have stored a record of the opened epoch.
+  bool is_opening_stored() const;
 
  private:
   void request_sync(MemberLink& link);
@@ -43,6 +46,7 @@ class MemberSync {
 
   EventLoop& loop_;
   const proto::VolumeRecord& record_;
+  const Revision& record_revision_;
   MemberLinks& links_;
   WriteStream& stream_;
   const ReadHeat& heat_;

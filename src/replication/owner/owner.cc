@@ -22,11 +22,12 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       attachment_(std::move(attachment)),
       listener_(listener),
       record_(volume.record),
+      record_revision_(volume.revision),
       writer_(host, std::move(volume), [this] { handle_record_change(); }),
       links_(host),
       share_(host.loop),
       stream_(host.loop, links_, share_, *this),
-      sync_(host.loop, record_, links_, stream_, heat_, *this),
+      sync_(host.loop, record_, record_revision_, links_, stream_, heat_, *this),
       lease_(host.loop),
       membership_(host.loop, writer_, links_, stream_, sync_),
       closer_(host.loop, writer_, links_, stream_, sync_, *this),
@@ -49,7 +50,7 @@ void Owner::start_seal() {
   stream_.start(epoch, Sequence());
   takeover_.emplace(host_, record_, links_, stream_, [this] { record_end_if_finished(); });
   set_phase(Phase::kTakingOver);
-  adopt_record(writer_.get_volume().record);
+  adopt_record();
 }
 
 void Owner::record_end_if_finished() {
@@ -75,8 +76,15 @@ void Owner::open_epoch() {
       can_earlier_epoch_hold_lease_
           ? takeover_->get_seal_time() + ReadLease::kExpiryWait - host_.loop.get_time()
           : Duration::zero();
-  lease_expiry_timer_.start(std::max(wait, Duration::zero()),
-                            [this] { set_phase(Phase::kServing); });
+  lease_expiry_timer_.start(std::max(wait, Duration::zero()), [this] { start_serving_if_ready(); });
+}
+
+// If etcd is lost, the members must know every epoch that has served, and where the last one ended.
+void Owner::start_serving_if_ready() {
+  if (phase_ == Phase::kAwaitingLeaseExpiry && !lease_expiry_timer_.is_running() &&
+      sync_.is_opening_stored()) {
+    set_phase(Phase::kServing);
+  }
 }
 
 void Owner::start_after_handover(Sequence release_sequence, ReplicaId uncounted_id) {
@@ -101,7 +109,7 @@ void Owner::start_after_handover(Sequence release_sequence, ReplicaId uncounted_
         if (!status.ok()) return end_epoch(status);
         // No swap of the source can be applied any more, so every listed member counts.
         for (const auto& link : links_) link->is_counted = true;
-        adopt_record(writer_.get_volume().record);
+        adopt_record();
       });
   set_phase(Phase::kServing);
 }
@@ -112,12 +120,13 @@ void Owner::handle_record_change() {
     end_epoch(absl::AbortedError(fmt::format("epoch {} has begun", stored.epoch())));
   } else if (phase_ != Phase::kClaiming && Epoch(stored.epoch()) == get_epoch() &&
              stored.swap_token() != record_.swap_token()) {
-    adopt_record(stored);
+    adopt_record();
   }
 }
 
-void Owner::adopt_record(const proto::VolumeRecord& record) {
-  record_ = record;
+void Owner::adopt_record() {
+  record_ = writer_.get_volume().record;
+  record_revision_ = writer_.get_volume().revision;
   stream_.forget_members(links_.update(record_));
   stream_.handle_link_change();
   sync_members();
@@ -182,6 +191,7 @@ void Owner::handle_report() {
   lease_.extend(links_.find_quorum_value(Instant::min(),
                                          [](const MemberLink& link) { return link.lease_start; }));
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
+  start_serving_if_ready();
   if (phase_ == Phase::kAwaitingLeaseExpiry || is_serving()) membership_.advance();
   if (!is_serving()) return;
   reads_->retry_waiting_reads();
@@ -204,6 +214,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   stream_.forget_members(link.bit);
   stream_.handle_link_change();
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
+  start_serving_if_ready();
 }
 
 void Owner::note_guest_request() {

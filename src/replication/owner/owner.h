@@ -55,6 +55,10 @@ class Owner final : public BlockReader,
   // If serving, stops for good and records that, so that the next takeover serves at once. `done`
   // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
   void release_lease(StatusCallback done);
+  // For a change that concerns neither ownership nor members.
+  void change_settings(RecordWriter::Change change, StatusCallback done) {
+    writer_.submit_change(std::move(change), std::move(done));
+  }
   // Runs `done` once the record shows this epoch, or never will.
   void await_record(StatusCallback done);
 
@@ -77,10 +81,11 @@ class Owner final : public BlockReader,
 
   bool is_sealed() const;
   void handle_record_change();
-  void adopt_record(const proto::VolumeRecord& record);
+  void adopt_record();
   void start_seal();
   void record_end_if_finished();
   void open_epoch();
+  void start_serving_if_ready();
   void set_phase(Phase phase);
   void end_epoch(const absl::Status& status, AttachmentId successor_id = {});
   void note_guest_request();
@@ -95,6 +100,7 @@ class Owner final : public BlockReader,
 
   // Equals the stored record, except between a handover and the swap that records it.
   proto::VolumeRecord record_;
+  Revision record_revision_;
   RecordWriter writer_;
   MemberLinks links_;
   FairShare share_;

@@ -1,0 +1,21 @@
+// The copy of its volume's record that each replica keeps, from which etcd can be rebuilt.
+#pragma once
+
+#include "proto/records.pb.h"
+#include "store/store.h"
+
+namespace remora {
+
+// Orders the copies of one volume's record. A claim ranks below the record from which it was made:
+// it has served nothing, and it may have been made in an etcd that had lost data.
+bool is_newer_record(const proto::VersionedRecord& first, const proto::VersionedRecord& second);
+
+// Returns the highest epoch in which records can exist, as far as `record` knows.
+Epoch get_last_writable_epoch(const proto::VolumeRecord& record);
+
+// Has revision zero if the replica has no copy.
+proto::VersionedRecord load_record(const Replica& replica);
+// Replaces an older copy, and grows the replica to the record's size.
+void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
+
+}  // namespace remora
