@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/strings/numbers.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
@@ -9,6 +10,8 @@
 #include <string>
 
 #include "cli/output.h"
+#include "cli/placement_client.h"
+#include "metadata/names.h"
 
 namespace remora::cli {
 
@@ -52,6 +55,36 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
   };
   return command.add_option_function<std::string>(name, store_value, description)
       ->type_name(type_name);
+}
+
+// CLI11's own conversion would read "010" as octal.
+inline absl::StatusOr<int> parse_count(const std::string& text) {
+  int count = 0;
+  if (absl::SimpleAtoi(text, &count)) return count;
+  return absl::InvalidArgumentError("expected a whole number, found '" + text + "'");
+}
+
+inline absl::StatusOr<std::string> parse_volume_name(const std::string& text) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(text));
+  return text;
+}
+
+inline absl::StatusOr<std::string> parse_host_name(const std::string& text) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_host_name(text));
+  return text;
+}
+
+template <class... CommandArguments>
+CommandResult run_client_command(CommandResult (*run)(PlacementClient&, const CommandArguments&...),
+                                 const CommonArguments& arguments,
+                                 const CommandArguments&... command_arguments) {
+  const std::filesystem::path directory = arguments.get_directory_or_default();
+  if (arguments.cluster_directory.empty() &&
+      !std::filesystem::exists(directory / kClientConfigName)) {
+    return arguments.get_required_directory().status();
+  }
+  REMORA_ASSIGN_OR_RETURN(PlacementClient client, PlacementClient::create(directory));
+  return run(client, command_arguments...);
 }
 
 }  // namespace remora::cli

@@ -18,8 +18,7 @@
 #include "cli/setup_command_line.h"
 #include "cli/sizes.h"
 #include "cli/status_command.h"
-#include "cli/volume_commands.h"
-#include "metadata/names.h"
+#include "cli/volume_command_line.h"
 
 namespace remora::cli {
 namespace {
@@ -28,7 +27,7 @@ namespace fs = std::filesystem;
 
 struct Arguments : CommonArguments {
   std::string config_path;
-  VolumeArguments volume;
+  VolumeCommandArguments volume;
   HostArguments host;
   EventArguments events;
   DevArguments dev;
@@ -40,87 +39,10 @@ absl::StatusOr<Duration> parse_seconds(const std::string& text) {
   return absl::InvalidArgumentError("expected a number of seconds, found '" + text + "'");
 }
 
-// CLI11's own conversion would read "010" as octal.
-absl::StatusOr<int> parse_count(const std::string& text) {
-  int count = 0;
-  if (absl::SimpleAtoi(text, &count)) return count;
-  return absl::InvalidArgumentError("expected a whole number, found '" + text + "'");
-}
-
 absl::StatusOr<int> parse_positive_count(const std::string& text) {
   REMORA_ASSIGN_OR_RETURN(const int count, parse_count(text));
   if (count > 0) return count;
   return absl::InvalidArgumentError("expected at least 1, found '" + text + "'");
-}
-
-absl::StatusOr<std::string> parse_volume_name(const std::string& text) {
-  REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(text));
-  return text;
-}
-
-absl::StatusOr<std::string> parse_host_name(const std::string& text) {
-  REMORA_RETURN_IF_ERROR(metadata::validate_host_name(text));
-  return text;
-}
-
-template <class... CommandArguments>
-CommandResult run_client_command(CommandResult (*run)(PlacementClient&, const CommandArguments&...),
-                                 const Arguments& arguments,
-                                 const CommandArguments&... command_arguments) {
-  const fs::path directory = arguments.get_directory_or_default();
-  if (arguments.cluster_directory.empty() && !fs::exists(directory / kClientConfigName)) {
-    return arguments.get_required_directory().status();
-  }
-  REMORA_ASSIGN_OR_RETURN(PlacementClient client, PlacementClient::create(directory));
-  return run(client, command_arguments...);
-}
-
-void add_volume_commands(CLI::App& app, Arguments& arguments) {
-  CLI::App& group = *app.add_subcommand("volume", "Create, attach, migrate and inspect volumes");
-  VolumeArguments& volume = arguments.volume;
-  const auto add_volume_command = [&](const char* name, auto run,
-                                      const char* description) -> auto& {
-    CLI::App& command = add_command(group, arguments, name, description, [&arguments, run] {
-      return run_client_command(run, arguments, arguments.volume);
-    });
-    add_parsed_option(command, "NAME", "", volume.name, parse_volume_name, "The volume")
-        ->required();
-    return command;
-  };
-  const auto add_host_option = [&](CLI::App& command, const char* name, const char* description) {
-    return add_parsed_option(command, name, "HOST", volume.host, parse_host_name, description);
-  };
-
-  auto& create =
-      add_volume_command("create", create_volume, "Create a thin volume that reads as zeros");
-  add_parsed_option(create, "--size", "SIZE", volume.size_bytes, parse_size,
-                    "Such as 512MiB, 2G or plain bytes")
-      ->required();
-  add_host_option(create, "--host", "Place one copy on this host");
-
-  auto& attach =
-      add_volume_command("attach", attach_volume, "Make a host the owner, and print the NBD URI");
-  add_host_option(attach, "--host", "The new owner")->required();
-  attach.add_flag("--force", volume.is_forced, "Fence the owner if it is another host");
-
-  add_volume_command("detach", detach_volume, "End the attachment")
-      .add_flag("--force", volume.is_forced, "Fence an owner that does not answer");
-
-  auto& prepare = add_volume_command(
-      "prepare-migration", prepare_migration,
-      "Start copying to a host; the first write on its NBD URI completes the switchover");
-  add_host_option(prepare, "--to", "The destination")->required();
-
-  auto& migrate = add_volume_command("migrate", migrate_volume,
-                                     "Complete the switchover, with or without preparation");
-  add_host_option(migrate, "--to", "The destination")->required();
-
-  add_volume_command("abort-migration", abort_migration,
-                     "Return the volume to the source, unless the destination has written");
-  add_volume_command("delete", delete_volume, "Delete a detached volume and free its space");
-  add_volume_command("show", show_volume, "Show the owner, the locality and the copies");
-  add_volume_command("verify", verify_volume,
-                     "Read and compare the stored copies; fail if they differ");
 }
 
 void add_host_commands(CLI::App& app, Arguments& arguments) {
@@ -330,7 +252,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   app.footer(
       "Every command accepts --cluster DIR (default: $REMORA_CLUSTER, or /etc/remora) and --json.");
   app.get_formatter()->column_width(32);
-  add_volume_commands(app, *values);
+  add_volume_commands(app, *values, values->volume);
   add_host_commands(app, *values);
   add_events_command(app, *values);
   add_status_command(app, *values);

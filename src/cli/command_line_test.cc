@@ -59,8 +59,8 @@ TEST(CommandLineTest, VolumeMayHaveTheNameOfACommand) {
 TEST(CommandLineTest, UsageErrorsNameTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "expected a command: volume, host, "},
-      {"volume", "expected a command: create, attach"},
-      {"volume resize a", "unexpected argument 'resize'; expected a command: create"},
+      {"volume", "expected a command: create, list"},
+      {"volume rename a", "unexpected argument 'rename'; expected a command: create"},
       {"volume create a", "--size is required\nRun `remora volume create --help`"},
       {"volume create a --size -1G", "cannot be negative"},
       {"volume create a/b --size 1G", "invalid volume name 'a/b'"},

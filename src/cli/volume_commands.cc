@@ -8,6 +8,7 @@
 
 #include "base/status_macros.h"
 #include "cli/sizes.h"
+#include "cli/volume_list_commands.h"
 #include "proto/host_control.pb.h"
 
 namespace remora::cli {
@@ -74,6 +75,8 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
           {"replica_hosts", get_replica_hosts(volume)},
           {"wait_reason", make_string_or_null(volume.wait_reason())},
           {"read_counts", make_read_counts_json(volume)},
+          {"limits", make_limits_json(volume.limits())},
+          {"is_importing", volume.is_importing()},
           {"members", std::move(members)}};
 }
 
@@ -94,6 +97,10 @@ std::string format_volume(const proto::VolumeStatus& volume) {
   if (!volume.migration_destination().empty()) {
     fields.push_back({"Migrating to:", volume.migration_destination()});
   }
+  if (const std::string limits = format_limits(volume.limits()); !limits.empty()) {
+    fields.push_back({"Limits:", limits});
+  }
+  if (volume.is_importing()) fields.push_back({"Import:", "not finished"});
   if (!volume.wait_reason().empty()) fields.push_back({"Waiting:", volume.wait_reason()});
 
   Table members{{"HOST", "ROLE", "REACHABLE", "COMPLETE", "FILLED", "DAMAGED CHUNKS"}};
@@ -131,7 +138,11 @@ Output describe_completion(const VolumeArguments& arguments, std::string_view ac
 }  // namespace
 
 CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments) {
-  const auto request = make_request<proto::CreateVolumeRequest>(arguments);
+  auto request = make_request<proto::CreateVolumeRequest>(arguments);
+  if (arguments.iops) request.mutable_limits()->set_iops(*arguments.iops);
+  if (arguments.bytes_per_second) {
+    request.mutable_limits()->set_bytes_per_second(*arguments.bytes_per_second);
+  }
   REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_once(rpc::kCreateVolume, request));
   return describe_volume(volume);
 }

@@ -1,6 +1,7 @@
 // The `remora volume` commands. docs/cli.md lists their JSON fields.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "cli/output.h"
@@ -14,6 +15,8 @@ struct VolumeArguments {
   std::string host;
   uint64_t size_bytes = 0;
   bool is_forced = false;
+  std::optional<uint64_t> iops;
+  std::optional<uint64_t> bytes_per_second;
 };
 
 CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments);

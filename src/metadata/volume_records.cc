@@ -33,14 +33,16 @@ std::map<std::string, std::string> make_attachment_entries(const proto::VolumeRe
   return entries;
 }
 
-auto get_ownership(const proto::VolumeRecord& record) {
+// What the hosts of the attachment and the successor act on.
+auto get_watched_fields(const proto::VolumeRecord& record) {
   return std::tuple(record.epoch(), record.attachment().SerializeAsString(),
-                    record.successor().SerializeAsString());
+                    record.successor().SerializeAsString(), record.size_bytes(),
+                    record.limits().SerializeAsString());
 }
 
 void update_attachment_keys(const proto::VolumeRecord& current, const proto::VolumeRecord& next,
                             Transaction& transaction) {
-  if (get_ownership(current) == get_ownership(next)) return;
+  if (get_watched_fields(current) == get_watched_fields(next)) return;
   const auto next_entries = make_attachment_entries(next);
   for (const auto& [key, value] : next_entries) transaction.puts.push_back({key, value});
   for (const auto& [key, value] : make_attachment_entries(current)) {

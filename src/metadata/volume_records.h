@@ -20,8 +20,8 @@ void read_volume(KeyValueStore& store, VolumeId volume, ResultCallback<Versioned
 // conditions[0] is the record's key at current.revision. A creation has conditions[1]: the name
 // key does not exist. The transaction also:
 // - adds a tombstone for each member that `next` no longer lists;
-// - if the epoch, attachment or successor changes, rewrites the attachment key on the hosts of
-//   next's attachment and successor, and deletes it on hosts that are no longer named.
+// - if the epoch, attachment, successor, size or limits change, rewrites the attachment key on the
+//   hosts of next's attachment and successor, and deletes it on hosts that are no longer named.
 Transaction make_volume_transaction(const VersionedVolume& current,
                                     const proto::VolumeRecord* next);
 

@@ -84,14 +84,24 @@ void AttachmentTable::reconcile_volume(VolumeId id,
       }
     }
   }
-  for (const auto& [attachment_id, entry] : entries_) {
+  for (auto& [attachment_id, entry] : entries_) {
     if (entry.attachment->get_volume_id() != id) continue;
+    if (volume.ok()) apply_settings(entry, *volume);
     if (volume.ok()) {
       entry.attachment->reconcile(*volume);
       entry.reporter->handle_record(volume->record);
     }
     if (absl::IsNotFound(volume.status())) entry.attachment->handle_volume_deletion();
   }
+}
+
+void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolume& volume) {
+  if (!entry.guest_export || volume.revision <= entry.settings_revision) return;
+  entry.settings_revision = volume.revision;
+  entry.device->set_limits(volume.record.limits());
+  if (volume.record.size_bytes() <= entry.attachment->get_size_bytes()) return;
+  entry.attachment->set_size_bytes(volume.record.size_bytes());
+  entry.guest_export->handle_resize();
 }
 
 absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attachment& identity,
@@ -103,7 +113,9 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
                   [this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); })};
   entry.reporter = std::make_unique<OwnershipReporter>(*entry.attachment, events_, record);
   if (!identity.is_internal()) {
-    auto guest_export = exporter_.create_export(record.name(), id, *entry.attachment);
+    entry.device = std::make_unique<ThrottledDevice>(host_.loop, *entry.attachment);
+    entry.device->set_limits(record.limits());
+    auto guest_export = exporter_.create_export(record.name(), id, *entry.device);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
   }

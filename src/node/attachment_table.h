@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/ownership_reporter.h"
+#include "node/throttled_device.h"
 #include "replication/attachment/attachment.h"
 
 namespace remora {
@@ -44,7 +45,9 @@ class AttachmentTable {
   struct Entry {
     std::unique_ptr<Attachment> attachment;
     std::unique_ptr<OwnershipReporter> reporter;
+    std::unique_ptr<ThrottledDevice> device;
     std::unique_ptr<Export> guest_export;
+    Revision settings_revision = 0;
     bool was_unused = false;  // At the previous sweep.
   };
 
@@ -52,6 +55,7 @@ class AttachmentTable {
   void refresh_volume(VolumeId id);
   void start_refresh(VolumeId id);
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
+  static void apply_settings(Entry& entry, const metadata::VersionedVolume& volume);
   void notify_if_loaded();
   void sweep_entries();
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/host_stores.h"
+#include "metadata/volume_settings.h"
 #include "node/handover_service.h"
 #include "node/volume_commands.h"
 #include "replication/member/member_service.h"
@@ -96,6 +97,7 @@ void Node::start_services() {
   record.set_name(options_.host_name);
   record.set_address(services_->listener->get_address());
   record.set_domain(options_.domain);
+  record.set_protocol_version(metadata::kProtocolVersion);
   record.set_boot_count(services_->host.boot_count);
   record.add_store_ids(services_->host.store_id.value());
   spdlog::info("host {}: boot {} of store {:016x}, listening on {}", record.name(),

@@ -1,5 +1,7 @@
 #include "node/volume_commands.h"
 
+#include "metadata/volume_settings.h"
+
 namespace remora {
 namespace {
 
@@ -23,6 +25,7 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
   add_handler(rpc::kHostPrepareMigration, &VolumeCommands::prepare_migration);
   add_handler(rpc::kHostCancelMigration, &VolumeCommands::cancel_migration);
   add_handler(rpc::kAwaitSwitchover, &VolumeCommands::await_switchover);
+  add_handler(rpc::kHostUpdateVolume, &VolumeCommands::update_volume);
   server.add_handler(rpc::kHostCommitMigration, [this](const auto& request,
                                                        rpc::Responder responder) {
     // A prepared migration's pause does not include etcd.
@@ -53,9 +56,11 @@ void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
                                    const metadata::VersionedVolume& volume,
                                    rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
-  if (attachment == nullptr || attachment->get_identity().is_internal() != request.is_internal()) {
-    const auto opened =
-        attachments_.open_attachment(make_identity(request.is_internal()), volume.record);
+  if (attachment == nullptr || attachment->get_identity().is_internal() != request.is_internal() ||
+      attachment->get_identity().transfer_id() != request.transfer_id()) {
+    proto::Attachment identity = make_identity(request.is_internal());
+    identity.set_transfer_id(request.transfer_id());
+    const auto opened = attachments_.open_attachment(identity, volume.record);
     if (!opened.ok()) return responder.fail(opened.status());
     attachment = *opened;
     attachment->start_takeover(volume,
@@ -109,6 +114,10 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
   if (!record.has_attachment() || record.attachment().is_internal()) {
     return absl::FailedPreconditionError(fmt::format("volume {} is not attached", record.name()));
   }
+  if (record.attachment().transfer_id() != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is attached for an import or export", record.name()));
+  }
   if (record.attachment().host() == host_.host_name) {
     return absl::FailedPreconditionError(
         fmt::format("volume {} is already attached to host {}", record.name(), host_.host_name));
@@ -148,6 +157,30 @@ void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
   Attachment* attachment = find_live_attachment(volume.record.successor().attachment());
   if (attachment == nullptr) return responder.reply();
   attachment->await_switchover(make_status_reply(std::move(responder)));
+}
+
+void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
+                                   const metadata::VersionedVolume& volume,
+                                   rpc::Responder responder) {
+  Attachment* attachment = find_live_attachment(volume.record.attachment());
+  if (attachment == nullptr) {
+    return responder.fail(absl::AbortedError(fmt::format("host {} has already released volume {}",
+                                                         host_.host_name, volume.record.name())));
+  }
+  auto reload_record = [this, id = attachment->get_volume_id(),
+                        responder = std::move(responder)](const absl::Status& status) mutable {
+    if (!status.ok()) return responder.fail(status);
+    attachments_.load_volume(id, [responder = std::move(responder)](const auto& result) mutable {
+      responder.finish(result.status());
+    });
+  };
+  attachment->await_serving([attachment, update = request.update(),
+                             done = std::move(reload_record)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    attachment->get_owner()->change_settings(
+        [update](proto::VolumeRecord& record) { return metadata::apply_update(record, update); },
+        std::move(done));
+  });
 }
 
 void VolumeCommands::change_members(const proto::ChangeMembersRequest& request,

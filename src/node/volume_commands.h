@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/attachment_table.h"
+#include "proto/volumes.pb.h"
 #include "rpc/server.h"
 
 namespace remora {
@@ -27,6 +28,8 @@ class VolumeCommands {
                         const metadata::VersionedVolume& volume, rpc::Responder responder);
   void await_switchover(const proto::VolumeRequest& request,
                         const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void update_volume(const proto::HostUpdateRequest& request,
+                     const metadata::VersionedVolume& volume, rpc::Responder responder);
   void change_members(const proto::ChangeMembersRequest& request, rpc::Responder responder);
 
   absl::StatusOr<Attachment*> open_destination(const proto::HostMigrationRequest& request,

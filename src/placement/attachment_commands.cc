@@ -97,8 +97,15 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
   if (absl::Status status = check_maintenance(host, volume.record, false); !status.ok()) {
     return done(status);
   }
+  if (volume.record.is_importing() && request.transfer_id() == 0) {
+    return done(
+        absl::FailedPreconditionError(fmt::format("the import of volume '{}' has not finished; if "
+                                                  "it was killed, detach and delete the volume",
+                                                  request.name())));
+  }
   const VolumeId id(volume.record.id());
   proto::HostAttachRequest attach;
+  attach.set_transfer_id(request.transfer_id());
   attach.set_volume_id(id.value());
   attach.set_is_forced(request.is_forced());
   done = reread_before(id, reconciler_.suspend_until_done(id, std::move(done)));
@@ -113,6 +120,9 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
                                        EmptyCallback done) {
   auto detach = [this, request](const VersionedVolume& volume, EmptyCallback done) {
     const proto::VolumeRecord& record = volume.record;
+    if (request.transfer_id() != 0 && request.transfer_id() != record.attachment().transfer_id()) {
+      return done(proto::Empty());
+    }
     // Until an internal attachment has opened its epoch, the guest that it displaces can write.
     const bool is_takeover_running = record.opened_epoch() < record.epoch();
     if (!has_guest(record) && !is_takeover_running) return done(proto::Empty());

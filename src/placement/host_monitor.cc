@@ -55,6 +55,10 @@ std::vector<std::string> HostMonitor::list_hosts() const {
   return names;
 }
 
+const proto::HostRecord& HostMonitor::get_record(const std::string& name) const {
+  return records_.find(metadata::get_host_key(name))->record;
+}
+
 const proto::HostReport& HostMonitor::get_report(const std::string& name) const {
   return is_registered(name) ? hosts_.at(name).report : proto::HostReport::default_instance();
 }

@@ -35,6 +35,8 @@ class HostMonitor {
   bool is_loaded() const { return records_.is_loaded() && policies_.is_loaded(); }
   bool is_registered(const std::string& name) const { return hosts_.contains(name); }
   std::vector<std::string> list_hosts() const;
+  // The host is registered.
+  const proto::HostRecord& get_record(const std::string& name) const;
 
   // These three describe the last report, which is empty while the host is down.
   const proto::HostReport& get_report(const std::string& name) const;

@@ -40,6 +40,10 @@ class PlacementService::Instance {
         event_log_(loop, store) {
     add_command(rpc::kCreateVolume, &VolumeCommands::create_volume);
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
+    add_command(rpc::kResizeVolume, &VolumeCommands::update_volume);
+    add_command(rpc::kLimitVolume, &VolumeCommands::update_volume);
+    add_command(rpc::kFinishImport, &VolumeCommands::update_volume);
+    add_command(rpc::kListVolumes, &VolumeCommands::list_volumes);
     add_command(rpc::kShowVolume, &VolumeCommands::show_volume);
     add_command(rpc::kVerifyVolume, &VolumeCommands::verify_volume);
     add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);

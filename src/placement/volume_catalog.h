@@ -23,9 +23,10 @@ class VolumeCatalog {
 
   bool is_loaded() const { return records_.is_loaded(); }
 
-  // These three use only the cache. Results are valid until control returns to the event loop.
+  // These four use only the cache. Results are valid until control returns to the event loop.
   const VersionedVolume* find_volume(VolumeId volume) const;
   const VersionedVolume* find_volume(const std::string& name) const;
+  const std::map<std::string, VolumeId>& get_volumes_by_name() const { return volume_by_name_; }
   // Returns the volumes that have a member, their attachment or their successor on `host`.
   const VolumeIndex& get_volumes_on(const std::string& host) const;
 

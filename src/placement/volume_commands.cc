@@ -1,11 +1,15 @@
 #include "placement/volume_commands.h"
 
+#include "base/status_macros.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
+#include "metadata/volume_settings.h"
 #include "placement/attachment_commands.h"
 #include "placement/continuation.h"
 #include "placement/volume_health.h"
 #include "placement/volume_inspection.h"
+#include "placement/volume_listing.h"
+#include "placement/volume_update.h"
 #include "placement/volume_verification.h"
 
 namespace remora::placement {
@@ -15,12 +19,12 @@ constexpr int kMaxCreationAttempts = 3;
 // An internal owner can change the record between the read and the deletion.
 constexpr int kMaxDeletionAttempts = 8;
 
-absl::Status validate_request(const proto::CreateVolumeRequest& request) {
-  const uint64_t size_bytes = request.size_bytes();
-  if (size_bytes == 0 || size_bytes % kSectorBytes != 0 || size_bytes > kMaxVolumeBytes) {
-    return absl::InvalidArgumentError(fmt::format(
-        "invalid volume size of {} bytes: expected a multiple of {} from {} bytes to {} GiB",
-        size_bytes, kSectorBytes, kSectorBytes, kMaxVolumeBytes / kGiB));
+absl::Status validate_request(Context context, const proto::CreateVolumeRequest& request) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(request.size_bytes()));
+  REMORA_RETURN_IF_ERROR(metadata::validate_io_limits(request.limits()));
+  if (context.catalog.get_volumes_by_name().size() >= metadata::kMaxVolumeCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the cluster has reached its limit of {} volumes", metadata::kMaxVolumeCount));
   }
   return metadata::validate_volume_name(request.name());
 }
@@ -31,6 +35,8 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   record.set_id(context.draw_id());
   record.set_name(request.name());
   record.set_size_bytes(request.size_bytes());
+  if (request.has_limits()) *record.mutable_limits() = request.limits();
+  record.set_is_importing(request.is_importing());
   for (const Addition& addition : members) {
     *record.add_members() = make_member(addition, ReplicaId(context.draw_id()));
   }
@@ -40,7 +46,7 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
 }  // namespace
 
 void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request, StatusReply done) {
-  if (absl::Status status = validate_request(request); !status.ok()) return done(status);
+  if (absl::Status status = validate_request(context_, request); !status.ok()) return done(status);
   if (request.host().empty()) return choose_hosts(request, nullptr, std::move(done));
   context_.monitor.refresh_host(
       request.host(),
@@ -148,6 +154,16 @@ void VolumeCommands::attempt_deletion(VolumeId volume, int attempt_count, EmptyC
                             attempt_deletion(volume, attempt_count + 1, std::move(done));
                           }));
   });
+}
+
+void VolumeCommands::update_volume(const proto::VolumeUpdate& update,
+                                   ResultCallback<proto::VolumeSummary> done) {
+  placement::update_volume(context_, lifetime_, update, std::move(done));
+}
+
+void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
+                                  ResultCallback<proto::ListVolumesResponse> done) {
+  done(placement::list_volumes(context_, request));
 }
 
 void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, StatusReply done) {

@@ -7,10 +7,11 @@
 #include "placement/planner.h"
 #include "placement/reconciler.h"
 #include "proto/admin.pb.h"
+#include "proto/volumes.pb.h"
 
 namespace remora::placement {
 
-// The commands that create, delete and examine volumes. `done` may run inside the call.
+// The commands that create, change, delete and examine volumes. `done` may run inside the call.
 class VolumeCommands {
  public:
   using StatusReply = ResultCallback<proto::VolumeStatus>;
@@ -22,6 +23,9 @@ class VolumeCommands {
   // Writes only the record. Hosts create the replicas at the first attachment.
   void create_volume(const proto::CreateVolumeRequest& request, StatusReply done);
   void delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done);
+  void update_volume(const proto::VolumeUpdate& update, ResultCallback<proto::VolumeSummary> done);
+  void list_volumes(const proto::ListVolumesRequest& request,
+                    ResultCallback<proto::ListVolumesResponse> done);
   void show_volume(const proto::NamedVolumeRequest& request, StatusReply done);
   void verify_volume(const proto::NamedVolumeRequest& request,
                      ResultCallback<proto::VerifyVolumeResponse> done);

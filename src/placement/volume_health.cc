@@ -120,6 +120,8 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   status.set_name(record.name());
   status.set_size_bytes(record.size_bytes());
   status.set_epoch(record.epoch());
+  *status.mutable_limits() = record.limits();
+  status.set_is_importing(record.is_importing());
   if (has_guest(record)) {
     status.set_owner(record.attachment().host());
     status.set_migration_destination(record.successor().attachment().host());

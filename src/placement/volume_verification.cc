@@ -77,6 +77,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
     *request.mutable_source() = metadata::make_replica_address(VolumeId(record_.id()), member);
     request.set_first_block(cursor.block.value());
     request.set_end_block(cursor.end_block.value());
+    request.set_chunk_count(get_chunk_count(record_.size_bytes()));
     request.set_omit_data(true);
     context_.monitor.call_host(
         member.host(), rpc::kFill, request, kSliceTimeout,

@@ -22,6 +22,7 @@ class HostDetachRequest;
 class HostMigrationRequest;
 class HostReadiness;
 class HostReport;
+class HostUpdateRequest;
 class InspectReplicaRequest;
 class InspectReplicaResponse;
 class ListEventsRequest;
@@ -48,6 +49,8 @@ class SyncRequest;
 class VerifyVolumeResponse;
 class VolumeRequest;
 class VolumeStatus;
+class VolumeSummary;
+class VolumeUpdate;
 }  // namespace remora::proto
 
 namespace remora::rpc {
@@ -100,6 +103,7 @@ inline constexpr Method<proto::VolumeRequest, proto::Empty> kHostCancelMigration
 // To the successor: returns once the record shows any switchover that has begun.
 inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39, "await switchover", kAdministrators}};
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};
+inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kAdministrators}};
@@ -121,6 +125,9 @@ inline constexpr Method<proto::PlanMaintenanceRequest, proto::MaintenancePlan> k
 // Starts the retirement, and completes it if no replica remains. Idempotent.
 inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHost{{84, "host remove", kAdministrators}};
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{{153, "volume resize", kAdministrators}};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{{154, "volume limit", kAdministrators}};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kAdministrators}};
 // Succeeds on the leader, without reading etcd.
 inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check leader", kReaders}};
 

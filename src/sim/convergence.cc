@@ -110,6 +110,7 @@ bool check_stored_member(Cluster& cluster, MonitoredVolume& volume, const proto:
       Replica* replica =
           store == nullptr ? nullptr : store->find_replica(ReplicaId(member.replica_id()));
       is_intact &= replica != nullptr &&
+                   end * kSectorBytes <= replica->get_info().chunk_count * kChunkBytes &&
                    check_stored_range(cluster, volume, *replica, {begin, end}) == IoError::kNone;
     }
   }

@@ -62,7 +62,7 @@ void Guest::schedule_full_check() {
   exporter_.process_.post(0s, lifetime_.guard([this] {
     is_full_check_scheduled_ = false;
     start_request(RequestKind::kWrite, {0, 1});
-    for (const SectorRange& window : volume_.data.get_windows())
+    for (const SectorRange& window : volume_.data.get_windows(device_.get_size_bytes()))
       start_request(RequestKind::kRead, window);
   }));
 }
@@ -84,7 +84,7 @@ void Guest::start_burst() {
 
 SectorRange Guest::draw_range(RequestKind kind) {
   Random& random = environment_.get_random();
-  const auto windows = volume_.data.get_windows();
+  const auto windows = volume_.data.get_windows(device_.get_size_bytes());
   SectorRange bounds = random.draw_element(windows);
   uint64_t max_sector_count = exporter_.workload_.max_sector_count;
   const bool has_data = kind == RequestKind::kRead || kind == RequestKind::kWrite;

@@ -4,13 +4,14 @@
 #include "metadata/keys.h"
 #include "proto/admin.pb.h"
 #include "proto/host_control.pb.h"
+#include "proto/volumes.pb.h"
 
 namespace remora::sim {
 namespace {
 
 constexpr Duration kCommandTimeout = 40s;
 constexpr size_t kMaxVolumeCount = 4;
-constexpr uint64_t kMaxChunkCount = 3;
+constexpr uint64_t kMaxInitialChunkCount = 3;
 
 template <class Request = proto::NamedVolumeRequest>
 Request make_request(const MonitoredVolume& volume) {
@@ -133,6 +134,10 @@ void Operator::send_command(Command command, MonitoredVolume& volume, const std:
       return show_volume(volume);
     case Command::kVerify:
       return verify_volume(volume);
+    case Command::kResize:
+      return resize_volume(volume);
+    case Command::kLimit:
+      return limit_volume(volume);
     case Command::kCount:
       break;
   }
@@ -169,7 +174,7 @@ void Operator::create_volume() {
   Random& random = environment_.get_random();
   proto::CreateVolumeRequest request;
   request.set_name(fmt::format("volume{}", created_volume_count_++));
-  request.set_size_bytes(random.draw_integer(1, kMaxChunkCount) * kChunkBytes);
+  request.set_size_bytes(random.draw_integer(1, kMaxInitialChunkCount) * kChunkBytes);
   if (random.draw_boolean(0.3)) {
     const uint64_t sector_count = random.draw_integer(1, kChunkBytes / kSectorBytes - 1);
     request.set_size_bytes(request.size_bytes() - sector_count * kSectorBytes);
@@ -228,6 +233,22 @@ void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,
       cluster_.schedule_bursts(5ms);
     }
   });
+}
+
+void Operator::resize_volume(const MonitoredVolume& volume) {
+  const uint64_t growth_bytes =
+      environment_.get_random().draw_integer(1, 2 * kChunkBytes / kSectorBytes) * kSectorBytes;
+  auto request = make_request<proto::VolumeUpdate>(volume);
+  request.set_size_bytes(std::min(volume.record.size_bytes() + growth_bytes,
+                                  DurabilityChecker::kMaxChunkCount * kChunkBytes));
+  call_leader(rpc::kResizeVolume, request,
+              [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
+}
+
+void Operator::limit_volume(const MonitoredVolume& volume) {
+  auto request = make_request<proto::VolumeUpdate>(volume);
+  request.set_iops(environment_.get_random().draw_element<uint64_t>({0, 100, 1000}));
+  call_leader(rpc::kLimitVolume, request, [](const proto::VolumeSummary& /*summary*/) {});
 }
 
 void Operator::start_first_write(MonitoredVolume& volume) {

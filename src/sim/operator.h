@@ -46,6 +46,8 @@ class Operator {
   void attach_volume(MonitoredVolume& volume, const std::string& host, bool is_forced);
   void detach_volume(MonitoredVolume& volume, bool is_forced);
   void migrate_volume(MonitoredVolume& volume, const std::string& host, bool is_preparation);
+  void resize_volume(const MonitoredVolume& volume);
+  void limit_volume(const MonitoredVolume& volume);
   void start_first_write(MonitoredVolume& volume);
   void show_volume(const MonitoredVolume& volume);
   void verify_volume(const MonitoredVolume& volume);

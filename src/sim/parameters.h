@@ -55,6 +55,8 @@ enum class Command : uint8_t {
   kUndrain,
   kShow,
   kVerify,
+  kResize,
+  kLimit,
   kCount
 };
 

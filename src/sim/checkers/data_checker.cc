@@ -4,20 +4,36 @@ namespace remora::sim {
 
 DataChecker::DataChecker(Environment& environment, std::string volume_name, uint64_t size_bytes)
     : environment_(environment), volume_name_(std::move(volume_name)) {
+  grow(size_bytes);
+}
+
+void DataChecker::grow(uint64_t size_bytes) {
+  const size_t old_window_count = windows_.size();
+  const uint64_t old_sector_count = windows_.empty() ? 0 : windows_.back().end;
   const uint64_t sector_count = size_bytes / kSectorBytes;
-  for (uint64_t chunk = 0; chunk <= get_chunk_count(size_bytes); ++chunk) {
-    const uint64_t center = std::min(chunk * kChunkBytes / kSectorBytes, sector_count);
-    const uint64_t radius =
-        kSectorsPerBlock * environment.get_random().draw_log_uniform(1, 3 * kMaxTransferBlocks / 2);
-    const SectorRange window{center - std::min(center, radius),
+  if (sector_count <= old_sector_count) return;
+  for (uint64_t chunk = old_sector_count * kSectorBytes / kChunkBytes;
+       chunk <= get_chunk_count(size_bytes); ++chunk) {
+    const uint64_t center =
+        std::clamp(chunk * kChunkBytes / kSectorBytes, old_sector_count, sector_count);
+    const uint64_t radius = kSectorsPerBlock * environment_.get_random().draw_log_uniform(
+                                                   1, 3 * kMaxTransferBlocks / 2);
+    const SectorRange window{center - std::min(center - old_sector_count, radius),
                              std::min(center + radius, sector_count)};
-    if (!windows_.empty() && window.begin <= windows_.back().end) {
-      windows_.back().end = window.end;
+    if (windows_.size() > old_window_count && window.begin <= windows_.back().end) {
+      windows_.back().end = std::max(windows_.back().end, window.end);
     } else {
       windows_.push_back(window);
     }
   }
-  for (const SectorRange& window : windows_) histories_.emplace_back(window.end - window.begin);
+  for (const SectorRange& window : std::span(windows_).subspan(old_window_count)) {
+    histories_.emplace_back(window.end - window.begin);
+  }
+}
+
+std::vector<SectorRange> DataChecker::get_windows(uint64_t size_bytes) const {
+  return {windows_.begin(),
+          std::ranges::upper_bound(windows_, size_bytes / kSectorBytes, {}, &SectorRange::end)};
 }
 
 template <class Function>

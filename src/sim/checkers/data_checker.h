@@ -17,7 +17,10 @@ class DataChecker {
  public:
   DataChecker(Environment& environment, std::string volume_name, uint64_t size_bytes);
 
-  std::span<const SectorRange> get_windows() const { return windows_; }
+  // Adds windows above the previous size.
+  void grow(uint64_t size_bytes);
+  // Returns the windows that end at or below `size_bytes`.
+  std::vector<SectorRange> get_windows(uint64_t size_bytes = kMaxVolumeBytes) const;
 
   // Each started request gets exactly one of the four calls that follow.
   GuestRequest start_request(RequestKind kind, SectorRange sectors);

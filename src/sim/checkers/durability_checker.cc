@@ -20,14 +20,14 @@ SequenceSet intersect_sets(SequenceSet first, const SequenceSet& second) {
 }  // namespace
 
 DurabilityChecker::DurabilityChecker(Environment& environment, const proto::VolumeRecord& record)
-    : environment_(environment),
-      record_(record),
-      chunk_count_(get_chunk_count(record.size_bytes())) {}
+    : environment_(environment), record_(record) {}
 
 DurabilityChecker::Holdings DurabilityChecker::capture_holdings(const Replica& replica) {
   Holdings holdings;
-  for (uint64_t chunk = 0; chunk < replica.get_info().chunk_count; ++chunk) {
-    holdings.coverage.push_back(replica.get_coverage().get_run(ChunkIndex(chunk)).sequences);
+  Coverage coverage = replica.get_coverage();
+  if (coverage.get_chunk_count() < kMaxChunkCount) coverage.grow(kMaxChunkCount);
+  for (uint64_t chunk = 0; chunk < kMaxChunkCount; ++chunk) {
+    holdings.coverage.push_back(coverage.get_run(ChunkIndex(chunk)).sequences);
   }
   for (const EpochTail& tail : replica.get_tails()) holdings.records[tail.epoch] = tail.sequences;
   return holdings;
@@ -117,7 +117,7 @@ void DurabilityChecker::add_holdings(ReplicaId replica, uint64_t drop_count, Hol
   for (const Sequence through : std::span(state.drops).subspan(drop_count)) {
     remove_through(holdings, through);
   }
-  state.holdings.coverage.resize(chunk_count_);
+  state.holdings.coverage.resize(kMaxChunkCount);
   for (size_t chunk = 0; chunk < holdings.coverage.size(); ++chunk) {
     state.holdings.coverage[chunk].add(holdings.coverage[chunk]);
   }
@@ -149,7 +149,7 @@ void DurabilityChecker::drop_tail(const Replica& replica, Epoch epoch, Sequence 
 
 void DurabilityChecker::check_recovery(ReplicaId id, const Replica* recovered) {
   const Holdings actual = recovered == nullptr ? Holdings() : capture_holdings(*recovered);
-  for (uint64_t chunk = 0; chunk < chunk_count_; ++chunk) {
+  for (uint64_t chunk = 0; chunk < get_chunk_count(record_.size_bytes()); ++chunk) {
     SequenceSet lost = intersect_sets(get_held_sequences(replicas_[id].holdings, chunk),
                                       {Sequence(1), commit_point_ + 1});
     lost.remove(get_held_sequences(actual, chunk));
@@ -175,7 +175,7 @@ SequenceSet DurabilityChecker::get_held_sequences(const Holdings& holdings, uint
 
 void DurabilityChecker::check_copy_count(std::string_view cause) {
   if (record_.members().empty()) return;  // The volume was deleted.
-  for (uint64_t chunk = 0; chunk < chunk_count_; ++chunk) {
+  for (uint64_t chunk = 0; chunk < get_chunk_count(record_.size_bytes()); ++chunk) {
     std::array<SequenceSet, kCopyCount> copies;  // Element i has more than i copies.
     for (const proto::Member& member : record_.members()) {
       const SequenceSet held =

@@ -19,6 +19,9 @@ namespace remora::sim {
 // is told to drop it. A replica that a fault destroyed keeps counting while it is listed.
 class DurabilityChecker {
  public:
+  // No volume grows further. Chunks that a replica does not have yet are checked too.
+  static constexpr uint64_t kMaxChunkCount = 5;
+
   // What a replica holds.
   struct Holdings {
     std::vector<SequenceSet> coverage;  // By chunk.
@@ -66,7 +69,6 @@ class DurabilityChecker {
 
   Environment& environment_;
   const proto::VolumeRecord& record_;
-  uint64_t chunk_count_;
   Sequence commit_point_;
   std::map<ReplicaId, ReplicaState> replicas_;
   std::map<Epoch, Sequence> first_sequences_;

@@ -69,6 +69,7 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
   const proto::VolumeRecord previous = std::exchange(volume->record, std::move(next));
   count_transition(previous, volume->record);
+  volume->data.grow(volume->record.size_bytes());
   volume->ownership.handle_record_change(previous);
   volume->durability.handle_record_change();
   if (on_change_ && !volume->is_deleted()) on_change_(*volume);
@@ -88,6 +89,7 @@ void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,
            "record: takeover that obeyed a release");
   count_if(next.epoch() > previous.epoch() && previous.opened_epoch() < previous.epoch(),
            "record: claim over a running takeover");
+  count_if(next.size_bytes() > previous.size_bytes(), "record: resize");
   count_if(next.members_size() > previous.members_size(), "record: member added");
   count_if(next.members_size() < previous.members_size(), "record: member removed");
 }

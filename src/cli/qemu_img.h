@@ -1,0 +1,30 @@
+// Runs qemu-img, which is searched in PATH. Blocks. Paths are absolute, so that it takes none of
+// them for an option or a protocol. The child ends with this process.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace remora::cli {
+
+struct ImageInfo {
+  std::string format;
+  uint64_t size_bytes = 0;
+  std::string referenced_file;  // A backing file or an external data file, or empty.
+};
+
+// Probes the format if `format` is empty. Opens no backing file.
+absl::StatusOr<ImageInfo> inspect_image(const std::filesystem::path& path,
+                                        const std::string& format);
+
+// Receives the completed fraction, at least every 100 ms. An error kills qemu-img.
+using ProgressHandler = absl::FunctionRef<absl::Status(double)>;
+
+// Runs `qemu-img convert` with `arguments`.
+absl::Status convert_image(const std::vector<std::string>& arguments, ProgressHandler on_progress);
+
+}  // namespace remora::cli

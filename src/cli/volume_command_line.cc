@@ -1,0 +1,116 @@
+#include "cli/volume_command_line.h"
+
+#include "cli/sizes.h"
+
+namespace remora::cli {
+namespace {
+
+absl::StatusOr<uint64_t> parse_iops(const std::string& text) {
+  uint64_t iops = 0;
+  if (absl::SimpleAtoi(text, &iops)) return iops;
+  return absl::InvalidArgumentError("expected a whole number of at least 0, found '" + text + "'");
+}
+
+absl::StatusOr<std::string> parse_name_prefix(const std::string& text) {
+  return text.empty() ? text : parse_volume_name(text);
+}
+
+void add_limit_options(CLI::App& command, VolumeArguments& volume) {
+  add_parsed_option(command, "--iops", "N", volume.iops, parse_iops,
+                    "Reads, writes and discards per second; 0 is unlimited");
+  add_parsed_option(command, "--bandwidth", "SIZE", volume.bytes_per_second, parse_size,
+                    "Bytes read and written per second; 0 is unlimited");
+}
+
+void add_list_command(CLI::App& group, CommonArguments& common, VolumeFilter& filter) {
+  CLI::App& list = add_command(group, common, "list", "List the volumes that match every filter",
+                               [&] { return run_client_command(list_volumes, common, filter); });
+  add_parsed_option(list, "--prefix", "TEXT", filter.name_prefix, parse_name_prefix,
+                    "The name starts with this");
+  add_parsed_option(list, "--owner", "HOST", filter.owner, parse_host_name,
+                    "Attached to this host");
+  add_parsed_option(list, "--member", "HOST", filter.member_host, parse_host_name,
+                    "Has a copy or its spare on this host");
+  list.add_option("--state", filter.state, "Is in this state")
+      ->check(CLI::IsMember(list_state_names()));
+  list.add_flag("--degraded", filter.is_degraded, "Has fewer than three online copies");
+}
+
+void add_image_commands(CLI::App& group, CommonArguments& common, ImageArguments& image) {
+  const auto add_image_command = [&](const char* name, auto run, const char* description) -> auto& {
+    CLI::App& command = add_command(group, common, name, description,
+                                    [&, run] { return run_client_command(run, common, image); });
+    add_parsed_option(command, "NAME", "", image.name, parse_volume_name, "The volume")->required();
+    command.add_option("FILE", image.path, "The image")->type_name("")->required();
+    add_parsed_option(command, "--host", "HOST", image.host, parse_host_name,
+                      "The host on whose machine this command runs")
+        ->required();
+    command.add_option("--format", image.format, "Default: qcow2 for FILE.qcow2, otherwise raw")
+        ->check(CLI::IsMember({"raw", "qcow2"}));
+    return command;
+  };
+  add_image_command("import", import_volume, "Create a volume from a raw or qcow2 image");
+  add_image_command("export", export_volume, "Copy a detached volume to a sparse image")
+      .add_flag("--overwrite", image.may_overwrite, "Replace FILE once the new image is complete");
+}
+
+}  // namespace
+
+void add_volume_commands(CLI::App& app, CommonArguments& common,
+                         VolumeCommandArguments& arguments) {
+  CLI::App& group = *app.add_subcommand("volume", "Create, attach, migrate and inspect volumes");
+  VolumeArguments& volume = arguments.volume;
+  const auto add_volume_command = [&](const char* name, auto run,
+                                      const char* description) -> auto& {
+    CLI::App& command = add_command(group, common, name, description,
+                                    [&, run] { return run_client_command(run, common, volume); });
+    add_parsed_option(command, "NAME", "", volume.name, parse_volume_name, "The volume")
+        ->required();
+    return command;
+  };
+  const auto add_host_option = [&](CLI::App& command, const char* name, const char* description) {
+    return add_parsed_option(command, name, "HOST", volume.host, parse_host_name, description);
+  };
+
+  auto& create =
+      add_volume_command("create", create_volume, "Create a thin volume that reads as zeros");
+  add_parsed_option(create, "--size", "SIZE", volume.size_bytes, parse_size,
+                    "Such as 512MiB, 2G or plain bytes")
+      ->required();
+  add_host_option(create, "--host", "Place one copy on this host");
+  add_limit_options(create, volume);
+  add_list_command(group, common, arguments.filter);
+
+  auto& resize = add_volume_command("resize", resize_volume, "Grow a volume, also while in use");
+  add_parsed_option(resize, "--size", "SIZE", volume.size_bytes, parse_size, "The new size")
+      ->required();
+  add_limit_options(add_volume_command("limit", limit_volume, "Change the IOPS or bandwidth limit"),
+                    volume);
+  add_image_commands(group, common, arguments.image);
+
+  auto& attach =
+      add_volume_command("attach", attach_volume, "Make a host the owner, and print the NBD URI");
+  add_host_option(attach, "--host", "The new owner")->required();
+  attach.add_flag("--force", volume.is_forced, "Fence the owner if it is another host");
+
+  add_volume_command("detach", detach_volume, "End the attachment")
+      .add_flag("--force", volume.is_forced, "Fence an owner that does not answer");
+
+  auto& prepare = add_volume_command(
+      "prepare-migration", prepare_migration,
+      "Start copying to a host; the first write on its NBD URI completes the switchover");
+  add_host_option(prepare, "--to", "The destination")->required();
+
+  auto& migrate = add_volume_command("migrate", migrate_volume,
+                                     "Complete the switchover, with or without preparation");
+  add_host_option(migrate, "--to", "The destination")->required();
+
+  add_volume_command("abort-migration", abort_migration,
+                     "Return the volume to the source, unless the destination has written");
+  add_volume_command("delete", delete_volume, "Delete a detached volume and free its space");
+  add_volume_command("show", show_volume, "Show the owner, the locality and the copies");
+  add_volume_command("verify", verify_volume,
+                     "Read and compare the stored copies; fail if they differ");
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,50 @@
+#include "metadata/volume_settings.h"
+
+#include "base/status_macros.h"
+
+namespace remora::metadata {
+namespace {
+
+absl::Status validate_limit(const char* unit, uint64_t value, uint64_t min, uint64_t max) {
+  if (value == 0 || (value >= min && value <= max)) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "invalid limit of {} {}: expected {} to {}, or 0 for no limit", value, unit, min, max));
+}
+
+}  // namespace
+
+absl::Status validate_volume_size(uint64_t size_bytes) {
+  if (size_bytes != 0 && size_bytes % kSectorBytes == 0 && size_bytes <= kMaxVolumeBytes) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "invalid volume size of {} bytes: expected a multiple of {} from {} bytes to {} GiB",
+      size_bytes, kSectorBytes, kSectorBytes, kMaxVolumeBytes / kGiB));
+}
+
+absl::Status validate_io_limits(const proto::IoLimits& limits) {
+  REMORA_RETURN_IF_ERROR(validate_limit("IOPS", limits.iops(), kMinIops, kMaxIops));
+  return validate_limit("bytes per second", limits.bytes_per_second(), kMinBytesPerSecond,
+                        kMaxBytesPerSecond);
+}
+
+absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate& update) {
+  const uint64_t size_bytes = update.has_size_bytes() ? update.size_bytes() : record.size_bytes();
+  REMORA_RETURN_IF_ERROR(validate_volume_size(size_bytes));
+  if (size_bytes < record.size_bytes()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume '{}' has {} bytes and cannot shrink to {} bytes", record.name(),
+                    record.size_bytes(), size_bytes));
+  }
+  proto::IoLimits limits = record.limits();
+  if (update.has_iops()) limits.set_iops(update.iops());
+  if (update.has_bytes_per_second()) limits.set_bytes_per_second(update.bytes_per_second());
+  REMORA_RETURN_IF_ERROR(validate_io_limits(limits));
+
+  record.set_size_bytes(size_bytes);
+  if (update.has_iops() || update.has_bytes_per_second()) *record.mutable_limits() = limits;
+  if (update.finishes_import()) record.set_is_importing(false);
+  return absl::OkStatus();
+}
+
+}  // namespace remora::metadata

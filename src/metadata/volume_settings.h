@@ -1,0 +1,31 @@
+// A volume's size and I/O limits: their bounds, and the changes that an operator may make.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "base/types.h"
+#include "proto/volumes.pb.h"
+
+namespace remora::metadata {
+
+// Twice the largest measured cluster. Its records fill about 40 MB of etcd.
+inline constexpr size_t kMaxVolumeCount = 100'000;
+
+// Lower limits would let a full request queue outlast a guest's I/O timeout.
+inline constexpr uint64_t kMinIops = 100;
+inline constexpr uint64_t kMaxIops = 10'000'000;
+inline constexpr uint64_t kMinBytesPerSecond = kMiB;
+inline constexpr uint64_t kMaxBytesPerSecond = 100 * kGiB;
+
+// HostRecord.protocol_version of this build, and the lowest whose replicas can grow.
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kGrowthProtocolVersion = 1;
+
+// These fail with kInvalidArgument and a message that states the bounds.
+absl::Status validate_volume_size(uint64_t size_bytes);
+absl::Status validate_io_limits(const proto::IoLimits& limits);
+
+// Idempotent. Leaves `record` unchanged after an error.
+absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate& update);
+
+}  // namespace remora::metadata

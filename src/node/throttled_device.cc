@@ -1,0 +1,72 @@
+#include "node/throttled_device.h"
+
+#include <algorithm>
+
+namespace remora {
+
+void ThrottledDevice::Bucket::set_rate(uint64_t rate) {
+  if (std::exchange(units_per_second, rate) != rate) ready_time = Instant::min();
+}
+
+void ThrottledDevice::Bucket::charge(uint64_t unit_count, Instant now) {
+  if (units_per_second == 0) return;
+  const Duration cost(divide_rounding_up(unit_count * std::nano::den, units_per_second));
+  ready_time = std::max(ready_time, now - kBurstDuration) + cost;
+}
+
+void ThrottledDevice::set_limits(const proto::IoLimits& limits) {
+  operations_.set_rate(limits.iops());
+  bytes_.set_rate(limits.bytes_per_second());
+  if (timer_.is_running()) timer_.start(Duration::zero(), [this] { start_waiting_requests(); });
+}
+
+template <class Function>
+void ThrottledDevice::submit_request(uint64_t cost_bytes, Function start) {
+  if (waiting_requests_.empty() && try_admit(cost_bytes)) return start();
+  waiting_requests_.push_back({cost_bytes, std::move(start)});
+}
+
+// Starts the timer if it returns false.
+bool ThrottledDevice::try_admit(uint64_t cost_bytes) {
+  if (operations_.units_per_second == 0 && bytes_.units_per_second == 0) return true;
+  const Instant now = loop_.get_time();
+  const Instant ready_time = std::max(operations_.ready_time, bytes_.ready_time);
+  if (ready_time > now) {
+    timer_.start(ready_time - now, [this] { start_waiting_requests(); });
+    return false;
+  }
+  operations_.charge(1, now);
+  bytes_.charge(cost_bytes, now);
+  return true;
+}
+
+void ThrottledDevice::start_waiting_requests() {
+  while (!waiting_requests_.empty() && try_admit(waiting_requests_.front().cost_bytes)) {
+    waiting_requests_.front().start();
+    waiting_requests_.pop_front();
+  }
+}
+
+void ThrottledDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {
+  const uint64_t size_bytes = destination.size();
+  submit_request(size_bytes, [this, offset_bytes, destination = std::move(destination),
+                              done = std::move(done)]() mutable {
+    device_.read(offset_bytes, std::move(destination), std::move(done));
+  });
+}
+
+void ThrottledDevice::write(uint64_t offset_bytes, Buffer data, Completion done) {
+  const uint64_t size_bytes = data.size();
+  submit_request(size_bytes,
+                 [this, offset_bytes, data = std::move(data), done = std::move(done)]() mutable {
+                   device_.write(offset_bytes, std::move(data), std::move(done));
+                 });
+}
+
+void ThrottledDevice::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
+  submit_request(0, [this, offset_bytes, size_bytes, done = std::move(done)]() mutable {
+    device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
+  });
+}
+
+}  // namespace remora

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "io/block_device.h"
+#include "io/event_loop.h"
+#include "proto/records.pb.h"
+
+namespace remora {
+
+// Holds a guest's requests, in order, until the volume's limits allow them. A read or a write costs
+// one operation and its bytes; a discard or zeroing costs one operation; extents are free. After an
+// idle time, kBurstDuration's worth passes at once. The frontends bound the waiting requests.
+class ThrottledDevice final : public BlockDevice {
+ public:
+  static constexpr Duration kBurstDuration = 100ms;
+
+  // `device` outlives this object.
+  ThrottledDevice(EventLoop& loop, BlockDevice& device)
+      : loop_(loop), device_(device), timer_(loop) {}
+
+  // Also applies to the requests that wait.
+  void set_limits(const proto::IoLimits& limits);
+
+  uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
+  void read(uint64_t offset_bytes, Buffer destination, Completion done) override;
+  void write(uint64_t offset_bytes, Buffer data, Completion done) override;
+  void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
+  void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override {
+    device_.get_extents(offset_bytes, size_bytes, std::move(done));
+  }
+  void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
+
+ private:
+  // A token bucket, as the time until which the admitted requests have used up the rate. A request
+  // is charged after its admission, so one that exceeds the burst does not starve.
+  struct Bucket {
+    uint64_t units_per_second = 0;  // Zero is unlimited.
+    Instant ready_time = Instant::min();
+
+    void set_rate(uint64_t rate);
+    void charge(uint64_t unit_count, Instant now);
+  };
+  struct Request {
+    uint64_t cost_bytes = 0;
+    Callback<void()> start;
+  };
+
+  template <class Function>
+  void submit_request(uint64_t cost_bytes, Function start);
+  bool try_admit(uint64_t cost_bytes);
+  void start_waiting_requests();
+
+  EventLoop& loop_;
+  BlockDevice& device_;
+  Bucket operations_;
+  Bucket bytes_;
+  std::deque<Request> waiting_requests_;
+  Timer timer_;
+};
+
+}  // namespace remora

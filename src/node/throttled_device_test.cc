@@ -1,0 +1,104 @@
+#include "node/throttled_device.h"
+
+#include <gtest/gtest.h>
+
+#include "sim_io/process.h"
+
+namespace remora {
+namespace {
+
+// Records the requests that reach it, and completes none.
+class RecordingDevice final : public BlockDevice {
+ public:
+  uint64_t get_size_bytes() const override { return kGiB; }
+  void read(uint64_t offset_bytes, Buffer /*destination*/, Completion /*done*/) override {
+    offsets.push_back(offset_bytes);
+  }
+  void write(uint64_t offset_bytes, Buffer /*data*/, Completion /*done*/) override {
+    offsets.push_back(offset_bytes);
+  }
+  void write_zeroes(uint64_t offset_bytes, uint64_t /*size_bytes*/, Completion /*done*/) override {
+    offsets.push_back(offset_bytes);
+  }
+  void get_extents(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/,
+                   ExtentsCompletion /*done*/) override {}
+  void handle_guest_event(GuestEvent /*event*/) override {}
+
+  std::vector<uint64_t> offsets;
+};
+
+class ThrottledDeviceTest : public testing::Test {
+ protected:
+  void set_limits(uint64_t iops, uint64_t bytes_per_second) {
+    proto::IoLimits limits;
+    limits.set_iops(iops);
+    limits.set_bytes_per_second(bytes_per_second);
+    throttled.set_limits(limits);
+  }
+  // Alternates reads and writes, at ascending offsets.
+  void submit_requests(int count, uint64_t size_bytes) {
+    const Buffer buffer(size_bytes);
+    for (int index = 0; index < count; ++index, next_offset += kSectorBytes) {
+      index % 2 == 0 ? throttled.read(next_offset, buffer, {})
+                     : throttled.write(next_offset, buffer, {});
+    }
+  }
+  double count_started() const { return static_cast<double>(device.offsets.size()); }
+
+  sim::Scheduler scheduler{1};
+  sim::Process process{scheduler, "host"};
+  RecordingDevice device;
+  ThrottledDevice throttled{process, device};
+  uint64_t next_offset = 0;
+};
+
+TEST_F(ThrottledDeviceTest, PassesRequestsAtOnceWithoutLimits) {
+  submit_requests(10000, kMiB);
+  EXPECT_EQ(count_started(), 10000);
+}
+
+TEST_F(ThrottledDeviceTest, KeepsTheRateAndTheOrderAndSavesOnlyOneBurst) {
+  set_limits(1000, 0);
+  scheduler.run_for(1h);
+  submit_requests(5000, kBlockBytes);
+  EXPECT_NEAR(count_started(), 100, 1);
+  scheduler.run_for(3s);
+  EXPECT_NEAR(count_started(), 3100, 2);
+  EXPECT_TRUE(std::ranges::is_sorted(device.offsets));
+}
+
+TEST_F(ThrottledDeviceTest, AppliesTheStricterLimit) {
+  set_limits(1000, 10 * kMiB);
+  submit_requests(1000, 128 * kKiB);
+  scheduler.run_for(10s);
+  EXPECT_NEAR(count_started(), 808, 2);
+}
+
+TEST_F(ThrottledDeviceTest, ChargesARequestAboveTheBurstToTheNextOne) {
+  set_limits(0, kMiB);
+  submit_requests(2, 8 * kMiB);
+  scheduler.run_for(7800ms);
+  EXPECT_EQ(count_started(), 1);
+  scheduler.run_for(200ms);
+  EXPECT_EQ(count_started(), 2);
+}
+
+TEST_F(ThrottledDeviceTest, ChargesNoBytesForZeroing) {
+  set_limits(0, kMiB);
+  for (int index = 0; index < 10; ++index) throttled.write_zeroes(0, kGiB, {});
+  EXPECT_EQ(count_started(), 10);
+}
+
+TEST_F(ThrottledDeviceTest, OnlyAChangedLimitReleasesWaitingRequests) {
+  set_limits(0, kMiB);
+  submit_requests(10, 8 * kMiB);
+  set_limits(0, kMiB);
+  scheduler.run_for(1ms);
+  EXPECT_EQ(count_started(), 1);
+  set_limits(0, 0);
+  scheduler.run_for(1ms);
+  EXPECT_EQ(count_started(), 10);
+}
+
+}  // namespace
+}  // namespace remora

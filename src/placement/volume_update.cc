@@ -1,0 +1,98 @@
+#include "placement/volume_update.h"
+
+#include <memory>
+
+#include "metadata/volume_settings.h"
+#include "placement/attachment_commands.h"
+#include "placement/volume_listing.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kOwnerTimeout = 15s;
+// A migration or an internal attachment can change the owner between the read and the request.
+constexpr int kMaxAttemptCount = 8;
+
+// Version 0.1.0 would copy the old chunks of a resized volume and consider itself complete. Any
+// host may become a member.
+absl::Status check_hosts_can_grow(Context context) {
+  for (const std::string& name : context.monitor.list_hosts()) {
+    if (context.monitor.get_record(name).protocol_version() < metadata::kGrowthProtocolVersion) {
+      return absl::FailedPreconditionError(fmt::format(
+          "host '{}' runs version 0.1.0; upgrade or remove it before resizing a volume", name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Reads the record and sends the update until the record shows it, so that an attempt with an
+// unknown outcome needs no special case.
+class Update : public std::enable_shared_from_this<Update> {
+ public:
+  Update(Context context, const Lifetime& lifetime, proto::VolumeUpdate update,
+         ResultCallback<proto::VolumeSummary> done)
+      : context_(context),
+        lifetime_(lifetime),
+        update_(std::move(update)),
+        done_(std::move(done)) {}
+
+  // The read also makes a prepared destination reload the record.
+  void read_record() {
+    read_settled_volume(context_, update_.name(), [self = shared_from_this()](const auto& volume) {
+      volume.ok() ? self->handle_record(*volume) : self->done_(volume.status());
+    });
+  }
+
+ private:
+  void handle_record(const VersionedVolume& volume) {
+    proto::VolumeRecord next = volume.record;
+    absl::Status status = metadata::apply_update(next, update_);
+    if (next.size_bytes() != volume.record.size_bytes()) status = check_hosts_can_grow(context_);
+    if (!status.ok()) return done_(status);
+    if (next.SerializeAsString() == volume.record.SerializeAsString()) {
+      return done_(summarize_volume(context_, next));
+    }
+    if (++attempt_count_ > kMaxAttemptCount || absl::IsDeadlineExceeded(last_failure_)) {
+      return done_(absl::AbortedError(fmt::format("volume '{}' has not been changed yet: {}",
+                                                  next.name(), last_failure_.ToString())));
+    }
+    if (next.has_attachment()) return call_owner(next);
+    // The internal attachment that follows passes the record to the replicas. The swap token stays,
+    // because the last owner may still be resolving its detach.
+    next.set_needs_repair(next.opened_epoch() != 0);
+    context_.store.commit(metadata::make_volume_transaction(volume, &next),
+                          lifetime_.guard([self = shared_from_this()](const auto& result) {
+                            self->handle_attempt(result.status());
+                          }));
+  }
+
+  void call_owner(const proto::VolumeRecord& record) {
+    proto::HostUpdateRequest request;
+    request.set_volume_id(record.id());
+    *request.mutable_update() = update_;
+    context_.monitor.call_host(
+        record.attachment().host(), rpc::kHostUpdateVolume, request, kOwnerTimeout,
+        [self = shared_from_this()](const auto& result) { self->handle_attempt(result.status()); });
+  }
+
+  void handle_attempt(const absl::Status& status) {
+    last_failure_ = status.ok() ? absl::AbortedError("its record keeps changing") : status;
+    read_record();
+  }
+
+  Context context_;
+  const Lifetime& lifetime_;
+  proto::VolumeUpdate update_;
+  ResultCallback<proto::VolumeSummary> done_;
+  int attempt_count_ = 0;
+  absl::Status last_failure_;
+};
+
+}  // namespace
+
+void update_volume(Context context, const Lifetime& lifetime, const proto::VolumeUpdate& update,
+                   ResultCallback<proto::VolumeSummary> done) {
+  std::make_shared<Update>(context, lifetime, update, std::move(done))->read_record();
+}
+
+}  // namespace remora::placement

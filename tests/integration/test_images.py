@@ -1,0 +1,145 @@
+import os
+import random
+import shlex
+import signal
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+from tests.support.cluster import BUILD_DIRECTORY, CHUNK_BYTES, GIB, MIB, CommandError
+from tests.support.guest import connect_nbd, create_filled_guest, run_tool
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+
+def create_sparse_image(path, size_bytes=GIB):
+    with open(path, "wb") as file:
+        for offset in (0, size_bytes // 2 + 512, size_bytes - MIB):
+            file.seek(offset)
+            file.write(random.Random(offset).randbytes(MIB))
+    return path
+
+
+def transfer_image(cluster, verb, name, path, options=""):
+    return cluster.run(f"volume {verb} {name} {shlex.quote(str(path))} --host host0 {options}")
+
+
+def list_volumes(cluster):
+    return cluster.run("volume list")["volumes"]
+
+
+@contextmanager
+def start_transfer(cluster, verb, name, path):
+    """Yields the process once the volume is attached."""
+    with subprocess.Popen([BUILD_DIRECTORY / "remora", "volume", verb, name, path, "--host",
+                           "host0", "--cluster", cluster.directory],
+                          stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(lambda: cluster.run("volume list --owner host0")["volumes"],
+                       description="the attachment")
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.sanitized
+def test_raw_and_qcow2_round_trips_stay_sparse(cluster, tmp_path):
+    source = create_sparse_image(tmp_path / "source.img")
+    assert transfer_image(cluster, "import", "a", source)["format"] == "raw"
+    status = cluster.run("volume show a")
+    assert (status["size_bytes"], status["allocated_bytes"]) == (GIB, 3 * CHUNK_BYTES)
+    assert (status["owner"], status["is_importing"]) == (None, False)
+
+    transfer_image(cluster, "export", "a", tmp_path / "a.qcow2")
+    transfer_image(cluster, "import", "b", tmp_path / "a.qcow2")
+    transfer_image(cluster, "export", "b", tmp_path / "b.img")
+    run_tool("qemu-img", "check", "-f", "qcow2", tmp_path / "a.qcow2")
+    run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", source, tmp_path / "b.img")
+    assert (tmp_path / "b.img").stat().st_size == GIB
+    assert all(path.stat().st_blocks * 512 < 8 * MIB for path in tmp_path.iterdir())
+    assert [volume["state"] for volume in list_volumes(cluster)] == ["detached"] * 2
+
+
+def test_file_names_are_text(cluster, tmp_path):
+    source = create_sparse_image(tmp_path / "source", 4 * MIB)
+    for index, name in enumerate(["-o", "nbd:x", "json:{}", "a,b=c $(d) %s {}\n", "\udcff" * 255]):
+        os.link(source, tmp_path / name)
+        for verb, options in (("import", []), ("export", ["--overwrite"])):
+            result = subprocess.run(
+                [BUILD_DIRECTORY / "remora", "volume", verb, "--cluster", cluster.directory,
+                 "--host", "host0", *options, "--", f"v{index}", name],
+                cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
+            assert result.returncode == 0 and b"100%" in result.stderr, result
+        assert not source.samefile(tmp_path / name)
+        assert (tmp_path / name).read_bytes() == source.read_bytes()
+
+
+def test_import_reads_only_the_given_file(cluster, tmp_path):
+    base = create_sparse_image(tmp_path / "base.raw", 4 * MIB)
+    run_tool("qemu-img", "create", "-f", "qcow2", "-b", base, "-F", "raw", tmp_path / "top.qcow2")
+    run_tool("qemu-img", "create", "-f", "qcow2", "-o", f"data_file={tmp_path}/data",
+             tmp_path / "split.qcow2", "4M")
+    os.link(tmp_path / "top.qcow2", tmp_path / "guest.img")
+    (tmp_path / "empty.raw").touch()
+    os.mkfifo(tmp_path / "fifo")
+    for name, options, message in (
+            ("top.qcow2", "", "refers to the file.*base.raw"), ("split.qcow2", "", "refers to"),
+            ("guest.img", "", "qcow2 header"), ("base.raw", "--format qcow2", "not in qcow2"),
+            ("empty.raw", "", "size of 0 bytes"), ("absent", "", "does not exist"),
+            ("fifo", "", "not a file")):
+        with pytest.raises(CommandError, match=message):
+            transfer_image(cluster, "import", "db", tmp_path / name, options)
+    assert list_volumes(cluster) == []
+
+    transfer_image(cluster, "import", "db", tmp_path / "guest.img", "--format raw")
+    with pytest.raises(CommandError, match="already exists"):
+        transfer_image(cluster, "import", "db", base)
+    handle = connect_nbd(cluster.run("volume attach db --host host0")["nbd_uri"])
+    assert handle.pread(512, 0) == (tmp_path / "guest.img").read_bytes()[:512]
+
+
+@pytest.mark.cluster(nodes=3)
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_import_leaves_no_usable_volume(cluster, tmp_path, signal_number):
+    source = create_sparse_image(tmp_path / "source.raw")
+    cluster.run("dev pause host2")  # Writes wait, so the import cannot finish.
+    with start_transfer(cluster, "import", "db", source) as process:
+        process.send_signal(signal_number)
+        cluster.run("dev resume host2")
+        assert process.wait(TIMEOUT_S) != 0
+    if signal_number == signal.SIGKILL:
+        assert [volume["state"] for volume in list_volumes(cluster)] == ["importing"]
+        for command in ("attach db --host host0", "attach db --host host1 --force",
+                        "migrate db --to host1", f"export db {tmp_path}/out --host host0"):
+            with pytest.raises(CommandError, match="import"):
+                cluster.run(f"volume {command}")
+        cluster.run("volume detach db")
+        cluster.run("volume delete db")
+    wait_until(lambda: list_volumes(cluster) == [], description="the deletion")
+
+
+def test_export_disturbs_no_guest_and_replaces_no_file_silently(cluster, tmp_path):
+    guest = create_filled_guest(cluster)
+    target = tmp_path / "db.raw"
+    with pytest.raises(CommandError, match="detach it first"):
+        transfer_image(cluster, "export", "db", target)
+    guest.write()
+    guest.volume.run("detach")
+    guest.volume.run("limit", "--bandwidth 1MiB")
+    with start_transfer(cluster, "export", "db", target) as process:
+        with pytest.raises(CommandError, match="attached"):
+            guest.volume.attach("host0")
+        process.terminate()
+        assert "interrupted" in process.communicate(timeout=TIMEOUT_S)[1]
+    assert list(tmp_path.iterdir()) == []
+    wait_until(lambda: list_volumes(cluster)[0]["owner"] is None, description="the detach")
+
+    with start_transfer(cluster, "export", "db", target) as process:
+        target.write_text("other")
+        guest.volume.run("limit", "--bandwidth 0")
+        assert "File exists" in process.communicate(timeout=TIMEOUT_S)[1]
+    with pytest.raises(CommandError, match="--overwrite"):
+        transfer_image(cluster, "export", "db", target)
+    assert list(tmp_path.iterdir()) == [target] and target.read_text() == "other"
+    transfer_image(cluster, "export", "db", target, "--overwrite")
+    assert target.read_bytes() == guest.expected
