@@ -37,11 +37,20 @@ TEST_F(PollingPolicyTest, KeepsPollingAfterOneGapButNotAfterSeveral) {
   EXPECT_FALSE(policy.should_poll(now));
 }
 
-TEST_F(PollingPolicyTest, ContendedYieldSuspendsPolling) {
+TEST_F(PollingPolicyTest, LeavesOnlyACoreThatAnotherThreadUses) {
+  EXPECT_FALSE(policy.record_sample(now, {1ms, 900us, /*was_preempted=*/true}));
+  EXPECT_FALSE(policy.record_sample(now, {1ms, 100us, /*was_preempted=*/false}));
+  EXPECT_TRUE(policy.record_sample(now, {1ms, 500us, /*was_preempted=*/true}));
+}
+
+TEST_F(PollingPolicyTest, SuspendsPollingIfEveryCoreIsShared) {
+  const PollingPolicy::Sample contended_sample{1ms, 500us, /*was_preempted=*/true};
   record_events(100, 50us);
-  policy.record_yield(now - 10us, now);
-  EXPECT_TRUE(policy.should_poll(now));
-  policy.record_yield(now - PollingPolicy::kContendedYieldDuration, now);
+  for (int count = 1; count < PollingPolicy::kMaxContendedSampleCount; ++count) {
+    EXPECT_TRUE(policy.record_sample(now, contended_sample));
+    EXPECT_TRUE(policy.should_poll(now));
+  }
+  EXPECT_FALSE(policy.record_sample(now, contended_sample));
   EXPECT_FALSE(policy.should_poll(now));
   record_events(PollingPolicy::kSuspensionDuration / 50us, 50us);
   EXPECT_TRUE(policy.should_poll(now));
