@@ -4,12 +4,13 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
+#include "reactor/fast_cipher.h"
 
 namespace remora {
 namespace {
 
 OpenSslPointer<SSL_CTX> create_openssl_context() {
-  OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
+  OpenSslPointer<SSL_CTX> owner(SSL_CTX_new_ex(nullptr, get_fast_cipher_query(), TLS_method()));
   SSL_CTX* context = owner.get();
   REMORA_CHECK(context != nullptr);
   REMORA_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
