@@ -12,6 +12,8 @@
 #include <mutex>
 #include <thread>
 
+#include "store/paced_file_system.h"
+
 namespace remora {
 namespace {
 
@@ -74,7 +76,8 @@ rocksdb::Options make_options() {
   options.create_if_missing = true;
   options.compression = rocksdb::kNoCompression;  // Pages are mostly checksums.
   options.level_compaction_dynamic_level_bytes = true;
-  options.bytes_per_sync = kMiB;  // Large bursts of writeback would delay the log's commits.
+  static const std::unique_ptr<rocksdb::Env> kEnvironment = create_paced_environment();
+  options.env = kEnvironment.get();
   options.allow_fallocate = false;
   options.max_open_files = 512;
   options.max_manifest_file_size = 16 * kMiB;
