@@ -89,13 +89,14 @@ IoError check_stored_range(Cluster& cluster, MonitoredVolume& volume, Replica& r
   const GuestRequest request = volume.data.start_request(RequestKind::kRead, sectors);
   spdlog::debug("request={} reads replica={:016x}", request.start, replica.get_info().id);
   auto result = std::make_shared<std::optional<IoError>>();
-  replica.read_blocks(
-      blocks, Sequence(), [&volume, request, result](IoError error, const BlockData& blocks) {
-        *result = error;
-        if (error != IoError::kNone) return volume.data.abandon_request(request);
-        volume.data.complete_read(
-            request, blocks.data.subspan(request.sectors.get_offset_bytes() % kBlockBytes));
-      });
+  replica.read_blocks(blocks, Sequence(), ReadPriority::kBackground,
+                      [&volume, request, result](IoError error, const BlockData& blocks) {
+                        *result = error;
+                        if (error != IoError::kNone) return volume.data.abandon_request(request);
+                        volume.data.complete_read(
+                            request,
+                            blocks.data.subspan(request.sectors.get_offset_bytes() % kBlockBytes));
+                      });
   std::ignore = cluster.run_until([&] { return result->has_value(); }, kReadTimeout);
   return result->value_or(IoError::kDeviceFailed);
 }

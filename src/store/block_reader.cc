@@ -7,10 +7,11 @@
 namespace remora::store {
 
 void BlockReader::read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks,
-                              Sequence min_version, ReadCallback done) {
+                              Sequence min_version, ReadPriority priority, ReadCallback done) {
   REMORA_CHECK_LE(blocks.size(), kMaxTransferBlocks);
   REMORA_CHECK(blocks.empty() || get_chunk(blocks.back()).value() < state.get_info().chunk_count);
   const auto read = add_read(state, std::move(done));
+  read->priority = priority;
   read->blocks.assign(blocks.begin(), blocks.end());
   const uint64_t drop_count = state.get_map().get_drop_count();
   replicas_.load_blocks(
@@ -87,19 +88,23 @@ void BlockReader::read_entries(ReadIterator read) {
 
 void BlockReader::read_extent(ReadIterator read, uint32_t first_index, uint32_t block_count) {
   ++read->pending_extent_count;
-  device_.read(
-      read->entries[first_index].address,
-      read->buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes),
-      [this, read, first_index, block_count](IoError error) {
-        if (error != IoError::kNone) {
-          std::memset(read->buffer.data() + (first_index * kBlockBytes), 0,
-                      block_count * kBlockBytes);
-        }
-        for (const BlockEntry& entry : std::span(read->entries).subspan(first_index, block_count)) {
-          segments_.unpin(geometry_.get_segment(entry.address));
-        }
-        if (--read->pending_extent_count == 0) verify_entries(read);
-      });
+  const Address address = read->entries[first_index].address;
+  Buffer buffer = read->buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes);
+  auto done = [this, read, first_index, block_count](IoError error) {
+    if (error != IoError::kNone) {
+      std::memset(read->buffer.data() + (first_index * kBlockBytes), 0, block_count * kBlockBytes);
+    }
+    for (const BlockEntry& entry : std::span(read->entries).subspan(first_index, block_count)) {
+      segments_.unpin(geometry_.get_segment(entry.address));
+    }
+    if (--read->pending_extent_count == 0) verify_entries(read);
+  };
+  if (read->priority == ReadPriority::kBackground) {
+    device_.read_in_background(address, std::move(buffer), done);
+  } else {
+    device_.record_guest_request();
+    device_.read(address, std::move(buffer), done);
+  }
 }
 
 void BlockReader::verify_entries(ReadIterator read) {

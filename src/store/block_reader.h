@@ -26,7 +26,7 @@ class BlockReader {
 
   // Allocates nothing if the map pages are cached.
   void read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks, Sequence min_version,
-                   ReadCallback done);
+                   ReadPriority priority, ReadCallback done);
   void read_tail(ReplicaState& state, Epoch epoch, Sequence sequence,
                  Callback<void(IoError, const RecordView&)> done);
 
@@ -35,6 +35,7 @@ class BlockReader {
     ReplicaKey replica_key = 0;
     absl::InlinedVector<BlockIndex, kMaxTransferBlocks> blocks;  // Empty for a tail record.
     absl::InlinedVector<BlockEntry, kMaxTransferBlocks> entries;
+    ReadPriority priority = ReadPriority::kGuest;
     Buffer buffer;
     int pending_extent_count = 0;
     ReadCallback done;

@@ -168,7 +168,7 @@ TEST_F(CleanerTest, SlowReadKeepsItsSegmentFromReuse) {
   ASSERT_EQ(write(0, 1), IoError::kNone);
   disk.get_options().latency = {30s, 30s};
   std::optional<IoError> result;
-  get_replica().read_blocks(std::array{BlockIndex(0)}, Sequence(1),
+  get_replica().read_blocks(std::array{BlockIndex(0)}, Sequence(1), ReadPriority::kGuest,
                             [&](IoError error, const BlockData&) { result = error; });
   disk.get_options() = {};
   for (int count = 0; count < 300; ++count) write_with_retries(0, kMaxTransferBlocks);

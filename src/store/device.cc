@@ -11,6 +11,26 @@ void Device::record_status(const absl::Status& status) {
   if (failure_listener_) defer([this] { failure_listener_(); });
 }
 
+void Device::read_in_background(Address address, Buffer buffer, Disk::Completion done) {
+  background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
+    read(address, buffer, wrap_background_completion(buffer.size(), std::move(done)));
+  });
+}
+
+void Device::write_in_background(Address address, Buffer buffer, Disk::Completion done) {
+  background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
+    write(address, buffer, Disk::Durability::kVolatile,
+          wrap_background_completion(buffer.size(), std::move(done)));
+  });
+}
+
+Disk::Completion Device::wrap_background_completion(uint64_t size_bytes, Disk::Completion done) {
+  return [this, size_bytes, done = std::move(done)](IoError error) mutable {
+    background_.finish_request(size_bytes);
+    done(error);
+  };
+}
+
 void Device::sync(Disk::Completion done) {
   if (reject_if_failed(done)) return;
   disk_.sync(wrap_disk_completion(std::move(done)));

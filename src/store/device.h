@@ -2,6 +2,7 @@
 
 #include "io/disk.h"
 #include "io/event_loop.h"
+#include "store/background_queue.h"
 #include "store/geometry.h"
 #include "store/map_database.h"
 
@@ -13,7 +14,7 @@ namespace remora::store {
 class Device {
  public:
   Device(EventLoop& loop, Disk& disk, MapDatabase& database)
-      : loop_(loop), disk_(disk), database_(database) {}
+      : loop_(loop), disk_(disk), database_(database), background_(loop) {}
 
   EventLoop& get_loop() const { return loop_; }
   const absl::Status& get_health() const { return health_; }
@@ -27,6 +28,8 @@ class Device {
   void defer(Function function) {
     loop_.defer(lifetime_.guard(std::move(function)));
   }
+
+  void record_guest_request() { background_.record_guest_request(); }
 
   // A failed read may be one bad sector. Only many in a row take the device out of service.
   template <class Function>
@@ -46,6 +49,10 @@ class Device {
                 std::move(completion));
   }
 
+  // As read() and an unsynced write(), but through the BackgroundQueue.
+  void read_in_background(Address address, Buffer buffer, Disk::Completion done);
+  void write_in_background(Address address, Buffer buffer, Disk::Completion done);
+
   void sync(Disk::Completion done);
   void deallocate(Address address, uint64_t block_count, Disk::Completion done);
   // A job that fails takes the device out of service.
@@ -62,6 +69,7 @@ class Device {
       done(get_error());
     });
   }
+  Disk::Completion wrap_background_completion(uint64_t size_bytes, Disk::Completion done);
   StatusCallback wrap_map_completion(Disk::Completion done);
   bool reject_if_failed(Disk::Completion& done);
   void count_read_result(IoError error);
@@ -69,6 +77,7 @@ class Device {
   EventLoop& loop_;
   Disk& disk_;
   MapDatabase& database_;
+  BackgroundQueue background_;
   absl::Status health_;
   int consecutive_read_failures_ = 0;
   Callback<void()> failure_listener_;

@@ -33,11 +33,11 @@ void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
       open_extents_.erase(stream);
     }
     ++write->extent_count;
-    device_.write(extent.address,
-                  data.slice(offset * kBlockBytes, extent.block_count * kBlockBytes),
-                  Disk::Durability::kVolatile, [write](IoError) {
-                    if (--write->extent_count == 0) write->done(write->addresses);
-                  });
+    device_.write_in_background(extent.address,
+                                data.slice(offset * kBlockBytes, extent.block_count * kBlockBytes),
+                                [write](IoError) {
+                                  if (--write->extent_count == 0) write->done(write->addresses);
+                                });
   }
   trigger_.add_work(block_count);
 }

@@ -79,14 +79,15 @@ void LiveBlockScan::read_window() {
   next_offset_ = std::min(first_offset + max_blocks, geometry_.segment_blocks);
   while (blocks_by_offset_[next_offset_ - 1] == nullptr) --next_offset_;
   windows_.emplace_back((next_offset_ - first_offset) * kBlockBytes);
-  device_.read(first_address_ + first_offset, windows_.back(), [this, first_offset](IoError error) {
-    if (error != IoError::kNone && first_offset >= retry_end_offset_) {
-      retry_end_offset_ = std::exchange(next_offset_, first_offset);
-    } else {
-      verify_window(first_offset, windows_.back().bytes(), error);
-    }
-    timer_.start(pause_, [this] { read_window(); });
-  });
+  device_.read_in_background(first_address_ + first_offset, windows_.back(),
+                             [this, first_offset](IoError error) {
+                               if (error != IoError::kNone && first_offset >= retry_end_offset_) {
+                                 retry_end_offset_ = std::exchange(next_offset_, first_offset);
+                               } else {
+                                 verify_window(first_offset, windows_.back().bytes(), error);
+                               }
+                               timer_.start(pause_, [this] { read_window(); });
+                             });
 }
 
 void LiveBlockScan::verify_window(uint64_t first_offset, MutableBytes data, IoError error) {

@@ -67,9 +67,9 @@ class LogReplica final : public Replica {
                  Callback<void(IoError, const RecordView&)> done) override {
     reader_.read_tail(state_, epoch, sequence, std::move(done));
   }
-  void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version,
+  void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version, ReadPriority priority,
                    Callback<void(IoError, const BlockData&)> done) override {
-    reader_.read_blocks(state_, blocks, min_version, std::move(done));
+    reader_.read_blocks(state_, blocks, min_version, priority, std::move(done));
   }
   void list_blocks(BlockIndex first_block, BlockIndex end_block, Sequence min_version,
                    Callback<void(IoError, BlockListing)> done) override {

@@ -275,7 +275,7 @@ class ModelRun {
       min_versions.push_back(history.current.versions.at(block.value()));
     ++pending_count_;
     replica.read_blocks(
-        blocks, std::ranges::min(min_versions),
+        blocks, std::ranges::min(min_versions), ReadPriority::kBackground,
         [=, this, &history, trim_count = history.trim_count](IoError error, const BlockData& data) {
           --pending_count_;
           if (error == IoError::kOutdated && trim_count != history.trim_count) return;

@@ -106,12 +106,13 @@ TEST_F(RocksDbStoreTest, KeepsDataAcrossRestarts) {
   for (uint64_t block = 0; block < kBlockCount; block += 7) {
     const std::array blocks{BlockIndex(block)};
     store->find_replica(kReplicaId)
-        ->read_blocks(blocks, Sequence(1), [&](IoError error, const BlockData& data) {
-          reactor->stop();
-          ASSERT_EQ(error, IoError::kNone);
-          EXPECT_EQ(data.versions[0].value(), (block / kMaxTransferBlocks) + 1);
-          expect_valid_contents(kReplicaId, blocks, data);
-        });
+        ->read_blocks(blocks, Sequence(1), ReadPriority::kGuest,
+                      [&](IoError error, const BlockData& data) {
+                        reactor->stop();
+                        ASSERT_EQ(error, IoError::kNone);
+                        EXPECT_EQ(data.versions[0].value(), (block / kMaxTransferBlocks) + 1);
+                        expect_valid_contents(kReplicaId, blocks, data);
+                      });
     reactor->run();
   }
 }

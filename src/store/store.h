@@ -55,6 +55,9 @@ struct EpochTail {
   SequenceSet sequences;
 };
 
+// Background reads yield the device to guests' requests.
+enum class ReadPriority : uint8_t { kGuest, kBackground };
+
 struct ReplicaInfo {
   ReplicaId id;
   VolumeId volume_id;
@@ -118,6 +121,7 @@ class Replica {
   // least as new as at the call. That includes committed blocks that are not yet durable here.
   // Fails with kOutdated, before reading data, if a version is below `min_version`.
   virtual void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version,
+                           ReadPriority priority,
                            Callback<void(IoError, const BlockData&)> done) = 0;
   // Lists the blocks of a prefix of [first_block, end_block) whose version is at least
   // `min_version` (above zero), each at least as new as at the call. The prefix ends at `end_block`

@@ -101,11 +101,13 @@ struct TestStore {
   IoError read(Replica& replica, std::span<const BlockIndex> blocks,
                std::vector<Sequence>& versions, Sequence min_version = {}) {
     return run_operation([&](auto done) {
-      replica.read_blocks(blocks, min_version, [&, done](IoError error, const BlockData& data) {
-        if (error == IoError::kNone) expect_valid_contents(replica.get_info().id, blocks, data);
-        versions.assign(data.versions.begin(), data.versions.end());
-        done(error);
-      });
+      replica.read_blocks(blocks, min_version, ReadPriority::kGuest,
+                          [&, done](IoError error, const BlockData& data) {
+                            if (error == IoError::kNone)
+                              expect_valid_contents(replica.get_info().id, blocks, data);
+                            versions.assign(data.versions.begin(), data.versions.end());
+                            done(error);
+                          });
     });
   }
 

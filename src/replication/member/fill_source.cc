@@ -113,7 +113,7 @@ void FillSource::select_blocks(std::unique_ptr<Slice> slice, const BlockListing&
 void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
   const std::span<const BlockIndex> data_blocks = slice->data_blocks;
   replica_.read_blocks(
-      data_blocks, Sequence(),
+      data_blocks, Sequence(), ReadPriority::kBackground,
       lifetime_.guard([this, slice = std::move(slice)](IoError error, const BlockData& blocks) {
         if (error != IoError::kNone) return slice->responder.fail(convert_to_status(error));
         send_slice(*slice, blocks);

@@ -99,7 +99,7 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
   const Sequence min_version = replica_.get_coverage().find_last_gap(chunk, commit_point);
   if (min_version != Sequence()) fill_target_.prioritize_chunk(chunk);
   replica_.read_blocks(
-      blocks, min_version,
+      blocks, min_version, ReadPriority::kGuest,
       [&copy_rate = context_.copy_rate, start_time = context_.host.loop.get_time(),
        is_shared = record_activity(),
        responder = std::move(responder)](IoError error, const BlockData& result) mutable {

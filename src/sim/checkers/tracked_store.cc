@@ -64,9 +64,9 @@ class TrackedStore::TrackedReplica final : public Replica {
                  Callback<void(IoError, const RecordView&)> done) override {
     replica_.read_tail(epoch, sequence, std::move(done));
   }
-  void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version,
+  void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version, ReadPriority priority,
                    Callback<void(IoError, const BlockData&)> done) override {
-    replica_.read_blocks(blocks, min_version, std::move(done));
+    replica_.read_blocks(blocks, min_version, priority, std::move(done));
   }
   void list_blocks(BlockIndex first_block, BlockIndex end_block, Sequence min_version,
                    Callback<void(IoError, BlockListing)> done) override {
