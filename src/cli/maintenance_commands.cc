@@ -65,14 +65,33 @@ std::string describe_copy(const proto::MaintenancePlan::Move& move) {
   return move.has_copy() ? "present" : "copies " + format_size(move.copy_bytes());
 }
 
-std::string format_batch(int number, const proto::MaintenancePlan::Batch& batch) {
-  Table rows{{"  VOLUME", "FROM", "TO", "COPY"}};
-  for (const proto::MaintenancePlan::Move& move : batch.moves()) {
-    rows.push_back({"  " + move.volume(), move.source(),
+using Moves = google::protobuf::RepeatedPtrField<proto::MaintenancePlan::Move>;
+
+void add_move_rows(Table& rows, const char* phase, const Moves& moves) {
+  for (const proto::MaintenancePlan::Move& move : moves) {
+    rows.push_back({phase, move.volume(), move.source(),
                     move.destination().empty() ? "-" : move.destination(), describe_copy(move)});
   }
+}
+
+std::string format_batch(size_t number, const proto::MaintenancePlan::Batch& batch) {
+  Table rows{{"  WHEN", "VOLUME", "FROM", "TO", "COPY"}};
+  add_move_rows(rows, "  before", batch.moves());
+  add_move_rows(rows, "  after", batch.return_moves());
   return fmt::format("Batch {}: {}\n{}\n", number, absl::StrJoin(batch.hosts(), " "),
                      batch.moves().empty() ? "" : format_table(rows));
+}
+
+Json make_moves_json(const Moves& moves) {
+  Json json = Json::array();
+  for (const proto::MaintenancePlan::Move& move : moves) {
+    json.push_back({{"volume", move.volume()},
+                    {"source", move.source()},
+                    {"destination", make_string_or_null(move.destination())},
+                    {"has_copy", move.has_copy()},
+                    {"copy_bytes", move.copy_bytes()}});
+  }
+  return json;
 }
 
 }  // namespace
@@ -104,18 +123,12 @@ CommandResult plan_maintenance(PlacementClient& client, const HostArguments& arg
   uint64_t move_count = 0;
   uint64_t copy_bytes = 0;
   for (const proto::MaintenancePlan::Batch& batch : plan.batches()) {
-    Json moves = Json::array();
-    for (const proto::MaintenancePlan::Move& move : batch.moves()) {
-      moves.push_back({{"volume", move.volume()},
-                       {"source", move.source()},
-                       {"destination", make_string_or_null(move.destination())},
-                       {"has_copy", move.has_copy()},
-                       {"copy_bytes", move.copy_bytes()}});
-      copy_bytes += move.copy_bytes();
-    }
-    move_count += moves.size();
-    batches.push_back({{"hosts", batch.hosts()}, {"moves", std::move(moves)}});
-    text += format_batch(static_cast<int>(batches.size()), batch);
+    for (const proto::MaintenancePlan::Move& move : batch.moves()) copy_bytes += move.copy_bytes();
+    move_count += batch.moves_size() + batch.return_moves_size();
+    batches.push_back({{"hosts", batch.hosts()},
+                       {"moves", make_moves_json(batch.moves())},
+                       {"return_moves", make_moves_json(batch.return_moves())}});
+    text += format_batch(batches.size(), batch);
   }
   text += fmt::format("The plan makes {} and copies {}.\n", format_count(move_count, "move"),
                       format_size(copy_bytes));

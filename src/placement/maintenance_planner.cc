@@ -23,6 +23,7 @@ MaintenancePlanner::MaintenancePlanner(const std::vector<const HostView*>& hosts
         .name = host->name,
         .domain = host->domain,
         .is_pending = selected.empty() || selected.contains(host->name),
+        .is_draining = host->is_draining,
         .accepts_guests =
             host->is_in_service() && host->maintenance == proto::MAINTENANCE_STATE_NONE,
         .free_bytes = max_bytes - std::min(max_bytes, host->get_committed_bytes()),
@@ -109,13 +110,26 @@ proto::MaintenancePlan::Batch MaintenancePlanner::plan_moves(const Batch& batch)
     result.add_hosts(hosts_[source].name);
     hosts_[source].is_pending = false;
     for (Guest& guest : std::exchange(hosts_[source].guests, {})) {
-      proto::MaintenancePlan::Move& move = *result.add_moves();
-      move.set_volume(guest.volume);
-      move.set_source(hosts_[source].name);
       const auto destination = choose_destination(guest, destinations, max_guest_count);
-      if (destination) move_guest(std::move(guest), source, *destination, move);
+      *result.add_moves() = describe_move(guest, source, destination);
+      if (!destination) continue;
+      Host& host = hosts_[*destination];
+      if (!guest.has_copy_on(*destination)) {
+        host.free_bytes -= guest.copy_bytes;
+        // The copy on a host in maintenance is the one that retires.
+        std::erase(guest.copy_hosts, source);
+        guest.copy_hosts.push_back(*destination);
+      }
+      if (guest.has_copy_on(source) && !hosts_[source].is_draining) {
+        *result.add_return_moves() = describe_move(guest, *destination, source);
+        ++host.visitor_count;
+        hosts_[source].guests.push_back(std::move(guest));
+      } else {
+        host.guests.push_back(std::move(guest));
+      }
     }
   }
+  for (Host& host : hosts_) host.visitor_count = 0;
   return result;
 }
 
@@ -129,11 +143,11 @@ std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::choose_destinat
     const Guest& guest, const std::vector<HostIndex>& destinations, size_t max_guest_count) const {
   // A guest on a host that is already patched need not move again.
   const auto get_rank = [this](HostIndex host) {
-    return std::pair(hosts_[host].guests.size(), hosts_[host].is_pending);
+    return std::pair(hosts_[host].count_guests(), hosts_[host].is_pending);
   };
   std::optional<HostIndex> best;
   const auto consider_host = [&](HostIndex host) {
-    if (hosts_[host].guests.size() >= max_guest_count) return;
+    if (hosts_[host].count_guests() >= max_guest_count) return;
     if (!best || get_rank(host) < get_rank(*best)) best = host;
   };
   for (const HostIndex host : guest.copy_hosts) {
@@ -146,18 +160,16 @@ std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::choose_destinat
   return best;
 }
 
-void MaintenancePlanner::move_guest(Guest guest, HostIndex source, HostIndex destination,
-                                    proto::MaintenancePlan::Move& move) {
-  move.set_destination(hosts_[destination].name);
-  move.set_has_copy(std::ranges::count(guest.copy_hosts, destination) != 0);
-  if (!move.has_copy()) {
-    move.set_copy_bytes(guest.copy_bytes);
-    hosts_[destination].free_bytes -= guest.copy_bytes;
-    // The copy on a host in maintenance is the one that retires.
-    std::erase(guest.copy_hosts, source);
-    guest.copy_hosts.push_back(destination);
-  }
-  hosts_[destination].guests.push_back(std::move(guest));
+proto::MaintenancePlan::Move MaintenancePlanner::describe_move(
+    const Guest& guest, HostIndex source, std::optional<HostIndex> destination) const {
+  proto::MaintenancePlan::Move move;
+  move.set_volume(guest.volume);
+  move.set_source(hosts_[source].name);
+  if (!destination) return move;
+  move.set_destination(hosts_[*destination].name);
+  move.set_has_copy(guest.has_copy_on(*destination));
+  move.set_copy_bytes(move.has_copy() ? 0 : guest.copy_bytes);
+  return move;
 }
 
 }  // namespace remora::placement

@@ -24,7 +24,7 @@ class MaintenancePlanner {
   // No two hosts of a batch have members of the same volume.
   std::vector<Batch> form_batches() const;
   // Gives each guest of the batch's hosts the least busy host that holds a copy, or else one that
-  // has space for it.
+  // has space for it. A guest returns if its source keeps its copy.
   proto::MaintenancePlan::Batch plan_moves(const Batch& batch);
 
  private:
@@ -32,16 +32,22 @@ class MaintenancePlanner {
     std::string volume;
     uint64_t copy_bytes;
     std::vector<HostIndex> copy_hosts;
+
+    bool has_copy_on(HostIndex host) const { return std::ranges::count(copy_hosts, host) != 0; }
   };
 
   struct Host {
     std::string name;
     std::string domain;
     bool is_pending;  // Selected, and in no batch that plan_moves() has seen.
+    bool is_draining;
     bool accepts_guests;
     uint64_t free_bytes;
     std::vector<bool> peers;  // By host: whether the two have members of the same volume.
     std::vector<Guest> guests;
+    size_t visitor_count = 0;  // Guests that return to their source after the current batch.
+
+    size_t count_guests() const { return guests.size() + visitor_count; }
   };
 
   std::optional<HostIndex> find_host(const std::string& name) const;
@@ -50,8 +56,8 @@ class MaintenancePlanner {
   std::optional<HostIndex> choose_destination(const Guest& guest,
                                               const std::vector<HostIndex>& destinations,
                                               size_t max_guest_count) const;
-  void move_guest(Guest guest, HostIndex source, HostIndex destination,
-                  proto::MaintenancePlan::Move& move);
+  proto::MaintenancePlan::Move describe_move(const Guest& guest, HostIndex source,
+                                             std::optional<HostIndex> destination) const;
 
   proto::PlanMaintenanceRequest request_;
   std::vector<Host> hosts_;  // By domain, then by name.
