@@ -206,7 +206,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time,
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;
     view.is_absent =
-        !is_up && loop_.get_time() - *host.down_since >= view.extend_delay(replacement_delay_);
+        !is_up && view.is_overdue(*host.down_since, loop_.get_time(), replacement_delay_);
     if (is_up) view.apply_report(host.report, send_time, replacement_delay_);
   });
 }

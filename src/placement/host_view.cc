@@ -91,7 +91,7 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
     store.missing_since =
         reported.is_missing() ? std::optional(store.missing_since.value_or(time)) : std::nullopt;
     store.is_absent =
-        store.missing_since && time - *store.missing_since >= extend_delay(replacement_delay);
+        store.missing_since && is_overdue(*store.missing_since, time, replacement_delay);
     store.is_copy_blocked = reported.is_copy_blocked();
     store.capacity_bytes = reported.capacity_bytes();
     store.live_bytes = reported.live_bytes();

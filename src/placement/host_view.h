@@ -57,8 +57,9 @@ struct HostView {
   bool is_draining = false;
   bool is_retiring = false;
   proto::MaintenanceState maintenance = proto::MAINTENANCE_STATE_NONE;
-  Duration max_downtime{};               // Zero unless maintenance is granted.
-  Instant report_time = Instant::min();  // When the last answered poll was sent.
+  Duration max_downtime{};                        // Zero unless maintenance is granted.
+  Instant maintenance_end_time = Instant::min();  // The replacement delay starts anew there.
+  Instant report_time = Instant::min();           // When the last answered poll was sent.
   // These two keep the last report's values while the host is down.
   std::vector<StoreView> stores;
   std::vector<ReplicaView> replicas;  // By ascending id.
@@ -71,9 +72,9 @@ struct HostView {
   bool matches_report(const proto::HostReport& report) const;
   // `report` must match. `time` is when it was requested.
   void apply_report(const proto::HostReport& report, Instant time, Duration replacement_delay);
-  // Returns how long the host, or a store of it, may be away before its members are replaced.
-  Duration extend_delay(Duration replacement_delay) const {
-    return std::max(replacement_delay, max_downtime);
+  // True if the host, or a store of it, that has been away since `since` must be replaced.
+  bool is_overdue(Instant since, Instant now, Duration replacement_delay) const {
+    return now - std::max(since, maintenance_end_time) >= std::max(replacement_delay, max_downtime);
   }
   // Returns the properties whose change requires new plans for the host's volumes.
   std::vector<uint64_t> encode_planning_state() const;

@@ -35,7 +35,10 @@ void MaintenanceRegistry::apply_record(const proto::MaintenanceRecord& record) {
   for (const RecordEntry& entry : record.entries()) entries[entry.host()] = entry;
   for (const auto& [name, entry] : entries) {
     const bool is_changed = context_.hosts.get_host(name).maintenance != entry.state();
-    context_.hosts.update_host(name, [&entry](HostView& host) {
+    context_.hosts.update_host(name, [&](HostView& host) {
+      if (is_changed && host.has_grant() && !host.is_absent) {
+        host.maintenance_end_time = context_.loop.get_time();
+      }
       host.maintenance = entry.state();
       host.max_downtime = host.has_grant() ? entry.max_downtime_seconds() * 1s : 0s;
     });

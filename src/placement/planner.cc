@@ -350,18 +350,6 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
   return members;
 }
 
-const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts) {
-  std::optional<std::tuple<proto::MaintenanceState, bool, bool, std::string>> best;
-  for (const proto::Member& member : record.members()) {
-    const HostView& host = hosts.get_host(member.host());
-    if (!host.is_healthy() || host.name == record.attachment().host()) continue;
-    const bool has_data = member.role() == proto::ROLE_FULL && host.can_serve(member);
-    const auto rank = std::tuple(host.maintenance, host.is_draining, !has_data, host.name);
-    if (!best || rank < *best) best = rank;
-  }
-  return best ? &hosts.get_host(std::get<std::string>(*best)) : nullptr;
-}
-
 proto::Member make_member(const Addition& addition, ReplicaId replica) {
   proto::Member member;
   member.set_replica_id(replica.value());

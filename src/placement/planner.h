@@ -62,10 +62,6 @@ bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move);
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
                                                            const HostView* first_host);
 
-// Returns the member's host that best suits an internal attachment, or null if none is healthy.
-// Never returns the host of the record's attachment.
-const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts);
-
 proto::Member make_member(const Addition& addition, ReplicaId replica);
 
 }  // namespace remora::placement

@@ -15,18 +15,15 @@ const char* MemberView::describe_outage() const {
 
 VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& hosts,
                            const proto::OwnedVolumeReport* report, MemberHistory history)
-    : record_(record),
-      report_(report),
-      history_(std::move(history)),
-      is_owner_up_(hosts.get_host(record.attachment().host()).is_up) {
+    : record_(record), hosts_(hosts), report_(report), history_(std::move(history)) {
   members_.reserve(record.members_size());
-  for (const proto::Member& member : record.members()) members_.push_back(make_view(member, hosts));
+  for (const proto::Member& member : record.members()) members_.push_back(make_view(member));
   mark_replaced_members();
   select_kept_members();
 }
 
-MemberView VolumeLayout::make_view(const proto::Member& member, const HostTable& hosts) const {
-  const HostView& host = hosts.get_host(member.host());
+MemberView VolumeLayout::make_view(const proto::Member& member) const {
+  const HostView& host = hosts_.get_host(member.host());
   const StoreView* store = host.find_store(member);
   MemberView view{.entry = &member, .id = ReplicaId(member.replica_id()), .host = &host};
   view.live_bytes = host.get_replica_bytes(view.id);
@@ -103,8 +100,8 @@ std::vector<const HostView*> VolumeLayout::list_copy_sources() const {
     if (member.is_online_full()) sources.push_back(member.host);
   }
   if (sources.size() > 1) {
-    std::erase_if(sources,
-                  [&](const HostView* host) { return host->name == record_.attachment().host(); });
+    std::erase(sources, record_.has_attachment() ? &hosts_.get_host(record_.attachment().host())
+                                                 : choose_internal_owner(record_, hosts_));
   }
   return sources;
 }
@@ -127,7 +124,7 @@ std::vector<Copy> VolumeLayout::list_copies() const {
     if (!member.is_incoming() || member.is_lost) continue;
     // A member that the owner's report does not list yet is about to start.
     const bool is_progressing =
-        is_owner_up_ && member.is_reachable &&
+        hosts_.get_host(record_.attachment().host()).is_up && member.is_reachable &&
         (member.is_writable || find_member_state(report_, *member.entry) == nullptr);
     copies.push_back({get_copy_purpose(member),
                       is_progressing ? list_copy_sources() : std::vector<const HostView*>(),
@@ -135,6 +132,18 @@ std::vector<Copy> VolumeLayout::list_copies() const {
                       {StoreId(member.entry->store_id()), member.id, get_copy_bytes()}});
   }
   return copies;
+}
+
+const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts) {
+  std::optional<std::tuple<proto::MaintenanceState, bool, bool, std::string>> best;
+  for (const proto::Member& member : record.members()) {
+    const HostView& host = hosts.get_host(member.host());
+    if (!host.is_healthy() || host.name == record.attachment().host()) continue;
+    const bool has_data = member.role() == proto::ROLE_FULL && host.can_serve(member);
+    const auto rank = std::tuple(host.maintenance, host.is_draining, !has_data, host.name);
+    if (!best || rank < *best) best = rank;
+  }
+  return best ? &hosts.get_host(std::get<std::string>(*best)) : nullptr;
 }
 
 const proto::OwnedVolumeReport::MemberState* find_member_state(

@@ -89,21 +89,25 @@ class VolumeLayout {
   std::vector<Copy> list_copies() const;
 
  private:
-  MemberView make_view(const proto::Member& member, const HostTable& hosts) const;
+  MemberView make_view(const proto::Member& member) const;
   void mark_replaced_members();
   void select_kept_members();
   proto::CopyPurpose get_copy_purpose(const MemberView& incoming) const;
 
   const proto::VolumeRecord& record_;
+  const HostTable& hosts_;
   const proto::OwnedVolumeReport* report_;
   MemberHistory history_;
-  bool is_owner_up_;
   std::vector<MemberView> members_;
 };
 
 inline bool has_guest(const proto::VolumeRecord& record) {
   return record.has_attachment() && !record.attachment().is_internal();
 }
+
+// Returns the member's host that best suits an internal attachment, or null if none is healthy.
+// Never returns the host of the record's attachment.
+const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts);
 
 // Returns null if `report` is null or does not list `member`.
 const proto::OwnedVolumeReport::MemberState* find_member_state(
