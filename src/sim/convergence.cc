@@ -121,6 +121,7 @@ bool check_stored_member(Cluster& cluster, MonitoredVolume& volume, const proto:
 }  // namespace
 
 std::string describe_divergence(Cluster& cluster) {
+  if (!read_maintenance_record(cluster).entries().empty()) return "maintenance remains";
   for (const MonitoredVolume* volume : cluster.monitor.list_live_volumes()) {
     const std::string divergence = describe_volume_divergence(cluster, *volume);
     if (!divergence.empty()) return fmt::format("{}: volume={}", divergence, volume->record.name());
@@ -143,6 +144,12 @@ bool check_stored_data(Cluster& cluster) {
     }
   }
   return is_intact;
+}
+
+proto::MaintenanceRecord read_maintenance_record(Cluster& cluster) {
+  const KeyValue entry = cluster.environment.etcd.read(metadata::kMaintenanceKey);
+  return metadata::decode_value<proto::MaintenanceRecord>(entry).value_or(
+      proto::MaintenanceRecord());
 }
 
 bool is_draining(Cluster& cluster, const std::string& host) {

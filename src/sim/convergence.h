@@ -21,5 +21,6 @@ std::string describe_divergence(Cluster& cluster);
 bool check_stored_data(Cluster& cluster);
 
 bool is_draining(Cluster& cluster, const std::string& host);
+proto::MaintenanceRecord read_maintenance_record(Cluster& cluster);
 
 }  // namespace remora::sim

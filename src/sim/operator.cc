@@ -130,6 +130,10 @@ void Operator::send_command(Command command, MonitoredVolume& volume, const std:
     case Command::kDrain:
     case Command::kUndrain:
       return set_draining(host, command == Command::kDrain);
+    case Command::kStartMaintenance:
+      return start_maintenance(host);
+    case Command::kEndMaintenance:
+      return end_maintenance(host);
     case Command::kShow:
       return show_volume(volume);
     case Command::kVerify:
@@ -264,6 +268,21 @@ void Operator::set_draining(const std::string& host, bool is_draining) {
   request.set_host(host);
   request.set_is_draining(is_draining);
   call_leader(rpc::kSetHostDraining, request, [](const proto::Empty& /*response*/) {});
+}
+
+void Operator::start_maintenance(const std::string& host) {
+  proto::StartMaintenanceRequest request;
+  request.set_host(host);
+  request.set_allows_attached_volumes(environment_.get_random().draw_boolean());
+  call_leader(rpc::kStartMaintenance, request, [this](const proto::HostReadiness& readiness) {
+    if (readiness.is_ready()) ++environment_.counters["command: host maintenance granted"];
+  });
+}
+
+void Operator::end_maintenance(const std::string& host) {
+  proto::NamedHostRequest request;
+  request.set_host(host);
+  call_leader(rpc::kEndMaintenance, request, [](const proto::HostReadiness& /*readiness*/) {});
 }
 
 void Operator::show_volume(const MonitoredVolume& volume) {

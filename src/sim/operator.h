@@ -25,6 +25,8 @@ class Operator {
   // `host` is ignored by commands that take none, and `volume` by those that concern a host.
   void send_command(Command command, MonitoredVolume& volume, const std::string& host);
   void set_draining(const std::string& host, bool is_draining);
+  void start_maintenance(const std::string& host);
+  void end_maintenance(const std::string& host);
 
   size_t get_pending_count() const { return pending_count_; }
   // The result of the command that completed last. It is also an error if show reported fewer than

@@ -53,6 +53,8 @@ enum class Command : uint8_t {
   kAbortMigration,
   kDrain,
   kUndrain,
+  kStartMaintenance,
+  kEndMaintenance,
   kShow,
   kVerify,
   kResize,

@@ -88,9 +88,11 @@ bool Simulation::converge_cluster() {
   });
 }
 
-// What remora leaves to the operator: a VM on a lost host, an unfinished migration, and drains
-// that leave too few hosts.
+// What remora leaves to the operator: a VM on a lost host, an unfinished migration or
+// maintenance, and drains that leave too few hosts.
 void Simulation::send_recovery_commands() {
+  const proto::MaintenanceRecord maintenance = read_maintenance_record(cluster_);
+  for (const auto& entry : maintenance.entries()) operator_.end_maintenance(entry.host());
   std::set<std::string> usable_domains;
   for (const auto& host : cluster_.hosts) {
     if (!host->is_lost() && !is_draining(cluster_, host->get_name()))

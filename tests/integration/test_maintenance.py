@@ -1,0 +1,121 @@
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import create_filled_guest, run_load
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.sanitized
+
+
+def list_copy_events(cluster):
+    return cluster.run("events --action 'add replica'")["events"]
+
+
+@pytest.mark.cluster(replacement_delay=3)
+def test_reboot_copies_only_the_changed_blocks(cluster):
+    guest = create_filled_guest(cluster)
+    volume = guest.volume
+    replica_hosts = volume.get_status()["replica_hosts"]
+    host, other_host = volume.get_remote_hosts()
+    assert cluster.run(f"host maintenance {host}")["is_ready"]
+    cluster.kill(host)
+    guest.write()
+    cluster.restart("placement")
+    time.sleep(5)  # Longer than the replacement delay.
+    status = cluster.run("status")
+    assert (status["health"], status["maintenance_volume_count"]) == ("ok", 1)
+    assert [(entry["name"], entry["maintenance"]) for entry in status["hosts"]] == [
+        (host, "granted")]
+    with pytest.raises(CommandError, match=f"volume {volume.name}: .*{host} is in maintenance"):
+        cluster.run(f"host maintenance {other_host} --timeout 0.5")
+
+    cluster.restart(host)
+    cluster.run(f"host maintenance {host} --end --wait")
+    assert 0 < volume.get_member(host)["filled_bytes"] < volume.size_bytes / 2
+    cluster.run(f"host maintenance {other_host}")
+    assert volume.wait_until_converged()["replica_hosts"] == replica_hosts
+    guest.check_content()
+
+
+def test_concurrent_requests_are_granted_in_turn(cluster):
+    guest = create_filled_guest(cluster)
+    hosts = guest.volume.get_remote_hosts()
+
+    def get_granted_hosts():
+        return [host["name"] for host in cluster.run("status")["hosts"]
+                if host["maintenance"] == "granted"]
+
+    with ThreadPoolExecutor() as executor:
+        requests = {host: executor.submit(cluster.run, f"host maintenance {host}")
+                    for host in hosts}
+        while requests:
+            [host] = wait_until(get_granted_hosts)
+            requests.pop(host).result()
+            cluster.restart("placement")
+            cluster.kill(host)
+            guest.write()
+            assert get_granted_hosts() == [host]
+            cluster.restart(host)
+            cluster.run(f"host maintenance {host} --end")
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
+def test_planned_patch_cycle_adds_no_copy(cluster):
+    volume = Volume(cluster, "db", 16 * MIB)
+    replica_hosts = volume.get_status()["replica_hosts"]
+    with run_load(volume.attach("host0")) as load:
+        plan = cluster.run("host plan")
+        assert plan["copy_bytes"] == 0
+        assert sorted(host for batch in plan["batches"] for host in batch["hosts"]) == sorted(
+            cluster.get_host_names())
+        for batch in plan["batches"]:
+            for move in batch["moves"]:
+                load.migrate(volume, move["destination"])
+            for host in batch["hosts"]:
+                cluster.run(f"host maintenance {host}")
+            cluster.kill(*batch["hosts"])
+            load.wait_for_writes()
+            cluster.restart(*batch["hosts"])
+            for host in batch["hosts"]:
+                cluster.run(f"host maintenance {host} --end")
+            for move in batch["return_moves"]:
+                load.migrate(volume, move["destination"])
+    assert volume.get_status()["owner"] == "host0"
+    assert volume.wait_until_converged()["replica_hosts"] == replica_hosts
+    assert list_copy_events(cluster) == []
+
+
+def test_maintenance_waits_for_the_guest_and_admits_no_other(cluster):
+    guest = create_filled_guest(cluster)
+    with pytest.raises(CommandError, match="still attached"):
+        cluster.run("host maintenance host0 --timeout 0.1")
+    assert cluster.get_host("host0")["maintenance"] == "requested"
+    with pytest.raises(CommandError, match="is in maintenance"):
+        Volume(cluster, "other", MIB).attach("host0")
+    cluster.run("host maintenance host0 --allow-attached")
+    guest.check_content()
+    for command in ("maintenance host9", "plan host9", "remove host9"):
+        with pytest.raises(CommandError, match="unknown host 'host9'"):
+            cluster.run(f"host {command}")
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_removed_host_stays_empty(cluster, is_dead):
+    guest = create_filled_guest(cluster)
+    host = guest.volume.get_remote_hosts()[0]
+    if is_dead:
+        cluster.kill(host)
+    cluster.run(f"host remove {host}")
+    cluster.run(f"host remove {host}")
+    wait_until(lambda: cluster.run("status"),
+               lambda status: status["host_count"] == 4 and status["health"] == "ok")
+    guest.volume.wait_until_converged(excluded_host=host)
+    cluster.restart(host)
+    cluster.wait_until_empty(host)
+    assert cluster.get_host(host)["is_retiring"]
+    guest.check_content()
