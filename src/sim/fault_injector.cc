@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "sim/bit_rot.h"
+
 namespace remora::sim {
 namespace {
 
@@ -325,12 +327,11 @@ bool FaultInjector::destroy_copies(Fault fault, Host& host) {
 
 void FaultInjector::flip_bits(Host& host) {
   DiskImage& image = host.get_disk().get_image();
-  const std::vector<uint64_t> offsets = image.list_allocated_offsets();
-  if (offsets.empty()) return;
-  for (uint64_t count = random_.draw_log_uniform(1, offsets.size()); count > 0; --count) {
-    image.flip_bit(random_.draw_element(offsets) + random_.draw_log_uniform(1, kBlockBytes) - 1,
-                   random_.draw_index(8));
-  }
+  const bool may_roll_back = !has_rollback_ && random_.draw_boolean();
+  has_rollback_ |= may_roll_back;
+  flip_random_bits(image,
+                   may_roll_back ? image.list_allocated_offsets() : list_attested_offsets(image),
+                   random_);
 }
 
 bool FaultInjector::can_lose_host(const Host& host) const {

@@ -9,7 +9,7 @@ namespace remora::sim {
 
 // Injects the seed's faults at random times, and just after changes of volume records. Stays within
 // the assumptions of remora's promises: at most two faults destroy copies, at most one of them is
-// a rollback, and hosts in three domains remain.
+// a rollback or bit rot that can look like one (sim/bit_rot.h), and hosts in three domains remain.
 class FaultInjector {
  public:
   FaultInjector(Cluster& cluster, Operator& cluster_operator);

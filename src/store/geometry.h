@@ -8,7 +8,7 @@
 
 namespace remora::store {
 
-// A block of the data file. Segment zero holds only the superblock, so zero means "no data".
+// A block of the data file. Segment zero holds no commits or data, so zero means "no data".
 using Address = StrongInteger<struct AddressTag>;
 using SegmentIndex = uint32_t;
 // Names a replica inside one store. Never zero and never reused.

@@ -31,6 +31,9 @@ static_assert(sizeof(CommitHeader) == 48 && PackedStruct<CommitHeader>);
 
 inline constexpr size_t kMaxRecordBytes = kBlockBytes - sizeof(CommitHeader);
 
+// Holds a CommitHeader of which only the nonce and the durable position count; see LogAttester.
+inline constexpr Address kAttestationAddress(2);
+
 // Where the next commit goes.
 struct LogCursor {
   uint64_t nonce = 0;

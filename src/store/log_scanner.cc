@@ -7,10 +7,22 @@ namespace remora::store {
 LogScanner::LogScanner(Device& device, const Geometry& geometry, const LogCursor& start,
                        ResultCallback<RecoveredLog> done)
     : device_(device), geometry_(geometry), start_(start), done_(std::move(done)) {
-  if (start.offset_blocks < geometry.segment_blocks) {
-    read_segment(start.segment, start.offset_blocks, start.next_segment);
+  const Buffer block(kBlockBytes);
+  device_.read(kAttestationAddress, block, [this, block](IoError error) {
+    if (error != IoError::kNone)
+      return done_(absl::UnavailableError("cannot read the attestation"));
+    // That of an earlier run has another nonce, and the checkpoint covers it.
+    const auto attestation = decode_commit_header(block.bytes(), start_.nonce, kAttestationAddress);
+    if (attestation) attested_position_ = attestation->durable_position;
+    read_first_segment();
+  });
+}
+
+void LogScanner::read_first_segment() {
+  if (start_.offset_blocks < geometry_.segment_blocks) {
+    read_segment(start_.segment, start_.offset_blocks, start_.next_segment);
   } else {
-    read_segment(start.next_segment, 0, 0);
+    read_segment(start_.next_segment, 0, 0);
   }
 }
 
@@ -56,7 +68,7 @@ absl::Status LogScanner::scan_blocks(Address address, Bytes blocks, SegmentIndex
 }
 
 absl::StatusOr<RecoveredLog> LogScanner::select_commits() {
-  uint64_t durable_position = start_.position;
+  uint64_t durable_position = std::max(start_.position, attested_position_);
   for (const auto& [position, commit] : commits_) {
     durable_position = std::max(durable_position, commit.header.durable_position);
   }

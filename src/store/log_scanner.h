@@ -14,7 +14,8 @@ struct RecoveredLog {
 };
 
 // Reads the log from a checkpoint's cursor. It examines every block of a segment that is not known
-// to be data, so it finds the commits behind a damaged one, which show whether that was durable.
+// to be data, so it finds the commits behind a damaged one. They and the attestation show whether
+// that one was durable.
 class LogScanner {
  public:
   // `done` receives kDataLoss if a commit is missing below a recorded durable position.
@@ -22,6 +23,7 @@ class LogScanner {
              ResultCallback<RecoveredLog> done);
 
  private:
+  void read_first_segment();
   void read_segment(SegmentIndex segment, uint64_t offset_blocks, SegmentIndex next_segment);
   // Sets `next_segment` if it finds a commit.
   absl::Status scan_blocks(Address address, Bytes blocks, SegmentIndex& next_segment);
@@ -31,6 +33,7 @@ class LogScanner {
   Geometry geometry_;
   LogCursor start_;
   ResultCallback<RecoveredLog> done_;
+  uint64_t attested_position_ = 0;
   std::map<uint64_t, DecodedCommit> commits_;  // By position.
 };
 

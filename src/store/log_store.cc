@@ -43,7 +43,7 @@ class LogStore final : public Store {
 
   void set_boot_count(uint64_t boot_count, StatusCallback done) override {
     parts_->checkpointer.get_next_checkpoint().set_boot_count(boot_count);
-    parts_->checkpointer.request_checkpoint(std::move(done));
+    write_checkpoint(std::move(done));
   }
 
   // The deletions are not logged, so they take effect together with the new id.
@@ -54,6 +54,14 @@ class LogStore final : public Store {
     }
     parts_->checkpointer.get_next_checkpoint().set_store_id(draw_id());
     set_boot_count(0, std::move(done));
+  }
+
+  void write_checkpoint(StatusCallback done) override {
+    parts_->checkpointer.request_checkpoint(std::move(done));
+  }
+
+  void attest_log(Replica::Completion done) override {
+    parts_->attester.attest_now(std::move(done));
   }
 
   std::vector<Replica*> get_replicas() override {

@@ -16,11 +16,13 @@ constexpr uint64_t kMaxCommitBlocks = 512 * kKiB / kBlockBytes;
 }  // namespace
 
 LogWriter::LogWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
-                     CheckpointTrigger& trigger, std::pmr::memory_resource& memory)
+                     CheckpointTrigger& trigger, std::pmr::memory_resource& memory,
+                     Callback<void()> on_durable)
     : device_(device),
       geometry_(geometry),
       segments_(segments),
       trigger_(trigger),
+      on_durable_(std::move(on_durable)),
       commits_(&memory),
       waiters_(&memory),
       ready_waiters_(&memory),
@@ -179,6 +181,7 @@ void LogWriter::handle_durable_commit(uint64_t position) {
     --submitted_count_;
     ++durable_position_;
   }
+  on_durable_();
   if (!commits_.empty()) schedule_processing();
   if (backpressure_timer_.is_running()) return;
   if (const Duration delay = segments_.get_backpressure_delay(); delay > Duration::zero()) {

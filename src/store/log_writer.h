@@ -15,8 +15,10 @@ namespace remora::store {
 // Allocates nothing in steady state.
 class LogWriter {
  public:
+  // `on_durable` runs after each write of a commit.
   LogWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
-            CheckpointTrigger& trigger, std::pmr::memory_resource& memory);
+            CheckpointTrigger& trigger, std::pmr::memory_resource& memory,
+            Callback<void()> on_durable);
 
   // Continues the log at `cursor`. No record may be added until a checkpoint has recorded it.
   void start(const LogCursor& cursor);
@@ -30,6 +32,7 @@ class LogWriter {
   // The records added so far are durable when get_durable_position() reaches this.
   uint64_t get_end_position() const { return cursor_.position + (has_open_commit_ ? 1 : 0); }
   uint64_t get_durable_position() const { return durable_position_; }
+  uint64_t get_nonce() const { return cursor_.nonce; }
   // Runs `done` when all commits below `position` are durable. `owner` may be zero.
   void wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done);
   // The pending completions of `owner` will receive kDeleted.
@@ -64,6 +67,7 @@ class LogWriter {
   Geometry geometry_;
   SegmentTable& segments_;
   CheckpointTrigger& trigger_;
+  Callback<void()> on_durable_;
   LogCursor cursor_;  // Of the open commit, if there is one.
   uint64_t durable_position_ = 0;
   std::pmr::deque<Commit> commits_;  // From `durable_position_` on.

@@ -169,6 +169,11 @@ class Store {
   virtual void set_boot_count(uint64_t boot_count, StatusCallback done) = 0;
   // Durably drops all replicas and takes a new store id. Only called before any other mutation.
   virtual void erase(StatusCallback done) = 0;
+  // The two steps of a clean shutdown, both optional. After the first, the next start need not
+  // replay earlier mutations. After the second, it cannot mistake damage to any that were durable
+  // at the call for a torn write.
+  virtual void write_checkpoint(StatusCallback done) = 0;
+  virtual void attest_log(Replica::Completion done) = 0;
 
   virtual std::vector<Replica*> get_replicas() = 0;  // By ascending id.
   virtual Replica* find_replica(ReplicaId id) = 0;

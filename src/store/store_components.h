@@ -4,6 +4,7 @@
 #include "store/block_reader.h"
 #include "store/checkpointer.h"
 #include "store/cleaner.h"
+#include "store/log_attester.h"
 #include "store/mutation_log.h"
 #include "store/scrubber.h"
 #include "store/segment_pool.h"
@@ -27,6 +28,7 @@ struct StoreComponents {
   SegmentPool pool;
   PageCache cache;
   LogWriter log;
+  LogAttester attester;
   ExtentWriter extent_writer;
   ReplicaTable replicas;
   MutationLog mutations;

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "store/log_format.h"
+#include "store/log_attester.h"
 #include "store/test_store_fixture.h"
 
 namespace remora::store {
@@ -158,6 +158,40 @@ TEST_F(StoreLoaderTest, CorruptDataOfDurableCommitIsOneDamagedBlock) {
   EXPECT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(4)));
   EXPECT_EQ(read_block(0), IoError::kNone);
   EXPECT_EQ(read_block(1), IoError::kDamaged);
+}
+
+TEST_F(StoreLoaderTest, CorruptDataOfLastCommitIsOneDamagedBlockOnceAttested) {
+  write_commits(2);
+  scheduler.run_for(2 * LogAttester::kDelay);
+  disk.get_image().flip_bit(find_copies(1).at(0));
+  restart();
+  ASSERT_EQ(store->get_watermark().store_id, store_id);
+  EXPECT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(3)));
+  EXPECT_EQ(read_block(0), IoError::kNone);
+}
+
+TEST_F(StoreLoaderTest, CorruptHeaderOfLastCommitIsDamageAfterACleanShutdown) {
+  write_commits(2);
+  ASSERT_EQ(run_operation([&](auto done) { store->attest_log(done); }), IoError::kNone);
+  crash();
+  disk.get_image().flip_bit(find_copies(1).at(0) - kBlockBytes + 60);
+  expect_new_empty_store();
+}
+
+TEST_F(StoreLoaderTest, CorruptAttestationAloneLosesNothing) {
+  write_commits(2);
+  scheduler.run_for(2 * LogAttester::kDelay);
+  disk.get_image().flip_bit((kAttestationAddress.value() * kBlockBytes) + 30);
+  restart();
+  ASSERT_EQ(store->get_watermark().store_id, store_id);
+  EXPECT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(3)));
+}
+
+TEST_F(StoreLoaderTest, IdleLogIsAttestedOnce) {
+  write_commits(1);
+  const uint64_t write_count = disk.get_counters().synced_write_count;
+  scheduler.run_for(20 * LogAttester::kDelay);
+  EXPECT_EQ(disk.get_counters().synced_write_count, write_count + 1);
 }
 
 TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {

@@ -23,6 +23,8 @@ class TrackedStore final : public Store {
     store_.set_boot_count(boot_count, std::move(done));
   }
   void erase(StatusCallback done) override;
+  void write_checkpoint(StatusCallback done) override { store_.write_checkpoint(std::move(done)); }
+  void attest_log(Replica::Completion done) override { store_.attest_log(std::move(done)); }
   std::vector<Replica*> get_replicas() override;
   Replica* find_replica(ReplicaId id) override;
   Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) override;
