@@ -133,8 +133,10 @@ void add_events_command(CLI::App& app, Arguments& arguments) {
 void add_dev_options(CLI::App& command, DevOptions& options) {
   add_parsed_option(command, "--nodes", "N", options.node_count, parse_count,
                     "Number of hosts, at least 3; required for a new cluster");
+  add_parsed_option(command, "--devices", "N", options.device_count, parse_count,
+                    "Number of devices in each host (default 1)");
   add_parsed_option(command, "--capacity", "SIZE", options.capacity_bytes, parse_size,
-                    "Each host's capacity, allocated on use (default 64GiB)");
+                    "Each device's capacity, allocated on use (default 64GiB)");
   command.add_flag("--preallocate", options.is_preallocated,
                    "Write out each host's whole capacity, as on a production host");
   add_parsed_option(command, "--copy-rate", "SIZE", options.copy_bytes_per_second, parse_size,

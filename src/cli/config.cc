@@ -86,8 +86,10 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_string("domain", kRequired, config.node.domain, validate_domain);
   file.read_string("listen_address", kRequired, config.node.listen_address,
                    validate_listen_address);
-  file.read_path("data_directory", config.data_directory);
-  file.read_size("capacity", kRequired, config.capacity_bytes, validate_capacity);
+  std::vector<std::string> directories;
+  std::vector<uint64_t> capacities;
+  file.read_paths("data_directory", directories);
+  file.read_sizes("capacity", directories.size(), capacities, validate_capacity);
   config.store.is_thin = false;
   file.read_boolean("thin", config.store.is_thin);
   file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
@@ -103,6 +105,9 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
                                                   path.string(),
                                                   format_exact_size(rates.min_bytes_per_second),
                                                   format_exact_size(rates.max_bytes_per_second)));
+  }
+  for (size_t index = 0; index < directories.size(); ++index) {
+    config.devices.push_back({directories[index], capacities[index]});
   }
   config.store.host_name = config.node.host_name;
   return config;

@@ -18,7 +18,7 @@ namespace remora::cli {
 inline constexpr const char* kClientConfigName = "client.toml";
 // The file with a ClusterConfig.
 inline constexpr const char* kClusterConfigName = "cluster.toml";
-// The store's disk, in a host's data directory. The daemon holds an flock() on it.
+// The store's disk, in each data directory. The daemon holds an flock() on it.
 inline constexpr const char* kStoreLogName = "log";
 // The name in the placement service's certificate.
 inline constexpr const char* kPlacementName = "placement";
@@ -37,12 +37,16 @@ struct DaemonConfig {
   std::string log_level = "info";
 };
 
+struct DeviceConfig {
+  std::string directory;
+  uint64_t capacity_bytes = 0;
+};
+
 struct NodeConfig {
   DaemonConfig daemon;
   NodeOptions node;
   StoreOptions store;
-  std::string data_directory;
-  uint64_t capacity_bytes = 0;
+  std::vector<DeviceConfig> devices;
   std::string socket_directory;
 };
 

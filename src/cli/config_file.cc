@@ -63,6 +63,22 @@ absl::StatusOr<std::vector<std::string>> convert_array(const toml::node& node,
   return strings;
 }
 
+absl::StatusOr<uint64_t> convert_positive_size(const toml::node& node,
+                                               const ConfigFile::SizeValidator& validate) {
+  REMORA_ASSIGN_OR_RETURN(const uint64_t size_bytes, convert_size(node));
+  if (size_bytes == 0) return absl::InvalidArgumentError("expected a size above zero");
+  if (validate) REMORA_RETURN_IF_ERROR(validate(size_bytes));
+  return size_bytes;
+}
+
+// Returns the elements of an array, or any other node itself.
+std::vector<const toml::node*> list_elements(const toml::node& node) {
+  if (!node.is_array()) return {&node};
+  std::vector<const toml::node*> elements;
+  for (const toml::node& element : *node.as_array()) elements.push_back(&element);
+  return elements;
+}
+
 }  // namespace
 
 class ConfigFile::Document {
@@ -175,12 +191,40 @@ void ConfigFile::read_count(const std::string& key, int& value) {
 
 void ConfigFile::read_size(const std::string& key, Presence presence, uint64_t& value,
                            const SizeValidator& validate) {
-  using Result = absl::StatusOr<uint64_t>;
-  document_->read_value(key, presence, value, [&](const toml::node& node) -> Result {
-    REMORA_ASSIGN_OR_RETURN(const uint64_t size_bytes, convert_size(node));
-    if (size_bytes == 0) return absl::InvalidArgumentError("expected a size above zero");
-    if (validate) REMORA_RETURN_IF_ERROR(validate(size_bytes));
-    return size_bytes;
+  document_->read_value(key, presence, value, [&](const toml::node& node) {
+    return convert_positive_size(node, validate);
+  });
+}
+
+void ConfigFile::read_paths(const std::string& key, std::vector<std::string>& value) {
+  using Result = absl::StatusOr<std::vector<std::string>>;
+  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) -> Result {
+    std::vector<std::string> paths;
+    for (const toml::node* element : list_elements(node)) {
+      REMORA_ASSIGN_OR_RETURN(std::string path, convert_path(*element, document_->get_path()));
+      if (path.size() > 1 && path.ends_with('/')) path.pop_back();
+      if (std::ranges::count(paths, path) > 0)
+        return absl::InvalidArgumentError(path + " is listed twice");
+      paths.push_back(std::move(path));
+    }
+    if (paths.empty()) return absl::InvalidArgumentError("expected at least one path");
+    return paths;
+  });
+}
+
+void ConfigFile::read_sizes(const std::string& key, size_t count, std::vector<uint64_t>& value,
+                            const SizeValidator& validate) {
+  using Result = absl::StatusOr<std::vector<uint64_t>>;
+  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) -> Result {
+    std::vector<uint64_t> sizes;
+    for (const toml::node* element : list_elements(node)) {
+      REMORA_ASSIGN_OR_RETURN(sizes.emplace_back(), convert_positive_size(*element, validate));
+    }
+    if (!node.is_array()) return std::vector(count, sizes.front());
+    // A count of zero results from an error in another key.
+    if (sizes.size() == count || count == 0) return sizes;
+    return absl::InvalidArgumentError(fmt::format(
+        "expected one size or an array of {}, found an array of {}", count, sizes.size()));
   });
 }
 

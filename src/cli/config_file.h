@@ -35,6 +35,11 @@ class ConfigFile {
   // The same for an optional path, and for an optional array of paths.
   void read_optional_path(const std::string& key, std::string& value);
   void read_optional_paths(const std::string& key, std::vector<std::string>& value);
+  // A required path, or a non-empty array of distinct ones.
+  void read_paths(const std::string& key, std::vector<std::string>& value);
+  // A required size for all of `count` items, or an array with one for each.
+  void read_sizes(const std::string& key, size_t count, std::vector<uint64_t>& value,
+                  const SizeValidator& validate);
   // A required, positive integer.
   void read_count(const std::string& key, int& value);
   // A positive integer of bytes, or a string for parse_size().

@@ -52,7 +52,11 @@ ConfigWriter make_node_config(const ClusterDirectory& directory, const fs::path&
   writer.add_string("name", host.name);
   writer.add_string("domain", host.domain);
   writer.add_string("listen_address", host.listen_address);
-  writer.add_path("data_directory", host.data_directory);
+  if (host.data_directories.size() == 1) {
+    writer.add_path("data_directory", host.data_directories.front());
+  } else {
+    writer.add_paths("data_directory", host.data_directories);
+  }
   writer.add_size("capacity", host.capacity_bytes);
   writer.add_boolean("thin", host.is_thin);
   writer.add_path("socket_directory", host.socket_directory);

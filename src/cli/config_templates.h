@@ -14,8 +14,8 @@ struct HostSettings {
   std::string name;
   std::string domain;
   std::string listen_address;
-  std::filesystem::path data_directory;
-  uint64_t capacity_bytes = 0;
+  std::vector<std::filesystem::path> data_directories;
+  uint64_t capacity_bytes = 0;  // Of each.
   bool is_thin = false;
   std::filesystem::path socket_directory;
 };

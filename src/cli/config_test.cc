@@ -41,8 +41,8 @@ TEST_F(ConfigTest, ResolvesPathsFromTheFileAndKeepsDefaults) {
   EXPECT_EQ(config->node.host_name, "host7");
   EXPECT_EQ(config->store.host_name, "host7");
   EXPECT_EQ(config->node.domain, "rack 2");
-  EXPECT_EQ(config->capacity_bytes, 2 * kGiB);
-  EXPECT_EQ(config->data_directory, get_path() / "store");
+  EXPECT_EQ(config->devices.at(0).capacity_bytes, 2 * kGiB);
+  EXPECT_EQ(config->devices.at(0).directory, get_path() / "store");
   EXPECT_EQ(config->socket_directory, "/run/remora");
   EXPECT_EQ(config->daemon.tls.key_path, get_path() / "host7.key");
   EXPECT_THAT(config->daemon.etcd_endpoints, ElementsAre("etcd.test:2379", "[fd00::1]:2379"));
@@ -89,6 +89,9 @@ TEST_F(ConfigTest, NamesTheLineAndTheExpectedForm) {
       {"10.0.0.7:7400", "0.0.0.0:7400", "listen_address: expected an IP that other machines"},
       {"10.0.0.7:7400", "[::]:7400", "listen_address: expected an IP that other machines"},
       {"data/../store", "", "node.toml:4: data_directory: expected a non-empty path"},
+      {R"("data/../store")", R"(["a", "b/../a/"])", "/a is listed twice"},
+      {R"("data/../store")", "[]", "node.toml:4: data_directory: expected at least one path"},
+      {R"("2GiB")", R"(["1G", "2G"])", "node.toml:5: capacity: expected one size or an array of 1"},
       {"\"2GiB\"", "2.5", "node.toml:5: capacity: expected a size"},
       {"\"2GiB\"", "-1", "capacity: invalid size '-1': a size cannot be negative"},
       {"\"2GiB\"", "64", "capacity: a capacity of 64B is below the minimum"},

@@ -9,12 +9,11 @@
 #include "base/status_macros.h"
 #include "cli/command_relay.h"
 #include "cli/config.h"
+#include "cli/file_data_directory.h"
 #include "cli/readiness.h"
 #include "etcd/etcd_store.h"
 #include "frontend/exporter/socket_exporter.h"
-#include "reactor/file_disk.h"
 #include "reactor/tls_network.h"
-#include "store/rocksdb_store.h"
 
 namespace remora::cli {
 namespace {
@@ -97,30 +96,26 @@ class Daemon {
 
 absl::Status run_node(const std::filesystem::path& config_path) {
   REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
+  // A second daemon would otherwise count a boot, and take the attachments of the first.
+  REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
   REMORA_ASSIGN_OR_RETURN(const auto daemon,
                           Daemon::create(config.node.host_name, config.daemon, {}));
   Reactor& reactor = daemon->get_reactor();
-  std::filesystem::create_directories(config.data_directory);
   std::filesystem::create_directories(config.socket_directory);
   SocketExporter exporter(reactor, config.socket_directory);
-  REMORA_ASSIGN_OR_RETURN(
-      const auto disk,
-      open_disk(reactor, config.data_directory + "/" + kStoreLogName,
-                config.capacity_bytes / kBlockBytes * kBlockBytes,
-                config.store.is_thin ? Allocation::kSparse : Allocation::kWritten));
-
-  std::unique_ptr<Store> store;
-  std::unique_ptr<Node> node;
-  const auto start_node = [&](const absl::Status& store_status) {
-    if (!store_status.ok()) return daemon->finish_start(store_status);
-    node = std::make_unique<Node>(reactor, daemon->get_network(), daemon->get_etcd(), *store,
-                                  exporter, config.node);
-    node->start([&](const absl::Status& status) { daemon->finish_start(status); });
-  };
-  const auto post = [&](Callback<void()> callback) { reactor.post(std::move(callback)); };
-  REMORA_ASSIGN_OR_RETURN(store, open_rocksdb_store(reactor, *disk, config.data_directory + "/map",
-                                                    post, config.store, start_node));
-  return daemon->run();
+  std::vector<std::unique_ptr<DataDirectory>> directories;
+  std::vector<DataDirectory*> directory_pointers;
+  for (const DeviceConfig& device : config.devices) {
+    directories.push_back(create_file_data_directory(reactor, device, config.store));
+    directory_pointers.push_back(directories.back().get());
+  }
+  Node node(reactor, daemon->get_network(), daemon->get_etcd(), directory_pointers, exporter,
+            config.node);
+  node.start([&](const absl::Status& status) { daemon->finish_start(status); });
+  REMORA_RETURN_IF_ERROR(daemon->run());
+  node.stop([&] { reactor.stop(); });
+  reactor.run();  // Another signal ends this too.
+  return absl::OkStatus();
 }
 
 absl::Status run_placement(const std::filesystem::path& config_path) {

@@ -10,6 +10,7 @@
 #include "base/status_macros.h"
 #include "cli/config.h"
 #include "cli/dev_supervisor.h"
+#include "cli/file_data_directory.h"
 #include "cli/files.h"
 
 namespace remora::cli {
@@ -19,8 +20,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kClusterReadyTimeout = 30s;
 constexpr Duration kRestartVisibilityTimeout = 3s;
-// A killed daemon holds its store's lock until its last disk requests have completed.
-constexpr Duration kStoreUnlockTimeout = 2s;
 
 CommandResult describe_processes(const DevCluster& cluster, const std::vector<std::string>& names) {
   Json processes = Json::array();
@@ -193,8 +192,9 @@ CommandResult wipe_hosts(const fs::path& directory, const DevArguments& argument
     }
     REMORA_RETURN_IF_ERROR(check_process_is_stopped(cluster, name, "kill " + name));
     // Detects a daemon that was started directly, with `remora node`.
-    REMORA_RETURN_IF_ERROR(
-        wait_until_unlocked(cluster.get_data_directory(name) / kStoreLogName, kStoreUnlockTimeout));
+    REMORA_ASSIGN_OR_RETURN(const NodeConfig config,
+                            load_node_config(cluster.get_config_path(name)));
+    REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
   }
   std::string text;
   for (const std::string& name : names) {

@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 using AddressMap = std::map<std::string, std::string>;
 
 constexpr int kMaxNodeCount = 1000;
+constexpr int kMaxDeviceCount = 16;
 constexpr uint64_t kDefaultCapacityBytes = 64 * kGiB;
 constexpr Duration kDefaultReplacementDelay = 5s;
 // Below the ephemeral range, so no outgoing connection takes the port of a stopped process.
@@ -44,6 +45,10 @@ absl::Status validate_options(const DevOptions& options) {
   }
   if (options.copy_bytes_per_second == 0) {
     return absl::InvalidArgumentError("--copy-rate must be above zero");
+  }
+  if (const int count = options.device_count.value_or(1); count < 1 || count > kMaxDeviceCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("--devices {}: expected 1 to {}", count, kMaxDeviceCount));
   }
   if (options.is_preallocated && !options.capacity_bytes) {
     return absl::InvalidArgumentError(
@@ -147,6 +152,15 @@ log-level: warn
                                  make_relative(tls.certificate_path), make_relative(tls.key_path)));
 }
 
+// One device is the host's data directory itself, and several are its subdirectories.
+std::vector<fs::path> list_device_directories(const fs::path& directory, int device_count) {
+  if (device_count == 1) return {directory};
+  std::vector<fs::path> paths(device_count);
+  for (int index = 0; index < device_count; ++index)
+    paths[index] = directory / fmt::format("device{}", index);
+  return paths;
+}
+
 absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& config,
                                 const std::string& name, const std::string& address,
                                 const DevOptions& options) {
@@ -155,7 +169,8 @@ absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& 
                        {.name = name,
                         .domain = name,
                         .listen_address = address,
-                        .data_directory = cluster.get_data_directory(name),
+                        .data_directories = list_device_directories(
+                            cluster.get_data_directory(name), options.device_count.value_or(1)),
                         .capacity_bytes = options.capacity_bytes.value_or(kDefaultCapacityBytes),
                         .is_thin = !options.is_preallocated,
                         .socket_directory = get_socket_directory(cluster, name)});
@@ -236,7 +251,8 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
                  placement.placement.host_replacement_delay, kPlacementName);
   for (const std::string& name : hosts) {
     REMORA_ASSIGN_OR_RETURN(const NodeConfig host, load_node_config(cluster.get_config_path(name)));
-    compare_option("--capacity", options.capacity_bytes, host.capacity_bytes, name);
+    compare_option("--capacity", options.capacity_bytes, host.devices.front().capacity_bytes, name);
+    compare_option("--devices", options.device_count, std::ssize(host.devices), name);
     compare_option("--preallocate", options.is_preallocated ? std::optional(false) : std::nullopt,
                    host.store.is_thin, name);
     compare_option("--copy-rate", options.copy_bytes_per_second,

@@ -12,6 +12,7 @@ namespace remora::cli {
 // An absent value selects the default for a new cluster, and the stored value for an existing one.
 struct DevOptions {
   std::optional<int> node_count;
+  std::optional<int> device_count;
   std::optional<uint64_t> capacity_bytes;
   bool is_preallocated = false;
   std::optional<uint64_t> copy_bytes_per_second;

@@ -27,10 +27,10 @@ TEST(DevSetupTest, OptionsReachTheConfigurationOfAMovedDirectory) {
 
   const DevCluster cluster = DevCluster::open(moved).value();
   const NodeConfig host = load_node_config(cluster.get_config_path("host2")).value();
-  EXPECT_EQ(host.capacity_bytes, kGiB + 1);
+  EXPECT_EQ(host.devices.at(0).capacity_bytes, kGiB + 1);
   EXPECT_EQ(host.node.copy_rates.max_bytes_per_second, kMiB);
   EXPECT_EQ(host.node.listen_address, "10.0.0.2:7400");
-  EXPECT_EQ(host.data_directory, cluster.get_data_directory("host2"));
+  EXPECT_EQ(host.devices.at(0).directory, cluster.get_data_directory("host2"));
   EXPECT_TRUE(fs::exists(host.daemon.tls.key_path));
   EXPECT_THAT(host.daemon.etcd_endpoints, testing::ElementsAre("[fd00::1]:2379"));
   EXPECT_THAT(cluster.get_listen_address("host0").value(), StartsWith("127."));

@@ -72,7 +72,7 @@ absl::Status wait_until_unlocked(const std::filesystem::path& path, Duration tim
     if (flock(file->get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
     std::this_thread::sleep_for(kPollInterval);
   }
-  return absl::FailedPreconditionError(path.string() + " is locked by a running process");
+  return absl::AbortedError(path.string() + " is locked by a running process");
 }
 
 absl::Status check_directory_is_empty(const std::filesystem::path& directory,

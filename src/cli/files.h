@@ -27,7 +27,7 @@ absl::Status replace_file(const std::filesystem::path& path, const std::string& 
 // Waits for an exclusive flock() on an existing file or directory. The descriptor holds it.
 absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path);
 
-// Fails with kFailedPrecondition if the file exists and an flock() on it outlasts `timeout`.
+// Fails with kAborted if the file exists and an flock() on it outlasts `timeout`.
 absl::Status wait_until_unlocked(const std::filesystem::path& path, Duration timeout);
 
 // Ignores lost+found. `purpose` names what the directory is needed for, as in "a dev cluster".

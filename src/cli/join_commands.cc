@@ -177,13 +177,14 @@ CommandResult join_host(const fs::path& directory, const JoinArguments& argument
   HostSettings host = arguments.host;
   host.name = names.front();
   host.listen_address = arguments.address;
-  host.data_directory = fs::absolute(host.data_directory);
   host.socket_directory = runtime_directory / "guests";
   REMORA_RETURN_IF_ERROR(validate_capacity(host.capacity_bytes));
   REMORA_RETURN_IF_ERROR(validate_socket_directory(host.socket_directory));
-  REMORA_RETURN_IF_ERROR(create_data_directory(join, host.data_directory));
-  if (!host.is_thin)
-    REMORA_RETURN_IF_ERROR(check_store_fits(host.data_directory, host.capacity_bytes));
+  for (fs::path& directory : host.data_directories) {
+    directory = fs::absolute(directory);
+    REMORA_RETURN_IF_ERROR(create_data_directory(join, directory));
+    if (!host.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(directory, host.capacity_bytes));
+  }
 
   const std::string client_name = host.name + std::string(kHypervisorSuffix);
   REMORA_RETURN_IF_ERROR(install_credentials(join, {host.name, client_name}));

@@ -137,7 +137,9 @@ void add_host_options(CLI::App& command, JoinArguments& arguments) {
       ->type_name("NAME")
       ->check(make_validator(validate_domain))
       ->required();
-  command.add_option("--data-directory", arguments.host.data_directory, "Holds the store")
+  command
+      .add_option("--data-directory", arguments.host.data_directories,
+                  "Holds one device's store; repeat it for each device")
       ->type_name("DIR")
       ->required();
   add_parsed_option(command, "--capacity", "SIZE", arguments.host.capacity_bytes, parse_size,

@@ -13,7 +13,8 @@ void set_store_reports(proto::HostReport& report, const std::vector<proto::Store
     *report.add_stores() = store;
     // Version 0.1.0 reads the last of HostRecord.store_ids.
     if (store.id() == 0) continue;
-    report.set_store_id(store.id());
+    // It takes a host with another id for down, and so waits for a missing store.
+    report.set_store_id(store.is_missing() ? 0 : store.id());
     report.set_store_failure(store.failure());
     report.set_capacity_bytes(store.capacity_bytes());
     report.set_live_bytes(store.live_bytes());

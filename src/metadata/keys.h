@@ -6,7 +6,7 @@
 //   orders/HOST/attachments/VOLUME_ID    Attachment      placement, any host
 //   orders/placement/events/TIME-ID      Event           placement, any host
 //   hosts/HOST                           HostRecord      that host
-//   watermarks/HOST                      StoreWatermark  that host
+//   watermarks/HOST                      HostWatermark   that host
 //   names/NAME                           VolumeName      placement
 //   policies/HOST                        HostPolicy      placement
 //   maintenance                          MaintenanceRecord  placement

@@ -1,23 +1,28 @@
 #include "node/erase_check.h"
 
 #include <memory>
+#include <set>
 
-#include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
+#include "metadata/watermarks.h"
 
 namespace remora {
 namespace {
 
+constexpr Duration kInspectionTimeout = 2s;
+
 class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
  public:
-  EraseCheck(KeyValueStore& key_values, std::string host_name, std::vector<ReplicaInfo> replicas,
-             int required_count, StatusCallback done)
+  EraseCheck(KeyValueStore& key_values, std::string host_name, Store& store, int required_count,
+             CopyProbe probe, StatusCallback done)
       : key_values_(key_values),
         host_name_(std::move(host_name)),
-        replicas_(std::move(replicas)),
         required_count_(required_count),
-        done_(std::move(done)) {}
+        probe_(std::move(probe)),
+        done_(std::move(done)) {
+    for (const Replica* replica : store.get_replicas()) replicas_.push_back(replica->get_info());
+  }
 
   void check_next_replica() {
     if (replicas_.empty()) return done_(absl::OkStatus());
@@ -31,51 +36,71 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
             return self->check_next_replica();
           }
           self->record_ = std::move(volume->record);
-          self->count_other_copies(0, 0);
+          self->copy_hosts_.clear();
+          self->count_other_copies(0);
         });
   }
 
  private:
-  void count_other_copies(int member_index, int copy_count) {
-    if (copy_count == required_count_) return check_next_replica();
+  void count_other_copies(int member_index) {
+    if (std::cmp_equal(copy_hosts_.size(), required_count_)) return check_next_replica();
     if (member_index == record_.members_size()) {
-      return done_(absl::FailedPreconditionError(fmt::format(
-          "etcd lists this store as lost or rolled back, but it may hold the last copy of volume "
-          "{}, so it is not erased. To use it as it is, delete the key {}, and the same key of "
-          "each "
-          "host that reports this, before you start any of them. To discard it, empty the data "
-          "directory",
-          record_.name(), metadata::get_watermark_key(host_name_))));
+      return done_(absl::FailedPreconditionError(
+          fmt::format("it may hold the last copy of volume {} ({} of {} other copies were found)",
+                      record_.name(), copy_hosts_.size(), required_count_)));
     }
     const proto::Member& member = record_.members(member_index);
     if (member.role() != proto::ROLE_FULL || member.host() == host_name_) {
-      return count_other_copies(member_index + 1, copy_count);
+      return count_other_copies(member_index + 1);
     }
-    key_values_.read(metadata::get_watermark_key(member.host()),
-                     [self = shared_from_this(), member_index, copy_count,
-                      store_id = member.store_id()](absl::StatusOr<KeyValue> entry) {
-                       if (!entry.ok()) return self->done_(entry.status());
-                       const auto watermark = metadata::decode_value<proto::StoreWatermark>(*entry);
-                       const bool is_copy = watermark.ok() && watermark->store_id() == store_id;
-                       self->count_other_copies(member_index + 1, copy_count + (is_copy ? 1 : 0));
-                     });
+    probe_(VolumeId(record_.id()), member,
+           [self = shared_from_this(), member_index](const absl::StatusOr<bool>& is_copy) {
+             if (!is_copy.ok()) return self->done_(is_copy.status());
+             if (*is_copy) self->copy_hosts_.insert(self->record_.members(member_index).host());
+             self->count_other_copies(member_index + 1);
+           });
   }
 
   KeyValueStore& key_values_;
   const std::string host_name_;
-  std::vector<ReplicaInfo> replicas_;
   const int required_count_;
+  CopyProbe probe_;
   StatusCallback done_;
+  std::vector<ReplicaInfo> replicas_;
   proto::VolumeRecord record_;
+  std::set<std::string> copy_hosts_;
 };
 
 }  // namespace
 
-void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,
-                                  std::vector<ReplicaInfo> replicas, int required_count,
-                                  StatusCallback done) {
-  std::make_shared<EraseCheck>(key_values, std::move(host_name), std::move(replicas),
-                               required_count, std::move(done))
+CopyProbe make_watermark_probe(KeyValueStore& key_values) {
+  return [&key_values](VolumeId, const proto::Member& member, ResultCallback<bool> done) {
+    key_values.read(metadata::get_watermark_key(member.host()),
+                    [store_id = member.store_id(),
+                     done = std::move(done)](const absl::StatusOr<KeyValue>& entry) mutable {
+                      if (!entry.ok()) return done(entry.status());
+                      const auto watermark = metadata::decode_watermark(*entry);
+                      done(watermark.ok() && metadata::find_store(*watermark, store_id) != nullptr);
+                    });
+  };
+}
+
+CopyProbe make_inspection_probe(rpc::HostChannels& channels) {
+  return [&channels](VolumeId volume, const proto::Member& member, ResultCallback<bool> done) {
+    proto::InspectReplicaRequest request;
+    *request.mutable_replica() = metadata::make_replica_address(volume, member);
+    channels.get_channel(member.host(), rpc::TrafficClass::kCopy)
+        .call(rpc::kInspectReplica, request, kInspectionTimeout,
+              [done = std::move(done)](const auto& response) mutable {
+                done(response.ok() && response->report().damaged_chunks().bounds().empty());
+              });
+  };
+}
+
+void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name, Store& store,
+                                  int required_count, CopyProbe probe, StatusCallback done) {
+  std::make_shared<EraseCheck>(key_values, std::move(host_name), store, required_count,
+                               std::move(probe), std::move(done))
       ->check_next_replica();
 }
 

@@ -4,13 +4,25 @@
 
 #include "metadata/host_stores.h"
 #include "metadata/volume_settings.h"
+#include "node/corrupt_store_replacer.h"
 #include "node/handover_service.h"
 #include "node/volume_commands.h"
 #include "replication/member/member_service.h"
 
 namespace remora {
+namespace {
 
-// Everything that needs a verified store. Later members use earlier ones.
+// Small stores open within this, which spares their volumes a catch-up. A large one joins later, so
+// that the pause of this host's guests does not depend on its size.
+constexpr Duration kServiceDelay = 50ms;
+// A hung device, or one that is being written out, does not keep the host from being ready.
+constexpr Duration kReadinessTimeout = 30s;
+constexpr Duration kCheckpointTimeout = 5s;
+constexpr Duration kAttestationTimeout = 100ms;
+
+}  // namespace
+
+// Everything that needs the boot count. Later members use earlier ones.
 struct Node::Services {
   explicit Services(Node& node)
       : directory(node.key_values_, [&node] { node.notify_if_ready(); }),
@@ -22,10 +34,11 @@ struct Node::Services {
              channels,
              directory,
              node.options_.host_name,
-             node.store_.get_watermark().store_id,
-             node.store_.get_watermark().boot_count},
-        members(host, node.store_, node.options_.copy_rates, server,
-                [&node](ReplicaId id) { node.boot_.delete_tombstone(id); }),
+             node.stores_.get_stores(),
+             node.stores_.get_boot_count()},
+        members(host, node.options_.copy_rates, server,
+                [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
+        replacer(host, node.stores_),
         attachments(host, node.exporter_,
                     [&node] {
                       node.are_attachments_loaded_ = true;
@@ -34,21 +47,15 @@ struct Node::Services {
         commands(host, attachments, server) {
     channels.set_local_host(host.host_name, server);
     add_handover_handlers(attachments, server);
-    server.add_handler(rpc::kGetHostReport,
-                       [this, &store = node.store_](const proto::Empty&, rpc::Responder responder) {
-                         responder.reply(make_report(store));
-                       });
+    server.add_handler(rpc::kGetHostReport, [this, &stores = node.stores_](
+                                                const proto::Empty&, rpc::Responder responder) {
+      responder.reply(make_report(stores));
+    });
   }
 
-  proto::HostReport make_report(const Store& store) const {
+  proto::HostReport make_report(const StoreSet& stores) const {
     proto::HostReport report;
-    proto::StoreReport store_report;
-    store_report.set_id(host.store_id.value());
-    store_report.set_failure(std::string(store.get_health().message()));
-    store_report.set_capacity_bytes(store.get_usage().capacity_bytes);
-    store_report.set_live_bytes(store.get_usage().live_bytes);
-    store_report.set_is_copy_blocked(!store.get_usage().has_space_for_copies());
-    metadata::set_store_reports(report, {store_report});
+    metadata::set_store_reports(report, stores.make_reports());
     members.fill_report(report);
     attachments.fill_report(report);
     return report;
@@ -59,59 +66,127 @@ struct Node::Services {
   rpc::HostChannels channels;
   HostContext host;
   MemberService members;
+  CorruptStoreReplacer replacer;
   AttachmentTable attachments;
   VolumeCommands commands;
   std::unique_ptr<Listener> listener;
 };
 
-Node::Node(EventLoop& loop, Network& network, KeyValueStore& key_values, Store& store,
-           Exporter& exporter, NodeOptions options)
+Node::Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
+           std::span<DataDirectory* const> directories, Exporter& exporter, NodeOptions options)
     : loop_(loop),
       network_(network),
       key_values_(key_values),
-      store_(store),
       exporter_(exporter),
       options_(std::move(options)),
-      boot_(loop, key_values, store, options_.host_name) {}
+      stores_(loop, key_values, options_.host_name, directories, [this] { handle_store_change(); }),
+      store_timer_(loop) {}
 
 Node::~Node() = default;
 
 void Node::start(StatusCallback done) {
   on_ready_ = std::move(done);
-  boot_.verify_store(
-      [this](const absl::Status& status) { status.ok() ? start_services() : on_ready_(status); });
+  stores_.start([this](const absl::Status& status) {
+    if (!status.ok()) return finish_start(status);
+    if (!services_ && !is_stopping_)
+      store_timer_.start(kServiceDelay, [this] { start_services(); });
+  });
+}
+
+void Node::handle_store_change() {
+  if (services_) services_->members.update_stores();
+  if (is_stopping_) return;
+  if (const absl::Status status = stores_.check_configuration();
+      on_ready_ && stores_.is_settled() && !status.ok()) {
+    finish_start(status);
+  } else if (services_) {
+    register_host();
+  } else if (stores_.is_settled()) {
+    start_services();
+  }
 }
 
 void Node::start_services() {
+  store_timer_.start(kReadinessTimeout, [this] { notify_if_ready(); });
   services_ = std::make_unique<Services>(*this);
   auto listener = network_.listen(options_.listen_address, [this](std::unique_ptr<Stream> stream) {
     services_->server.accept(std::move(stream));
   });
   if (!listener.ok()) {
     services_.reset();
-    return on_ready_(listener.status());
+    return finish_start(listener.status());
   }
   services_->listener = *std::move(listener);
+  spdlog::info("host {}: boot {}, listening on {}", options_.host_name, services_->host.boot_count,
+               services_->listener->get_address());
+  register_host();
+}
 
+// Also when only a store's state has changed: the placement service then asks for a report at once.
+void Node::register_host() {
   proto::HostRecord record;
   record.set_name(options_.host_name);
   record.set_address(services_->listener->get_address());
   record.set_domain(options_.domain);
   record.set_protocol_version(metadata::kProtocolVersion);
   record.set_boot_count(services_->host.boot_count);
-  record.add_store_ids(services_->host.store_id.value());
-  spdlog::info("host {}: boot {} of store {:016x}, listening on {}", record.name(),
-               record.boot_count(), record.store_ids(0), record.address());
-  boot_.register_host(std::move(record), [this] {
-    is_registered_ = true;
+  for (const auto& [id, store] : stores_.get_stores()) record.add_store_ids(id.value());
+  ++unregistered_count_;
+  stores_.get_writer().write_host_record(std::move(record), [this] {
+    --unregistered_count_;
     notify_if_ready();
   });
 }
 
 void Node::notify_if_ready() {
-  if (on_ready_ && is_registered_ && are_attachments_loaded_ && services_->directory.is_loaded()) {
-    std::exchange(on_ready_, {})(absl::OkStatus());
+  if (on_ready_ && !is_stopping_ && unregistered_count_ == 0 && are_attachments_loaded_ &&
+      services_->directory.is_loaded() && (stores_.is_settled() || !store_timer_.is_running())) {
+    finish_start(absl::OkStatus());
   }
+}
+
+void Node::finish_start(const absl::Status& status) {
+  if (is_stopping_) return;
+  store_timer_.cancel();
+  is_stopping_ = !status.ok();
+  if (on_ready_) std::exchange(on_ready_, {})(status);
+}
+
+void Node::stop(Callback<void()> done) {
+  is_stopping_ = true;
+  on_stopped_ = std::move(done);
+  wait_for_stores([](Store& store, auto completion) { store.write_checkpoint(completion); },
+                  kCheckpointTimeout, [this] { release_leases(); });
+}
+
+void Node::release_leases() {
+  if (!services_) return stop_services();
+  // The completion comes from inside the services.
+  services_->attachments.release_leases(
+      [this] { store_timer_.start(Duration::zero(), [this] { stop_services(); }); });
+}
+
+void Node::stop_services() {
+  services_.reset();
+  wait_for_stores([](Store& store, auto completion) { store.attest_log(completion); },
+                  kAttestationTimeout, std::move(on_stopped_));
+}
+
+template <class Function>
+void Node::wait_for_stores(Function start, Duration timeout, Callback<void()> done) {
+  const auto finish = [this, done = std::make_shared<Callback<void()>>(std::move(done))] {
+    store_wait_.reset();
+    (*done)();
+  };
+  const auto pending_count = std::make_shared<int>(0);
+  for (const auto& [id, store] : stores_.get_stores()) {
+    if (store == nullptr) continue;
+    ++*pending_count;
+    start(*store, store_wait_.guard([=, this](const auto& /*result*/) {
+      if (--*pending_count == 0) store_timer_.start(Duration::zero(), finish);
+    }));
+  }
+  store_timer_.start(*pending_count == 0 ? Duration::zero() : timeout, finish);
 }
 
 }  // namespace remora

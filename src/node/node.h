@@ -7,9 +7,8 @@
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
 #include "io/network.h"
-#include "node/store_boot.h"
+#include "node/store_set.h"
 #include "replication/member/copy_rate_controller.h"
-#include "store/store.h"
 
 namespace remora {
 
@@ -17,7 +16,7 @@ struct NodeOptions {
   std::string host_name;
   std::string domain;
   std::string listen_address;
-  // Bounds of the rate at which background copies send, and of that at which they receive.
+  // Bounds of the rate at which each store sends background copies, and receives them.
   CopyRates copy_rates{.min_bytes_per_second = 64 * kMiB, .max_bytes_per_second = 2 * kGiB};
 };
 
@@ -25,30 +24,50 @@ struct NodeOptions {
 // the same Node. The arguments outlive it. Thread ownership: `loop`.
 class Node {
  public:
-  Node(EventLoop& loop, Network& network, KeyValueStore& key_values, Store& store,
-       Exporter& exporter, NodeOptions options);
+  Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
+       std::span<DataDirectory* const> directories, Exporter& exporter, NodeOptions options);
   ~Node();
 
-  // Checks the store against its watermark, registers the host and takes its attachments back.
-  // Waits for as long as etcd is unavailable. `done` runs when the host answers requests.
+  // Opens the stores, registers the host and takes its attachments back. Attachments do not wait
+  // for a store that is slow to open, or for one that does not. Waits for as long as etcd is
+  // unavailable. `done` runs when the host answers requests, and its stores are open or out of
+  // service.
   void start(StatusCallback done);
+  // A clean shutdown, after which the stores open quickly and takeovers wait for no lease. Serves
+  // requests for most of its duration, which is bounded. Afterwards the node may only be destroyed.
+  void stop(Callback<void()> done);
+
+  // Empty before start() has read the host's watermark.
+  const HostStores& get_stores() const { return stores_.get_stores(); }
 
  private:
   struct Services;
 
+  void handle_store_change();
   void start_services();
+  void register_host();
   void notify_if_ready();
+  void finish_start(const absl::Status& status);
+  void release_leases();
+  void stop_services();
+  // Calls `start(store, completion)` for each open store, and then `done` when all have completed
+  // or after `timeout`.
+  template <class Function>
+  void wait_for_stores(Function start, Duration timeout, Callback<void()> done);
 
   EventLoop& loop_;
   Network& network_;
   KeyValueStore& key_values_;
-  Store& store_;
   Exporter& exporter_;
   const NodeOptions options_;
   StatusCallback on_ready_;
-  StoreBoot boot_;
+  Callback<void()> on_stopped_;
+  StoreSet stores_;
   std::unique_ptr<Services> services_;
-  bool is_registered_ = false;
+  Timer store_timer_;  // Runs while a step of start() or stop() waits for the stores.
+  Lifetime store_wait_;
+  bool is_stopping_ = false;
+  int unregistered_count_ = 0;  // Pending writes of the host record.
   bool are_attachments_loaded_ = false;
 };
 

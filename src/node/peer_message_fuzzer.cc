@@ -25,14 +25,33 @@ class RefusingExporter final : public Exporter {
   }
 };
 
+class NewDirectory final : public DataDirectory {
+ public:
+  explicit NewDirectory(sim::Process& process) : process_(process) {}
+
+  const std::string& get_path() const override { return path_; }
+  void inspect(ResultCallback<State> done) override {
+    process_.defer([done = std::move(done)]() mutable { done(State{.is_empty = true}); });
+  }
+  void open_store(OpenMode /*mode*/, ResultCallback<Store*> done) override {
+    store_ = remora::open_store(
+        process_, disk_, create_simulated_map_database(process_, map_state_), {.host_name = "host"},
+        [this, done = std::move(done)](const absl::Status&) mutable { done(store_.get()); });
+  }
+
+ private:
+  sim::Process& process_;
+  std::string path_ = "/data";
+  sim::SimulatedDisk disk_{process_, 32 * kMiB};
+  SimulatedMapState map_state_;
+  std::unique_ptr<Store> store_;
+};
+
 class FuzzedNode {
  public:
   FuzzedNode() {
-    store_ = open_store(process_, disk_, create_simulated_map_database(process_, map_state_),
-                        {.host_name = "host"}, make_completion());
-    await_completion();
-    node_.emplace(process_, network_, key_values_, *store_, exporter_,
-                  NodeOptions{.host_name = "host", .listen_address = "host:1"});
+    node_.emplace(process_, network_, key_values_, std::array<DataDirectory*, 1>{&directory_},
+                  exporter_, NodeOptions{.host_name = "host", .listen_address = "host:1"});
     node_->start(make_completion());
     await_completion();
 
@@ -43,7 +62,7 @@ class FuzzedNode {
     proto::Member& member = *record.add_members();
     member.set_replica_id(1);
     member.set_host("host");
-    member.set_store_id(store_->get_watermark().store_id.value());
+    member.set_store_id(node_->get_stores().begin()->first.value());
     REMORA_CHECK(etcd_.commit(metadata::make_volume_transaction({}, &record)).ok());
     *addressed_request_.mutable_replica() = metadata::make_replica_address(VolumeId(1), member);
     send_request(rpc::kSync, addressed_request_.SerializeAsString(), {});
@@ -92,12 +111,10 @@ class FuzzedNode {
   sim::NetworkFabric fabric_{scheduler_};
   sim::KeyValueService etcd_{scheduler_};
   sim::Process process_{scheduler_, "host"};
-  sim::SimulatedDisk disk_{process_, 32 * kMiB};
+  NewDirectory directory_{process_};
   sim::SimulatedNetwork network_{fabric_, process_, PeerRole::kHost};
   sim::SimulatedKeyValueStore key_values_{etcd_, process_};
-  SimulatedMapState map_state_;
   RefusingExporter exporter_;
-  std::unique_ptr<Store> store_;
   std::optional<Node> node_;
   rpc::Channel channel_{process_, "host", [this] { return network_.connect("host:1", "host"); }};
   proto::SyncRequest addressed_request_;

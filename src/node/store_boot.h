@@ -1,56 +1,59 @@
 #pragma once
 
-#include <optional>
-#include <set>
 #include <string>
+#include <vector>
 
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
+#include "node/data_directory.h"
 #include "proto/records.pb.h"
-#include "store/store.h"
 
 namespace remora {
 
-// Decides at start-up whether a store can be trusted, and keeps the watermark that decides it.
+// Opens the store of one data directory and decides whether it can be trusted.
 //
 // A store records (boot count, log position) on its device and afterwards in etcd. One that is
-// behind etcd's copy was rolled back: it takes a new id, so that its former members count as lost.
+// behind etcd's copy was rolled back, and one that etcd does not list has been declared lost. Both
+// are formatted again, under a new id, so that their former members count as lost.
 class StoreBoot {
  public:
-  StoreBoot(EventLoop& loop, KeyValueStore& key_values, Store& store, std::string host_name)
-      : key_values_(key_values), store_(store), host_name_(std::move(host_name)), timer_(loop) {}
+  // `recorded` is the watermark that the previous boot left. The arguments outlive this object.
+  StoreBoot(EventLoop& loop, KeyValueStore& key_values, DataDirectory& directory,
+            const std::string& host_name, const proto::HostWatermark& recorded)
+      : key_values_(key_values),
+        directory_(directory),
+        host_name_(host_name),
+        recorded_(recorded),
+        timer_(loop) {}
 
-  // Erases a rolled-back store, counts the boot, raises each replica's promised epoch to the
-  // recorded one, and writes the watermark. Retries for as long as etcd is unavailable.
-  void verify_store(StatusCallback done);
-  // Writes `record` with the watermark, and from then on keeps the watermark current.
-  void register_host(proto::HostRecord record, Callback<void()> done);
-  // Deletes the tombstone of a durably deleted replica, in one transaction with the watermark: a
-  // rollback that brings the replica back is then detected, or finds the tombstone.
-  void delete_tombstone(ReplicaId id);
+  // Checks the store, counts the boot, and raises each replica's promised epoch to the recorded
+  // one. Retries for as long as etcd is unavailable. A store with a corrupt map is returned out of
+  // service. Fails with kNotFound if the directory's file system is not mounted, and with
+  // kFailedPrecondition if an operator must decide; nothing was erased in either case.
+  void open_store(ResultCallback<Store*> done);
+  // The same with a new store in place of the open one.
+  void format_store(ResultCallback<Store*> done);
+  // Valid once a store has been returned.
+  const std::string& get_mount_point() const { return state_.mount_point; }
 
  private:
-  void read_watermark();
-  void fence_watermark(KeyValue entry);
-  void check_watermark(const KeyValue& entry);
-  void erase_store(uint64_t boot_count, int required_copy_count);
-  void count_boot(uint64_t boot_count);
+  absl::Status check_mount_point() const;
+  void start_opening(DataDirectory::OpenMode mode);
+  void check_watermark();
+  void erase_store(int required_copy_count);
+  void count_boot();
   void raise_promise(ReplicaId id);
-  void finish_verification();
-  void write_watermark();
+  void finish_boot(absl::StatusOr<Store*> result);
 
   KeyValueStore& key_values_;
-  Store& store_;
-  const std::string host_name_;
-  StatusCallback on_verified_;
+  DataDirectory& directory_;
+  const std::string& host_name_;
+  const proto::HostWatermark& recorded_;
+  ResultCallback<Store*> done_;
+  DataDirectory::State state_;
+  Store* store_ = nullptr;
   size_t unraised_count_ = 0;
   std::vector<ReplicaId> retried_replicas_;
-
-  std::optional<proto::HostRecord> unwritten_record_;
-  Callback<void()> on_written_;
-  Revision watermark_revision_ = 0;
-  uint64_t written_log_position_ = 0;
-  std::set<ReplicaId> obsolete_tombstones_;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -32,7 +32,8 @@ absl::Status lock_file(const FileDescriptor& file, const std::string& path) {
   return absl::OkStatus();
 }
 
-absl::Status write_zeros(const FileDescriptor& file, const std::string& path, uint64_t size_bytes) {
+absl::Status write_zeros(const FileDescriptor& file, const std::string& path, uint64_t size_bytes,
+                         const std::stop_token& stop) {
   spdlog::info("preallocating {} bytes in {}", size_bytes, path);
   const Buffer zeros(4 * kMiB);
   std::memset(zeros.data(), 0, zeros.size());
@@ -40,9 +41,11 @@ absl::Status write_zeros(const FileDescriptor& file, const std::string& path, ui
     const ssize_t written_bytes =
         pwrite(file.get(), zeros.data(), std::min(zeros.size(), size_bytes - offset),
                static_cast<off_t>(offset));
-    if (written_bytes < 0) {
+    if (written_bytes < 0 || stop.stop_requested()) {
       absl::Status status =
-          make_errno_status("cannot preallocate {} bytes in {}", size_bytes, path);
+          written_bytes >= 0
+              ? absl::CancelledError("preallocation was stopped")
+              : make_errno_status("cannot preallocate {} bytes in {}", size_bytes, path);
       (void)!ftruncate(file.get(), 0);  // Returns the space, and lets the next start try again.
       return status;
     }
@@ -53,7 +56,8 @@ absl::Status write_zeros(const FileDescriptor& file, const std::string& path, ui
 
 // Extends an empty file to `size_bytes`. Never changes the size of one that may hold data.
 absl::Status establish_size(const FileDescriptor& file, const std::string& path,
-                            uint64_t size_bytes, Allocation allocation) {
+                            uint64_t size_bytes, Allocation allocation,
+                            const std::stop_token& stop) {
   struct stat attributes{};
   const off_t actual_bytes = lseek(file.get(), 0, SEEK_END);
   if (actual_bytes < 0 || fstat(file.get(), &attributes) != 0) {
@@ -63,7 +67,7 @@ absl::Status establish_size(const FileDescriptor& file, const std::string& path,
     if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
       return make_errno_status("cannot extend {} to {} bytes", path, size_bytes);
     }
-    if (allocation == Allocation::kWritten) return write_zeros(file, path, size_bytes);
+    if (allocation == Allocation::kWritten) return write_zeros(file, path, size_bytes, stop);
   } else if (S_ISBLK(attributes.st_mode) ? std::cmp_less(actual_bytes, size_bytes)
                                          : std::cmp_not_equal(actual_bytes, size_bytes)) {
     return absl::FailedPreconditionError(fmt::format(
@@ -89,8 +93,8 @@ absl::Status enable_direct_io(const FileDescriptor& file, const std::string& pat
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
-                                                uint64_t size_bytes, Allocation allocation) {
+absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
+                                              Allocation allocation, const std::stop_token& stop) {
   if (size_bytes == 0 || size_bytes % kBlockBytes != 0) {
     return absl::InvalidArgumentError(fmt::format(
         "size_bytes={} of {} is not a positive multiple of {}", size_bytes, path, kBlockBytes));
@@ -99,11 +103,18 @@ absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::str
   if (!file.is_open()) return make_errno_status("cannot open {}", path);
   absl::Status status = lock_file(file, path);
   if (status.ok()) status = enable_direct_io(file, path);
-  if (status.ok()) status = establish_size(file, path, size_bytes, allocation);
+  if (status.ok()) status = establish_size(file, path, size_bytes, allocation, stop);
   // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
   if (status.ok()) status = sync_file_and_directory(file, path);
   if (!status.ok()) return status;
-  return RingDisk::create(reactor, std::move(file), path, size_bytes);
+  return file;
+}
+
+absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
+                                                uint64_t size_bytes, Allocation allocation) {
+  absl::StatusOr<FileDescriptor> file = open_disk_file(path, size_bytes, allocation, {});
+  if (!file.ok()) return file.status();
+  return RingDisk::create(reactor, *std::move(file), path, size_bytes);
 }
 
 }  // namespace remora

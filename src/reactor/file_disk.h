@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "io/disk.h"
+#include "reactor/file_descriptor.h"
 #include "reactor/reactor.h"
 
 namespace remora {
@@ -17,7 +19,12 @@ enum class Allocation : uint8_t {
 
 // Opens `path`, or creates it as a file with mode 0600, and locks it against other
 // processes. An existing file must have `size_bytes` bytes, and a block device at least that many.
-// Destroying the disk blocks until the kernel has finished the operations that were submitted.
+// Blocks, on any thread. `stop` abandons the writing of a new file.
+absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
+                                              Allocation allocation, const std::stop_token& stop);
+
+// open_disk_file() and RingDisk::create(). Destroying the disk blocks until the kernel has finished
+// the operations that were submitted.
 absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
                                                 uint64_t size_bytes,
                                                 Allocation allocation = Allocation::kSparse);

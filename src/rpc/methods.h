@@ -92,7 +92,7 @@ inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{
 
 // Placement service to host.
 inline constexpr Method<proto::Empty, proto::HostReport> kGetHostReport{{32, "get host report", kAdministrators}};
-inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kAdministrators}};
+inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kHosts | kAdministrators}};
 inline constexpr Method<proto::HostAttachRequest, proto::AttachmentInfo> kHostAttach{{34, "attach", kAdministrators}};
 inline constexpr Method<proto::HostDetachRequest, proto::Empty> kHostDetach{{35, "detach", kAdministrators}};
 inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostPrepareMigration{{36, "prepare migration", kAdministrators}};

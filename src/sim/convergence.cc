@@ -1,6 +1,7 @@
 #include "sim/convergence.h"
 
 #include <numeric>
+#include <set>
 
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
@@ -11,16 +12,24 @@ namespace {
 
 constexpr Duration kReadTimeout = 60s;
 
+Store* find_store(Cluster& cluster, const proto::Member& member) {
+  Device* device = cluster.get_host(member.host()).find_device(StoreId(member.store_id()));
+  return device == nullptr ? nullptr : device->get_store();
+}
+
 std::string describe_host_divergence(Cluster& cluster, Host& host) {
-  if (host.get_store() == nullptr) return "host is not ready";
+  if (!host.is_in_service()) return "host or store is not in service";
   for (const auto& [id, guest] : host.get_guests()) {
     if (!guest->is_idle()) return fmt::format("guest request is pending: attachment={:016x}", id);
   }
-  for (const Replica* replica : host.get_store()->get_replicas()) {
-    const ReplicaInfo& info = replica->get_info();
-    if (metadata::find_member(cluster.monitor.get_volume(info.volume_id).record, info.id) ==
-        nullptr) {
-      return fmt::format("replica is leaked: replica={:016x}", info.id);
+  for (const auto& device : host.get_devices()) {
+    if (device->get_store() == nullptr) return "store is not open";
+    for (const Replica* replica : device->get_store()->get_replicas()) {
+      const ReplicaInfo& info = replica->get_info();
+      if (metadata::find_member(cluster.monitor.get_volume(info.volume_id).record, info.id) ==
+          nullptr) {
+        return fmt::format("replica is leaked: replica={:016x}", info.id);
+      }
     }
   }
   if (!cluster.environment.etcd.read_prefix(metadata::get_tombstone_prefix(host.get_name()))
@@ -32,10 +41,8 @@ std::string describe_host_divergence(Cluster& cluster, Host& host) {
 
 std::string describe_member_divergence(Cluster& cluster, const MonitoredVolume& volume,
                                        const proto::Member& member) {
-  Store* store = cluster.get_host(member.host()).get_store();
-  if (store == nullptr || store->get_watermark().store_id != StoreId(member.store_id())) {
-    return "lost member is listed";
-  }
+  Store* store = find_store(cluster, member);
+  if (store == nullptr) return "lost member is listed";
   if (is_draining(cluster, member.host()) && member.host() != volume.record.attachment().host()) {
     return "member is on a draining host";
   }
@@ -62,10 +69,12 @@ std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& 
     return "attachment has no export";
   if (record.has_successor()) return "successor remains";
   int full_count = 0;
+  std::set<std::string> hosts;
   bool has_local_copy = false;
   for (const proto::Member& member : record.members()) {
     const std::string divergence = describe_member_divergence(cluster, volume, member);
     if (!divergence.empty()) return fmt::format("{}: host={}", divergence, member.host());
+    if (!hosts.insert(member.host()).second) return "two members share a host";
     if (member.role() != proto::ROLE_FULL) continue;
     ++full_count;
     has_local_copy |= member.host() == record.attachment().host();
@@ -107,7 +116,7 @@ bool check_stored_member(Cluster& cluster, MonitoredVolume& volume, const proto:
   for (const SectorRange& window : volume.data.get_windows()) {
     for (uint64_t begin = window.begin, end = 0; begin < window.end; begin = end) {
       end = std::min(window.end, (begin / kTransferSectors + 1) * kTransferSectors);
-      Store* store = cluster.get_host(member.host()).get_store();
+      Store* store = find_store(cluster, member);
       Replica* replica =
           store == nullptr ? nullptr : store->find_replica(ReplicaId(member.replica_id()));
       is_intact &= replica != nullptr &&

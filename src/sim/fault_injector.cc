@@ -10,6 +10,7 @@ namespace {
 constexpr int kMaxDestructiveFaults = kCopyCount - 1;
 
 constexpr std::array kFaultNames{"crash",
+                                 "shutdown",
                                  "power loss",
                                  "crash in a disk operation",
                                  "cluster power loss",
@@ -27,10 +28,13 @@ constexpr std::array kFaultNames{"crash",
                                  "slow disk",
                                  "full disk",
                                  "failing disk",
+                                 "missing mount",
+                                 "mount swap",
                                  "wipe",
                                  "rollback",
                                  "bit rot",
                                  "read errors",
+                                 "corrupt map",
                                  "host loss"};
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
 
@@ -70,7 +74,7 @@ void FaultInjector::apply_background_faults(bool is_enabled) {
   const KeyValueOptions key_values = is_enabled ? parameters.key_values : KeyValueOptions();
   environment_.fabric.get_options() = network;
   for (const auto& host : cluster_.hosts) {
-    host->get_disk().get_options() = disk;
+    for (const auto& device : host->get_devices()) device->get_disk().get_options() = disk;
     host->get_key_values().get_options() = key_values;
   }
   for (const auto& placement : cluster_.placements)
@@ -110,6 +114,14 @@ Host& FaultInjector::draw_host() {
   return *random_.draw_element(cluster_.hosts);
 }
 
+// Prefers one with replicas.
+Device& FaultInjector::draw_device(Host& host) {
+  Device& device = *random_.draw_element(host.get_devices());
+  const bool has_replicas =
+      device.get_store() != nullptr && !device.get_store()->get_replicas().empty();
+  return has_replicas ? device : *random_.draw_element(host.get_devices());
+}
+
 void FaultInjector::schedule_targeted_fault(const MonitoredVolume& volume) {
   if (random_.draw_boolean(0.2)) cluster_.schedule_bursts(1s);
   if (!is_active_ || !random_.draw_boolean(cluster_.parameters.targeted_fault_probability)) return;
@@ -139,11 +151,18 @@ bool FaultInjector::inject_fault(Fault fault, Host& host) {
   if (fault < Fault::kIsolation) return inject_process_fault(fault, host);
   if (fault < Fault::kEtcdOutage) return inject_network_fault(fault, host);
   if (fault < Fault::kSlowDisk) return inject_service_fault(fault, host);
-  if (fault < Fault::kWipe) return inject_disk_fault(fault, host);
-  if (destructive_fault_count_ == kMaxDestructiveFaults || !destroy_copies(fault, host))
+  Device& device = draw_device(host);
+  if (fault < Fault::kWipe) return inject_disk_fault(fault, host, device);
+  // A corrupt store is formatted only while two other copies answer, so it leaves room for no
+  // other.
+  const int weight = fault == Fault::kCorruptMap ? kMaxDestructiveFaults : 1;
+  if (destructive_fault_count_ + weight > kMaxDestructiveFaults ||
+      !destroy_copies(fault, host, device))
     return false;
-  ++destructive_fault_count_;
-  host.mark_storage_damaged();
+  destructive_fault_count_ += weight;
+  for (const auto& each : host.get_devices()) {
+    if (each.get() == &device || fault == Fault::kHostLoss) each->mark_damaged();
+  }
   return true;
 }
 
@@ -153,8 +172,11 @@ bool FaultInjector::inject_process_fault(Fault fault, Host& host) {
   const CrashKind kind = random_.draw_element({CrashKind::kProcess, CrashKind::kPowerLoss});
   Host& other = *random_.draw_element(cluster_.hosts);
   if (fault == Fault::kCrashInDiskOperation) {
-    host.get_disk().crash_at_mutation(random_.draw_log_uniform(1, 15), kind);
-    schedule_recovery([&host] { host.get_disk().cancel_crash(); });
+    SimulatedDisk& disk = draw_device(host).get_disk();
+    disk.crash_at_mutation(random_.draw_log_uniform(1, 15), kind);
+    schedule_recovery([&disk] { disk.cancel_crash(); });
+  } else if (fault == Fault::kShutdown) {
+    host.shut_down_daemon();
   } else if (fault == Fault::kClusterPowerLoss) {
     for (const auto& each : cluster_.hosts) each->get_process().crash(CrashKind::kPowerLoss);
   } else if (fault == Fault::kPause) {
@@ -274,48 +296,57 @@ void FaultInjector::disconnect_from_etcd(SimulatedKeyValueStore& client) {
   schedule_recovery([&client] { client.set_reachable(true); });
 }
 
-bool FaultInjector::inject_disk_fault(Fault fault, Host& host) {
+bool FaultInjector::inject_disk_fault(Fault fault, Host& host, Device& device) {
   if (fault == Fault::kSlowDisk) {
-    host.get_disk().get_options().latency.max = random_.draw_log_uniform(20ms, 2s);
-    schedule_recovery([this, &host] {
-      host.get_disk().get_options().latency = cluster_.parameters.disk.latency;
+    device.get_disk().get_options().latency.max = random_.draw_log_uniform(20ms, 2s);
+    schedule_recovery([this, &device] {
+      device.get_disk().get_options().latency = cluster_.parameters.disk.latency;
     });
   } else if (fault == Fault::kFullDisk) {
-    host.set_full(true);
-    schedule_recovery([&host] { host.set_full(false); });
+    device.set_full(true);
+    schedule_recovery([&device] { device.set_full(false); });
+  } else if (fault == Fault::kMissingMount) {
+    host.get_process().crash();
+    device.set_mounted(false);
+    schedule_recovery([&device] { device.set_mounted(true); });
+  } else if (fault == Fault::kMountSwap) {
+    host.get_process().crash();
+    device.swap_paths(draw_device(host));
   } else {
     // A store stays out of service until its daemon restarts.
-    host.set_failure_probability(random_.draw_element({0.1, 1.0}));
-    schedule_recovery([&host] {
-      host.set_failure_probability(0);
+    device.set_failure_probability(random_.draw_element({0.1, 1.0}));
+    schedule_recovery([&host, &device] {
+      device.set_failure_probability(0);
       host.get_process().crash();
     });
   }
   return true;
 }
 
-bool FaultInjector::destroy_copies(Fault fault, Host& host) {
+bool FaultInjector::destroy_copies(Fault fault, Host& host, Device& device) {
   if (fault == Fault::kWipe) {
     host.get_process().crash();
-    StorageSnapshot snapshot = host.take_snapshot();
+    StorageSnapshot snapshot = device.take_snapshot();
     // The disk, the map database or both.
     const uint64_t wiped_parts = random_.draw_element({1, 2, 3, 3});
     if ((wiped_parts & 1U) != 0) snapshot.image = {};
     if ((wiped_parts & 2U) != 0) snapshot.map_rows.clear();
-    host.restore_snapshot(std::move(snapshot));
+    device.restore_snapshot(std::move(snapshot));
   } else if (fault == Fault::kRollback) {
     if (std::exchange(has_rollback_, true)) return false;
-    schedule_recovery([&host, snapshot = host.take_snapshot()]() mutable {
+    schedule_recovery([&host, &device, snapshot = device.take_snapshot()]() mutable {
       spdlog::info("{} is rolled back", host.get_name());
       host.get_process().crash();
-      host.restore_snapshot(std::move(snapshot));
+      device.restore_snapshot(std::move(snapshot));
     });
   } else if (fault == Fault::kBitRot) {
-    flip_bits(host);
+    flip_bits(device.get_disk().get_image());
+  } else if (fault == Fault::kCorruptMap) {
+    return device.corrupt_map_page();
   } else if (fault == Fault::kReadErrors) {
-    host.get_disk().get_options().read_failure_probability = random_.draw_element({0.1, 1.0});
-    schedule_recovery([&host] {
-      host.get_disk().get_options().read_failure_probability = 0;
+    device.get_disk().get_options().read_failure_probability = random_.draw_element({0.1, 1.0});
+    schedule_recovery([&host, &device] {
+      device.get_disk().get_options().read_failure_probability = 0;
       host.get_process().crash();
     });
   } else {
@@ -325,8 +356,7 @@ bool FaultInjector::destroy_copies(Fault fault, Host& host) {
   return true;
 }
 
-void FaultInjector::flip_bits(Host& host) {
-  DiskImage& image = host.get_disk().get_image();
+void FaultInjector::flip_bits(DiskImage& image) {
   const bool may_roll_back = !has_rollback_ && random_.draw_boolean();
   has_rollback_ |= may_roll_back;
   flip_random_bits(image,

@@ -32,14 +32,15 @@ class FaultInjector {
   bool inject_process_fault(Fault fault, Host& host);
   bool inject_network_fault(Fault fault, Host& host);
   bool inject_service_fault(Fault fault, Host& host);
-  bool inject_disk_fault(Fault fault, Host& host);
-  bool destroy_copies(Fault fault, Host& host);
+  bool inject_disk_fault(Fault fault, Host& host, Device& device);
+  bool destroy_copies(Fault fault, Host& host, Device& device);
+  Device& draw_device(Host& host);
   void handle_host_crash(Host& host, CrashKind kind);
   void pause_process(Process& process);
   void stall_connections(const std::string& source, const std::string& destination);
   void block_links(std::vector<std::pair<std::string, std::string>> links);
   void disconnect_from_etcd(SimulatedKeyValueStore& client);
-  void flip_bits(Host& host);
+  void flip_bits(DiskImage& image);
   bool can_lose_host(const Host& host) const;
   std::string draw_process_name();
 

@@ -26,7 +26,9 @@ Guest::~Guest() {
   exporter_.guests_.erase(id_);
   for (const auto& [start, pending] : pending_requests_)
     volume_.data.abandon_request(pending.request);
-  if (!exporter_.process_.is_crashed()) volume_.ownership.handle_end(id_);
+  if (!exporter_.process_.is_crashed() && !exporter_.is_shutting_down_) {
+    volume_.ownership.handle_end(id_);
+  }
 }
 
 AttachmentId Guest::parse_uri(const std::string& uri) {

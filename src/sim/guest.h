@@ -78,6 +78,9 @@ class GuestExporter final : public Exporter {
                                                         AttachmentId attachment_id,
                                                         BlockDevice& device) override;
   const std::map<AttachmentId, Guest*>& get_guests() const { return guests_; }
+  // While the daemon shuts down, an export may end although its volume is attached.
+  void set_shutting_down(bool is_shutting_down) { is_shutting_down_ = is_shutting_down; }
+  bool is_shutting_down() const { return is_shutting_down_; }
 
  private:
   friend class Guest;
@@ -87,6 +90,7 @@ class GuestExporter final : public Exporter {
   VolumeMonitor& monitor_;
   const Workload& workload_;
   std::map<AttachmentId, Guest*> guests_;
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace remora::sim

@@ -1,7 +1,5 @@
 #include "sim/host.h"
 
-#include "store/log_store.h"
-
 namespace remora::sim {
 namespace {
 
@@ -20,42 +18,40 @@ ProcessOptions draw_process_options(Random& random, const Parameters& parameters
 Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& parameters,
            size_t index)
     : environment_(environment),
-      monitor_(monitor),
       parameters_(parameters),
       domain_(fmt::format("domain{}", index % parameters.domain_count)),
       address_(fmt::format("10.0.0.1:{}", 7000 + index)),
       process_(environment.scheduler, fmt::format("host{}", index),
                draw_process_options(environment.get_random(), parameters)),
-      disk_(process_, parameters.disk_bytes),
       network_(environment.fabric, process_, PeerRole::kHost),
       key_values_(environment.etcd, process_),
       exporter_(environment, process_, monitor, parameters.workload) {
+  const size_t device_count = environment.get_random().draw_integer(parameters.min_device_count,
+                                                                    parameters.max_device_count);
+  for (size_t i = 0; i < device_count; ++i) {
+    devices_.push_back(std::make_unique<Device>(environment, monitor, parameters, process_, i));
+  }
   process_.add_crash_handler([this](CrashKind /*kind*/) { stop_daemon(); });
 }
 
 Host::~Host() { process_.crash(); }
 
 void Host::start_daemon() {
-  if (store_ != nullptr || is_lost_) return;
+  if (node_ != nullptr || is_lost_) return;
   spdlog::info("{} starts in {}", get_name(), domain_);
   process_.restart();
-  StoreOptions options = parameters_.store;
-  options.host_name = get_name();
-  store_ = open_store(process_, disk_, create_simulated_map_database(process_, map_state_),
-                      std::move(options), [this](absl::Status status) {
-                        if (!status.ok()) return handle_start_failure(status);
-                        check_recovery();
-                        start_node();
-                      });
-}
-
-void Host::start_node() {
+  // The order in the configuration means nothing.
+  std::vector<DataDirectory*> directories;
+  for (const auto& device : devices_) {
+    const auto index =
+        static_cast<ptrdiff_t>(environment_.get_random().draw_index(directories.size() + 1));
+    directories.insert(directories.begin() + index, device.get());
+  }
   NodeOptions options = parameters_.node;
   options.host_name = get_name();
   options.domain = domain_;
   options.listen_address = address_;
-  tracked_store_ = std::make_unique<TrackedStore>(process_, *store_, monitor_, is_full_);
-  node_ = std::make_unique<Node>(process_, network_, key_values_, *tracked_store_, exporter_,
+  node_ = std::make_unique<Node>(process_, network_, key_values_, directories, exporter_,
                                  std::move(options));
   node_->start([this](absl::Status status) {
     if (!status.ok()) return handle_start_failure(status);
@@ -72,32 +68,38 @@ void Host::handle_start_failure(const absl::Status& status) {
   }));
 }
 
-void Host::check_recovery() {
-  if (is_storage_damaged()) return;
-  for (MonitoredVolume* volume : monitor_.list_live_volumes()) {
-    for (const proto::Member& member : volume->record.members()) {
-      if (member.host() != get_name()) continue;
-      const ReplicaId id(member.replica_id());
-      volume->durability.check_recovery(id, store_->find_replica(id));
-    }
-  }
-}
-
-void Host::check_store_id() {
-  if (tracked_store_ == nullptr || tracked_store_->get_replicas().empty()) return;
-  used_store_ids_.insert(store_->get_watermark().store_id);
-  if (used_store_ids_.size() > 1 + damage_count_) {
-    environment_.report_violation("intact store erased: host={}", get_name());
-  }
+void Host::shut_down_daemon() {
+  if (node_ == nullptr || exporter_.is_shutting_down()) return;
+  exporter_.set_shutting_down(true);
+  node_->stop([this] {
+    environment_.scheduler.schedule(0s, process_.guard([this] { process_.crash(); }));
+  });
 }
 
 void Host::stop_daemon() {
-  check_store_id();
   is_ready_ = false;
   node_.reset();
-  tracked_store_.reset();
-  store_.reset();
+  exporter_.set_shutting_down(false);
+  for (const auto& device : devices_) device->close_store();
 }
+
+bool Host::is_in_service() const {
+  return is_ready_ && !exporter_.is_shutting_down() &&
+         node_->get_stores().size() == devices_.size() &&
+         std::ranges::all_of(node_->get_stores(), [](const auto& entry) {
+           return entry.second != nullptr && entry.second->get_health().ok();
+         });
+}
+
+Device* Host::find_device(StoreId store_id) {
+  for (const auto& device : devices_) {
+    const Store* store = device->get_store();
+    if (store != nullptr && store->get_watermark().store_id == store_id) return device.get();
+  }
+  return nullptr;
+}
+
+bool Host::is_storage_damaged() const { return std::ranges::any_of(devices_, &Device::is_damaged); }
 
 void Host::lose_host() {
   is_lost_ = true;
@@ -107,23 +109,9 @@ void Host::lose_host() {
 
 void Host::replace_host() {
   is_lost_ = false;
-  restore_snapshot({});
+  for (const auto& device : devices_) device->restore_snapshot({});
   environment_.fabric.reconnect_process(get_name());
   start_daemon();
-}
-
-void Host::set_failure_probability(double probability) {
-  Random& random = environment_.get_random();
-  disk_.get_options().write_failure_probability = random.draw_boolean() ? probability : 0;
-  disk_.get_options().sync_failure_probability = probability;
-  map_state_.fails_updates = random.draw_boolean(probability);
-}
-
-StorageSnapshot Host::take_snapshot() { return {disk_.get_image(), map_state_.rows}; }
-
-void Host::restore_snapshot(StorageSnapshot snapshot) {
-  disk_.get_image() = std::move(snapshot.image);
-  map_state_.rows = std::move(snapshot.map_rows);
 }
 
 }  // namespace remora::sim

@@ -91,7 +91,7 @@ void focus_on_spares(Parameters& parameters) {
 // Hosts with new or old stores restart while etcd loses their requests.
 void focus_on_boots(Parameters& parameters) {
   using enum Fault;
-  parameters.faults = {kWipe, kRollback, kCrash, kCrash, kPowerLoss};
+  parameters.faults = {kWipe, kRollback, kCrash, kCrash, kPowerLoss, kMissingMount};
   parameters.commands = {Command::kPrepareMigration, Command::kMigrate, Command::kForcedAttach};
   parameters.mean_command_interval = 200ms;
   parameters.max_fault_duration = 100ms;

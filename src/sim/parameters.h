@@ -14,6 +14,7 @@ namespace remora::sim {
 
 enum class Fault : uint8_t {
   kCrash,
+  kShutdown,
   kPowerLoss,
   kCrashInDiskOperation,
   kClusterPowerLoss,
@@ -31,11 +32,14 @@ enum class Fault : uint8_t {
   kSlowDisk,
   kFullDisk,
   kFailingDisk,
+  kMissingMount,
+  kMountSwap,
   // These destroy copies.
   kWipe,
   kRollback,
   kBitRot,
   kReadErrors,
+  kCorruptMap,
   kHostLoss,
   kCount
 };
@@ -65,6 +69,8 @@ enum class Command : uint8_t {
 struct Parameters {
   size_t host_count = 0;
   size_t domain_count = 0;
+  size_t min_device_count = 1;  // Of a host.
+  size_t max_device_count = 1;
   size_t placement_count = 0;
   size_t volume_count = 0;  // At the start.
   Duration fault_phase_duration{};

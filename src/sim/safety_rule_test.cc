@@ -69,12 +69,12 @@ class SafetyRuleTest : public ScenarioFixture {
   // Disconnects `host` from etcd, so that its watermark does not expose a rollback to the result.
   static StorageSnapshot prepare_rollback(Host& host) {
     host.get_key_values().set_reachable(false);
-    return host.take_snapshot();
+    return host.get_device().take_snapshot();
   }
   static void restart_from_snapshot(Host& host, StorageSnapshot snapshot) {
     host.get_process().crash();
-    host.mark_storage_damaged();
-    host.restore_snapshot(std::move(snapshot));
+    host.get_device().mark_damaged();
+    host.get_device().restore_snapshot(std::move(snapshot));
     host.get_key_values().set_reachable(true);
     host.start_daemon();
   }
@@ -110,7 +110,7 @@ TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
   Host& host = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
   SimulatedKeyValueStore& client = host.get_key_values();
   host.get_process().crash();
-  host.restore_snapshot({});
+  host.get_device().restore_snapshot({});
 
   // A boot reads and fences the old watermark. Its third request writes the new one, and is lost.
   const uint64_t initial_count = client.get_request_count();
@@ -217,7 +217,7 @@ TEST_P(SafetyRuleTest, OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted) {
 
   // Within the old lease, a read times out locally and goes to the fill's target, which has the
   // write. The next read is local, and returns the previous content.
-  Latency& disk_latency = owner->get_disk().get_options().latency;
+  Latency& disk_latency = owner->get_device().get_disk().get_options().latency;
   const Latency normal_latency = std::exchange(disk_latency, {1s, 1s});
   ASSERT_FALSE(run_request(*owner, RequestKind::kRead, 10ms));
   disk_latency = normal_latency;

@@ -51,7 +51,7 @@ TEST_P(ScenarioTest, NoWriteIsAcknowledgedUntilBothAbsentHostsReturn) {
 TEST_P(ScenarioTest, HostWithAFailedDiskIsReplacedAndNotChosenAgain) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(5));
   Host& failed_host = *list_hosts(proto::ROLE_FULL).at(0);
-  failed_host.set_failure_probability(1);
+  failed_host.get_device().set_failure_probability(1);
   const auto is_member = [&] { return get_role(failed_host) != proto::ROLE_UNSPECIFIED; };
   ASSERT_TRUE(cluster->run_until([&] { return !is_member(); }, 60s));
 
@@ -64,7 +64,7 @@ TEST_P(ScenarioTest, HostWithAFailedDiskIsReplacedAndNotChosenAgain) {
   EXPECT_TRUE(cluster->run_until([&] { return get_write_count() > write_count; }, 5s));
 
   failed_host.get_process().crash();
-  failed_host.set_failure_probability(0);
+  failed_host.get_device().set_failure_probability(0);
   failed_host.start_daemon();
   EXPECT_TRUE(simulation->check_recovery());
 }

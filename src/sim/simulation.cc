@@ -74,7 +74,9 @@ bool Simulation::run_faults() {
 bool Simulation::check_recovery() {
   cluster_.parameters.workload.is_running = false;
   if (!converge_cluster() || !check_guest_reads() || !check_copies()) return false;
-  for (const auto& host : cluster_.hosts) host->check_store_id();
+  for (const auto& host : cluster_.hosts) {
+    for (const auto& device : host->get_devices()) device->check_store_id();
+  }
   return environment_.violation.empty();
 }
 
@@ -205,7 +207,8 @@ SimulationResult Simulation::get_result() const {
   result.counters["total: simulated seconds"] = environment_.scheduler.get_time() / 1s;
   result.counters["host: wrote more than its disk's size"] =
       std::ranges::count_if(cluster_.hosts, [this](const auto& host) {
-        return host->get_disk().get_counters().written_bytes > cluster_.parameters.disk_bytes;
+        return host->get_device().get_disk().get_counters().written_bytes >
+               cluster_.parameters.disk_bytes;
       });
   return result;
 }

@@ -137,9 +137,13 @@ void SimulatedDisk::apply_partially(const Operation& operation) {
   }
 }
 
+void SimulatedDisk::abandon_operations() {
+  for (const auto& [id, operation] : std::exchange(operations_, {})) apply_partially(operation);
+}
+
 void SimulatedDisk::handle_crash(CrashKind kind) {
   crash_point_.reset();
-  for (const auto& [id, operation] : std::exchange(operations_, {})) apply_partially(operation);
+  abandon_operations();
   if (kind == CrashKind::kPowerLoss) image_.lose_power(process_.get_random());
 }
 

@@ -55,6 +55,8 @@ class SimulatedDisk final : public Disk {
   void crash_at_mutation(uint64_t count, CrashKind kind);
   // Disarms crash_at_mutation(), unless its operation was already submitted.
   void cancel_crash();
+  // As when the file is closed: each operation in flight takes effect or not, and never completes.
+  void abandon_operations();
 
  private:
   enum class OperationKind : uint8_t { kRead, kWrite, kSyncedWrite, kSync, kDeallocate };

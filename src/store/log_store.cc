@@ -46,16 +46,6 @@ class LogStore final : public Store {
     write_checkpoint(std::move(done));
   }
 
-  // The deletions are not logged, so they take effect together with the new id.
-  void erase(StatusCallback done) override {
-    for (const auto& [id, replica] : std::exchange(replicas_, {})) {
-      replica->get_state().apply({.entry = DeleteEntry()});
-      parts_->extent_writer.close_segment(replica->get_state().get_key());
-    }
-    parts_->checkpointer.get_next_checkpoint().set_store_id(draw_id());
-    set_boot_count(0, std::move(done));
-  }
-
   void write_checkpoint(StatusCallback done) override {
     parts_->checkpointer.request_checkpoint(std::move(done));
   }
@@ -180,7 +170,11 @@ class LogStore final : public Store {
 
   // Also reports the failure of an earlier step, which took the device out of service.
   void write_first_checkpoint() {
-    parts_->checkpointer.request_checkpoint(std::move(on_open_));
+    parts_->checkpointer.request_checkpoint(
+        [done = std::move(on_open_)](absl::Status status) mutable {
+          // The caller needs the replicas of a corrupt store to decide whether to format it.
+          done(absl::IsDataLoss(status) ? absl::OkStatus() : std::move(status));
+        });
     parts_->trigger.resume();
     parts_->scrubber.start();
   }

@@ -19,7 +19,7 @@ namespace remora {
 // Fails with kFailedPrecondition, and changes nothing, if the store belongs to another host, has
 // an unknown format version or is larger than `disk`.
 //
-// Daemons use open_rocksdb_store(); simulations pass create_simulated_map_database().
+// Daemons pass open_rocksdb_map_database(), and simulations create_simulated_map_database().
 [[nodiscard]] std::unique_ptr<Store> open_store(EventLoop& loop, Disk& disk,
                                                 std::unique_ptr<MapDatabase> database,
                                                 StoreOptions options, StatusCallback done);

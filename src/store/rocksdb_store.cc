@@ -175,7 +175,7 @@ absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std
   absl::Status status = open_database();
   if (absl::IsDataLoss(status)) {
     spdlog::error("replacing {}: {}", directory, std::string(status.message()));
-    status = convert_status(rocksdb::DestroyDB(directory, options));
+    status = destroy_rocksdb_map_database(directory);
     if (status.ok()) status = open_database();
   }
   if (!status.ok()) return status;
@@ -183,13 +183,8 @@ absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std
                                               std::move(post));
 }
 
-absl::StatusOr<std::unique_ptr<Store>> open_rocksdb_store(EventLoop& loop, Disk& disk,
-                                                          const std::string& map_directory,
-                                                          PostFunction post, StoreOptions options,
-                                                          StatusCallback done) {
-  auto database = open_rocksdb_map_database(map_directory, std::move(post));
-  if (!database.ok()) return database.status();
-  return open_store(loop, disk, *std::move(database), std::move(options), std::move(done));
+absl::Status destroy_rocksdb_map_database(const std::string& directory) {
+  return convert_status(rocksdb::DestroyDB(directory, rocksdb::Options()));
 }
 
 }  // namespace remora

@@ -16,11 +16,7 @@ using PostFunction = std::function<void(Callback<void()>)>;
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
                                                                        PostFunction post);
 
-// open_store() with the map database in `map_directory`. If the result is an error, `done` never
-// runs.
-absl::StatusOr<std::unique_ptr<Store>> open_rocksdb_store(EventLoop& loop, Disk& disk,
-                                                          const std::string& map_directory,
-                                                          PostFunction post, StoreOptions options,
-                                                          StatusCallback done);
+// The database is not open. Its store then opens empty.
+absl::Status destroy_rocksdb_map_database(const std::string& directory);
 
 }  // namespace remora

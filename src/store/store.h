@@ -164,11 +164,10 @@ class Store {
 
   virtual StoreWatermark get_watermark() const = 0;
   virtual StoreUsage get_usage() const = 0;
-  // Not OK after a failed write or sync. From then on every operation fails with kDeviceFailed.
+  // Not OK after a failed write or sync, and kDataLoss once the map has turned out to be corrupt,
+  // which it may when the store opens. From then on every operation fails with kDeviceFailed.
   virtual absl::Status get_health() const = 0;
   virtual void set_boot_count(uint64_t boot_count, StatusCallback done) = 0;
-  // Durably drops all replicas and takes a new store id. Only called before any other mutation.
-  virtual void erase(StatusCallback done) = 0;
   // The two steps of a clean shutdown, both optional. After the first, the next start need not
   // replay earlier mutations. After the second, it cannot mistake damage to any that were durable
   // at the call for a torn write.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/attachment/store_choice.h"
+
 namespace remora {
 namespace {
 
@@ -150,11 +152,12 @@ void Attachment::start_preparation(const proto::VolumeRecord& record, bool is_ab
   *request.mutable_successor()->mutable_attachment() = identity_;
   *request.mutable_successor()->mutable_source() = record.attachment();
   request.mutable_successor()->set_is_abort(is_abort);
-  if (adds_replica) {
+  const StoreId store_id = adds_replica ? choose_store(host_.stores, record) : StoreId();
+  if (store_id != StoreId()) {
     proto::Member& member = *request.mutable_member();
     member.set_replica_id(host_.loop.draw_random() | 1);
     member.set_host(host_.host_name);
-    member.set_store_id(host_.store_id.value());
+    member.set_store_id(store_id.value());
     member.set_role(proto::ROLE_INCOMING);
     member.set_boot_count(host_.boot_count);
   }

@@ -6,7 +6,7 @@
 
 namespace remora {
 
-// Paces the slices that one host's fills receive, or those that they send.
+// Paces the slices that one store's fills receive, or those that they send.
 class CopyThrottle {
  public:
   enum class Priority : uint8_t {

@@ -9,7 +9,7 @@
 
 namespace remora {
 
-// What the members of one host share.
+// What the members of one store share.
 struct MemberContext {
   HostContext& host;
   Store& store;

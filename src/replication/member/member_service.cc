@@ -6,14 +6,10 @@
 
 namespace remora {
 
-MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rates,
-                             rpc::Server& server, Callback<void(ReplicaId)> delete_tombstone)
-    : context_{host, store, {host.loop, copy_rates}},
-      delete_tombstone_(std::move(delete_tombstone)) {
-  for (Replica* replica : store.get_replicas()) {
-    members_[replica->get_info().id] =
-        std::make_unique<Member>(context_, *replica, /*is_unconfirmed=*/true);
-  }
+MemberService::MemberService(HostContext& host, CopyRates copy_rates, rpc::Server& server,
+                             Callback<void(ReplicaId)> delete_tombstone)
+    : host_(host), copy_rates_(copy_rates), delete_tombstone_(std::move(delete_tombstone)) {
+  update_stores();
   add_handlers(server);
   tombstone_watch_ = host.key_values.watch(
       metadata::get_tombstone_prefix(host.host_name), [this](const WatchUpdate& update) {
@@ -22,6 +18,19 @@ MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rat
           if (id && entry.revision != 0) delete_member(ReplicaId(*id));
         }
       });
+}
+
+void MemberService::update_stores() {
+  std::erase_if(stores_, [this](const auto& entry) { return !host_.stores.contains(entry.first); });
+  for (const auto& [id, store] : host_.stores) {
+    if (store == nullptr || stores_.contains(id)) continue;
+    StoreMembers& added = stores_.try_emplace(id, host_, *store, copy_rates_).first->second;
+    for (Replica* replica : store->get_replicas()) {
+      added.members[replica->get_info().id] =
+          std::make_unique<Member>(added.context, *replica, /*is_unconfirmed=*/true);
+    }
+  }
+  for (const ReplicaId id : std::exchange(tombstones_, {})) delete_member(id);
 }
 
 void MemberService::add_handlers(rpc::Server& server) {
@@ -58,18 +67,23 @@ void MemberService::add_handlers(rpc::Server& server) {
   });
 }
 
+MemberService::StoreMembers* MemberService::find_store(StoreId id, rpc::Responder& responder) {
+  const auto store = stores_.find(id);
+  if (store != stores_.end()) return &store->second;
+  responder.fail(absl::FailedPreconditionError(
+      fmt::format("store {:016x} of host {} is {}", id, host_.host_name,
+                  host_.stores.contains(id) ? "not open" : "lost")));
+  return nullptr;
+}
+
 Member* MemberService::find_member(const ReplicaAddress& address, rpc::Responder& responder) {
-  if (address.store_id != context_.host.store_id) {
-    responder.fail(absl::FailedPreconditionError(
-        fmt::format("host {} has store {:016x}, not store {:016x}", context_.host.host_name,
-                    context_.host.store_id, address.store_id)));
-    return nullptr;
-  }
-  const auto entry = members_.find(address.replica_id);
-  if (entry == members_.end() || entry->second->get_info().volume_id != address.volume_id) {
-    responder.fail(absl::NotFoundError(
-        fmt::format("host {} has no replica {:016x} of volume {:016x}", context_.host.host_name,
-                    address.replica_id, address.volume_id)));
+  StoreMembers* store = find_store(address.store_id, responder);
+  if (store == nullptr) return nullptr;
+  const auto entry = store->members.find(address.replica_id);
+  if (entry == store->members.end() || entry->second->get_info().volume_id != address.volume_id) {
+    responder.fail(
+        absl::NotFoundError(fmt::format("host {} has no replica {:016x} of volume {:016x}",
+                                        host_.host_name, address.replica_id, address.volume_id)));
     return nullptr;
   }
   return entry->second.get();
@@ -96,7 +110,9 @@ Member* MemberService::admit_guest_request(const std::optional<RequestHeader>& h
 
 void MemberService::handle_sync(const proto::SyncRequest& request, rpc::Responder responder) {
   const ReplicaAddress address = decode_address(request.replica());
-  if (address.store_id != context_.host.store_id || members_.contains(address.replica_id)) {
+  const StoreMembers* store = find_store(address.store_id, responder);
+  if (store == nullptr) return;
+  if (store->members.contains(address.replica_id)) {
     if (Member* member = admit_request(address, Epoch(request.sender_epoch()), responder)) {
       member->handle_sync(request, std::move(responder));
     }
@@ -107,50 +123,70 @@ void MemberService::handle_sync(const proto::SyncRequest& request, rpc::Responde
   creation.syncs.push_back({request, std::move(responder)});
   if (creation.syncs.size() > 1) return;
   metadata::read_volume(
-      context_.host.key_values, address.volume_id,
-      creation.lifetime.guard(
-          [this, id = address.replica_id](absl::StatusOr<metadata::VersionedVolume> volume) {
-            std::vector<WaitingSync> syncs = std::move(creations_.at(id).syncs);
-            creations_.erase(id);
-            const absl::Status status =
-                volume.ok() ? create_member(id, volume->record) : volume.status();
-            for (WaitingSync& sync : syncs) {
-              status.ok() ? handle_sync(sync.request, std::move(sync.responder))
-                          : sync.responder.fail(absl::UnavailableError(status.message()));
-            }
-          }));
+      host_.key_values, address.volume_id,
+      creation.lifetime.guard([this, address](absl::StatusOr<metadata::VersionedVolume> volume) {
+        std::vector<WaitingSync> syncs = std::move(creations_.at(address.replica_id).syncs);
+        creations_.erase(address.replica_id);
+        const absl::Status status =
+            volume.ok() ? create_member(address, volume->record) : volume.status();
+        for (WaitingSync& sync : syncs) {
+          status.ok() ? handle_sync(sync.request, std::move(sync.responder))
+                      : sync.responder.fail(absl::UnavailableError(status.message()));
+        }
+      }));
 }
 
-absl::Status MemberService::create_member(ReplicaId id, const proto::VolumeRecord& record) {
-  if (absl::Status health = context_.store.get_health(); !health.ok()) return health;
+absl::Status MemberService::create_member(const ReplicaAddress& address,
+                                          const proto::VolumeRecord& record) {
+  const ReplicaId id = address.replica_id;
+  const auto store = stores_.find(address.store_id);
+  if (store == stores_.end()) return absl::NotFoundError("the store was lost meanwhile");
+  MemberContext& context = store->second.context;
+  if (absl::Status health = context.store.get_health(); !health.ok()) return health;
   const proto::Member* entry = metadata::find_member(record, id);
-  if (entry == nullptr || StoreId(entry->store_id()) != context_.host.store_id) {
+  if (entry == nullptr || StoreId(entry->store_id()) != store->first) {
     return absl::NotFoundError(fmt::format("volume {} does not list replica {:016x} on host {}",
-                                           record.name(), id, context_.host.host_name));
+                                           record.name(), id, host_.host_name));
   }
   spdlog::info("volume {}: creating replica {:016x}", record.name(), id);
-  Replica& replica = context_.store.create_replica(
+  Replica& replica = context.store.create_replica(
       {id, VolumeId(record.id()), get_chunk_count(record.size_bytes())}, Epoch(record.epoch()));
-  members_[id] =
-      std::make_unique<Member>(context_, replica, entry->boot_count() != context_.host.boot_count);
+  store->second.members[id] =
+      std::make_unique<Member>(context, replica, entry->boot_count() != host_.boot_count);
   return absl::OkStatus();
 }
 
 void MemberService::delete_member(ReplicaId id) {
   // A running creation may have read the record before the tombstone was written.
   creations_.erase(id);
-  if (members_.erase(id) != 0) spdlog::info("deleting replica {:016x}", id);
-  context_.store.delete_replica(id, lifetime_.guard([this, id](IoError error) {
-    // On a failed device the tombstone stays for the next boot.
-    if (error == IoError::kNone) delete_tombstone_(id);
-  }));
+  tombstones_.insert(id);
+  const auto holder = std::ranges::find_if(
+      stores_, [&](const auto& entry) { return entry.second.members.contains(id); });
+  const bool is_found = holder != stores_.end();
+  // Otherwise any store may have the replica: a missing one, or one whose deletion is not durable.
+  // So on a missing or failed store the tombstone stays, until that returns or is lost.
+  const auto remaining_count = std::make_shared<size_t>(is_found ? 1 : host_.stores.size());
+  const auto count_deletion = lifetime_.guard([this, id, remaining_count](IoError error) {
+    if (error != IoError::kNone || --*remaining_count > 0) return;
+    tombstones_.erase(id);
+    delete_tombstone_(id);
+  });
+  if (!is_found) {
+    for (auto& [store_id, store] : stores_) store.context.store.delete_replica(id, count_deletion);
+    return;
+  }
+  spdlog::info("deleting replica {:016x}", id);
+  holder->second.members.erase(id);
+  holder->second.context.store.delete_replica(id, count_deletion);
 }
 
 void MemberService::fill_report(proto::HostReport& report) const {
-  for (const auto& [id, member] : members_) {
-    report.add_replica_ids(id.value());
-    if (member->needs_owner())
-      report.add_unsettled_volume_ids(member->get_info().volume_id.value());
+  for (const auto& [store_id, store] : stores_) {
+    for (const auto& [id, member] : store.members) {
+      report.add_replica_ids(id.value());
+      if (member->needs_owner())
+        report.add_unsettled_volume_ids(member->get_info().volume_id.value());
+    }
   }
 }
 

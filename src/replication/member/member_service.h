@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "metadata/volume_records.h"
@@ -16,14 +17,23 @@ namespace remora {
 // record lists it, and deletes one when its tombstone appears.
 class MemberService {
  public:
-  // Every replica in `store` must already have its promised epoch raised to the recorded one.
-  MemberService(HostContext& host, Store& store, CopyRates copy_rates, rpc::Server& server,
+  // Every replica in `host.stores` must already have its promised epoch raised to the recorded one.
+  MemberService(HostContext& host, CopyRates copy_rates, rpc::Server& server,
                 Callback<void(ReplicaId)> delete_tombstone);
 
+  // Called when `host.stores` has changed. A store that was removed must still exist.
+  void update_stores();
   // Adds the replicas and the volumes that need an owner.
   void fill_report(proto::HostReport& report) const;
 
  private:
+  struct StoreMembers {
+    StoreMembers(HostContext& host, Store& store, CopyRates copy_rates)
+        : context{host, store, {host.loop, copy_rates}} {}
+
+    MemberContext context;
+    absl::btree_map<ReplicaId, std::unique_ptr<Member>> members;
+  };
   struct WaitingSync {
     proto::SyncRequest request;
     rpc::Responder responder;
@@ -34,19 +44,22 @@ class MemberService {
   };
 
   void add_handlers(rpc::Server& server);
-  // These three fail `responder` if they return null.
+  // These four fail `responder` if they return null.
+  StoreMembers* find_store(StoreId id, rpc::Responder& responder);
   Member* find_member(const ReplicaAddress& address, rpc::Responder& responder);
   Member* admit_request(const ReplicaAddress& address, Epoch sender_epoch,
                         rpc::Responder& responder);
   Member* admit_guest_request(const std::optional<RequestHeader>& header,
                               rpc::Responder& responder);
   void handle_sync(const proto::SyncRequest& request, rpc::Responder responder);
-  absl::Status create_member(ReplicaId id, const proto::VolumeRecord& record);
+  absl::Status create_member(const ReplicaAddress& address, const proto::VolumeRecord& record);
   void delete_member(ReplicaId id);
 
-  MemberContext context_;
+  HostContext& host_;
+  const CopyRates copy_rates_;
   Callback<void(ReplicaId)> delete_tombstone_;
-  absl::btree_map<ReplicaId, std::unique_ptr<Member>> members_;
+  std::map<StoreId, StoreMembers> stores_;  // The open ones.
+  std::set<ReplicaId> tombstones_;          // Whose replicas may still exist.
   std::map<ReplicaId, Creation> creations_;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> tombstone_watch_;

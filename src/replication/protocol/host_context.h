@@ -1,13 +1,18 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
 #include "metadata/host_directory.h"
 #include "rpc/host_channels.h"
+#include "store/store.h"
 
 namespace remora {
+
+// A host's stores that are not lost. One that is missing, or still being opened, is null.
+using HostStores = std::map<StoreId, Store*>;
 
 // What the replication state machines use of their host. It outlives all of them.
 struct HostContext {
@@ -16,7 +21,7 @@ struct HostContext {
   rpc::HostChannels& channels;
   const metadata::HostDirectory& directory;
   std::string host_name;
-  StoreId store_id;
+  const HostStores& stores;
   uint64_t boot_count = 0;
 };
 

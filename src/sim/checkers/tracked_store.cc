@@ -117,11 +117,6 @@ StoreUsage TrackedStore::get_usage() const {
   return usage;
 }
 
-void TrackedStore::erase(StatusCallback done) {
-  replicas_.clear();
-  store_.erase(std::move(done));
-}
-
 std::vector<Replica*> TrackedStore::get_replicas() {
   std::vector<Replica*> replicas;
   replicas.reserve(replicas_.size());

@@ -22,7 +22,6 @@ class TrackedStore final : public Store {
   void set_boot_count(uint64_t boot_count, StatusCallback done) override {
     store_.set_boot_count(boot_count, std::move(done));
   }
-  void erase(StatusCallback done) override;
   void write_checkpoint(StatusCallback done) override { store_.write_checkpoint(std::move(done)); }
   void attest_log(Replica::Completion done) override { store_.attest_log(std::move(done)); }
   std::vector<Replica*> get_replicas() override;

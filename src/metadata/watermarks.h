@@ -1,0 +1,16 @@
+// The value of a host's watermark key.
+#pragma once
+
+#include "io/key_value_store.h"
+#include "proto/records.pb.h"
+
+namespace remora::metadata {
+
+// These two convert from and to the single-store fields of version 0.1.0.
+absl::StatusOr<proto::HostWatermark> decode_watermark(const KeyValue& entry);
+std::string encode_watermark(proto::HostWatermark watermark);
+
+// Returns null if that store is lost, or has never served.
+const proto::StoreWatermark* find_store(const proto::HostWatermark& watermark, uint64_t store_id);
+
+}  // namespace remora::metadata

@@ -1,0 +1,189 @@
+// What a host does with the stores that it finds, or does not find, when it starts.
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "sim/scenario_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class BootScenarioTest : public ScenarioFixture {
+ protected:
+  // With three hosts, no member can be replaced elsewhere.
+  void start_three_hosts() {
+    ASSERT_NO_FATAL_FAILURE(start_cluster(3));
+    ASSERT_TRUE(simulation->run_for(15s));  // The watermarks are written.
+    peers = list_hosts(proto::ROLE_FULL);
+    ASSERT_EQ(peers.size(), 2);
+  }
+
+  static StoreId get_store_id(Host& host) {
+    const Store* store = host.get_device().get_store();
+    return store == nullptr ? StoreId() : store->get_watermark().store_id;
+  }
+
+  // Returns what the device held.
+  StorageSnapshot restart_with(Host& host, StorageSnapshot snapshot) {
+    host.get_process().crash();
+    StorageSnapshot previous = host.get_device().take_snapshot();
+    host.get_device().mark_damaged();
+    host.get_device().restore_snapshot(std::move(snapshot));
+    host.start_daemon();
+    EXPECT_TRUE(simulation->run_for(3s));
+    return previous;
+  }
+
+  // Keeps the members as they are.
+  void stop_placement() {
+    for (const auto& placement : cluster->placements) placement->get_process().crash();
+  }
+
+  uint64_t count_failed_starts() { return cluster->environment.counters["host: start failed"]; }
+
+  // Reads on the host find the corruption, at the latest after a restart has emptied its cache.
+  void corrupt_map(Host& host) {
+    host.get_process().crash();
+    host.get_device().mark_damaged();
+    StorageSnapshot snapshot = host.get_device().take_snapshot();
+    for (auto& [key, value] : snapshot.map_rows) {
+      if (key.starts_with('P')) ++value.back();
+    }
+    host.get_device().restore_snapshot(std::move(snapshot));
+    host.start_daemon();
+    ASSERT_TRUE(cluster->run_until([&] { return is_corrupt(host); }, 60s));
+  }
+
+  static bool is_corrupt(Host& host) {
+    const Store* store = host.get_device().get_store();
+    return store != nullptr && absl::IsDataLoss(store->get_health());
+  }
+
+  bool wait_for_write(Duration timeout) {
+    return cluster->run_until([&, count = get_write_count()] { return get_write_count() > count; },
+                              timeout);
+  }
+
+  std::vector<Host*> peers;
+};
+
+TEST_P(BootScenarioTest, ReplacedStoreIsErasedIfTwoOtherCopiesRemain) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  stop_placement();
+  const StoreId old_id = get_store_id(*peers[0]);
+  restart_with(*peers[0], restart_with(*peers[0], {}));
+  EXPECT_EQ(count_failed_starts(), 0);
+  EXPECT_TRUE(peers[0]->is_in_service());
+  EXPECT_NE(get_store_id(*peers[0]), old_id);
+}
+
+TEST_P(BootScenarioTest, ReplacedStoreIsKeptIfOnlyOneOtherCopyRemains) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  stop_placement();
+  const StoreId old_id = get_store_id(*peers[0]);
+  StorageSnapshot old_store = restart_with(*peers[0], {});
+  restart_with(*peers[1], {});
+  restart_with(*peers[0], std::move(old_store));
+  EXPECT_GT(count_failed_starts(), 0);
+  EXPECT_FALSE(peers[0]->is_in_service());
+
+  // As the error message advises.
+  peers[0]->get_process().crash();
+  ASSERT_TRUE(cluster->environment.etcd
+                  .commit({.deletes = {metadata::get_watermark_key(peers[0]->get_name())}})
+                  .ok());
+  peers[0]->start_daemon();
+  ASSERT_TRUE(cluster->run_until([&] { return peers[0]->is_in_service(); }, 5s));
+  EXPECT_EQ(get_store_id(*peers[0]), old_id);
+  EXPECT_EQ(peers[0]->get_device().get_store()->get_replicas().size(), 1);
+}
+
+TEST_P(BootScenarioTest, RolledBackStoreIsErasedOnlyIfAnotherCopyRemains) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  Host& owner = get_owner();
+  const StoreId old_id = get_store_id(*peers[0]);
+  std::array snapshots{peers[0]->get_device().take_snapshot(), owner.get_device().take_snapshot()};
+  ASSERT_TRUE(simulation->run_for(15s));
+  stop_placement();
+  restart_with(*peers[1], {});
+  restart_with(*peers[0], std::move(snapshots[0]));
+  EXPECT_TRUE(peers[0]->is_in_service());
+  EXPECT_NE(get_store_id(*peers[0]), old_id);
+  EXPECT_EQ(count_failed_starts(), 0);
+
+  cluster->parameters.workload.is_running = false;
+  restart_with(owner, std::move(snapshots[1]));
+  EXPECT_GT(count_failed_starts(), 0);
+  EXPECT_FALSE(owner.is_in_service());
+}
+
+TEST_P(BootScenarioTest, StoreOfAVersionOneWatermarkIsCheckedAgainstIt) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  Host& host = *peers[0];
+  const StoreId old_id = get_store_id(host);
+  for (const uint64_t added_position : {0, 1000}) {
+    const StoreWatermark stored = host.get_device().get_store()->get_watermark();
+    host.get_process().crash();
+    ASSERT_TRUE(simulation->run_for(1s));
+    proto::StoreWatermark watermark;
+    watermark.set_store_id(stored.store_id.value());
+    watermark.set_boot_count(stored.boot_count);
+    watermark.set_log_position(stored.log_position + added_position);
+    ASSERT_TRUE(cluster->environment.etcd
+                    .commit({.puts = {{metadata::get_watermark_key(host.get_name()),
+                                       metadata::encode_value(watermark)}}})
+                    .ok());
+    restart_with(host, host.get_device().take_snapshot());
+    EXPECT_EQ(get_store_id(host) == old_id, added_position == 0);
+  }
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, OwnerServesWithoutItsMountAndKeepsItsStore) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(4));
+  Host& owner = get_owner();
+  const StoreId store_id = get_store_id(owner);
+  owner.get_process().crash();
+  owner.get_device().set_mounted(false);
+  owner.start_daemon();
+  EXPECT_TRUE(wait_for_write(5s));
+  ASSERT_TRUE(simulation->run_for(30s));
+  owner.get_device().set_mounted(true);
+  EXPECT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(get_store_id(owner), store_id);
+}
+
+TEST_P(BootScenarioTest, PlannedRestartWaitsNeitherForALeaseNorForASlowStore) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(4, [](Parameters& parameters) {
+    parameters.workload.mean_burst_interval = 10ms;
+    parameters.workload.kinds = {RequestKind::kWrite};
+    parameters.workload.max_sector_count = 8;
+  }));
+  Host& owner = get_owner();
+  owner.shut_down_daemon();
+  ASSERT_TRUE(cluster->run_until([&] { return owner.get_process().is_crashed(); }, 1s));
+  owner.get_device().get_disk().get_options().latency = {1s, 1s};
+  owner.start_daemon();
+  EXPECT_TRUE(wait_for_write(200ms));
+  owner.get_device().get_disk().get_options().latency = {20us, 200us};
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, CorruptStoreIsFormattedAndRefilledWithoutARestart) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  ASSERT_NO_FATAL_FAILURE(corrupt_map(*peers[0]));
+  EXPECT_TRUE(wait_for_write(30s));
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, CorruptStoreIsKeptWhileAnotherCopyDoesNotAnswer) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  cluster->environment.fabric.block_link(peers[0]->get_name(), peers[1]->get_name());
+  ASSERT_NO_FATAL_FAILURE(corrupt_map(*peers[0]));
+  EXPECT_FALSE(cluster->run_until([&] { return !is_corrupt(*peers[0]); }, 60s));
+  cluster->environment.fabric.heal_partitions();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, BootScenarioTest, ::testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace remora::sim

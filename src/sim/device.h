@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "node/data_directory.h"
+#include "sim/checkers/tracked_store.h"
+#include "sim/parameters.h"
+#include "store/simulated_map_database.h"
+
+namespace remora::sim {
+
+// Everything on a device.
+struct StorageSnapshot {
+  DiskImage image;
+  decltype(SimulatedMapState::rows) map_rows;
+};
+
+// One device of a host, on which the production store runs.
+class Device final : public DataDirectory {
+ public:
+  Device(Environment& environment, VolumeMonitor& monitor, const Parameters& parameters,
+         Process& process, size_t index);
+
+  const std::string& get_path() const override { return path_; }
+  void inspect(ResultCallback<State> done) override;
+  void open_store(OpenMode mode, ResultCallback<Store*> done) override;
+  // Called when the process crashes.
+  void close_store();
+
+  // Null unless it is open. Calls on it bypass the checkers.
+  Store* get_store() { return tracked_store_ == nullptr ? nullptr : store_.get(); }
+  SimulatedDisk& get_disk() { return disk_; }
+  void set_full(bool is_full) { is_full_ = is_full; }
+  void set_failure_probability(double probability);
+  // The daemon is stopped, unless the device is being mounted.
+  void set_mounted(bool is_mounted) { is_mounted_ = is_mounted; }
+  bool is_mounted() const { return is_mounted_; }
+  void swap_paths(Device& other) { std::swap(path_, other.path_); }
+  // Returns false if the map has no page.
+  bool corrupt_map_page();
+
+  // From now on the store may lose durable data, and once more its id.
+  void mark_damaged() { ++damage_count_; }
+  bool is_damaged() const { return damage_count_ > 0; }
+  // Checks that no more stores were replaced than faults have damaged.
+  void check_store_id();
+  StorageSnapshot take_snapshot();
+  // The daemon is stopped.
+  void restore_snapshot(StorageSnapshot snapshot);
+
+ private:
+  void check_recovery();
+
+  Environment& environment_;
+  VolumeMonitor& monitor_;
+  const Parameters& parameters_;
+  Process& process_;
+  std::string path_;
+  SimulatedDisk disk_;
+  SimulatedMapState map_state_;
+  bool is_full_ = false;
+  bool is_mounted_ = true;
+  size_t damage_count_ = 0;
+  std::set<StoreId> used_store_ids_;  // Of the stores that have held replicas.
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<TrackedStore> tracked_store_;
+};
+
+}  // namespace remora::sim
