@@ -178,6 +178,8 @@ void add_scenario_options(CLI::App& app, MigrateOptions& options, SessionOptions
   add_instance_options(app, options, session);
   add_migration_options(app, options.migration);
   add_number(app, "--count", options.migration_count, 1, kMaxCount, "Number of migrations");
+  add_number(app, "--vms", options.vm_count, 1, kMaxNeighbourCount,
+             "VMs that move together, each with the whole workload");
   add_seconds_option(app, "--interval", options.interval, "Time between migrations");
   app.add_option("--hosts", options.hosts, "Hosts to visit in a cycle (default: all)")
       ->delimiter(',');

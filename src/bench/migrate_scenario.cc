@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
+#include <latch>
 
 #include "base/status_macros.h"
 #include "bench/text_report.h"
@@ -31,16 +33,38 @@ absl::StatusOr<std::vector<std::string>> plan_route(const Cluster& cluster,
   return route;
 }
 
-absl::Status run_migrations(Session& session, Instance& instance,
+// Pauses all VMs at once, each on a thread of its own, as a hypervisor that evacuates a host does.
+absl::Status migrate_together(Session& session, std::vector<Instance>& instances,
+                              const std::string& destination, const MigrationOptions& options,
+                              std::vector<Seconds>& pauses) {
+  std::latch start(std::ssize(instances));
+  std::vector<std::future<absl::StatusOr<Seconds>>> results;
+  results.reserve(instances.size());
+  for (Instance& instance : instances) {
+    results.push_back(std::async(std::launch::async, [&] {
+      start.arrive_and_wait();
+      return migrate_instance(session, instance, destination, options);
+    }));
+  }
+  for (auto& result : results) {
+    REMORA_ASSIGN_OR_RETURN(pauses.emplace_back(), result.get());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status run_migrations(Session& session, std::vector<Instance>& instances,
                             const std::vector<std::string>& route, const MigrateOptions& options) {
   session.get_monitor().start_measured_phase("migrating");
   Histogram pauses;
   Json pauses_ms = Json::array();
   for (size_t index = 1; index < route.size(); ++index) {
-    REMORA_ASSIGN_OR_RETURN(const Seconds pause,
-                            migrate_instance(session, instance, route[index], options.migration));
-    pauses.record(std::chrono::round<std::chrono::nanoseconds>(pause));
-    pauses_ms.push_back(to_milliseconds(pause));
+    std::vector<Seconds> new_pauses;
+    REMORA_RETURN_IF_ERROR(
+        migrate_together(session, instances, route[index], options.migration, new_pauses));
+    for (const Seconds pause : new_pauses) {
+      pauses.record(std::chrono::round<std::chrono::nanoseconds>(pause));
+      pauses_ms.push_back(to_milliseconds(pause));
+    }
     session.get_result().update({{"migration_count", index},
                                  {"pause_p50_ms", to_milliseconds(pauses.get_percentile(50))},
                                  {"pause_p99_ms", to_milliseconds(pauses.get_percentile(99))},
@@ -71,17 +95,28 @@ absl::Status run_migrate(Session& session, const MigrateOptions& options) {
                           plan_route(session.get_cluster(), options));
   session.get_result()["mode"] = get_mode_name(options.migration.mode);
   session.get_monitor().start_unmeasured_phase("prefill");
-  REMORA_ASSIGN_OR_RETURN(
-      Instance instance,
-      session.create_instance(kDatabaseGroup, route.front(), options.size_bytes, options.workload));
-  REMORA_RETURN_IF_ERROR(instance.machine->start_workload(options.workload));
-  const VolumeWatcher& watcher = session.watch_volume(instance.volume_name);
+  std::vector<Instance> instances;
+  for (WorkloadOptions workload = options.workload; std::ssize(instances) < options.vm_count;
+       ++workload.seed) {
+    REMORA_ASSIGN_OR_RETURN(
+        instances.emplace_back(),
+        session.create_instance(kDatabaseGroup, route.front(), options.size_bytes, workload));
+  }
+  for (const Instance& instance : instances) {
+    REMORA_RETURN_IF_ERROR(instance.machine->start_workload(instance.workload));
+  }
+  const VolumeWatcher& watcher = session.watch_volume(instances.front().volume_name);
   REMORA_RETURN_IF_ERROR(session.warm_up(options.warm_up));
-  REMORA_RETURN_IF_ERROR(run_migrations(session, instance, route, options));
-  REMORA_RETURN_IF_ERROR(wait_for_final_placement(session, instance));
+  REMORA_RETURN_IF_ERROR(run_migrations(session, instances, route, options));
+  for (const Instance& instance : instances) {
+    REMORA_RETURN_IF_ERROR(wait_for_final_placement(session, instance));
+  }
   REMORA_RETURN_IF_ERROR(session.stop_workloads());
   session.get_result().update(watcher.summarize());
-  return session.read_back(*instance.machine, options.workload.range);
+  for (const Instance& instance : instances) {
+    REMORA_RETURN_IF_ERROR(session.read_back(*instance.machine, instance.workload.range));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace remora::bench

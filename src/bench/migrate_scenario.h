@@ -1,4 +1,4 @@
-// `migrate`: moves one running VM around the cluster. See docs/bench.md.
+// `migrate`: moves running VMs around the cluster. See docs/bench.md.
 #pragma once
 
 #include <string>
@@ -14,6 +14,7 @@ struct MigrateOptions {
   WorkloadOptions workload;
   MigrationOptions migration;
   Seconds warm_up{3};
+  int vm_count = 1;
   int migration_count = 10;
   Seconds interval{0.2};
   std::vector<std::string> hosts;  // Empty selects all usable hosts.
