@@ -255,12 +255,16 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
       "Every command accepts --cluster DIR (default: $REMORA_CLUSTER, or /etc/remora) and --json.");
   app.get_formatter()->column_width(32);
   add_volume_commands(app, *values, values->volume);
-  add_host_commands(app, *values);
-  add_events_command(app, *values);
-  add_status_command(app, *values);
-  add_dev_commands(app, *values);
-  add_setup_commands(app, *values);
-  add_daemon_commands(app, *values);
+  // Defining the other commands would lengthen a migration's pause.
+  const bool is_volume_command = argument_count > 1 && std::string_view(arguments[1]) == "volume";
+  if (!is_volume_command) {
+    add_host_commands(app, *values);
+    add_events_command(app, *values);
+    add_status_command(app, *values);
+    add_dev_commands(app, *values);
+    add_setup_commands(app, *values);
+    add_daemon_commands(app, *values);
+  }
 
   try {
     app.parse(argument_count, arguments);
@@ -274,7 +278,8 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   if (!values->run_command) {
     return print_usage_error(app, describe_missing_command(*find_given_command(app).first));
   }
-  return Invocation{[values] { return run_given_command(*values); }, values->is_json};
+  return Invocation{[values] { return run_given_command(*values); }, values->is_json,
+                    is_volume_command};
 }
 
 }  // namespace remora::cli

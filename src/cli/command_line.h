@@ -10,6 +10,9 @@ namespace remora::cli {
 struct Invocation {
   std::function<CommandResult()> run_command;
   bool is_json = false;
+  // `remora volume ...` starts faster, because gRPC and RocksDB stay uninitialized. It must use
+  // neither.
+  bool is_volume_command = false;
 };
 
 inline constexpr int kUsageExitCode = 2;

@@ -11,7 +11,7 @@ find_package(Protobuf REQUIRED)
 pkg_check_modules(grpc REQUIRED grpc++)
 # See cmake/static_libraries.cmake. OpenSSL stays shared, so that it receives security updates.
 if(REMORA_LINKS_STATICALLY)
-  list(TRANSFORM grpc_LIBRARIES REPLACE "^(grpc.*|gpr|absl_.*|address_sorting|re2|upb|cares)$"
+  list(TRANSFORM grpc_LIBRARIES REPLACE "^(grpc.*|gpr|absl_.*|address_sorting|re2|upb|cares|z)$"
                                         "-l:lib\\1.a")
 endif()
 

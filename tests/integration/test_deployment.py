@@ -28,7 +28,7 @@ def deployment():
 def distribute_certificates(deployment):
     """Runs the command of docs/deployment.md for each machine."""
     for target in deployment.directory.glob("*/etc/certificates"):
-        run_tool("rsync", "--existing",
+        run_tool("rsync", "--existing", "--checksum",
                  *deployment.administrator.directory.glob("certificates/*.crt"), target)
 
 

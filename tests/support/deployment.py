@@ -20,9 +20,12 @@ HOST_OPTIONS = "--capacity 256MiB --thin"
 
 
 def choose_address() -> str:
-    """Returns an address whose port, and etcd's peer port after it, are free and not ephemeral."""
+    """Returns an address whose port, and etcd's peer port after it, are free and not ephemeral.
+
+    A daemon's HTTP port is 2000 higher, and so outside the range.
+    """
     while True:
-        port = random.SystemRandom().randrange(20000, 30000, 2)
+        port = random.SystemRandom().randrange(20000, 22000, 2)
         with suppress(OSError), socket.create_server((IP_ADDRESS, port)), \
                 socket.create_server((IP_ADDRESS, port + 1)):
             return f"{IP_ADDRESS}:{port}"
