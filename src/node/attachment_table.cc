@@ -149,6 +149,12 @@ ExportAddresses AttachmentTable::get_addresses(AttachmentId id) const {
   return entry.guest_export ? entry.guest_export->get_addresses() : ExportAddresses();
 }
 
+size_t AttachmentTable::get_connection_count(AttachmentId id) const {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || !entry->second.guest_export) return 0;
+  return entry->second.guest_export->get_connection_count();
+}
+
 void AttachmentTable::fill_report(proto::HostReport& report) const {
   for (const auto& [id, entry] : entries_) {
     const Owner* owner = entry.attachment->get_owner();

@@ -39,6 +39,8 @@ class AttachmentTable {
   OwnershipReporter& get_reporter(AttachmentId id) const { return *entries_.at(id).reporter; }
   // Empty for an internal attachment.
   ExportAddresses get_addresses(AttachmentId id) const;
+  // Zero for an internal or unknown attachment.
+  size_t get_connection_count(AttachmentId id) const;
   void fill_report(proto::HostReport& report) const;
 
  private:

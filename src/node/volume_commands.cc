@@ -1,6 +1,7 @@
 #include "node/volume_commands.h"
 
 #include "metadata/volume_settings.h"
+#include "proto/attachments.pb.h"
 
 namespace remora {
 namespace {
@@ -38,6 +39,12 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
   });
   server.add_handler(rpc::kChangeMembers, [this](const auto& request, rpc::Responder responder) {
     change_members(request, std::move(responder));
+  });
+  server.add_handler(rpc::kCountConnections, [this](const auto& request, rpc::Responder responder) {
+    proto::CountConnectionsResponse response;
+    response.set_connection_count(
+        attachments_.get_connection_count(AttachmentId(request.attachment_id())));
+    responder.reply(response);
   });
 }
 

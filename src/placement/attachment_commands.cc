@@ -1,5 +1,6 @@
 #include "placement/attachment_commands.h"
 
+#include "placement/attachment_listing.h"
 #include "placement/continuation.h"
 #include "placement/planner.h"
 #include "placement/volume_reasons.h"
@@ -123,6 +124,9 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
     if (request.transfer_id() != 0 && request.transfer_id() != record.attachment().transfer_id()) {
       return done(proto::Empty());
     }
+    if (!request.host().empty() && record.attachment().host() != request.host()) {
+      return done(proto::Empty());
+    }
     // Until an internal attachment has opened its epoch, the guest that it displaces can write.
     const bool is_takeover_running = record.opened_epoch() < record.epoch();
     if (!has_guest(record) && !is_takeover_running) return done(proto::Empty());
@@ -229,6 +233,15 @@ void AttachmentCommands::abort_migration(const proto::NamedVolumeRequest& reques
     return_to_source(record, std::move(done));
   };
   read_settled_volume(context_, request.name(), on_success(std::move(done), abort));
+}
+
+void AttachmentCommands::list_attachments(const proto::NamedVolumeRequest& request,
+                                          ResultCallback<proto::VolumeAttachments> done) {
+  auto describe = [this](const VersionedVolume& volume,
+                         ResultCallback<proto::VolumeAttachments> done) {
+    describe_attachments(context_, volume.record, std::move(done));
+  };
+  read_settled_volume(context_, request.name(), on_success(std::move(done), describe));
 }
 
 void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done) {

@@ -5,6 +5,7 @@
 #include "placement/context.h"
 #include "placement/reconciler.h"
 #include "proto/admin.pb.h"
+#include "proto/attachments.pb.h"
 
 namespace remora::placement {
 
@@ -36,6 +37,8 @@ class AttachmentCommands {
   // the destination refuses it.
   void migrate_volume(const proto::MigrateVolumeRequest& request, AttachmentCallback done);
   void abort_migration(const proto::NamedVolumeRequest& request, EmptyCallback done);
+  void list_attachments(const proto::NamedVolumeRequest& request,
+                        ResultCallback<proto::VolumeAttachments> done);
 
  private:
   using MigrationMethod = rpc::Method<proto::HostMigrationRequest, proto::AttachmentInfo>;

@@ -51,6 +51,7 @@ class PlacementService::Instance {
     add_command(rpc::kPrepareMigration, &AttachmentCommands::prepare_migration);
     add_command(rpc::kMigrateVolume, &AttachmentCommands::migrate_volume);
     add_command(rpc::kAbortMigration, &AttachmentCommands::abort_migration);
+    add_command(rpc::kListAttachments, &AttachmentCommands::list_attachments);
     add_command(rpc::kSetHostDraining, &HostCommands::set_draining);
     add_command(rpc::kListHosts, &HostCommands::list_hosts);
     server_.add_handler(rpc::kCheckLeader, [this](const proto::Empty&, rpc::Responder responder) {

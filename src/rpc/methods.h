@@ -11,6 +11,8 @@ class AttachVolumeRequest;
 class AttachmentInfo;
 class ChangeMembersRequest;
 class ClusterStatus;
+class CountConnectionsRequest;
+class CountConnectionsResponse;
 class CreateVolumeRequest;
 class DetachVolumeRequest;
 class Empty;
@@ -47,6 +49,7 @@ class SetHostDrainingRequest;
 class StartMaintenanceRequest;
 class SyncRequest;
 class VerifyVolumeResponse;
+class VolumeAttachments;
 class VolumeRequest;
 class VolumeStatus;
 class VolumeSummary;
@@ -103,6 +106,7 @@ inline constexpr Method<proto::VolumeRequest, proto::Empty> kHostCancelMigration
 // To the successor: returns once the record shows any switchover that has begun.
 inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39, "await switchover", kAdministrators}};
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};
+inline constexpr Method<proto::CountConnectionsRequest, proto::CountConnectionsResponse> kCountConnections{{176, "count connections", kAdministrators}};
 inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
@@ -114,6 +118,7 @@ inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kPre
 inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kMigrateVolume{{69, "volume migrate", kHypervisors}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kAbortMigration{{70, "volume abort-migration", kHypervisors}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeStatus> kShowVolume{{71, "volume show", kReaders}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeAttachments> kListAttachments{{177, "list attachments", kReaders}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VerifyVolumeResponse> kVerifyVolume{{72, "volume verify", kAdministrators}};
 inline constexpr Method<proto::SetHostDrainingRequest, proto::Empty> kSetHostDraining{{73, "host drain", kAdministrators}};
 inline constexpr Method<proto::ListHostsRequest, proto::ListHostsResponse> kListHosts{{74, "host list", kReaders}};
