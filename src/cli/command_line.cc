@@ -14,6 +14,7 @@
 #include "cli/dev_commands.h"
 #include "cli/event_commands.h"
 #include "cli/host_commands.h"
+#include "cli/libvirt_hook.h"
 #include "cli/maintenance_commands.h"
 #include "cli/setup_command_line.h"
 #include "cli/sizes.h"
@@ -31,6 +32,7 @@ struct Arguments : CommonArguments {
   HostArguments host;
   EventArguments events;
   DevArguments dev;
+  LibvirtHookArguments libvirt_hook;
 };
 
 absl::StatusOr<Duration> parse_seconds(const std::string& text) {
@@ -128,6 +130,22 @@ void add_events_command(CLI::App& app, Arguments& arguments) {
   add_parsed_option(command, "--limit", "N", events.limit, parse_count,
                     "Show the newest N events (default 100)")
       ->check(CLI::Range(1, 1'000'000));
+}
+
+void add_libvirt_hook_command(CLI::App& app, Arguments& arguments) {
+  LibvirtHookArguments& hook = arguments.libvirt_hook;
+  CLI::App& command =
+      add_command(app, arguments, "libvirt-hook",
+                  "Attach, migrate or detach a domain's volumes; libvirt runs it",
+                  [&] { return run_libvirt_hook(arguments.get_directory_or_default(), hook); });
+  command.add_option("OPERATION", hook.operation, "The hook's operation; the XML is on stdin")
+      ->type_name("")
+      ->check(CLI::IsMember({"migrate", "prepare", "started", "release"}))
+      ->required();
+  command
+      .add_option("--link-directory", hook.link_directory,
+                  "Where the disks' socket paths start (default " + hook.link_directory + ")")
+      ->type_name("DIR");
 }
 
 void add_dev_options(CLI::App& command, DevOptions& options) {
@@ -264,6 +282,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
     add_dev_commands(app, *values);
     add_setup_commands(app, *values);
     add_daemon_commands(app, *values);
+    add_libvirt_hook_command(app, *values);
   }
 
   try {

@@ -1,0 +1,200 @@
+"""`remora libvirt-hook`, called as libvirt calls it, with NBD connections in place of QEMU.
+
+tests/qemu/test_libvirt.py runs it under real libvirt daemons.
+"""
+
+import os
+import subprocess
+import uuid
+
+import nbd
+import pytest
+
+from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
+from tests.support.deployment import create_deployment, start_cluster
+from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S
+
+BLOCK = b"x" * 4096
+
+
+class Domain:
+    """A domain's definition on one host."""
+
+    def __init__(self, deployment, host, volume_names=("data", "log"), domain_uuid=uuid.uuid4()):
+        self.link_directory = deployment.directory / host / "links"
+        self.handles = {}
+        self._cluster_directory = deployment.get_machine(host).directory
+        self._sockets = {name: self.link_directory / name / "nbd" for name in volume_names}
+        disks = "".join(f"<disk><source><host socket='{socket}'/></source></disk>"
+                        for socket in self._sockets.values())
+        self._xml = f"<domain><uuid>{domain_uuid}</uuid><devices>{disks}</devices></domain>"
+
+    def run_hook(self, operation):
+        result = subprocess.run(
+            [BUILD_DIRECTORY / "remora", "libvirt-hook", operation, "--link-directory",
+             self.link_directory, "--cluster", self._cluster_directory],
+            input=self._xml, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert result.returncode in (0, 1) and result.stdout == "", result
+        if result.returncode != 0:
+            raise CommandError(result.stderr)
+
+    def start(self):
+        try:
+            self.run_hook("prepare")
+        except CommandError:
+            self.run_hook("release")
+            raise
+        for name, socket in self._sockets.items():
+            self.handles[name] = nbd.NBD()
+            self.handles[name].connect_unix(str(socket))
+        return self
+
+    def receive_migration(self):
+        self.run_hook("migrate")
+        return self.start()
+
+    def disconnect(self):
+        while self.handles:
+            self.handles.popitem()[1].shutdown()
+
+    def stop(self):
+        self.disconnect()
+        self.run_hook("release")
+
+    def write_all(self):
+        for handle in self.handles.values():
+            handle.pwrite(BLOCK, 0)
+
+
+@pytest.fixture
+def deployment():
+    with create_deployment() as new_deployment:
+        start_cluster(new_deployment)
+        yield new_deployment
+
+
+@pytest.fixture
+def volumes(deployment):
+    return [Volume(deployment.administrator, name, 4 * MIB) for name in ("data", "log")]
+
+
+def get_hosts(volumes):
+    """Returns the distinct pairs of owner and migration destination."""
+    return {(status["owner"], status["migration_destination"])
+            for status in map(Volume.get_status, volumes)}
+
+
+@pytest.mark.sanitized
+def test_volumes_follow_a_domain_that_never_writes(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    assert get_hosts(volumes) == {("host0", "host1")}
+    source.stop()
+    assert get_hosts(volumes) == {("host1", None)}
+    destination.stop()
+    assert get_hosts(volumes) == {(None, None)}
+    assert [*source.link_directory.iterdir(), *destination.link_directory.iterdir()] == []
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("switched_count", [0, 1, 2])
+def test_failed_migration_returns_every_volume(deployment, volumes, switched_count):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    for volume in volumes[:switched_count]:
+        volume.migrate("host1")
+    destination.stop()
+    assert get_hosts(volumes) == {("host0", None)}
+    source.write_all()
+
+
+@pytest.mark.parametrize("written_name", ["data", "log"])
+def test_one_written_volume_fences_the_source_from_all(deployment, volumes, written_name):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    destination.handles[written_name].pwrite(BLOCK, 0)
+    destination.stop()
+    for handle in source.handles.values():
+        with pytest.raises(nbd.Error, match="not permitted"):
+            handle.pwrite(bytes(len(BLOCK)), 0)
+    source.stop()
+    assert Domain(deployment, "host0").start().handles[written_name].pread(len(BLOCK), 0) == BLOCK
+
+
+@pytest.mark.parametrize("first_host", ["host0", "host1"])
+def test_domain_destroyed_during_its_migration_is_detached(deployment, volumes, first_host):
+    domains = {"host0": Domain(deployment, "host0").start(),
+               "host1": Domain(deployment, "host1").receive_migration()}
+    domains.pop(first_host).stop()
+    domains.popitem()[1].stop()
+    assert get_hosts(volumes) == {(None, None)}
+
+
+def test_preparation_without_a_vm_does_not_receive_the_volumes(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    Domain(deployment, "host1").receive_migration().disconnect()
+    source.stop()
+    assert get_hosts(volumes) == {(None, None)}
+
+
+def test_unreachable_destination_keeps_its_preparation(deployment, volumes):
+    source = Domain(deployment, "host0", ["data"]).start()
+    destination = Domain(deployment, "host1", ["data"]).receive_migration()
+    deployment.kill("host1")
+    with pytest.raises(CommandError, match="migrating to host host1, which does not answer"):
+        source.stop()
+    deployment.start("host1")
+    deployment.wait_until_up("host1")
+    handle = nbd.NBD()
+    handle.connect_unix(str(destination.link_directory / "data/nbd"))
+    handle.pwrite(BLOCK, 0)
+    assert get_hosts(volumes[:1]) == {("host1", None)}
+
+
+def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes):
+    deployment.add_host("host3")
+    source = Domain(deployment, "host3").start()
+    destination = Domain(deployment, "host0").receive_migration()
+    source.stop()
+    deployment.kill("host3")
+    destination.stop()
+    assert get_hosts(volumes) == {(None, None)}
+
+
+def test_second_domain_is_refused_and_leaves_the_first_alone(deployment, volumes):
+    running = Domain(deployment, "host0", ["log"]).start()
+    for host, message in [("host0", "log is in use by domain"), ("host1", "attached to host host0")]:
+        with pytest.raises(CommandError, match=message):
+            Domain(deployment, host, domain_uuid=uuid.uuid4()).start()
+        assert get_hosts(volumes[:1]) == {(None, None)}
+        running.write_all()
+    with pytest.raises(CommandError, match="'missing'"):
+        Domain(deployment, "host1", ["data", "missing"]).start()
+    assert get_hosts(volumes[:1]) == {(None, None)}
+
+
+def test_fenced_domain_does_not_detach_the_new_owner(deployment, volumes):
+    fenced = Domain(deployment, "host0").start()
+    for volume in volumes:
+        volume.attach("host1", is_forced=True)
+    running = Domain(deployment, "host1").start()
+    fenced.stop()
+    running.write_all()
+
+
+def test_old_migration_mark_does_not_admit_a_second_instance(deployment, volumes):
+    Domain(deployment, "host0").start()
+    second = Domain(deployment, "host1")
+    second.run_hook("migrate")
+    os.utime(next(second.link_directory.iterdir()), (0, 0))
+    with pytest.raises(CommandError, match="attached to host host0"):
+        second.start()
+
+
+def test_domain_without_volumes_needs_no_cluster():
+    with create_deployment() as empty_deployment:
+        domain = Domain(empty_deployment, "host0", [])
+        for operation in ("migrate", "prepare", "started", "release"):
+            domain.run_hook(operation)
+        assert not domain.link_directory.exists()
