@@ -43,6 +43,9 @@ add_subdirectory(src/placement)
 
 add_subdirectory(src/etcd)
 
+add_subdirectory(src/http)
+add_subdirectory(src/monitoring)
+
 add_subdirectory(src/cli)
 
 add_subdirectory(src/sim)

@@ -21,7 +21,9 @@ run_as_root apt-get update -qq
 run_as_root env DEBIAN_FRONTEND=noninteractive \
   apt-get install -qq --yes --no-install-recommends "${missing_packages[@]}"
 
-# The package enables a system service, but each development cluster starts an etcd of its own.
-if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
-  run_as_root systemctl disable --now etcd.service
-fi
+# These packages enable system services, but development clusters and tests start their own.
+for package in etcd-server prometheus; do
+  if [[ " ${missing_packages[*]} " == *" $package "* && -d /run/systemd/system ]]; then
+    run_as_root systemctl disable --now "${package%-server}.service"
+  fi
+done

@@ -9,6 +9,7 @@
 #include "cli/files.h"
 #include "cli/sizes.h"
 #include "metadata/names.h"
+#include "monitoring/monitoring_server.h"
 
 namespace remora::cli {
 namespace {
@@ -40,7 +41,19 @@ void read_etcd_tls_files(ConfigFile& file, TlsFiles& tls) {
   file.read_optional_path("etcd_key_file", tls.key_path);
 }
 
-void read_daemon_config(ConfigFile& file, DaemonConfig& config) {
+// Daemons whose listen addresses differ in the port, or in a loopback IP, get different results.
+std::string get_default_http_address(const std::string& listen_address) {
+  constexpr int kPortOffset = 2000;
+  const int port = get_address_port(listen_address);
+  const bool is_loopback = monitoring::is_loopback_ip(get_address_host(listen_address));
+  return replace_address_port(
+      is_loopback ? listen_address : "127.0.0.1",
+      port == 0 || port + kPortOffset > UINT16_MAX ? 0 : port + kPortOffset);
+}
+
+void read_daemon_config(ConfigFile& file, const std::string& listen_address, DaemonConfig& config) {
+  config.http_address = get_default_http_address(listen_address);
+  file.read_string("http_address", kOptional, config.http_address, validate_bind_address);
   file.read_strings("etcd_endpoints", config.etcd_endpoints, validate_etcd_endpoint);
   read_tls_files(file, config.tls);
   config.etcd_tls = config.tls;
@@ -97,7 +110,7 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_size("copy_rate_max", kOptional, config.node.copy_rates.max_bytes_per_second);
   file.read_size("map_cache", kOptional, config.store.map_cache_bytes);
   file.read_seconds("scrub_period_seconds", config.store.scrub_period);
-  read_daemon_config(file, config.daemon);
+  read_daemon_config(file, config.node.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   const CopyRates& rates = config.node.copy_rates;
   if (rates.min_bytes_per_second > rates.max_bytes_per_second) {
@@ -118,7 +131,7 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   ConfigFile file(path);
   file.read_string("listen_address", kRequired, config.placement.listen_address, validate_endpoint);
   file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
-  read_daemon_config(file, config.daemon);
+  read_daemon_config(file, config.placement.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;
 }

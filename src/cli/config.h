@@ -35,6 +35,7 @@ struct DaemonConfig {
   TlsFiles tls;
   std::vector<std::string> relayed_client_paths;
   std::string log_level = "info";
+  std::string http_address;
 };
 
 struct DeviceConfig {

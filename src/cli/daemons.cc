@@ -9,10 +9,13 @@
 #include "base/status_macros.h"
 #include "cli/command_relay.h"
 #include "cli/config.h"
+#include "cli/daemon_monitoring.h"
 #include "cli/file_data_directory.h"
 #include "cli/readiness.h"
 #include "etcd/etcd_store.h"
 #include "frontend/exporter/socket_exporter.h"
+#include "monitoring/host_content.h"
+#include "monitoring/placement_content.h"
 #include "reactor/tls_network.h"
 
 namespace remora::cli {
@@ -112,6 +115,9 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   Node node(reactor, daemon->get_network(), daemon->get_etcd(), directory_pointers, exporter,
             config.node);
   node.start([&](const absl::Status& status) { daemon->finish_start(status); });
+  const auto monitoring_server =
+      start_monitoring(reactor, config.daemon,
+                       monitoring::create_host_content([&] { return node.get_statistics(); }));
   REMORA_RETURN_IF_ERROR(daemon->run());
   node.stop([&] { reactor.stop(); });
   reactor.run();  // Another signal ends this too.
@@ -124,6 +130,10 @@ absl::Status run_placement(const std::filesystem::path& config_path) {
                                                             {.poll_duration = Duration::zero()}));
   PlacementService service(daemon->get_reactor(), daemon->get_network(), daemon->get_etcd(),
                            config.placement);
+  const auto monitoring_server = start_monitoring(
+      daemon->get_reactor(), config.daemon,
+      monitoring::create_placement_content(daemon->get_reactor(), daemon->get_network(),
+                                           daemon->get_etcd(), config.placement.listen_address));
   daemon->finish_start(service.start());
   return daemon->run();
 }

@@ -91,6 +91,16 @@ absl::StatusOr<std::string> DevCluster::get_listen_address(const std::string& na
   return name == kEtcdName ? config.daemon.etcd_endpoints[0] : config.placement.listen_address;
 }
 
+absl::StatusOr<std::string> DevCluster::get_http_address(const std::string& name) const {
+  if (name == kEtcdName) return "";
+  if (is_host_name(name)) {
+    REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(get_config_path(name)));
+    return config.daemon.http_address;
+  }
+  REMORA_ASSIGN_OR_RETURN(const auto config, load_placement_config(get_config_path(name)));
+  return config.daemon.http_address;
+}
+
 absl::StatusOr<std::optional<Process>> DevCluster::find_process(const std::string& name) const {
   return Process::find(get_lock_path(name));
 }

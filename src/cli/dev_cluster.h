@@ -45,6 +45,8 @@ class DevCluster : public ClusterDirectory {
 
   // As the configuration files give it now.
   absl::StatusOr<std::string> get_listen_address(const std::string& name) const;
+  // Empty for etcd.
+  absl::StatusOr<std::string> get_http_address(const std::string& name) const;
   // Returns nothing if the process is stopped.
   absl::StatusOr<std::optional<Process>> find_process(const std::string& name) const;
 

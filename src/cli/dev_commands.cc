@@ -23,6 +23,7 @@ constexpr Duration kRestartVisibilityTimeout = 3s;
 
 CommandResult describe_processes(const DevCluster& cluster, const std::vector<std::string>& names) {
   Json processes = Json::array();
+  std::string note;
   Table rows{{"NAME", "STATE", "PID", "ADDRESS", "DATA DIRECTORY"}};
   for (const std::string& name : names) {
     REMORA_ASSIGN_OR_RETURN(const std::optional<Process> process, cluster.find_process(name));
@@ -30,18 +31,22 @@ CommandResult describe_processes(const DevCluster& cluster, const std::vector<st
     if (process) state = process->is_paused() ? "paused" : "running";
     // A wrong configuration file must not hide the processes.
     const std::string address = cluster.get_listen_address(name).value_or("");
+    const std::string http_address = cluster.get_http_address(name).value_or("");
+    if (name == kPlacementName && process)
+      note = fmt::format("\nStatus page: http://{}/\n", http_address);
     const std::string data_directory = cluster.get_data_directory(name);
     processes.push_back({{"name", name},
                          {"state", state},
                          {"pid", process ? Json(process->get_pid()) : Json()},
                          {"listen_address", make_string_or_null(address)},
+                         {"http_address", make_string_or_null(http_address)},
                          {"data_directory", data_directory},
                          {"config_path", cluster.get_config_path(name).string()},
                          {"log_path", cluster.get_log_path(name).string()}});
     rows.push_back(
         {name, state, process ? std::to_string(process->get_pid()) : "-", address, data_directory});
   }
-  return Output{{{"processes", std::move(processes)}}, format_table(rows)};
+  return Output{{{"processes", std::move(processes)}}, format_table(rows) + note};
 }
 
 CommandResult describe_cluster(const DevCluster& cluster) {

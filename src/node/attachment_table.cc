@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/keys.h"
+#include "node/statistics.h"
 
 namespace remora {
 namespace {
@@ -115,7 +116,8 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
   if (!identity.is_internal()) {
     entry.device = std::make_unique<ThrottledDevice>(host_.loop, *entry.attachment);
     entry.device->set_limits(record.limits());
-    auto guest_export = exporter_.create_export(record.name(), id, *entry.device);
+    entry.meter = std::make_unique<MeteredDevice>(host_.loop, *entry.device);
+    auto guest_export = exporter_.create_export(record.name(), id, *entry.meter);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
   }
@@ -164,6 +166,45 @@ void AttachmentTable::fill_report(proto::HostReport& report) const {
   }
 }
 
+void AttachmentTable::fill_statistics(proto::HostStatistics& statistics) const {
+  GuestCounters total = erased_counters_;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.meter) total.add_counters(entry.meter->get_counters());
+  }
+  *statistics.mutable_guests() = total.make_statistics(GuestCounters::Buckets::kIncluded);
+  for (const auto& [name, entry] : list_owning_entries()) {
+    *statistics.add_attachments() = describe_entry(*entry, GuestCounters::Buckets::kOmitted);
+  }
+}
+
+absl::StatusOr<proto::AttachmentStatistics> AttachmentTable::get_activity(
+    const std::string& volume_name) const {
+  const auto entries = list_owning_entries();
+  if (entries.contains(volume_name)) {
+    return describe_entry(*entries.at(volume_name), GuestCounters::Buckets::kIncluded);
+  }
+  return absl::NotFoundError(
+      fmt::format("host {} does not own volume '{}'", host_.host_name, volume_name));
+}
+
+std::map<std::string_view, const AttachmentTable::Entry*> AttachmentTable::list_owning_entries()
+    const {
+  std::map<std::string_view, const Entry*> entries;
+  for (const auto& [id, entry] : entries_) {
+    const Owner* owner = entry.attachment->get_owner();
+    if (entry.meter && owner != nullptr) entries[owner->get_record().name()] = &entry;
+  }
+  return entries;
+}
+
+proto::AttachmentStatistics AttachmentTable::describe_entry(const Entry& entry,
+                                                            GuestCounters::Buckets buckets) {
+  auto statistics =
+      describe_owner(*entry.attachment->get_owner(), entry.attachment->get_identity());
+  *statistics.mutable_guest() = entry.meter->get_counters().make_statistics(buckets);
+  return statistics;
+}
+
 // A former owner keeps its socket while its guest is connected: QEMU's source flushes after the
 // switchover, and an abort resumes the guest on the same connection.
 void AttachmentTable::sweep_entries() {
@@ -171,8 +212,9 @@ void AttachmentTable::sweep_entries() {
     Entry& entry = iterator->second;
     const bool is_unused = entry.attachment->is_obsolete() &&
                            (!entry.guest_export || entry.guest_export->get_connection_count() == 0);
-    iterator = std::exchange(entry.was_unused, is_unused) && is_unused ? entries_.erase(iterator)
-                                                                       : std::next(iterator);
+    const bool is_expired = std::exchange(entry.was_unused, is_unused) && is_unused;
+    if (is_expired && entry.meter) erased_counters_.add_counters(entry.meter->get_counters());
+    iterator = is_expired ? entries_.erase(iterator) : std::next(iterator);
   }
   sweep_timer_.start(kSweepInterval, [this] { sweep_entries(); });
 }

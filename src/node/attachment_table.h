@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "node/metered_device.h"
 #include "node/ownership_reporter.h"
 #include "node/throttled_device.h"
 #include "replication/attachment/attachment.h"
@@ -42,17 +43,26 @@ class AttachmentTable {
   // Zero for an internal or unknown attachment.
   size_t get_connection_count(AttachmentId id) const;
   void fill_report(proto::HostReport& report) const;
+  void fill_statistics(proto::HostStatistics& statistics) const;
+  // Fails with kNotFound unless a guest's attachment here owns the volume.
+  absl::StatusOr<proto::AttachmentStatistics> get_activity(const std::string& volume_name) const;
 
  private:
   struct Entry {
     std::unique_ptr<Attachment> attachment;
     std::unique_ptr<OwnershipReporter> reporter;
+    // These three are null for an internal attachment. Each passes requests to the one above.
     std::unique_ptr<ThrottledDevice> device;
+    std::unique_ptr<MeteredDevice> meter;
     std::unique_ptr<Export> guest_export;
     Revision settings_revision = 0;
     bool was_unused = false;  // At the previous sweep.
   };
 
+  // Returns the entries of guests' attachments that have an owner, by volume name.
+  std::map<std::string_view, const Entry*> list_owning_entries() const;
+  static proto::AttachmentStatistics describe_entry(const Entry& entry,
+                                                    GuestCounters::Buckets buckets);
   void handle_watch_update(const WatchUpdate& update);
   void refresh_volume(VolumeId id);
   void start_refresh(VolumeId id);
@@ -66,6 +76,7 @@ class AttachmentTable {
   Callback<void()> on_loaded_;
   metadata::EventRecorder events_;
   std::map<AttachmentId, Entry> entries_;
+  GuestCounters erased_counters_;  // Of the entries that no longer exist.
   // Volumes whose record is being read, and whether it must then be read again.
   std::map<VolumeId, bool> refreshes_;
   Timer sweep_timer_;

@@ -6,6 +6,7 @@
 #include "metadata/volume_settings.h"
 #include "node/corrupt_store_replacer.h"
 #include "node/handover_service.h"
+#include "node/statistics.h"
 #include "node/volume_commands.h"
 #include "replication/member/member_service.h"
 
@@ -51,6 +52,11 @@ struct Node::Services {
                                                 const proto::Empty&, rpc::Responder responder) {
       responder.reply(make_report(stores));
     });
+    server.add_handler(
+        rpc::kGetVolumeActivity, [this](const auto& request, rpc::Responder responder) {
+          const auto activity = attachments.get_activity(request.volume());
+          activity.ok() ? responder.reply(*activity) : responder.fail(activity.status());
+        });
   }
 
   proto::HostReport make_report(const StoreSet& stores) const {
@@ -136,6 +142,22 @@ void Node::register_host() {
     --unregistered_count_;
     notify_if_ready();
   });
+}
+
+absl::StatusOr<proto::HostStatistics> Node::get_statistics() const {
+  if (!services_) return absl::UnavailableError("the host is starting or stopping");
+  proto::HostStatistics statistics;
+  statistics.set_name(options_.host_name);
+  services_->attachments.fill_statistics(statistics);
+  for (const proto::StoreReport& report : stores_.make_reports()) {
+    proto::StoreStatistics& store = *statistics.add_stores();
+    if (const MemberContext* context = services_->members.find_context(StoreId(report.id()))) {
+      store = describe_store(*context);
+    }
+    store.set_path(report.path());
+    store.set_is_failed(!report.failure().empty());
+  }
+  return statistics;
 }
 
 void Node::notify_if_ready() {

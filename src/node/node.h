@@ -8,6 +8,7 @@
 #include "io/key_value_store.h"
 #include "io/network.h"
 #include "node/store_set.h"
+#include "proto/statistics.pb.h"
 #include "replication/member/copy_rate_controller.h"
 
 namespace remora {
@@ -39,6 +40,9 @@ class Node {
 
   // Empty before start() has read the host's watermark.
   const HostStores& get_stores() const { return stores_.get_stores(); }
+
+  // Copies the counters. Fails with kUnavailable until the host answers requests.
+  absl::StatusOr<proto::HostStatistics> get_statistics() const;
 
  private:
   struct Services;

@@ -122,6 +122,9 @@ class FakeCluster {
     });
     host.server.add_handler(
         rpc::kHostAttach, [this, name](const auto& request, rpc::Responder responder) {
+          if (etcd.read(metadata::get_volume_key(VolumeId(request.volume_id()))).revision == 0) {
+            return responder.fail(absl::NotFoundError("the volume was deleted"));
+          }
           if (has_guest(read_volume(request.volume_id()).record) && !request.is_forced()) {
             return responder.fail(absl::FailedPreconditionError("attached elsewhere"));
           }

@@ -4,6 +4,7 @@
 #include <limits>
 #include <vector>
 
+#include "placement/chunk_map.h"
 #include "placement/planner.h"
 #include "proto/conversions.h"
 #include "store/coverage.h"
@@ -129,6 +130,20 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   return status;
 }
 
+proto::ChunkMap map_local_chunks(const proto::VolumeStatus& status,
+                                 const std::vector<Holding>& holdings,
+                                 const ChunkSet& allocated_chunks) {
+  const std::string& host =
+      status.migration_destination().empty() ? status.owner() : status.migration_destination();
+  const auto holding =
+      std::ranges::find(holdings, host, [](const Holding& other) { return other.member->host(); });
+  proto::ChunkMap map =
+      make_chunk_map(get_chunk_count(status.size_bytes()), allocated_chunks,
+                     holding != holdings.end() ? holding->complete_chunks : ChunkSet());
+  map.set_host(host);
+  return map;
+}
+
 }  // namespace
 
 Sequence find_commit_point(const proto::VolumeRecord& record, const Inspections& inspections) {
@@ -158,6 +173,7 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
 
   proto::VolumeStatus status = describe_record(record);
   status.set_allocated_bytes(allocated_chunks.count_values() * kChunkBytes);
+  *status.mutable_chunk_map() = map_local_chunks(status, holdings, allocated_chunks);
   // Three silent members may hold committed writes that no answer mentions.
   const bool is_end_known =
       record.opened_epoch() == 0 || record.members_size() - std::ssize(holdings) < kCopyCount;

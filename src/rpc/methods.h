@@ -9,6 +9,7 @@
 namespace remora::proto {
 class AttachVolumeRequest;
 class AttachmentInfo;
+class AttachmentStatistics;
 class ChangeMembersRequest;
 class ClusterStatus;
 class CountConnectionsRequest;
@@ -49,6 +50,7 @@ class SetHostDrainingRequest;
 class StartMaintenanceRequest;
 class SyncRequest;
 class VerifyVolumeResponse;
+class VolumeActivityRequest;
 class VolumeAttachments;
 class VolumeRequest;
 class VolumeStatus;
@@ -138,6 +140,7 @@ inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check le
 
 // Monitoring.
 inline constexpr Method<proto::ListEventsRequest, proto::ListEventsResponse> kListEvents{{136, "events", kReaders}};
+inline constexpr Method<proto::VolumeActivityRequest, proto::AttachmentStatistics> kGetVolumeActivity{{137, "get volume activity", kReaders}};
 // clang-format on
 
 }  // namespace remora::rpc

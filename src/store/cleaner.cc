@@ -74,6 +74,7 @@ void Cleaner::start_relocators() {
 
 void Cleaner::handle_cleaned_segment() {
   --busy_count_;
+  device_.get_activity().cleaned_bytes += geometry_.segment_blocks * kBlockBytes;
   cleaned_generations_.push_back(segments_.get_generation());
   trigger_.note_reclaimable_space();
   if (segments_.is_free_space_below(SpaceLevel::kContinuousCheckpoints)) {

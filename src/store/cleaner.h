@@ -16,10 +16,10 @@ class Cleaner {
 
   // Called when space was allocated or a checkpoint has finished.
   void schedule_cleaning();
-
- private:
   // Cleaning starts above 0, and runs at full speed from 1.
   double get_pressure() const;
+
+ private:
   bool has_space_for_relocator() const;
   void start_relocators();
   void handle_cleaned_segment();

@@ -61,6 +61,7 @@ StatusCallback Device::wrap_map_completion(Disk::Completion done) {
 
 void Device::count_read_result(IoError error) {
   constexpr int kMaxConsecutiveFailures = 16;
+  if (error != IoError::kNone) ++activity_.read_error_count;
   consecutive_read_failures_ = error == IoError::kNone ? 0 : consecutive_read_failures_ + 1;
   if (consecutive_read_failures_ == kMaxConsecutiveFailures) {
     record_status(absl::UnavailableError(

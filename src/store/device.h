@@ -5,6 +5,7 @@
 #include "store/background_queue.h"
 #include "store/geometry.h"
 #include "store/map_database.h"
+#include "store/store.h"
 
 namespace remora::store {
 
@@ -20,6 +21,7 @@ class Device {
   const absl::Status& get_health() const { return health_; }
   IoError get_error() const { return health_.ok() ? IoError::kNone : IoError::kDeviceFailed; }
   bool is_failed() const { return !health_.ok(); }
+  StoreActivity& get_activity() { return activity_; }
   void set_failure_listener(Callback<void()> listener) { failure_listener_ = std::move(listener); }
   // Keeps the first `status` that is not OK.
   void record_status(const absl::Status& status);
@@ -34,6 +36,7 @@ class Device {
   // A failed read may be one bad sector. Only many in a row take the device out of service.
   template <class Function>
   void read(Address address, Buffer buffer, Function done) {
+    activity_.read_bytes += buffer.size();
     disk_.read(address.value() * kBlockBytes, std::move(buffer),
                lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
                  count_read_result(error);
@@ -45,6 +48,7 @@ class Device {
   void write(Address address, Buffer buffer, Disk::Durability durability, Function done) {
     Disk::Completion completion = wrap_disk_completion(std::move(done));
     if (reject_if_failed(completion)) return;
+    activity_.written_bytes += buffer.size();
     disk_.write(address.value() * kBlockBytes, std::move(buffer), durability,
                 std::move(completion));
   }
@@ -79,6 +83,7 @@ class Device {
   MapDatabase& database_;
   BackgroundQueue background_;
   absl::Status health_;
+  StoreActivity activity_;
   int consecutive_read_failures_ = 0;
   Callback<void()> failure_listener_;
   Lifetime lifetime_;

@@ -39,6 +39,12 @@ class LogStore final : public Store {
             .available_bytes = parts_->segments.get_available_blocks() * kBlockBytes};
   }
 
+  StoreActivity get_activity() const override {
+    StoreActivity activity = parts_->device.get_activity();
+    activity.cleaning_pressure = std::clamp(parts_->cleaner.get_pressure(), 0.0, 1.0);
+    return activity;
+  }
+
   absl::Status get_health() const override { return parts_->device.get_health(); }
 
   void set_boot_count(uint64_t boot_count, StatusCallback done) override {

@@ -82,6 +82,7 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
     });
     return;
   }
+  device_.get_activity().filled_bytes += data.size();
   extent_writer_.write_blocks(
       key, Buffer::copy_from(data),
       [this, key, runs = std::vector(runs.begin(), runs.end()),

@@ -156,6 +156,16 @@ struct StoreUsage {
   bool has_space_for_copies() const { return available_bytes > capacity_bytes / 32; }
 };
 
+// For metrics. The counts start when the store opens.
+struct StoreActivity {
+  uint64_t read_bytes = 0;  // Of the data file, as is the next.
+  uint64_t written_bytes = 0;
+  uint64_t read_error_count = 0;
+  uint64_t filled_bytes = 0;     // Accepted by write_blocks().
+  uint64_t cleaned_bytes = 0;    // Of whole segments.
+  double cleaning_pressure = 0;  // From 0 while cleaning is idle to 1 at its full speed.
+};
+
 // A store that is empty, or damaged below a position that it recorded as durable, opens empty with
 // a new id.
 class Store {
@@ -164,6 +174,7 @@ class Store {
 
   virtual StoreWatermark get_watermark() const = 0;
   virtual StoreUsage get_usage() const = 0;
+  virtual StoreActivity get_activity() const = 0;
   // Not OK after a failed write or sync, and kDataLoss once the map has turned out to be corrupt,
   // which it may when the store opens. From then on every operation fails with kDeviceFailed.
   virtual absl::Status get_health() const = 0;

@@ -25,6 +25,8 @@ class CopyRateController {
   void record_copy();
 
   uint64_t get_bytes_per_second();
+  // The last result of get_bytes_per_second(). Changes nothing.
+  double get_last_bytes_per_second() const { return bytes_per_second_; }
   // No copy may start before this time, which is usually past.
   Instant get_resume_time() const { return resume_time_; }
 

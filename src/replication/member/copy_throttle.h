@@ -22,6 +22,7 @@ class CopyThrottle {
   void acquire(uint64_t size_bytes, Priority priority, Callback<void()> start);
   // Returns bytes that were acquired and not copied.
   void refund(uint64_t size_bytes);
+  size_t get_waiter_count() const { return waiters_.size(); }
 
  private:
   struct Waiter {

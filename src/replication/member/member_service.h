@@ -25,6 +25,10 @@ class MemberService {
   void update_stores();
   // Adds the replicas and the volumes that need an owner.
   void fill_report(proto::HostReport& report) const;
+  // Null unless the store is open.
+  const MemberContext* find_context(StoreId id) const {
+    return stores_.contains(id) ? &stores_.at(id).context : nullptr;
+  }
 
  private:
   struct StoreMembers {

@@ -18,6 +18,7 @@ class TrackedStore final : public Store {
 
   StoreWatermark get_watermark() const override { return store_.get_watermark(); }
   StoreUsage get_usage() const override;
+  StoreActivity get_activity() const override { return store_.get_activity(); }
   absl::Status get_health() const override { return store_.get_health(); }
   void set_boot_count(uint64_t boot_count, StatusCallback done) override {
     store_.set_boot_count(boot_count, std::move(done));

@@ -1,0 +1,124 @@
+# Prometheus alert rules for one remora cluster. Each has a runbook entry in docs/monitoring.md, and
+# a test in alerts_test.yml.
+groups:
+  - name: remora-volumes
+    rules:
+      - alert: RemoraVolumeStalled
+        expr: remora_volume_stalled == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Writes to volume {{ $labels.volume }} on {{ $labels.host }} wait.
+          runbook: docs/monitoring.md#remoravolumestalled
+      - alert: RemoraVolumesCritical
+        expr: max(remora_cluster_critical_volumes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Volumes with fewer than two online copies, or whose writes wait: {{ $value }}."
+          runbook: docs/monitoring.md#remoravolumescritical
+      - alert: RemoraVolumesDegraded
+        expr: max(remora_cluster_degraded_volumes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volumes with only two online copies: {{ $value }}."
+          runbook: docs/monitoring.md#remoravolumesdegraded
+      - alert: RemoraVolumeNotLocal
+        expr: remora_volume_local == 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Volume {{ $labels.volume }} has no complete copy on {{ $labels.host }}.
+          runbook: docs/monitoring.md#remoravolumenotlocal
+      - alert: RemoraLatencyHigh
+        expr: >-
+          histogram_quantile(0.99, rate(remora_guest_latency_seconds_bucket{operation!="discard"}[5m])) > 0.02
+          and rate(remora_guest_latency_seconds_count[5m]) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 {{ $labels.operation }} latency on {{ $labels.host }} exceeds 20 ms.
+          runbook: docs/monitoring.md#remoralatencyhigh
+
+  - name: remora-hosts
+    rules:
+      - alert: RemoraHostDown
+        expr: max by (host, domain) (remora_cluster_host_up + remora_cluster_host_in_maintenance) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} is down, and not in maintenance.
+          runbook: docs/monitoring.md#remorahostdown
+      - alert: RemoraStoreFailed
+        expr: remora_store_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Store {{ $labels.store }} on {{ $labels.host }} is out of service.
+          runbook: docs/monitoring.md#remorastorefailed
+      - alert: RemoraStoreErrors
+        expr: increase(remora_store_read_errors_total[1h]) > 0 or min_over_time(remora_store_damaged_blocks[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Store {{ $labels.store }} on {{ $labels.host }} has read errors or damaged blocks.
+          runbook: docs/monitoring.md#remorastoreerrors
+      - alert: RemoraStoreNearlyFull
+        expr: remora_store_available_bytes / remora_store_capacity_bytes < 0.05
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Store {{ $labels.store }} on {{ $labels.host }} will soon refuse writes.
+          runbook: docs/monitoring.md#remorastorenearlyfull
+      - alert: RemoraCleaningSaturated
+        expr: avg_over_time(remora_store_cleaning_pressure[10m]) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Cleaning of store {{ $labels.store }} on {{ $labels.host }} runs at full speed.
+          runbook: docs/monitoring.md#remoracleaningsaturated
+
+  - name: remora-cluster
+    rules:
+      - alert: RemoraClusterSpaceLow
+        expr: sum(remora_store_live_bytes) / sum(remora_store_capacity_bytes) > 0.7
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is {{ $value | humanizePercentage }} full.
+          runbook: docs/monitoring.md#remoraclusterspacelow
+      - alert: RemoraDrainStuck
+        expr: max by (host) (remora_cluster_drain_stuck_volumes) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: The drain of {{ $labels.host }} waits for an operator.
+          runbook: docs/monitoring.md#remoradrainstuck
+      - alert: RemoraNoLeader
+        expr: absent(remora_placement_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No placement instance leads.
+          runbook: docs/monitoring.md#remoranoleader
+      - alert: RemoraEtcdUnreachable
+        expr: remora_placement_etcd_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The placement instance {{ $labels.instance }} cannot read etcd.
+          runbook: docs/monitoring.md#remoraetcdunreachable
+      - alert: RemoraCertificateExpiring
+        expr: remora_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Certificate {{ $labels.path }} of {{ $labels.instance }} expires within 30 days.
+          runbook: docs/monitoring.md#remoracertificateexpiring
+      - alert: RemoraScrapeFailing
+        expr: up{job=~"remora-node|remora-placement"} == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Prometheus cannot scrape {{ $labels.instance }}.
+          runbook: docs/monitoring.md#remorascrapefailing

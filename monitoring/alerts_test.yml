@@ -1,0 +1,257 @@
+# Run with `promtool test rules`. Each alert is absent before its time, and then fires only for the
+# series that should cause it. Samples are one minute apart.
+rule_files: [alerts.yml]
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'remora_volume_stalled{host="h",volume="stalled"}', values: 1x5}
+      - {series: 'remora_volume_stalled{host="h",volume="restarted"}', values: 0 1 0x3}
+    alert_rule_test:
+      - {alertname: RemoraVolumeStalled, eval_time: 0m}
+      - alertname: RemoraVolumeStalled
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, host: h, volume: stalled}
+            exp_annotations:
+              summary: "Writes to volume stalled on h wait."
+              runbook: docs/monitoring.md#remoravolumestalled
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_critical_volumes{instance="a"}', values: 0 2 stale}
+      - {series: 'remora_cluster_critical_volumes{instance="b"}', values: _ _ 2 2}
+    alert_rule_test:
+      - {alertname: RemoraVolumesCritical, eval_time: 1m}
+      - alertname: RemoraVolumesCritical
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Volumes with fewer than two online copies, or whose writes wait: 2."
+              runbook: docs/monitoring.md#remoravolumescritical
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_degraded_volumes', values: 3x40}
+    alert_rule_test:
+      - {alertname: RemoraVolumesDegraded, eval_time: 29m}
+      - alertname: RemoraVolumesDegraded
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "Volumes with only two online copies: 3."
+              runbook: docs/monitoring.md#remoravolumesdegraded
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_volume_local{host="h",volume="remote"}', values: 0x400}
+      - {series: 'remora_volume_local{host="h",volume="moved"}', values: 0x120 1x280}
+    alert_rule_test:
+      - {alertname: RemoraVolumeNotLocal, eval_time: 5h}
+      - alertname: RemoraVolumeNotLocal
+        eval_time: 6h
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h, volume: remote}
+            exp_annotations:
+              summary: "Volume remote has no complete copy on h."
+              runbook: docs/monitoring.md#remoravolumenotlocal
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_guest_latency_seconds_bucket{host="slow",operation="write",le="0.02"}', values: 0+5800x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="slow",operation="write",le="0.03"}', values: 0+6000x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="slow",operation="write",le="+Inf"}', values: 0+6000x20}
+      - {series: 'remora_guest_latency_seconds_count{host="slow",operation="write"}', values: 0+6000x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="fast",operation="write",le="0.02"}', values: 0+5990x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="fast",operation="write",le="0.03"}', values: 0+6000x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="fast",operation="write",le="+Inf"}', values: 0+6000x20}
+      - {series: 'remora_guest_latency_seconds_count{host="fast",operation="write"}', values: 0+6000x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="idle",operation="write",le="0.02"}', values: 0+0x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="idle",operation="write",le="0.03"}', values: 0+6x20}
+      - {series: 'remora_guest_latency_seconds_bucket{host="idle",operation="write",le="+Inf"}', values: 0+6x20}
+      - {series: 'remora_guest_latency_seconds_count{host="idle",operation="write"}', values: 0+6x20}
+    alert_rule_test:
+      - {alertname: RemoraLatencyHigh, eval_time: 9m}
+      - alertname: RemoraLatencyHigh
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: slow, operation: write}
+            exp_annotations:
+              summary: "The p99 write latency on slow exceeds 20 ms."
+              runbook: docs/monitoring.md#remoralatencyhigh
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_host_up{host="failed",domain="d"}', values: 0x5}
+      - {series: 'remora_cluster_host_in_maintenance{host="failed",domain="d"}', values: 0x5}
+      - {series: 'remora_cluster_host_up{host="patched",domain="d"}', values: 0x5}
+      - {series: 'remora_cluster_host_in_maintenance{host="patched",domain="d"}', values: 1x5}
+      - {series: 'remora_cluster_host_up{host="healthy",domain="d"}', values: 1x5}
+      - {series: 'remora_cluster_host_in_maintenance{host="healthy",domain="d"}', values: 0x5}
+    alert_rule_test:
+      - {alertname: RemoraHostDown, eval_time: 1m}
+      - alertname: RemoraHostDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: failed, domain: d}
+            exp_annotations:
+              summary: "Host failed is down, and not in maintenance."
+              runbook: docs/monitoring.md#remorahostdown
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_store_failed{host="h",store="/a"}', values: 0 1 1}
+      - {series: 'remora_store_failed{host="h",store="/b"}', values: 0x2}
+    alert_rule_test:
+      - {alertname: RemoraStoreFailed, eval_time: 1m}
+      - alertname: RemoraStoreFailed
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h, store: /a}
+            exp_annotations:
+              summary: "Store /a on h is out of service."
+              runbook: docs/monitoring.md#remorastorefailed
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_store_read_errors_total{host="h",store="/a"}', values: 0x9 1x5}
+      - {series: 'remora_store_damaged_blocks{host="h",store="/repaired"}', values: 0 4 0x12}
+    alert_rule_test:
+      - {alertname: RemoraStoreErrors, eval_time: 9m}
+      - alertname: RemoraStoreErrors
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h, store: /a}
+            exp_annotations:
+              summary: "Store /a on h has read errors or damaged blocks."
+              runbook: docs/monitoring.md#remorastoreerrors
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_store_damaged_blocks{host="h",store="/a"}', values: 0 4x15}
+    alert_rule_test:
+      - {alertname: RemoraStoreErrors, eval_time: 9m}
+      - alertname: RemoraStoreErrors
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h, store: /a}
+            exp_annotations:
+              summary: "Store /a on h has read errors or damaged blocks."
+              runbook: docs/monitoring.md#remorastoreerrors
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_store_available_bytes{host="h",store="/a"}', values: 6 6 4 4}
+      - {series: 'remora_store_capacity_bytes{host="h",store="/a"}', values: 100x3}
+      - {series: 'remora_store_available_bytes{host="h",store="/missing"}', values: 0x3}
+      - {series: 'remora_store_capacity_bytes{host="h",store="/missing"}', values: 0x3}
+    alert_rule_test:
+      - {alertname: RemoraStoreNearlyFull, eval_time: 2m}
+      - alertname: RemoraStoreNearlyFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, host: h, store: /a}
+            exp_annotations:
+              summary: "Store /a on h will soon refuse writes."
+              runbook: docs/monitoring.md#remorastorenearlyfull
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_store_cleaning_pressure{host="h",store="/a"}', values: 1x30}
+      - {series: 'remora_store_cleaning_pressure{host="h",store="/b"}', values: 0.5x30}
+    alert_rule_test:
+      - {alertname: RemoraCleaningSaturated, eval_time: 14m}
+      - alertname: RemoraCleaningSaturated
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h, store: /a}
+            exp_annotations:
+              summary: "Cleaning of store /a on h runs at full speed."
+              runbook: docs/monitoring.md#remoracleaningsaturated
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_store_live_bytes{host="a"}', values: 90x80}
+      - {series: 'remora_store_live_bytes{host="b"}', values: 10x39 60x40}
+      - {series: 'remora_store_capacity_bytes{host="a"}', values: 100x80}
+      - {series: 'remora_store_capacity_bytes{host="b"}', values: 100x80}
+    alert_rule_test:
+      - {alertname: RemoraClusterSpaceLow, eval_time: 69m}
+      - alertname: RemoraClusterSpaceLow
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The cluster is 75% full."
+              runbook: docs/monitoring.md#remoraclusterspacelow
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_drain_stuck_volumes{host="stuck"}', values: 1x130}
+      - {series: 'remora_cluster_drain_stuck_volumes{host="copying"}', values: 9x30 0x100}
+    alert_rule_test:
+      - {alertname: RemoraDrainStuck, eval_time: 119m}
+      - alertname: RemoraDrainStuck
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, host: stuck}
+            exp_annotations:
+              summary: "The drain of stuck waits for an operator."
+              runbook: docs/monitoring.md#remoradrainstuck
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_placement_leader{instance="a"}', values: 1 1 1 stale}
+      - {series: 'remora_placement_leader{instance="b"}', values: 0x5}
+    alert_rule_test:
+      - {alertname: RemoraNoLeader, eval_time: 3m}
+      - alertname: RemoraNoLeader
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No placement instance leads."
+              runbook: docs/monitoring.md#remoranoleader
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_placement_etcd_up{instance="a"}', values: 1 0 0}
+    alert_rule_test:
+      - {alertname: RemoraEtcdUnreachable, eval_time: 1m}
+      - alertname: RemoraEtcdUnreachable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: "The placement instance a cannot read etcd."
+              runbook: docs/monitoring.md#remoraetcdunreachable
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_certificate_expiry_timestamp_seconds{instance="a",path="/h.crt"}', values: 2592570x20}
+      - {series: 'remora_certificate_expiry_timestamp_seconds{instance="a",path="/ca.crt"}', values: 9000000x20}
+    alert_rule_test:
+      - {alertname: RemoraCertificateExpiring, eval_time: 14m}
+      - alertname: RemoraCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, path: /h.crt}
+            exp_annotations:
+              summary: "Certificate /h.crt of a expires within 30 days."
+              runbook: docs/monitoring.md#remoracertificateexpiring
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="remora-node",instance="a"}', values: 0x70}
+      - {series: 'up{job="other",instance="b"}', values: 0x70}
+    alert_rule_test:
+      - {alertname: RemoraScrapeFailing, eval_time: 59m}
+      - alertname: RemoraScrapeFailing
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: {severity: warning, job: remora-node, instance: a}
+            exp_annotations:
+              summary: "Prometheus cannot scrape a."
+              runbook: docs/monitoring.md#remorascrapefailing

@@ -1,0 +1,46 @@
+#include "monitoring/cluster_client.h"
+
+#include "metadata/keys.h"
+
+namespace remora::monitoring {
+namespace {
+
+constexpr const char* kPlacementName = "placement";
+
+}  // namespace
+
+ClusterClient::ClusterClient(EventLoop& loop, Network& network, KeyValueStore& store)
+    : loop_(loop),
+      network_(network),
+      leader_record_(
+          store, metadata::kLeaderKey,
+          [this](const std::string& /*key*/, const auto* /*previous*/, const auto* current) {
+            set_leader_address(current != nullptr ? current->record.address() : "");
+          },
+          [] {}),
+      directory_(store, [] {}),
+      host_channels_(loop, network,
+                     [this](const std::string& host) { return directory_.get_address(host); }) {}
+
+void ClusterClient::set_leader_address(const std::string& address) {
+  if (std::exchange(leader_address_, address) == address) return;
+  leader_channel_.reset();
+}
+
+absl::StatusOr<rpc::Channel*> ClusterClient::get_leader_channel() {
+  if (leader_address_.empty()) return absl::UnavailableError("no placement instance leads");
+  if (!leader_channel_) {
+    leader_channel_.emplace(loop_, kPlacementName,
+                            [this] { return network_.connect(leader_address_, kPlacementName); });
+  }
+  return &*leader_channel_;
+}
+
+absl::StatusOr<rpc::Channel*> ClusterClient::get_host_channel(const std::string& host) {
+  if (directory_.get_address(host).empty()) {
+    return absl::NotFoundError(fmt::format("host '{}' has never registered", host));
+  }
+  return &host_channels_.get_channel(host);
+}
+
+}  // namespace remora::monitoring

@@ -1,0 +1,64 @@
+#include "monitoring/cluster_metrics.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+namespace remora::monitoring {
+namespace {
+
+using Labels = MetricSet::Labels;
+
+void add_volume_counts(MetricSet& metrics, const proto::ClusterStatus& cluster) {
+  metrics.add_gauge("cluster_volumes", "All volumes.", cluster.volume_count());
+  metrics.add_gauge("cluster_attached_volumes", "Volumes that a guest has attached.",
+                    cluster.attached_volume_count());
+  metrics.add_gauge("cluster_critical_volumes",
+                    "Volumes with fewer than two online copies, or whose writes wait.",
+                    cluster.critical_volume_count());
+  metrics.add_gauge("cluster_degraded_volumes",
+                    "Volumes with two online copies, outside a maintenance.",
+                    cluster.degraded_volume_count());
+  metrics.add_gauge("cluster_maintenance_volumes",
+                    "Volumes whose third copy is on a host that is down for maintenance.",
+                    cluster.maintenance_volume_count());
+}
+
+void add_host_state(MetricSet& metrics, const proto::ClusterStatus::Host& host) {
+  const Labels labels{{"host", host.name()}, {"domain", host.domain()}};
+  metrics.add_gauge("cluster_host_up", "1 if the host answers the placement service.", host.is_up(),
+                    labels);
+  metrics.add_gauge("cluster_host_in_maintenance", "1 if the host has permission to go down.",
+                    host.maintenance() == proto::MAINTENANCE_STATE_GRANTED, labels);
+}
+
+void add_copy_state(MetricSet& metrics, const proto::ClusterStatus::Copies& copies) {
+  const std::string& name = proto::CopyPurpose_Name(copies.purpose());
+  const Labels labels{{"purpose", absl::AsciiStrToLower(absl::StripPrefix(name, "COPY_PURPOSE_"))}};
+  metrics.add_gauge("cluster_running_copies", "Replicas that are being filled.",
+                    copies.running_count(), labels);
+  metrics.add_gauge("cluster_waiting_copies", "Copies that wait for admission.",
+                    copies.waiting_count(), labels);
+  metrics.add_gauge("cluster_copy_remaining_bytes", "Data that running and waiting copies lack.",
+                    copies.progress().remaining_bytes(), labels);
+}
+
+void add_drain_state(MetricSet& metrics, const proto::DrainStatus& drain) {
+  const Labels labels{{"host", drain.host()}};
+  metrics.add_gauge("cluster_drain_remaining_volumes", "Volumes with a replica on the host.",
+                    drain.progress().remaining_volume_count(), labels);
+  metrics.add_gauge("cluster_drain_remaining_bytes", "Data that the drain has yet to copy.",
+                    drain.progress().remaining_bytes(), labels);
+  metrics.add_gauge("cluster_drain_stuck_volumes", "Volumes that need an operator or another host.",
+                    drain.stuck_volume_count(), labels);
+}
+
+}  // namespace
+
+void add_cluster_metrics(MetricSet& metrics, const proto::ClusterStatus& cluster) {
+  add_volume_counts(metrics, cluster);
+  for (const auto& host : cluster.hosts()) add_host_state(metrics, host);
+  for (const auto& copies : cluster.copies()) add_copy_state(metrics, copies);
+  for (const auto& drain : cluster.drains()) add_drain_state(metrics, drain);
+}
+
+}  // namespace remora::monitoring

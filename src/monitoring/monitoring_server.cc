@@ -1,0 +1,94 @@
+#include "monitoring/monitoring_server.h"
+
+#include <absl/strings/match.h>
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
+#include <system_error>
+
+#include "base/status_macros.h"
+#include "http/module_loader.h"
+#include "reactor/certificates.h"
+
+namespace remora::monitoring {
+namespace {
+
+// A browser opens up to six connections.
+constexpr int kThreadCount = 8;
+constexpr const char* kMetricsPath = "/metrics";
+
+// The port is not compared, because an SSH tunnel changes it.
+bool is_ip_or_localhost(const std::string& host_header) {
+  in6_addr address{};
+  if (host_header.starts_with('[')) {
+    const std::string ip = host_header.substr(1, host_header.find(']') - 1);
+    return inet_pton(AF_INET6, ip.c_str(), &address) == 1;
+  }
+  const std::string name = host_header.substr(0, host_header.find(':'));
+  return absl::EqualsIgnoreCase(name, "localhost") ||
+         inet_pton(AF_INET, name.c_str(), &address) == 1;
+}
+
+int get_http_status_code(const absl::Status& status) {
+  if (absl::IsInvalidArgument(status)) return 400;
+  if (absl::IsPermissionDenied(status)) return 403;
+  return absl::IsNotFound(status) ? 404 : 503;
+}
+
+void add_process_metrics(MetricSet& metrics, const std::set<std::string>& certificate_paths) {
+  metrics.add_gauge("build_info", "Always 1.", 1, {{"version", REMORA_VERSION}});
+  for (const std::string& path : certificate_paths) {
+    const auto expiry = read_certificate_expiry(path).value_or(std::chrono::sys_seconds());
+    metrics.add_gauge("certificate_expiry_timestamp_seconds",
+                      "When the certificate expires, or 0 if its file is unreadable.",
+                      expiry.time_since_epoch().count(), {{"path", path}});
+  }
+}
+
+}  // namespace
+
+bool is_loopback_ip(const std::string& ip) { return ip.starts_with("127.") || ip == "::1"; }
+
+absl::StatusOr<std::unique_ptr<MonitoringServer>> MonitoringServer::start(
+    Reactor& reactor, ServerOptions options, std::unique_ptr<Content> content) {
+  REMORA_ASSIGN_OR_RETURN(const http::Module* module, http::load_module());
+  try {
+    return std::unique_ptr<MonitoringServer>(
+        new MonitoringServer(reactor, *module, std::move(options), std::move(content)));
+  } catch (const std::system_error& error) {
+    return absl::UnavailableError(error.what());
+  }
+}
+
+MonitoringServer::MonitoringServer(Reactor& reactor, const http::Module& module,
+                                   ServerOptions options, std::unique_ptr<Content> content)
+    : module_(module),
+      options_(std::move(options)),
+      content_(std::move(content)),
+      bridge_(reactor),
+      server_(module.start_server(
+          options_.ip, options_.port, kThreadCount, [this](const http::Request& request) {
+            absl::StatusOr<http::Response> response = serve_request(request);
+            if (response.ok()) return *std::move(response);
+            return http::Response{get_http_status_code(response.status()),
+                                  "text/plain; charset=utf-8",
+                                  std::string(response.status().message()) + "\n"};
+          })) {}
+
+absl::StatusOr<http::Response> MonitoringServer::serve_request(const http::Request& request) {
+  const bool is_scrape = request.path == kMetricsPath;
+  if (!is_ip_or_localhost(request.host) && (!is_scrape || is_loopback_ip(options_.ip))) {
+    return absl::PermissionDeniedError("the Host header must be an IP address or localhost");
+  }
+  return is_scrape ? serve_metrics() : content_->serve_page(bridge_, request);
+}
+
+absl::StatusOr<http::Response> MonitoringServer::serve_metrics() {
+  MetricSet metrics;
+  REMORA_RETURN_IF_ERROR(content_->collect_metrics(bridge_, metrics));
+  add_process_metrics(metrics, options_.certificate_paths);
+  return http::Response{.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                        .body = module_.serialize_metrics(metrics.get_families())};
+}
+
+}  // namespace remora::monitoring

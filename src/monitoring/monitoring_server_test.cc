@@ -1,0 +1,123 @@
+#include "monitoring/monitoring_server.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <future>
+#include <thread>
+
+namespace remora::monitoring {
+namespace {
+
+using ::testing::HasSubstr;
+
+// Counts the scrapes in a variable that only the reactor's thread uses.
+class CountingContent final : public Content {
+ public:
+  absl::Status collect_metrics(ReactorBridge& bridge, MetricSet& metrics) override {
+    const auto count = bridge.call<int>([this](auto done) { done(++scrape_count_); });
+    if (!count.ok()) return count.status();
+    metrics.add_counter("scrapes_total", "Scrapes.", *count, {{"name", "a\"b\nc"}});
+    proto::LatencyHistogram histogram;
+    histogram.add_upper_bounds_ns(500'000'000);
+    histogram.add_counts(2);
+    histogram.add_counts(1);
+    metrics.add_histogram("latency_seconds", "Latency.", histogram, {});
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<http::Response> serve_page(ReactorBridge& /*bridge*/,
+                                            const http::Request& /*request*/) override {
+    return http::Response{.content_type = "text/plain", .body = "page"};
+  }
+
+ private:
+  int scrape_count_ = 0;
+};
+
+class MonitoringServerTest : public ::testing::Test {
+ protected:
+  absl::StatusOr<std::unique_ptr<MonitoringServer>> start_server(int requested_port = 0) {
+    return MonitoringServer::start(*reactor, {.ip = "127.0.0.1", .port = requested_port},
+                                   std::make_unique<CountingContent>());
+  }
+
+  httplib::Result send_request(const std::string& path, const httplib::Headers& headers = {}) {
+    return httplib::Client("127.0.0.1", port).Get(path, headers);
+  }
+
+  // Runs the reactor until `function`, which gets a thread of its own, has returned.
+  void run_client(const std::function<void()>& function) {
+    const std::jthread client([&] {
+      function();
+      reactor->stop();
+    });
+    reactor->run();
+  }
+
+  std::unique_ptr<Reactor> reactor = Reactor::create({.poll_duration = 0ms}).value();
+  std::unique_ptr<MonitoringServer> server = start_server().value();
+  const int port = server->get_port();
+};
+
+TEST_F(MonitoringServerTest, ConcurrentScrapesReadTheStateOnTheReactor) {
+  run_client([&] {
+    std::vector<std::jthread> clients(4);
+    for (std::jthread& client : clients) {
+      client = std::jthread([&] {
+        for (int index = 0; index < 10; ++index) EXPECT_EQ(send_request("/metrics")->status, 200);
+      });
+    }
+    clients.clear();
+    const std::string text = send_request("/metrics")->body;
+    EXPECT_THAT(text, HasSubstr("remora_scrapes_total{name=\"a\\\"b\\nc\"} 41\n"));
+    EXPECT_THAT(text, HasSubstr("remora_latency_seconds_bucket{le=\"0.5\"} 2\n"));
+    EXPECT_THAT(text, HasSubstr("remora_latency_seconds_bucket{le=\"+Inf\"} 3\n"));
+  });
+}
+
+TEST_F(MonitoringServerTest, RefusesHostHeadersThatDnsCanRebind) {
+  for (const char* host : {"127.0.0.1:9", "10.1.2.3", "localhost:8080", "[::1]:9399"}) {
+    EXPECT_EQ(send_request("/", {{"Host", host}})->status, 200) << host;
+  }
+  for (const char* host :
+       {"example.test", "localhost.example.test", "127.0.0.1.example.test:9", "[example.test]"}) {
+    EXPECT_EQ(send_request("/", {{"Host", host}})->status, 403) << host;
+    EXPECT_EQ(send_request("/metrics", {{"Host", host}})->status, 403) << host;
+  }
+}
+
+TEST_F(MonitoringServerTest, RefusesMethodsThatModify) {
+  EXPECT_EQ(httplib::Client("127.0.0.1", port).Post("/")->status, 405);
+}
+
+TEST_F(MonitoringServerTest, RangeBeyondTheBodyReturnsNothingElse) {
+  for (const char* range : {"bytes=2-100000", "bytes=100000-", "bytes=-100000", "bytes=0-1,9-99"}) {
+    const httplib::Result result = send_request("/", {{"Range", range}});
+    if (result) EXPECT_THAT("page", HasSubstr(result->body)) << range;
+  }
+  EXPECT_EQ(send_request("/")->body, "page");
+}
+
+TEST_F(MonitoringServerTest, PortInUseIsAnError) {
+  EXPECT_THAT(std::string(start_server(port).status().message()), HasSubstr("in use"));
+}
+
+TEST(ReactorBridgeTest, CloseEndsACallThatTheReactorNeverAnswers) {
+  const auto reactor = Reactor::create({.poll_duration = 0ms}).value();
+  ReactorBridge bridge(*reactor);
+  ResultCallback<int> unanswered;
+  auto result = std::async([&] {
+    return bridge.call<int>([&](ResultCallback<int> done) {
+      unanswered = std::move(done);
+      reactor->stop();
+    });
+  });
+  reactor->run();
+  bridge.close();
+  EXPECT_TRUE(absl::IsUnavailable(result.get().status()));
+  unanswered(1);  // A late answer is ignored.
+}
+
+}  // namespace
+}  // namespace remora::monitoring

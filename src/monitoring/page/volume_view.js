@@ -1,0 +1,74 @@
+// Renders the selected volume: its members, and a map of its chunks beside its latency.
+
+import {
+  createElement, createHostLink, createLegend, createNote, getLinkTarget, renderContent,
+} from './dom.js';
+import {formatBytes, formatEnum, formatPercent, sumValues} from './format.js';
+
+function createHeading(name, ...details) {
+  return createElement('div.spread', {},
+    createElement('div.title', {}, createElement('h1', {}, name),
+                  createElement('span.note', {}, details)),
+    createElement('a', {href: getLinkTarget({volume: ''})}, 'Close'));
+}
+
+function createPane(title, figure, ...children) {
+  return createElement('div', {},
+    createElement('div.spread', {}, createElement('h2', {}, title), createElement('b', {}, figure)),
+    children);
+}
+
+function createCell(allocatedCount, localCount) {
+  if (allocatedCount === 0) return createElement('i.unwritten');
+  if (localCount === 0) return createElement('i.remote');
+  return createElement(localCount === allocatedCount ? 'i.local' : 'i.partial');
+}
+
+function createChunkPane({host, bytes_per_cell, allocated_counts, local_counts}) {
+  const allocatedCount = sumValues(allocated_counts);
+  const localFraction = allocatedCount > 0 ? sumValues(local_counts) / allocatedCount : 1;
+  // Keeps the map about three times as wide as it is high.
+  const columnCount = Math.max(16, Math.ceil(Math.sqrt(allocated_counts.length * 3) / 8) * 8);
+  return createPane(host ? `Chunks on ${host}` : 'Chunks',
+    host && `${formatPercent(localFraction)} local`,
+    createElement('div.chunks', {style: `--column-count: ${columnCount}`},
+                  allocated_counts.map((count, index) => createCell(count, local_counts[index]))),
+    createLegend({
+      local: 'local', partial: 'partly local', remote: 'on other hosts', unwritten: 'unwritten',
+      hidden: `one square is ${formatBytes(bytes_per_cell)}`,
+    }));
+}
+
+function createMember(member) {
+  const role = formatEnum(member.role, 'ROLE_');
+  const details = [
+    role,
+    !member.is_reachable && 'unreachable',
+    member.is_reachable && role !== 'spare' && member.completeness < 1 &&
+        formatPercent(member.completeness),
+    member.damaged_chunk_count > 0 && 'damaged',
+  ];
+  return createElement(`span.member.${member.is_reachable ? role : 'down'}`, {},
+                       createHostLink(member.host), ` ${details.filter(Boolean).join(', ')}`);
+}
+
+// `volume` is a VolumeStatus.
+export function renderVolume(volume, chart) {
+  const destination = volume.migration_destination;
+  renderContent('volume',
+    createHeading(volume.name, [
+      `${formatBytes(volume.allocated_bytes)} of ${formatBytes(volume.size_bytes)} written`,
+      volume.owner ? `attached to ${volume.owner}` : 'detached',
+      destination && `migrating to ${destination}`,
+      `epoch ${volume.epoch}`,
+      `durable copies: ${volume.min_durable_copies}`,
+    ].filter(Boolean).join(' · ')),
+    createElement('div.members', {}, volume.members.map(createMember)),
+    volume.wait_reason !== '' && createNote(`Waiting: ${volume.wait_reason}`),
+    createElement('div.panes', {}, createChunkPane(volume.chunk_map),
+                  createPane('Latency', chart.describeLoad(), chart.createChart())));
+}
+
+export function renderVolumeError(name, message) {
+  renderContent('volume', createHeading(name), createNote(message));
+}

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "http/http_module.h"
+
+namespace remora::monitoring {
+
+// Returns a file of page/, which the build embeds. "/" is index.html.
+absl::StatusOr<http::Response> get_page_file(std::string_view path);
+
+}  // namespace remora::monitoring

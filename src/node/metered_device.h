@@ -1,0 +1,60 @@
+#pragma once
+
+#include <random>
+
+#include "base/slot_pool.h"
+#include "io/block_device.h"
+#include "node/guest_counters.h"
+
+namespace remora {
+
+// Counts the requests that a frontend sends to a device, and measures their latency.
+//
+// Timing a request takes two readings of the clock, which cost far more than counting it. So the
+// requests of each operation form groups that span about kSampleInterval, and one random request of
+// each group is timed and stands for all of it. At low rates, every request is a group. Allocates
+// nothing in steady state. `device` must run no completion after this object is destroyed.
+class MeteredDevice final : public BlockDevice {
+ public:
+  static constexpr Duration kSampleInterval = 250us;
+  static constexpr uint32_t kMaxGroupSize = 64;
+
+  MeteredDevice(EventLoop& loop, BlockDevice& device) : loop_(loop), device_(device) {}
+
+  const GuestCounters& get_counters() const { return counters_; }
+
+  uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
+  void read(uint64_t offset_bytes, Buffer destination, Completion done) override;
+  void write(uint64_t offset_bytes, Buffer data, Completion done) override;
+  void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
+  void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override {
+    device_.get_extents(offset_bytes, size_bytes, std::move(done));
+  }
+  void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
+
+ private:
+  struct Sampler {
+    OperationCounters& counters;
+    uint64_t next_timed_count = 1;  // The request count at which the next request is timed,
+    uint32_t group_size = 1;        // the size of its group,
+    uint64_t group_end_count = 1;   // and the count at the group's last request.
+    uint64_t last_timed_count = 0;
+    Instant last_timed_time{};
+  };
+
+  void count_request(Sampler& sampler, uint64_t size_bytes, Completion& done);
+  void choose_next_request(Sampler& sampler, Instant now);
+  // Replaces `done` by a completion that records the latency first.
+  void time_request(Sampler& sampler, Completion& done);
+
+  EventLoop& loop_;
+  BlockDevice& device_;
+  GuestCounters counters_;
+  Sampler reads_{counters_.read};
+  Sampler writes_{counters_.write};
+  Sampler discards_{counters_.discard};
+  std::minstd_rand random_;  // Its sequence need only be independent of the guest's.
+  SlotPool<Completion> timed_completions_;
+};
+
+}  // namespace remora

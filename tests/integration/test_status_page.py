@@ -1,0 +1,109 @@
+"""The status page, in Chromium."""
+
+from urllib.error import HTTPError
+from urllib.parse import quote
+
+import pytest
+from selenium.webdriver.common.by import By
+
+from tests.support.cluster import MIB
+from tests.support.guest import create_filled_guest
+from tests.support.monitoring import fetch_text, get_http_url, run_browser
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+MARKUP = "<img src=x class=injected>"
+
+
+@pytest.fixture
+def browser(cluster):
+    with run_browser() as running_browser:
+        running_browser.get(get_http_url(cluster, "placement"))
+        yield running_browser
+
+
+def get_texts(browser, selector):
+    return browser.execute_script(
+        "return [...document.querySelectorAll(arguments[0])].map(node => node.textContent)",
+        selector)
+
+
+def wait_for_texts(browser, selector, expected):
+    wait_until(lambda: get_texts(browser, selector), lambda texts: texts == expected, selector)
+
+
+def wait_for_text(browser, selector, part):
+    wait_until(lambda: " ".join(get_texts(browser, selector)), lambda text: part in text,
+               f"{part!r} in {selector}")
+
+
+@pytest.mark.cluster(copy_rate="8MiB")
+def test_shows_a_drain_and_the_chunks_becoming_local(cluster, browser):
+    guest = create_filled_guest(cluster, 32 * MIB)
+    for index in range(12):
+        Volume(cluster, f"logs-{index}", 4 * MIB, "host1")
+    wait_for_texts(browser, "#health .badge", ["Healthy"])
+    wait_for_texts(browser, "#hosts .host.up b", cluster.get_host_names())
+    wait_for_text(browser, "#volumes", "More match")
+    browser.find_element(By.ID, "search").send_keys("d")
+    wait_for_texts(browser, "#volumes td:first-child", ["db"])
+    browser.find_element(By.CSS_SELECTOR, "#volumes td a").click()
+    wait_for_texts(browser, ".chunks .local", [""] * 8)
+
+    def read_and_get_legend():
+        guest.check_range(0, MIB)
+        return " ".join(get_texts(browser, "#volume .legend")).split("read p99")[1].split()[0]
+    wait_until(read_and_get_legend, lambda word: word[0].isdigit(), "a read latency")
+    assert browser.get_log("browser") == []
+
+    cluster.run("host drain host0")
+    wait_for_text(browser, "#drains", "db: ")
+    destination = guest.volume.get_hosts_without_copy()[0]
+    source_hosts = guest.volume.get_remote_hosts()
+    guest.volume.migrate(destination)
+    wait_until(lambda: [len(get_texts(browser, f".chunks .{name}")) for name in ("local", "remote")],
+               lambda counts: counts[0] < 8 and sum(counts) == 8, "chunks that are not local")
+    wait_for_text(browser, "#volume", f"Chunks on {destination}100% local")
+    wait_for_text(browser, ".chart", f"moved to {destination}")
+    wait_for_text(browser, "#events", f"switchover db host0 → {destination}")
+    wait_for_text(browser, "#drains", "drained")
+
+    cluster.kill(source_hosts[0])
+    wait_for_texts(browser, "#hosts .host.down b", source_hosts[:1])
+    wait_for_text(browser, "#risks", "db2 of 3")
+    assert get_texts(browser, "#health .badge") != ["Healthy"]
+    urls = browser.execute_script("return performance.getEntriesByType('resource').map(e => e.name)")
+    assert urls and all(url.startswith(get_http_url(cluster, "placement")) for url in urls)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_names_stay_text_and_an_outage_is_visible(cluster, browser):
+    config_path = cluster.directory / "config" / "host2.toml"
+    config_path.write_text(
+        config_path.read_text().replace('domain = "host2"', f'domain = "{MARKUP}"'))
+    cluster.restart("host2")
+    wait_for_text(browser, "#hosts h3", MARKUP)
+    browser.get(f"{get_http_url(cluster, 'placement')}/#volume={quote(MARKUP)}")
+    wait_for_text(browser, "#volume h1", MARKUP)
+    assert get_texts(browser, ".injected") == []
+
+    cluster.kill("placement")
+    wait_for_texts(browser, "#health .badge", ["Unknown"])
+    assert browser.find_element(By.ID, "error").is_displayed()
+    cluster.restart("placement")
+    wait_for_texts(browser, "#health .badge", ["Healthy"])
+    assert not browser.find_element(By.ID, "error").is_displayed()
+
+
+@pytest.mark.sanitized
+@pytest.mark.cluster(nodes=3)
+def test_bad_requests_are_refused(cluster):
+    url = get_http_url(cluster, "placement")
+    for path, status_code in [("/../etc/passwd", 404), ("/api/volume?request={", 400),
+                              ('/api/volume?request={"name":"absent"}', 404),
+                              ('/api/volumes?request={"unknown":1}', 400),
+                              ('/api/activity?request={"host":"absent"}', 404),
+                              ('/api/activity?request={"host":"host0","volume":"absent"}', 404)]:
+        with pytest.raises(HTTPError) as error:
+            fetch_text(url + path)
+        assert error.value.code == status_code, (path, error.value.read())
