@@ -8,6 +8,7 @@
 #include <cstring>
 #include <optional>
 #include <span>
+#include <string>
 #include <type_traits>
 
 namespace remora {
@@ -43,6 +44,10 @@ std::optional<T> consume_struct(Bytes& bytes) {
 // With libstdc++ 12, std::ranges::copy of const bytes is a loop instead of a memmove.
 inline void copy_bytes(Bytes source, std::byte* destination) {
   std::copy(source.begin(), source.end(), destination);
+}
+
+inline void append_bytes(Bytes source, std::string& destination) {
+  destination.append(reinterpret_cast<const char*>(source.data()), source.size());
 }
 
 // CRC32C. Pass an earlier result as `previous` to continue it.

@@ -2,8 +2,6 @@
 // emulation does not limit a measurement (docs/vhost-user-blk.md). It overwrites the device.
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -13,7 +11,7 @@
 
 #include "bench/histogram.h"
 #include "frontend/vhost_user_blk/testing/test_client.h"
-#include "reactor/system_error.h"
+#include "reactor/sockets.h"
 
 namespace remora::bench {
 namespace {
@@ -156,15 +154,13 @@ class Load {
 };
 
 int run_load(const LoadOptions& options) {
-  FileDescriptor client_socket(socket(AF_UNIX, SOCK_STREAM, 0));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  options.socket_path.copy(address.sun_path, sizeof address.sun_path - 1);
-  if (connect(client_socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
-    std::cerr << make_errno_status("cannot connect to {}", options.socket_path).message() << '\n';
+  absl::StatusOr<FileDescriptor> socket = open_unix_connection(options.socket_path);
+  if (!socket.ok()) {
+    std::cerr << socket.status().message() << '\n';
     return EXIT_FAILURE;
   }
   prctl(PR_SET_TIMERSLACK, 1);
-  Load load(options, std::move(client_socket));
+  Load load(options, *std::move(socket));
   load.write_all_blocks();
   std::cerr << "measuring\n";
   const nlohmann::ordered_json result = load.run();

@@ -1,4 +1,4 @@
-// The long-running commands. Each logs to stderr, reports readiness as cli/readiness.h describes,
+// The long-running commands. Each logs to stderr, reports readiness as cli/supervision.h describes,
 // and returns OK after SIGTERM or SIGINT.
 #pragma once
 

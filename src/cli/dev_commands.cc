@@ -176,8 +176,8 @@ CommandResult restart_processes(const fs::path& directory, const DevArguments& a
   const std::vector<std::string>& names = arguments.names;
   REMORA_ASSIGN_OR_RETURN(const DevCluster cluster, open_cluster_for(directory, names));
   REMORA_ASSIGN_OR_RETURN(const auto locks, lock_processes(cluster, names));
-  REMORA_RETURN_IF_ERROR(stop_processes(cluster, names));
-  REMORA_RETURN_IF_ERROR(start_processes(cluster, names));
+  REMORA_ASSIGN_OR_RETURN(StoredDescriptors stored, stop_processes(cluster, names));
+  REMORA_RETURN_IF_ERROR(start_processes(cluster, names, std::move(stored)));
   // Lets the caller's next command use the restarted hosts. The restart has succeeded even if the
   // placement service cannot see them, as in a partition.
   if (is_running(cluster, kEtcdName) && is_running(cluster, kPlacementName)) {

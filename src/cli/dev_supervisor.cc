@@ -7,6 +7,7 @@
 #include "cli/config.h"
 #include "cli/files.h"
 #include "cli/placement_client.h"
+#include "cli/supervision.h"
 #include "etcd/access_control.h"
 
 namespace remora::cli {
@@ -14,14 +15,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStartTimeout = 300s;  // Includes preallocation.
-constexpr Duration kTerminationGracePeriod = 5s;
+constexpr Duration kStartTimeout = 300s;           // Includes preallocation.
+constexpr Duration kTerminationGracePeriod = 10s;  // Exceeds the bounds of Node::stop().
 constexpr Duration kPollInterval = 10ms;
 
-absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const std::string& name) {
+std::string get_notification_name(const std::string& name) { return name + ".notify"; }
+
+absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const std::string& name,
+                                               SharedDescriptor stored) {
   LaunchOptions options{.working_directory = cluster.get_run_directory(),
                         .lock_path = cluster.get_lock_path(name),
-                        .log_path = cluster.get_log_path(name)};
+                        .log_path = cluster.get_log_path(name),
+                        .notification_name = get_notification_name(name),
+                        .inherited_descriptor = std::move(stored)};
   if (name == kEtcdName) {
     options.arguments = {"etcd", "--config-file", cluster.get_config_path(name)};
   } else {
@@ -35,10 +41,12 @@ absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const 
   return LaunchedProcess::launch(options);
 }
 
-absl::Status start_concurrently(const DevCluster& cluster, const std::vector<std::string>& names) {
+absl::Status start_concurrently(const DevCluster& cluster, const std::vector<std::string>& names,
+                                StoredDescriptors stored = {}) {
   std::vector<LaunchedProcess> processes;
   for (const std::string& name : names) {
-    REMORA_ASSIGN_OR_RETURN(LaunchedProcess process, launch_process(cluster, name));
+    REMORA_ASSIGN_OR_RETURN(LaunchedProcess process,
+                            launch_process(cluster, name, std::move(stored[name])));
     processes.push_back(std::move(process));
   }
   for (size_t index = 0; index < names.size(); ++index) {
@@ -56,13 +64,24 @@ absl::Status start_etcd(const DevCluster& cluster) {
                                     cluster.get_host_names());
 }
 
-absl::Status stop_concurrently(const DevCluster& cluster, const std::vector<std::string>& names) {
+absl::StatusOr<StoredDescriptors> stop_concurrently(const DevCluster& cluster,
+                                                    const std::vector<std::string>& names) {
   std::vector<Process> processes;
+  std::map<std::string, std::unique_ptr<NotificationSocket>> notification_sockets;
   for (const std::string& name : names) {
     REMORA_ASSIGN_OR_RETURN(std::optional<Process> process, cluster.find_process(name));
-    if (process) processes.push_back(*std::move(process));
+    if (!process) continue;
+    processes.push_back(*std::move(process));
+    // A full file system must not prevent a stop.
+    auto socket =
+        NotificationSocket::create(cluster.get_run_directory() / get_notification_name(name));
+    if (socket.ok()) notification_sockets[name] = *std::move(socket);
   }
-  return terminate_processes(processes, kTerminationGracePeriod);
+  REMORA_RETURN_IF_ERROR(terminate_processes(processes, kTerminationGracePeriod));
+  StoredDescriptors stored;
+  for (const auto& [name, socket] : notification_sockets)
+    stored[name] = socket->receive_stored_descriptor();
+  return stored;
 }
 
 absl::Status check_hosts_are_up(PlacementClient& client, const std::vector<std::string>& names) {
@@ -89,27 +108,29 @@ absl::StatusOr<std::vector<FileDescriptor>> lock_processes(const DevCluster& clu
   return locks;
 }
 
-absl::Status start_processes(const DevCluster& cluster, const std::vector<std::string>& names) {
+absl::Status start_processes(const DevCluster& cluster, const std::vector<std::string>& names,
+                             StoredDescriptors stored) {
   if (const auto& directory = cluster.get_external_socket_directory(); !directory.empty()) {
     REMORA_RETURN_IF_ERROR(create_private_directory(directory));
   }
   // etcd starts first, because its clients back off after a refused connection.
   std::vector<std::string> daemons = names;
   if (std::erase(daemons, kEtcdName) != 0) REMORA_RETURN_IF_ERROR(start_etcd(cluster));
-  return start_concurrently(cluster, daemons);
+  return start_concurrently(cluster, daemons, std::move(stored));
 }
 
-absl::Status stop_processes(const DevCluster& cluster, const std::vector<std::string>& names) {
+absl::StatusOr<StoredDescriptors> stop_processes(const DevCluster& cluster,
+                                                 const std::vector<std::string>& names) {
   // etcd stops last, because it waits for its clients' open calls.
   std::vector<std::string> daemons = names;
   const bool stops_etcd = std::erase(daemons, kEtcdName) != 0;
-  absl::Status status = stop_concurrently(cluster, daemons);
-  if (stops_etcd) status.Update(stop_concurrently(cluster, {kEtcdName}));
-  return status;
+  absl::StatusOr<StoredDescriptors> stored = stop_concurrently(cluster, daemons);
+  if (stops_etcd) REMORA_RETURN_IF_ERROR(stop_concurrently(cluster, {kEtcdName}).status());
+  return stored;
 }
 
 absl::Status stop_all_processes(const DevCluster& cluster) {
-  REMORA_RETURN_IF_ERROR(stop_processes(cluster, cluster.get_process_names()));
+  REMORA_RETURN_IF_ERROR(stop_processes(cluster, cluster.get_process_names()).status());
   if (const auto& directory = cluster.get_external_socket_directory(); !directory.empty()) {
     // Refuses a directory that another user has created under this name.
     REMORA_RETURN_IF_ERROR(create_private_directory(directory));

@@ -11,13 +11,14 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <cstring>
 #include <span>
 
 #include "base/status_macros.h"
 #include "cli/files.h"
-#include "cli/readiness.h"
+#include "cli/supervision.h"
 #include "reactor/system_error.h"
 
 namespace remora::cli {
@@ -27,9 +28,9 @@ using Clock = std::chrono::steady_clock;
 
 // Only a process in uninterruptible sleep delays SIGKILL or SIGSTOP.
 constexpr Duration kSignalTimeout = 60s;
+constexpr size_t kMaxPidDigitCount = 10;
 constexpr size_t kQuotedLogLineCount = 10;
-// The lowest descriptor above stdin, stdout and stderr.
-constexpr int kLockDescriptor = 3;
+constexpr int kLockDescriptor = kInheritedDescriptor + 1;
 constexpr struct flock kWholeFileLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
 // Returns zero if nobody holds the lock.
@@ -60,25 +61,23 @@ bool wait_until_readable(std::span<pollfd> descriptors, Duration timeout) {
   return TEMP_FAILURE_RETRY(poll(descriptors.data(), descriptors.size(), timeout_ms)) > 0;
 }
 
-std::vector<std::string> make_environment(const std::string& notification_address) {
-  const std::string prefix = std::string(kNotificationVariable) + "=";
-  std::vector<std::string> environment{prefix + notification_address};
+// If a descriptor is inherited, the last variable has space for the child to write its pid.
+std::vector<std::string> make_environment(const LaunchOptions& options) {
+  std::vector<std::string> environment{
+      fmt::format("{}=/proc/self/cwd/{}", kNotificationVariable, options.notification_name)};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     // etcd refuses to start if one of its variables conflicts with its configuration.
     const std::string_view variable = *entry;
-    if (!variable.starts_with(prefix) && !variable.starts_with("ETCD_")) {
+    if (!variable.starts_with(kNotificationVariable) && !variable.starts_with("LISTEN_") &&
+        !variable.starts_with("ETCD_")) {
       environment.emplace_back(variable);
     }
   }
+  if (options.inherited_descriptor) {
+    environment.push_back(fmt::format("{}=1", kInheritedCountVariable));
+    environment.push_back(kInheritorVariable + ("=" + std::string(kMaxPidDigitCount, '\0')));
+  }
   return environment;
-}
-
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 // This function and the next run between fork() and exec(), so they are async-signal-safe.
@@ -98,6 +97,10 @@ std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
   dup2(log_descriptor, STDOUT_FILENO);
   dup2(log_descriptor, STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  // A placeholder gives the lock its number in both cases.
+  const SharedDescriptor& inherited = options.inherited_descriptor;
+  dup2(inherited ? inherited->get() : STDIN_FILENO, kInheritedDescriptor);
+  fcntl(kInheritedDescriptor, F_SETFD, inherited ? 0 : FD_CLOEXEC);
   close_range(kLockDescriptor, ~0U, 0);
   if (open(options.lock_path.c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR) != kLockDescriptor ||
       fcntl(kLockDescriptor, F_SETLK, &kWholeFileLock) != 0) {
@@ -176,22 +179,29 @@ absl::StatusOr<LaunchedProcess> LaunchedProcess::launch(const LaunchOptions& opt
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor log,
                           open_file(options.log_path, O_WRONLY | O_CREAT | O_APPEND));
   const uint64_t log_offset_bytes = std::filesystem::file_size(options.log_path);
-  REMORA_ASSIGN_OR_RETURN(NotificationSocket notification, create_notification_socket());
-  const std::vector<std::string> environment = make_environment(notification.address);
+  REMORA_ASSIGN_OR_RETURN(
+      auto notification_socket,
+      NotificationSocket::create(options.working_directory / options.notification_name));
+  std::vector<std::string> environment = make_environment(options);
   const std::vector<char*> environment_pointers = make_pointer_array(environment);
   const std::vector<char*> argument_pointers = make_pointer_array(options.arguments);
 
   const pid_t pid = fork();
   if (pid < 0) return make_errno_status("cannot fork");
   if (pid == 0) {
+    if (options.inherited_descriptor) {
+      char* const end = environment.back().data() + environment.back().size();
+      std::to_chars(end - kMaxPidDigitCount, end, getpid());
+    }
     execute_child(options, log.get(), argument_pointers.data(), environment_pointers.data());
   }
   REMORA_ASSIGN_OR_RETURN(Process process, open_process(pid));
-  return LaunchedProcess(std::move(process), std::move(notification.descriptor), options.log_path,
+  return LaunchedProcess(std::move(process), std::move(notification_socket), options.log_path,
                          log_offset_bytes);
 }
 
-LaunchedProcess::LaunchedProcess(Process process, FileDescriptor notification_socket,
+LaunchedProcess::LaunchedProcess(Process process,
+                                 std::unique_ptr<NotificationSocket> notification_socket,
                                  std::filesystem::path log_path, uint64_t log_offset_bytes)
     : process_(std::move(process)),
       notification_socket_(std::move(notification_socket)),
@@ -200,7 +210,7 @@ LaunchedProcess::LaunchedProcess(Process process, FileDescriptor notification_so
 
 absl::Status LaunchedProcess::wait_until_ready(Duration timeout) const {
   std::array descriptors{pollfd{.fd = process_.get_pidfd(), .events = POLLIN},
-                         pollfd{.fd = notification_socket_.get(), .events = POLLIN}};
+                         pollfd{.fd = notification_socket_->get_descriptor(), .events = POLLIN}};
   if (!wait_until_readable(descriptors, timeout)) {
     return absl::DeadlineExceededError(
         fmt::format("is not ready after {} s{}", timeout / 1s, quote_log()));

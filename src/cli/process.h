@@ -13,8 +13,9 @@
 #include <string>
 #include <vector>
 
+#include "cli/supervision.h"
 #include "io/event_loop.h"
-#include "reactor/file_descriptor.h"
+#include "reactor/descriptor_passing.h"
 
 namespace remora::cli {
 
@@ -51,11 +52,14 @@ struct LaunchOptions {
   std::vector<std::string> arguments;  // The first is the program, which is searched in PATH.
   std::filesystem::path working_directory;
   std::filesystem::path lock_path;
-  std::filesystem::path log_path;  // Stdout and stderr are appended to it.
+  std::filesystem::path log_path;            // Stdout and stderr are appended to it.
+  std::string notification_name = "notify";  // Of a socket in the working directory.
+  SharedDescriptor inherited_descriptor;     // Optional.
 };
 
-// A child in its own session that inherits no descriptor of the caller. It reports readiness by
-// systemd's notification protocol, as etcd and remora's daemons do. Destruction leaves it running.
+// A child in its own session that inherits no other descriptor of the caller. It reports readiness
+// by systemd's notification protocol, as etcd and remora's daemons do. Destruction leaves it
+// running.
 class LaunchedProcess {
  public:
   static absl::StatusOr<LaunchedProcess> launch(const LaunchOptions& options);
@@ -64,13 +68,13 @@ class LaunchedProcess {
   absl::Status wait_until_ready(Duration timeout) const;
 
  private:
-  LaunchedProcess(Process process, FileDescriptor notification_socket,
+  LaunchedProcess(Process process, std::unique_ptr<NotificationSocket> notification_socket,
                   std::filesystem::path log_path, uint64_t log_offset_bytes);
 
   std::string quote_log() const;
 
   Process process_;
-  FileDescriptor notification_socket_;
+  std::unique_ptr<NotificationSocket> notification_socket_;
   std::filesystem::path log_path_;
   uint64_t log_offset_bytes_;  // Where this process's output begins.
 };

@@ -1,12 +1,13 @@
 #include "cli/process.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
 #include <thread>
 
 #include "cli/files.h"
-#include "cli/readiness.h"
+#include "cli/supervision.h"
 #include "cli/test_directory.h"
 
 namespace remora::cli {
@@ -93,15 +94,28 @@ TEST_F(ProcessTest, ProcessThatIsNeverReadyTimesOut) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(launched.wait_until_ready(10ms)));
 }
 
-TEST(ReadinessTest, SendsSystemdsMessageToTheGivenSocket) {
-  const NotificationSocket socket = create_notification_socket().value();
-  setenv(kNotificationVariable, socket.address.c_str(), 1);
-  const absl::Status status = notify_readiness();
+TEST(SupervisionTest, PassesTheStoredDescriptorToTheNextProcess) {
+  const TestDirectory directory;
+  const std::filesystem::path socket_path = directory.get_path() / "notify";
+  const auto socket = NotificationSocket::create(socket_path).value();
+  ASSERT_TRUE(create_file(directory.get_path() / "state", "stored").ok());
+  setenv(kNotificationVariable, socket_path.c_str(), 1);
+  EXPECT_TRUE(notify_readiness().ok());
+  EXPECT_TRUE(store_descriptor(
+                  share_descriptor(open_file(directory.get_path() / "state", O_RDONLY).value()))
+                  .ok());
   unsetenv(kNotificationVariable);
-  ASSERT_TRUE(status.ok()) << status;
   std::string message(16, '\0');
-  message.resize(read(socket.descriptor.get(), message.data(), message.size()));
+  message.resize(read(socket->get_descriptor(), message.data(), message.size()));
   EXPECT_EQ(message, "READY=1");
+
+  const auto launched = LaunchedProcess::launch(
+      {.arguments = {"sh", "-c", "test $LISTEN_PID/$LISTEN_FDS = $$/1 && cat <&3"},
+       .working_directory = directory.get_path(),
+       .lock_path = directory.get_path() / "lock",
+       .log_path = directory.get_path() / "log",
+       .inherited_descriptor = socket->receive_stored_descriptor()});
+  EXPECT_THAT(launched.value().wait_until_ready(kTimeout).ToString(), testing::EndsWith("stored"));
 }
 
 }  // namespace

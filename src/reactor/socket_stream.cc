@@ -20,11 +20,31 @@ SocketStream::SocketStream(Reactor& reactor, Connection connection) : reactor_(r
   adopt_connection(std::move(connection));
 }
 
+SocketStream::SocketStream(Reactor& reactor, State state) : reactor_(reactor) {
+  adopt_connection({.socket = std::move(state.socket)});
+  write(std::as_bytes(std::span(state.output)));
+  if (state.input.empty()) return;
+  copy_bytes(std::as_bytes(std::span(state.input)),
+             input_.reserve_space(state.input.size()).data());
+  input_.commit_space(state.input.size());
+}
+
 SocketStream::~SocketStream() {
   if (!socket_.is_open()) return;
   output_state_ = OutputState::kIdle;
   while (output_state_ == OutputState::kIdle && get_queued_bytes() > 0) send_output();
   close_socket();
+}
+
+SocketStream::State SocketStream::extract_state() {
+  reactor_.remove_descriptor(socket_.get(), *this);
+  State state{.socket = std::move(socket_)};
+  if (input_.get_size_bytes() > 0) append_bytes(input_.share_contents().bytes(), state.input);
+  for (iovec vector{}; !socket_output_.gather_segments({&vector, 1}).empty();) {
+    state.output.append(static_cast<const char*>(vector.iov_base), vector.iov_len);
+    socket_output_.consume(vector.iov_len);
+  }
+  return state;
 }
 
 ResultCallback<Connection> SocketStream::make_connect_callback() {

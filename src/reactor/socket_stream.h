@@ -15,10 +15,22 @@ namespace remora {
 // The kernel holds no pointer to its memory, so it can be destroyed at any time.
 class SocketStream final : public Stream, private Reactor::DescriptorHandler {
  public:
+  // What another process needs to continue a stream without TLS.
+  struct State {
+    FileDescriptor socket;
+    std::string input;   // Received and not consumed.
+    std::string output;  // Not sent.
+  };
+
   // A stream that waits for its connect callback.
   explicit SocketStream(Reactor& reactor) : reactor_(reactor) {}
   SocketStream(Reactor& reactor, Connection connection);
+  // The input is presented after resume_input().
+  SocketStream(Reactor& reactor, State state);
   ~SocketStream() override;
+
+  // Requires an open stream without TLS. Only destruction may follow.
+  State extract_state();
 
   // The callback establishes or closes the stream, if it still exists. It must run after start().
   ResultCallback<Connection> make_connect_callback();

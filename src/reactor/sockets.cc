@@ -163,6 +163,14 @@ absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path) {
   return socket;
 }
 
+absl::StatusOr<std::pair<FileDescriptor, FileDescriptor>> open_socket_pair() {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return make_errno_status("socketpair");
+  }
+  return std::pair(FileDescriptor(sockets[0]), FileDescriptor(sockets[1]));
+}
+
 void enlarge_unix_send_buffer(const FileDescriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
 }

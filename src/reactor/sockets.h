@@ -18,6 +18,9 @@ absl::StatusOr<FileDescriptor> open_unix_connection(const std::string& path);
 // Replaces a socket file on which no process listens.
 absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path);
 
+// Two connected Unix stream sockets.
+absl::StatusOr<std::pair<FileDescriptor, FileDescriptor>> open_socket_pair();
+
 // Lets a sleeping client fall further behind before a large response blocks. Accepted Unix sockets
 // do not inherit this from their listener.
 void enlarge_unix_send_buffer(const FileDescriptor& socket);

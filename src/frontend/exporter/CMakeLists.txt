@@ -1,1 +1,1 @@
-remora_library(exporter DEPENDS remora_nbd remora_vhost_user_blk)
+remora_library(exporter DEPENDS remora_nbd remora_proto remora_vhost_user_blk)

@@ -6,8 +6,10 @@
 
 namespace remora {
 
-SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device)
+SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device,
+                           Callback<void(SocketExport&)> on_destruction)
     : reactor_(reactor),
+      on_destruction_(std::move(on_destruction)),
       context_{std::move(volume_name), device, [this] { schedule_update(); }},
       nbd_server_(context_),
       vhost_server_(reactor, context_) {}
@@ -29,6 +31,25 @@ absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
   REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, open_unix_listener(path));
   return std::make_unique<SocketListener>(reactor_, std::move(socket), path, /*handshakes=*/nullptr,
                                           std::move(on_accept));
+}
+
+SuspendedExport SocketExport::suspend_connections() {
+  SuspendedExport suspended{.vhost_connections = vhost_server_.suspend_sessions()};
+  for (const nbd::Session::State& session : nbd_server_.suspend_sessions()) {
+    // This class created the stream.
+    SocketStream::State stream = static_cast<SocketStream&>(*session.stream).extract_state();
+    stream.input.insert(0, session.unanswered_input);
+    suspended.nbd_connections.push_back({session.features, std::move(stream)});
+  }
+  return suspended;
+}
+
+void SocketExport::resume_connections(SuspendedExport suspended) {
+  for (auto& [features, stream] : suspended.nbd_connections) {
+    nbd_server_.resume_session(std::make_unique<SocketStream>(reactor_, std::move(stream)),
+                               features);
+  }
+  for (auto& state : suspended.vhost_connections) vhost_server_.resume_session(std::move(state));
 }
 
 ExportAddresses SocketExport::get_addresses() const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
 #include "frontend/vhost_user_blk/server.h"
 #include "reactor/socket_listener.h"
@@ -12,10 +13,17 @@ namespace remora {
 // One attachment's NBD and vhost-user-blk servers, and their sockets.
 class SocketExport final : public Export {
  public:
-  SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device);
+  // `on_destruction` may call suspend_connections().
+  SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device,
+               Callback<void(SocketExport&)> on_destruction);
+  ~SocketExport() override { on_destruction_(*this); }
 
   // Each socket's path is `path_prefix` and a suffix of 5 bytes.
   absl::Status listen(const std::string& path_prefix);
+
+  // Requests in flight may still take effect, and run again after resume_connections().
+  SuspendedExport suspend_connections();
+  void resume_connections(SuspendedExport suspended);
 
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
@@ -27,6 +35,7 @@ class SocketExport final : public Export {
   void schedule_update();
 
   Reactor& reactor_;
+  Callback<void(SocketExport&)> on_destruction_;
   ExportContext context_;
   nbd::Server nbd_server_;
   vhost::Server vhost_server_;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "frontend/exporter/suspended_exports.h"
 #include "io/block_device.h"
 #include "reactor/reactor.h"
 
@@ -13,16 +14,26 @@ namespace remora {
 // It outlives its exports. An export must not be destroyed inside one of its calls to the device.
 class SocketExporter final : public Exporter {
  public:
-  SocketExporter(Reactor& reactor, std::string socket_directory)
-      : reactor_(reactor), socket_directory_(std::move(socket_directory)) {}
+  // An export continues its attachment's connections in `suspended`.
+  SocketExporter(Reactor& reactor, std::string socket_directory, SuspendedExports suspended)
+      : reactor_(reactor),
+        socket_directory_(std::move(socket_directory)),
+        suspended_(std::move(suspended)) {}
 
   absl::StatusOr<std::unique_ptr<Export>> create_export(const std::string& volume_name,
                                                         AttachmentId attachment_id,
                                                         BlockDevice& device) override;
 
+  // From now on, an export that is destroyed suspends its connections instead of closing them.
+  void keep_connections() { keeps_connections_ = true; }
+  // Returns the suspended connections that no export has continued.
+  SuspendedExports take_suspended() { return std::exchange(suspended_, {}); }
+
  private:
   Reactor& reactor_;
   const std::string socket_directory_;
+  SuspendedExports suspended_;
+  bool keeps_connections_ = false;
 };
 
 }  // namespace remora

@@ -37,7 +37,19 @@ void Server::accept(std::unique_ptr<Stream> stream) {
                  context_.name, sessions_.size());
     return;
   }
-  sessions_.emplace_back(context_, std::move(stream));
+  sessions_.emplace_back(context_, std::move(stream), std::nullopt);
+}
+
+std::vector<Session::State> Server::suspend_sessions() {
+  std::vector<Session::State> states;
+  for (Session& session : std::exchange(sessions_, {})) {
+    if (auto state = session.extract_state()) states.push_back(*std::move(state));
+  }
+  return states;
+}
+
+void Server::resume_session(std::unique_ptr<Stream> stream, Features features) {
+  sessions_.emplace_back(context_, std::move(stream), features);
 }
 
 void Server::update_sessions() {

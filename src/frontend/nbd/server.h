@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "frontend/nbd/session.h"
 
@@ -21,6 +22,10 @@ class Server {
   explicit Server(ExportContext& context) : context_(context) {}
 
   void accept(std::unique_ptr<Stream> stream);
+  // Removes the connections. Only destruction may follow.
+  std::vector<Session::State> suspend_sessions();
+  // The input of `stream` begins with a suspended session's unanswered input.
+  void resume_session(std::unique_ptr<Stream> stream, Features features);
   // Destroys finished sessions, and lets the others continue.
   void update_sessions();
   size_t get_connection_count() const;

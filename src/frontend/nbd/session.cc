@@ -18,11 +18,32 @@ size_t get_buffer_bytes(const RequestHeader& header) {
 
 }  // namespace
 
-Session::Session(ExportContext& context, std::unique_ptr<Stream> stream)
-    : context_(context),
-      stream_(std::move(stream)),
-      handshake_(*stream_, context.name, context.device.get_size_bytes()) {
+Session::Session(ExportContext& context, std::unique_ptr<Stream> stream,
+                 std::optional<Features> features)
+    : context_(context), stream_(std::move(stream)) {
   stream_->start(*this);
+  if (features) {
+    features_ = *features;
+    phase_ = Phase::kHeader;
+    stream_->resume_input();
+  } else {
+    handshake_.emplace(*stream_, context.name, context.device.get_size_bytes());
+  }
+}
+
+std::optional<Session::State> Session::extract_state() {
+  const bool has_partial_write = phase_ == Phase::kPayload && !incoming_error_;
+  if (phase_ != Phase::kHeader && !has_partial_write) return std::nullopt;
+  State state{.stream = std::move(stream_), .features = features_};
+  const auto append_request = [&](const Request& request, size_t missing_bytes) {
+    append_bytes(view_struct(request.header), state.unanswered_input);
+    if (request.header.command != Command::kWrite) return;
+    append_bytes(request.data.bytes().first(request.data.size() - missing_bytes),
+                 state.unanswered_input);
+  };
+  for (const auto slot : requests_.list_slots()) append_request(requests_[slot], 0);
+  if (has_partial_write) append_request(incoming_, missing_payload_bytes_);
+  return state;
 }
 
 void Session::resume_input() {
@@ -59,13 +80,16 @@ bool Session::consume_input(Bytes& input) {
 
 bool Session::consume_handshake(Bytes& input) {
   if (!has_capacity(0)) return pause_input();
-  const absl::StatusOr<Handshake::Progress> progress = handshake_.consume_message(input);
+  const absl::StatusOr<Handshake::Progress> progress = handshake_->consume_message(input);
   if (!progress.ok()) {
     close_with_error(std::string(progress.status().message()));
     return false;
   }
   if (*progress == Handshake::Progress::kAborted) close_stream();
-  if (*progress == Handshake::Progress::kFinished) phase_ = Phase::kHeader;
+  if (*progress == Handshake::Progress::kFinished) {
+    features_ = handshake_->get_features();
+    phase_ = Phase::kHeader;
+  }
   return *progress != Handshake::Progress::kNeedsInput;
 }
 
@@ -88,8 +112,7 @@ bool Session::consume_header(Bytes& input) {
   }
 
   incoming_.header = *header;
-  incoming_error_ =
-      validate_request(*header, handshake_.get_features(), context_.device.get_size_bytes());
+  incoming_error_ = validate_request(*header, features_, context_.device.get_size_bytes());
   const size_t buffer_bytes = incoming_error_ ? 0 : get_buffer_bytes(*header);
   if (!has_capacity(buffer_bytes) || must_wait_for_orphans()) return pause_input();
 
@@ -128,7 +151,7 @@ bool Session::pause_input() {
 }
 
 bool Session::has_capacity(size_t buffer_bytes) const {
-  return count_requests_in_flight() < kMaxRequestsInFlight &&
+  return requests_.size() < kMaxRequestsInFlight &&
          bytes_in_flight_ + stream_->get_queued_bytes() + buffer_bytes <= kMaxBufferedBytes;
 }
 
@@ -138,24 +161,19 @@ bool Session::must_wait_for_orphans() const {
 
 void Session::execute_request() {
   if (incoming_error_) {
-    send_error(*stream_, handshake_.get_features(), incoming_.header, *incoming_error_);
+    send_error(*stream_, features_, incoming_.header, *incoming_error_);
   } else if (incoming_.header.command == Command::kFlush) {
     // Completed writes are durable. QEMU's source flushes after it has lost ownership, and fails
     // the migration if that fails.
-    send_success(*stream_, handshake_.get_features(), incoming_.header);
+    send_success(*stream_, features_, incoming_.header);
   } else {
     submit_request(std::exchange(incoming_, {}));
   }
 }
 
 void Session::submit_request(Request request) {
-  if (free_slot_indexes_.empty()) {
-    free_slot_indexes_.push_back(slots_.size());
-    slots_.emplace_back();
-  }
-  const size_t slot_index = free_slot_indexes_.back();
-  free_slot_indexes_.pop_back();
-  auto& [header, data] = slots_[slot_index] = std::move(request);
+  const size_t slot_index = requests_.insert(std::move(request));
+  auto& [header, data] = requests_[slot_index];
   bytes_in_flight_ += get_buffer_bytes(header);
   if (is_mutation(header.command)) ++mutations_in_flight_;
 
@@ -168,7 +186,7 @@ void Session::submit_request(Request request) {
       device.read(header.offset_bytes, data, std::move(done));
       break;
     case Command::kWrite:
-      device.write(header.offset_bytes, std::move(data), std::move(done));
+      device.write(header.offset_bytes, data, std::move(done));
       break;
     case Command::kBlockStatus:
       device.get_extents(header.offset_bytes, header.length_bytes, std::move(done));
@@ -180,8 +198,7 @@ void Session::submit_request(Request request) {
 
 void Session::complete_request(size_t slot_index, IoError error,
                                std::span<const AllocationExtent> extents) {
-  const auto [header, data] = std::move(slots_[slot_index]);
-  free_slot_indexes_.push_back(slot_index);
+  const auto [header, data] = requests_.remove(slot_index);
   bytes_in_flight_ -= get_buffer_bytes(header);
   if (is_mutation(header.command)) {
     --mutations_in_flight_;
@@ -191,11 +208,12 @@ void Session::complete_request(size_t slot_index, IoError error,
   if (!stream_) return;
 
   if (error != IoError::kNone) {
-    send_error(*stream_, handshake_.get_features(), header, describe_device_error(error));
+    send_error(*stream_, features_, header, describe_device_error(error));
   } else if (header.command == Command::kBlockStatus) {
     send_extents(*stream_, header, extents);
   } else {
-    send_success(*stream_, handshake_.get_features(), header, data.bytes());
+    send_success(*stream_, features_, header,
+                 header.command == Command::kRead ? data.bytes() : Bytes());
   }
 }
 
@@ -207,8 +225,7 @@ void Session::stop_reading() {
 }
 
 void Session::close_if_drained() {
-  if (phase_ == Phase::kDisconnected && count_requests_in_flight() == 0 &&
-      stream_->get_queued_bytes() == 0) {
+  if (phase_ == Phase::kDisconnected && requests_.size() == 0 && stream_->get_queued_bytes() == 0) {
     close_stream();
   }
 }

@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
+#include "base/slot_pool.h"
 #include "frontend/common/export_context.h"
 #include "frontend/nbd/handshake.h"
 #include "frontend/nbd/request.h"
@@ -18,13 +18,25 @@ namespace remora::nbd {
 // covers the buffers of requests in flight and unsent replies.
 class Session final : private StreamHandler {
  public:
-  Session(ExportContext& context, std::unique_ptr<Stream> stream);
+  struct State {
+    std::unique_ptr<Stream> stream;
+    Features features;
+    // The consumed input that has no reply yet. The stream's unconsumed input continues it.
+    std::string unanswered_input;
+  };
+
+  // With `features`, continues a connection whose handshake has finished.
+  Session(ExportContext& context, std::unique_ptr<Stream> stream, std::optional<Features> features);
+
+  // Returns nothing unless the connection is between its handshake and its end, or if it is inside
+  // the payload of an invalid write. Only destruction may follow.
+  std::optional<State> extract_state();
 
   // Presents paused input again; the session pauses again if it still cannot proceed.
   void resume_input();
 
   bool is_connected() const { return stream_ != nullptr; }
-  bool is_finished() const { return !is_connected() && count_requests_in_flight() == 0; }
+  bool is_finished() const { return !is_connected() && requests_.size() == 0; }
 
  private:
   enum class Phase : uint8_t { kHandshake, kHeader, kPayload, kDisconnected };
@@ -51,7 +63,6 @@ class Session final : private StreamHandler {
   void submit_request(Request request);
   void complete_request(size_t slot_index, IoError error,
                         std::span<const AllocationExtent> extents = {});
-  size_t count_requests_in_flight() const { return slots_.size() - free_slot_indexes_.size(); }
 
   void stop_reading();
   void close_if_drained();
@@ -60,7 +71,8 @@ class Session final : private StreamHandler {
 
   ExportContext& context_;
   std::unique_ptr<Stream> stream_;
-  Handshake handshake_;
+  std::optional<Handshake> handshake_;
+  Features features_;
   Phase phase_ = Phase::kHandshake;
   bool is_paused_ = false;
 
@@ -69,8 +81,7 @@ class Session final : private StreamHandler {
   std::optional<RequestError> incoming_error_;
   size_t missing_payload_bytes_ = 0;
 
-  std::vector<Request> slots_;  // Requests at the device; too large for a completion to capture.
-  std::vector<size_t> free_slot_indexes_;
+  SlotPool<Request> requests_;  // Those at the device; too large for a completion to capture.
   size_t bytes_in_flight_ = 0;
   size_t mutations_in_flight_ = 0;
   Lifetime lifetime_;

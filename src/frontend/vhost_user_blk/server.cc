@@ -12,7 +12,19 @@ void Server::accept(FileDescriptor socket) {
                  context_.name, sessions_.size());
     return;
   }
-  sessions_.emplace_back(reactor_, context_, share_descriptor(std::move(socket)));
+  resume_session({.socket = share_descriptor(std::move(socket))});
+}
+
+std::vector<Session::State> Server::suspend_sessions() {
+  std::vector<Session::State> states;
+  for (const Session& session : std::exchange(sessions_, {})) {
+    if (auto state = session.get_state()) states.push_back(*std::move(state));
+  }
+  return states;
+}
+
+void Server::resume_session(Session::State state) {
+  sessions_.emplace_back(reactor_, context_, std::move(state));
 }
 
 void Server::update_sessions() {

@@ -18,6 +18,10 @@ class Server {
   Server(Reactor& reactor, ExportContext& context) : reactor_(reactor), context_(context) {}
 
   void accept(FileDescriptor socket);
+  // Removes the connections, so that resume_session() can continue them, also in another process.
+  // Only destruction may follow.
+  std::vector<Session::State> suspend_sessions();
+  void resume_session(Session::State state);
   // Destroys finished sessions, and lets the others continue.
   void update_sessions();
   // Call it when the device has grown.

@@ -285,7 +285,7 @@ TEST_F(VhostServerTest, MemoryTableMayChangeWithRequestsInFlight) {
 }
 
 TEST_F(VhostServerTest, AnnouncesGrowthOnceTheRingsRun) {
-  auto [channel, server_channel] = create_socket_pair();
+  auto [channel, server_channel] = open_socket_pair().value();
   client.send(TestClient::make_message(RequestType::kSetBackendChannel),
               {share_descriptor(std::move(server_channel))});
   const uint64_t sector_count = client.read_config().sector_count;

@@ -12,17 +12,32 @@ constexpr size_t kBatchMessageCount = 64;
 
 }  // namespace
 
-Session::Session(Reactor& reactor, ExportContext& context, SharedDescriptor socket)
+Session::Session(Reactor& reactor, ExportContext& context, State state)
     : reactor_(reactor),
       context_(context),
-      socket_(std::move(socket)),
+      socket_(state.socket),
       executor_(context, memory_),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
   reactor_.add_descriptor(socket_->get(), EPOLLIN, *this);
+  close_on_error(restore_state(std::move(state)));
 }
 
 Session::~Session() {
   if (is_connected()) reactor_.remove_descriptor(socket_->get(), *this);
+}
+
+std::optional<Session::State> Session::get_state() const {
+  if (!is_connected() || reader_.has_partial_message()) return std::nullopt;
+  return State{socket_, configuration_.list_messages(), deferred_message_};
+}
+
+absl::Status Session::restore_state(State state) {
+  for (const Message& message : state.configuration) {
+    Message unsent_reply;
+    REMORA_RETURN_IF_ERROR(apply_message(message, unsent_reply).status());
+  }
+  if (!state.unanswered_request) return absl::OkStatus();
+  return answer_message(*std::move(state.unanswered_request));
 }
 
 void Session::update() {
@@ -53,7 +68,6 @@ absl::Status Session::receive_messages() {
     if (!message) break;
     REMORA_RETURN_IF_ERROR(answer_message(*std::move(message)));
   }
-  if (deferred_message_) reactor_.modify_descriptor(socket_->get(), 0, *this);
   return absl::OkStatus();
 }
 
@@ -62,6 +76,7 @@ absl::Status Session::answer_message(Message message) {
   REMORA_ASSIGN_OR_RETURN(const Backend::Outcome outcome, apply_message(message, reply));
   if (outcome == Backend::Outcome::kDeferred) {
     deferred_message_ = std::move(message);
+    reactor_.modify_descriptor(socket_->get(), 0, *this);
     return absl::OkStatus();
   }
   if (outcome == Backend::Outcome::kApplied) {
@@ -80,7 +95,10 @@ absl::StatusOr<Backend::Outcome> Session::apply_message(const Message& message, 
     REMORA_RETURN_IF_ERROR(apply_message(region, reply).status());
   }
   const absl::StatusOr<Backend::Outcome> outcome = backend_->handle_message(message, reply);
-  if (outcome.ok()) return outcome;
+  if (outcome.ok()) {
+    if (*outcome != Backend::Outcome::kDeferred) configuration_.record_message(message);
+    return outcome;
+  }
   return absl::InvalidArgumentError(fmt::format("request={}: {}",
                                                 static_cast<uint32_t>(message.header.type),
                                                 std::string(outcome.status().message())));
@@ -95,7 +113,8 @@ void Session::close_on_error(const absl::Status& status) {
   executor_.abandon_requests();
   backend_.reset();
   deferred_message_.reset();
-  memory_ = {};
+  configuration_ = {};
+  memory_ = {};  // Last, so that the thread that unmaps a file also frees it.
   reactor_.remove_descriptor(socket_->get(), *this);
   socket_.reset();
   context_.schedule_update();

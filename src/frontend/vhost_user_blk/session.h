@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "frontend/vhost_user_blk/backend.h"
+#include "frontend/vhost_user_blk/configuration_log.h"
 
 namespace remora::vhost {
 
@@ -10,8 +11,21 @@ namespace remora::vhost {
 // its requests. An invalid message closes the connection.
 class Session final : private Reactor::DescriptorHandler {
  public:
-  Session(Reactor& reactor, ExportContext& context, SharedDescriptor socket);
+  // What another process needs to continue the connection. The requests in flight are recorded in
+  // the in-flight region.
+  struct State {
+    SharedDescriptor socket;
+    std::vector<Message> configuration;
+    std::optional<Message> unanswered_request;
+  };
+
+  // A new connection's state has only its socket.
+  Session(Reactor& reactor, ExportContext& context, State state);
   ~Session() override;
+
+  // Returns nothing if the connection is closed, or is inside a message. The session must be
+  // destroyed before the state is used.
+  std::optional<State> get_state() const;
 
   // Continues whatever waits for the device.
   void update();
@@ -22,6 +36,7 @@ class Session final : private Reactor::DescriptorHandler {
 
  private:
   void handle_events(uint32_t events) override;
+  absl::Status restore_state(State state);
   absl::Status receive_messages();
   absl::Status answer_message(Message message);
   absl::StatusOr<Backend::Outcome> apply_message(const Message& message, Message& reply);
@@ -32,6 +47,7 @@ class Session final : private Reactor::DescriptorHandler {
   SharedDescriptor socket_;
   MessageReader reader_;
   std::optional<Message> deferred_message_;  // No other message is read until it is answered.
+  ConfigurationLog configuration_;
   GuestMemory memory_;
   RequestExecutor executor_;
   std::optional<Backend> backend_;

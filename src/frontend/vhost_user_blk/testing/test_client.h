@@ -68,8 +68,8 @@ class TestClient {
       send(make_message(RequestType::kSetRingKick, uint64_t{index}), {ring.kick});
       send(make_message(RequestType::kSetRingCall, uint64_t{index}), {ring.call});
       send(make_message(RequestType::kSetRingEnable, RingState{index, 1}));
+      synchronize();
     }
-    synchronize();
   }
 
   // The reply is a RingState with the available index.

@@ -1,17 +1,10 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include "frontend/common/testing/memory_device.h"
 #include "frontend/vhost_user_blk/server.h"
+#include "reactor/sockets.h"
 
 namespace remora::vhost {
-
-inline std::pair<FileDescriptor, FileDescriptor> create_socket_pair() {
-  std::array<int, 2> sockets{};
-  REMORA_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0);
-  return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
-}
 
 // Volume "db", served on the calling thread.
 struct TestServer {
@@ -19,7 +12,7 @@ struct TestServer {
 
   // Returns the client's end of a new connection.
   FileDescriptor connect() {
-    auto [client_socket, server_socket] = create_socket_pair();
+    auto [client_socket, server_socket] = open_socket_pair().value();
     server->accept(std::move(server_socket));
     return std::move(client_socket);
   }

@@ -1,0 +1,142 @@
+#include "frontend/exporter/suspended_exports.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "base/status_macros.h"
+#include "proto/restart.pb.h"
+#include "reactor/sockets.h"
+#include "reactor/system_error.h"
+
+namespace remora {
+namespace {
+
+using MessageState = proto::VhostUserConnectionState::Message;
+
+// The first descriptor is a memory file with the RestartState.
+class DescriptorList {
+ public:
+  uint32_t add_descriptor(SharedDescriptor descriptor) {
+    descriptors.push_back(std::move(descriptor));
+    return descriptors.size() - 1;
+  }
+  absl::StatusOr<SharedDescriptor> get_descriptor(uint32_t index) const {
+    if (index < descriptors.size()) return descriptors[index];
+    return absl::DataLossError(
+        fmt::format("descriptor index={} exceeds descriptor_count={}", index, descriptors.size()));
+  }
+
+  std::vector<SharedDescriptor> descriptors;
+};
+
+void encode_message(const vhost::Message& message, MessageState& state, DescriptorList& list) {
+  state.set_type(static_cast<uint32_t>(message.header.type));
+  state.set_flags(message.header.flags);
+  state.set_payload(message.payload.data(), message.payload.size());
+  for (const SharedDescriptor& descriptor : message.descriptors) {
+    state.add_descriptor_indexes(list.add_descriptor(descriptor));
+  }
+}
+
+absl::StatusOr<vhost::Message> decode_message(const MessageState& state,
+                                              const DescriptorList& list) {
+  vhost::Message message{.header = {vhost::RequestType{state.type()}, state.flags()}};
+  message.append(std::as_bytes(std::span(state.payload())));
+  for (const uint32_t index : state.descriptor_indexes()) {
+    REMORA_ASSIGN_OR_RETURN(message.descriptors.emplace_back(), list.get_descriptor(index));
+  }
+  return message;
+}
+
+void encode_export(SuspendedExport& suspended, proto::ExportState& state, DescriptorList& list) {
+  for (auto& [features, stream] : suspended.nbd_connections) {
+    proto::NbdConnectionState& connection = *state.add_nbd_connections();
+    connection.set_socket_index(list.add_descriptor(share_descriptor(std::move(stream.socket))));
+    connection.set_has_structured_replies(features.has_structured_replies);
+    connection.set_has_allocation_context(features.has_allocation_context);
+    connection.set_input(std::move(stream.input));
+    connection.set_output(std::move(stream.output));
+  }
+  for (const vhost::Session::State& session : suspended.vhost_connections) {
+    proto::VhostUserConnectionState& connection = *state.add_vhost_user_connections();
+    connection.set_socket_index(list.add_descriptor(session.socket));
+    for (const vhost::Message& message : session.configuration) {
+      encode_message(message, *connection.add_configuration(), list);
+    }
+    if (session.unanswered_request) {
+      encode_message(*session.unanswered_request, *connection.mutable_unanswered_request(), list);
+    }
+  }
+}
+
+absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
+                                              const DescriptorList& list) {
+  SuspendedExport suspended;
+  for (const proto::NbdConnectionState& connection : state.nbd_connections()) {
+    REMORA_ASSIGN_OR_RETURN(const auto shared, list.get_descriptor(connection.socket_index()));
+    FileDescriptor socket(fcntl(shared->get(), F_DUPFD_CLOEXEC, 0));
+    if (!socket.is_open()) return make_errno_status("cannot duplicate a socket");
+    suspended.nbd_connections.push_back(
+        {{connection.has_structured_replies(), connection.has_allocation_context()},
+         {std::move(socket), connection.input(), connection.output()}});
+  }
+  for (const proto::VhostUserConnectionState& connection : state.vhost_user_connections()) {
+    vhost::Session::State& session = suspended.vhost_connections.emplace_back();
+    REMORA_ASSIGN_OR_RETURN(session.socket, list.get_descriptor(connection.socket_index()));
+    for (const MessageState& message : connection.configuration()) {
+      REMORA_ASSIGN_OR_RETURN(session.configuration.emplace_back(), decode_message(message, list));
+    }
+    if (connection.has_unanswered_request()) {
+      REMORA_ASSIGN_OR_RETURN(session.unanswered_request,
+                              decode_message(connection.unanswered_request(), list));
+    }
+  }
+  return suspended;
+}
+
+}  // namespace
+
+absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports) {
+  const auto file = share_descriptor(FileDescriptor(memfd_create("remora-restart", MFD_CLOEXEC)));
+  DescriptorList list{{file}};
+  proto::RestartState state;
+  for (auto& [attachment_id, suspended] : exports) {
+    proto::ExportState& export_state = *state.add_exports();
+    export_state.set_attachment_id(attachment_id.value());
+    encode_export(suspended, export_state, list);
+  }
+  if (!file->is_open() || !state.SerializeToFileDescriptor(file->get()) ||
+      lseek(file->get(), 0, SEEK_SET) != 0) {
+    return make_errno_status("cannot write {} bytes of connection state", state.ByteSizeLong());
+  }
+  REMORA_ASSIGN_OR_RETURN(auto sockets, open_socket_pair());
+  for (std::span rest(list.descriptors); !rest.empty();) {
+    const size_t count = std::min(rest.size(), kMaxDescriptorsPerMessage);
+    REMORA_RETURN_IF_ERROR(
+        send_with_descriptors(sockets.first.get(), view_struct(std::byte{}), rest.first(count)));
+    rest = rest.subspan(count);
+  }
+  return share_descriptor(std::move(sockets.second));
+}
+
+absl::StatusOr<SuspendedExports> unpack_exports(const FileDescriptor& socket) {
+  DescriptorList list;
+  for (std::byte unused{};;) {
+    const absl::StatusOr<size_t> size_bytes =
+        receive_with_descriptors(socket.get(), view_mutable_struct(unused), list.descriptors);
+    if (absl::IsUnavailable(size_bytes.status()) || size_bytes.value_or(1) == 0) break;
+    REMORA_RETURN_IF_ERROR(size_bytes.status());
+  }
+  proto::RestartState state;
+  if (!list.descriptors.empty() && !state.ParseFromFileDescriptor(list.descriptors[0]->get())) {
+    return absl::DataLossError("the connection state is malformed");
+  }
+  SuspendedExports exports;
+  for (const proto::ExportState& export_state : state.exports()) {
+    REMORA_ASSIGN_OR_RETURN(exports[AttachmentId(export_state.attachment_id())],
+                            decode_export(export_state, list));
+  }
+  return exports;
+}
+
+}  // namespace remora

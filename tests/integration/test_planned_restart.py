@@ -1,0 +1,103 @@
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import nbd
+import pytest
+
+from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster
+from tests.support.guest import create_filled_guest, is_command_complete
+from tests.support.vhost_user import VhostUserClient
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.sanitized
+
+
+def reload_host(cluster, name):
+    ready_count = cluster.read_log(name).count(": ready")
+    os.kill(cluster.get_processes()[name]["pid"], signal.SIGHUP)
+    wait_until(lambda: cluster.read_log(name).count(": ready") > ready_count,
+               description=f"{name} to be ready again")
+
+
+RESTART_FUNCTIONS = {"restart": Cluster.restart, "reload": reload_host}
+
+
+def start_vhost_user_client(cluster):
+    attachment = Volume(cluster, "ring", 16 * MIB).run("attach", "--host host0")
+    client = VhostUserClient(attachment["vhost_user_socket"])
+    client.start_ring()
+    return client
+
+
+@pytest.mark.parametrize("method", RESTART_FUNCTIONS)
+def test_clients_that_never_reconnect_survive_a_restart_of_each_host(cluster, method):
+    guest = create_filled_guest(cluster)
+    client = start_vhost_user_client(cluster)
+    with ThreadPoolExecutor(1) as executor:
+        restarts = [executor.submit(RESTART_FUNCTIONS[method], cluster, name)
+                    for name in ("host0", "host1", "host2", "host0")]
+        count = 0
+        while not restarts[-1].done():
+            count += 1
+            data = count.to_bytes(8) * 512
+            client.start_write(0, data)
+            guest.write(count % 15 * MIB, MIB)
+            client.wait_for_completion()
+            assert client.read(0, len(data)) == data
+    for restart in restarts:
+        restart.result()
+    guest.check_content()
+    guest.volume.wait_until_converged()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_requests_that_cannot_commit_outlast_a_restart(cluster):
+    guest = create_filled_guest(cluster)
+    client = start_vhost_user_client(cluster)
+    cluster.run("dev pause host1")
+    cookie = guest.start_write(0, 4096)
+    client.start_write(0, b"v" * 4096)
+    cluster.restart("host0")
+    assert not is_command_complete(guest.handle, cookie)
+    cluster.run("dev resume host1")
+    wait_until(lambda: is_command_complete(guest.handle, cookie), description="the NBD write")
+    client.wait_for_completion()
+    guest.check_content()
+    assert client.read(0, 4096) == b"v" * 4096
+
+
+def test_reload_runs_the_replaced_program(cluster, tmp_path):
+    program = Path(shutil.copy(BUILD_DIRECTORY / "remora", tmp_path))
+    Cluster(cluster.directory, program).run("dev restart host0")
+    guest = create_filled_guest(cluster)
+    pid = cluster.get_processes()["host0"]["pid"]
+    program.unlink()
+    shutil.copy(BUILD_DIRECTORY / "remora", program)
+    assert not Path(f"/proc/{pid}/exe").samefile(program)
+    reload_host(cluster, "host0")
+    assert Path(f"/proc/{pid}/exe").samefile(program)
+    guest.check_content()
+
+
+def test_reload_with_an_invalid_configuration_is_refused(cluster):
+    guest = create_filled_guest(cluster)
+    process = cluster.get_processes()["host0"]
+    config_path = Path(process["config_path"])
+    config = config_path.read_text()
+    config_path.write_text("unknown_key = 1\n" + config)
+    os.kill(process["pid"], signal.SIGHUP)
+    wait_until(lambda: "unknown_key" in cluster.read_log("host0"), description="the refusal")
+    config_path.write_text(config)
+    guest.fill()
+    assert guest.volume.get_status()["epoch"] == 1
+
+
+def test_stop_closes_the_connections(cluster):
+    guest = create_filled_guest(cluster)
+    cluster.stop()
+    with pytest.raises(nbd.Error):
+        guest.check_content()
