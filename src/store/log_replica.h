@@ -24,6 +24,9 @@ class LogReplica final : public Replica {
   Release get_release() const override { return state_.get_release(); }
   bool is_promoted() const override { return state_.is_promoted(); }
   ChunkSet get_written_chunks() const override { return state_.get_map().get_written_chunks(); }
+  uint64_t estimate_live_bytes() const override {
+    return state_.get_map().estimate_live_blocks() * kBlockBytes;
+  }
   const BlockSet& get_damaged_blocks() const override { return state_.get_damaged_blocks(); }
   const std::string& get_label() const override { return state_.get_label(); }
 

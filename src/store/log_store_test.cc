@@ -32,6 +32,15 @@ TEST_F(LogStoreTest, CommitAndRepeatedFlushStartNoWrite) {
   EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count + 1);
 }
 
+TEST_F(LogStoreTest, SizeEstimateFollowsWritesAndDiscards) {
+  ASSERT_EQ(write(0, 3), IoError::kNone);
+  EXPECT_EQ(get_replica().estimate_live_bytes(), 3 * kBlockBytes);
+  scheduler.run_for(60s);
+  EXPECT_EQ(get_replica().estimate_live_bytes(), 256 * kKiB);
+  ASSERT_EQ(write(0, kBlocksPerChunk, RecordKind::kZero), IoError::kNone);
+  EXPECT_EQ(get_replica().estimate_live_bytes(), 0);
+}
+
 TEST_F(LogStoreTest, IdleStoreRunsNoEvents) {
   ASSERT_EQ(write(0, 1), IoError::kNone);
   scheduler.run_for(30s);

@@ -26,6 +26,7 @@ class Member {
   Member(MemberContext& context, Replica& replica, bool is_unconfirmed);
 
   const ReplicaInfo& get_info() const { return replica_.get_info(); }
+  uint64_t estimate_live_bytes() const { return replica_.estimate_live_bytes(); }
   // True while the replica is unconfirmed or damaged, which only an owner can resolve.
   bool needs_owner() const { return is_unconfirmed_ || !replica_.get_damaged_blocks().empty(); }
 

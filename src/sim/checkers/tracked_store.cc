@@ -18,6 +18,7 @@ class TrackedStore::TrackedReplica final : public Replica {
   Release get_release() const override { return replica_.get_release(); }
   bool is_promoted() const override { return replica_.is_promoted(); }
   ChunkSet get_written_chunks() const override { return replica_.get_written_chunks(); }
+  uint64_t estimate_live_bytes() const override { return replica_.estimate_live_bytes(); }
   const BlockSet& get_damaged_blocks() const override { return replica_.get_damaged_blocks(); }
   const std::string& get_label() const override { return replica_.get_label(); }
   void set_label(std::string_view label) override { replica_.set_label(label); }
