@@ -28,6 +28,7 @@ class Planner {
   Plan make_plan(const std::optional<BalanceMove>& move) && {
     if (layout_.is_stalled()) plan_stall_spares();
     if (!plan_.has_step()) plan_copy();
+    if (!plan_.has_step() && !plan_.copy && move) plan_move(*move);
     if (!plan_.has_step()) plan_spare();
     if (!plan_.has_step()) plan_maintenance_spare();
     for (const MemberView& member : members_) {
@@ -36,7 +37,6 @@ class Planner {
       }
     }
     if (!plan_.has_step()) plan_removal();
-    if (!plan_.has_step() && !plan_.copy && move) plan_move(*move);
     return std::move(plan_);
   }
 
@@ -125,6 +125,7 @@ class Planner {
   void start_copy(const HostView& target, ReplicaId replaced_replica) {
     const StoreId store = choose_copy_store(layout_, target, max_percent_)->id;
     plan_.copy->reservation.store = store;
+    plan_.is_copy_admitted = true;
     plan_.additions.push_back({&target, store, proto::ROLE_INCOMING, replaced_replica});
   }
 
@@ -264,6 +265,11 @@ class Planner {
     if (!can_move_copy(layout_, move) || !admission_.admits_copy(copy)) return;
     plan_.copy = std::move(copy);
     start_copy(*move.target, move.replica);
+    // The promotion of a spare would not record the replaced replica.
+    if (const MemberView* spare = layout_.find_member_on(*move.target)) {
+      plan_.additions.clear();
+      plan_.removal = spare->id;
+    }
   }
 
   bool has_room() const {
@@ -306,17 +312,17 @@ Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
   return Planner(layout, hosts, admission).make_plan(move);
 }
 
-// The target must have no member, because the promotion of a spare records no replaced replica.
 bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
   const auto permits_move = [&](const MemberView& member) {
     if (!member.is_kept || !member.is_reachable || member.is_incoming() ||
-        member.host == move.target || member.host->maintenance != proto::MAINTENANCE_STATE_NONE) {
+        member.host->maintenance != proto::MAINTENANCE_STATE_NONE) {
       return false;
     }
     if (member.id == move.replica) return member.is_full() && !member.is_local;
     return member.is_spare() || member.host->domain != move.target->domain;
   };
   return !layout.get_record().has_successor() &&
+         layout.count_members(&MemberView::is_full) == kCopyCount &&
          std::ranges::all_of(layout.get_members(), permits_move) &&
          std::ranges::count(layout.get_members(), move.replica, &MemberView::id) == 1 &&
          choose_copy_store(layout, *move.target, kAdmissionPercent) != nullptr;

@@ -35,10 +35,11 @@ struct BalanceMove {
 struct Plan {
   std::vector<Addition> additions;
   std::optional<ReplicaId> removal;
-  std::optional<Copy> copy;  // Set if the step starts this copy, or it waits for admission.
-  bool needs_host = false;   // Another host in service may change the plan.
-  bool needs_space = false;  // So may more free space on a host that is in service.
-  std::string wait_reason;   // Why writes, repair or a drain cannot progress, or empty.
+  std::optional<Copy> copy;       // A copy that the volume needs.
+  bool is_copy_admitted = false;  // The step starts `copy`, or prepares its start.
+  bool needs_host = false;        // Another host in service may change the plan.
+  bool needs_space = false;       // So may more free space on a host that is in service.
+  std::string wait_reason;        // Why writes, repair or a drain cannot progress, or empty.
 
   bool has_step() const { return !additions.empty() || removal.has_value(); }
   bool starts_copy() const {

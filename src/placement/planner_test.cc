@@ -276,7 +276,7 @@ TEST(PlannerTest, MovesOnlyAFarCopyAndKeepsThreeDomains) {
   EXPECT_EQ(move_copy(2, "E"), "+E");
   EXPECT_EQ(move_copy(2, "G"), "+G");
   EXPECT_EQ(move_copy(2, "F"), "");
-  EXPECT_EQ(move_copy(2, "D"), "");
+  EXPECT_EQ(move_copy(2, "D"), "-D");
   EXPECT_EQ(move_copy(1, "E"), "");
 }
 

@@ -106,7 +106,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
     if (plan.needs_host) volumes_needing_host_.insert(volume);
     volumes_by_risk_[condition.risk].insert(volume);
     attached_volume_count_ += condition.has_guest ? 1 : 0;
-    needs_admission_ |= plan.starts_copy() && !may_start_copy;
+    needs_admission_ |= plan.is_copy_admitted && !may_start_copy;
   } else {
     entries_.erase(volume);
   }

@@ -75,7 +75,7 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
       context_.monitor.find_owned_volume(record.attachment().host(), id_);
   const VolumeLayout layout(record, context_.hosts, report, update_history(record, report));
   condition_ = assess_condition(layout);
-  // A copy that awaited an internal attachment is planned again, and keeps its turn.
+  // An admitted copy that the record does not list yet is planned again, and keeps its turn.
   if (!member_call_.is_pending && std::exchange(requested_copy_, std::nullopt)) {
     may_start_copy = true;
   }
@@ -104,10 +104,10 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
 
   Plan plan = plan_members(layout, context_.hosts, admission_, move_);
   wait_reason_ = plan.wait_reason;
-  if (plan.starts_copy() && !may_start_copy) return plan;
-  if (plan.starts_copy()) {
+  if (plan.is_copy_admitted && !may_start_copy) return plan;
+  if (plan.is_copy_admitted) {
     requested_copy_ = std::exchange(plan.copy, std::nullopt);
-    requested_copy_->target = plan.additions.front().host;
+    if (plan.starts_copy()) requested_copy_->target = plan.additions.front().host;
   }
   if (!record.has_attachment()) {
     if (may_change_attachment && needs_internal_attachment(record, plan)) attach_internally(volume);
@@ -195,7 +195,7 @@ void VolumeController::allow_internal_attachment() {
 // invisible from here, such as a partition between hosts, and attachments back off exponentially.
 bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& record,
                                                  const Plan& plan) {
-  if (!plan.additions.empty()) return true;
+  if (!plan.additions.empty() || plan.is_copy_admitted) return true;
   if (reattach_timer_.is_running()) return false;
   if (plan.removal) return true;
   const bool needs_repair =
@@ -284,7 +284,6 @@ void VolumeController::read_outcome(CallState& call) {
 
 void VolumeController::finish_call(CallState& call, bool has_record_changed) {
   call.is_pending = false;
-  if (&call == &member_call_) requested_copy_.reset();
   if (has_record_changed) {
     call.failure_count = 0;
   } else {

@@ -89,7 +89,7 @@ class VolumeController {
   Timer space_timer_;
   CallState member_call_;
   CallState attachment_call_;  // Separate, because a takeover can wait for additional members.
-  // Admitted, and not yet in the record: `member_call_` adds it, or awaits an internal attachment.
+  // Admitted by the last plan. The record may not list it yet.
   std::optional<Copy> requested_copy_;
   std::optional<BalanceMove> move_;
   bool has_attempted_repair_ = false;  // Since the members' hosts last changed.

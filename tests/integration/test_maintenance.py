@@ -119,3 +119,32 @@ def test_removed_host_stays_empty(cluster, is_dead):
     cluster.wait_until_empty(host)
     assert cluster.get_host(host)["is_retiring"]
     guest.check_content()
+
+
+@pytest.mark.cluster(copy_rate="2MiB")
+def test_drain_shows_progress_and_why_it_is_stuck(cluster):
+    guest = create_filled_guest(cluster)
+    cluster.run(f"host drain {guest.volume.get_remote_hosts()[0]}")
+    drain = wait_until(lambda: cluster.run("status")["drains"][0],
+                       lambda drain: drain["remaining_seconds"])
+    assert drain["remaining_volume_count"] == 1 and drain["stuck_volumes"] == []
+    assert 0 < drain["remaining_bytes"] < guest.volume.size_bytes
+    with pytest.raises(CommandError, match="(?s)timed out: host0: 1 volume .*still attached"):
+        cluster.run("host drain host0 --wait --timeout 0.1")
+    assert "still attached" in cluster.run_as_text("status")
+
+
+@pytest.mark.cluster(nodes=4, capacity="512MiB", replacement_delay=3)
+def test_host_that_returns_to_service_receives_its_share(cluster):
+    cluster.run("host drain host3")
+    guests = [create_filled_guest(cluster, name=f"v{index}", size_bytes=8 * MIB)
+              for index in range(8)]
+    cluster.run("host undrain host3")
+    wait_until(lambda: cluster.run("status"), lambda status: (
+        # host0 has all the guests, and keeps their copies.
+        cluster.get_host("host3")["live_bytes"] >= 32 * MIB
+        and status["copies"]["balance"]["running_count"] == 0))
+    assert {event["detail"] for event in list_copy_events(cluster)} == {"balance"}
+    for guest in guests:
+        guest.volume.wait_until_converged()
+        guest.check_content()
