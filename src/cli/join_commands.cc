@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/status_macros.h"
 #include "cli/files.h"
@@ -114,6 +115,18 @@ absl::Status check_store_fits(const fs::path& directory, uint64_t capacity_bytes
       format_size(available_bytes), directory.string()));
 }
 
+absl::Status create_store_directories(const Join& join, const HostSettings& host) {
+  std::set<fs::path> unique_paths;
+  for (const fs::path& path : host.data_directories) {
+    REMORA_RETURN_IF_ERROR(create_data_directory(join, path));
+    if (!unique_paths.insert(fs::canonical(path)).second) {
+      return absl::InvalidArgumentError("--data-directory " + path.string() + " is given twice");
+    }
+    if (!host.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(path, host.capacity_bytes));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status install_credentials(Join& join, const std::vector<std::string>& names) {
   create_public_directories(join.target.get_certificate_directory());
   for (const std::string& name : names) {
@@ -140,6 +153,12 @@ std::string add_header(const ConfigWriter& writer, const fs::path& path) {
                      path.filename().string(), writer.get_text());
 }
 
+CommandResult finish_daemon_join(const Join& join, const JoinArguments& arguments,
+                                 ConfigWriter writer, const std::string& unit) {
+  if (!arguments.http_address.empty()) writer.add_string("http_address", arguments.http_address);
+  return finish_join(join, add_header(writer, join.config_path), unit);
+}
+
 }  // namespace
 
 CommandResult join_etcd(const fs::path& directory, const JoinArguments& arguments) {
@@ -161,7 +180,7 @@ CommandResult join_placement(const fs::path& directory, const JoinArguments& arg
   REMORA_RETURN_IF_ERROR(install_credentials(join, {kPlacementName}));
   const ConfigWriter writer =
       make_placement_config(join.target, join.config_path, join.config, arguments.address);
-  return finish_join(join, add_header(writer, join.config_path), "remora-placement");
+  return finish_daemon_join(join, arguments, writer, "remora-placement");
 }
 
 CommandResult join_host(const fs::path& directory, const JoinArguments& arguments) {
@@ -180,11 +199,8 @@ CommandResult join_host(const fs::path& directory, const JoinArguments& argument
   host.socket_directory = runtime_directory / "guests";
   REMORA_RETURN_IF_ERROR(validate_capacity(host.capacity_bytes));
   REMORA_RETURN_IF_ERROR(validate_socket_directory(host.socket_directory));
-  for (fs::path& directory : host.data_directories) {
-    directory = fs::absolute(directory);
-    REMORA_RETURN_IF_ERROR(create_data_directory(join, directory));
-    if (!host.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(directory, host.capacity_bytes));
-  }
+  for (fs::path& path : host.data_directories) path = fs::absolute(path);
+  REMORA_RETURN_IF_ERROR(create_store_directories(join, host));
 
   const std::string client_name = host.name + std::string(kHypervisorSuffix);
   REMORA_RETURN_IF_ERROR(install_credentials(join, {host.name, client_name}));
@@ -195,7 +211,7 @@ CommandResult join_host(const fs::path& directory, const JoinArguments& argument
       replace_file(client_path, add_header(client, client_path), kPublicFileMode));
   ConfigWriter node = make_node_config(join.target, join.config_path, join.config, host);
   node.add_paths("relayed_clients", {client_path});
-  return finish_join(join, add_header(node, join.config_path), "remora-node");
+  return finish_daemon_join(join, arguments, node, "remora-node");
 }
 
 }  // namespace remora::cli

@@ -13,6 +13,7 @@ namespace remora::cli {
 struct JoinArguments {
   std::string credentials_directory;
   std::string address;
+  std::string http_address;  // Empty selects the default.
   std::string user = "remora";
   TlsFiles etcd_tls;  // Only the certificate and the key, or neither.
   std::string etcd_data_directory = "/var/lib/remora/etcd";

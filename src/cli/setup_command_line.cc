@@ -132,6 +132,16 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
                       "Create the etcd users of all daemons again, as in a new etcd");
 }
 
+void add_daemon_options(CLI::App& command, JoinArguments& arguments) {
+  command
+      .add_option("--http-address", arguments.http_address,
+                  "Serves metrics without authentication (default: on loopback)")
+      ->type_name("IP:PORT")
+      ->check(make_validator(validate_bind_address));
+  add_etcd_certificate_options(command, arguments.etcd_tls,
+                               "This daemon's certificate from an existing etcd's authority");
+}
+
 void add_host_options(CLI::App& command, JoinArguments& arguments) {
   command.add_option("--domain", arguments.host.domain, "The failure domain, such as a rack")
       ->type_name("NAME")
@@ -143,7 +153,7 @@ void add_host_options(CLI::App& command, JoinArguments& arguments) {
       ->type_name("DIR")
       ->required();
   add_parsed_option(command, "--capacity", "SIZE", arguments.host.capacity_bytes, parse_size,
-                    "The store's size")
+                    "The size of each store")
       ->required();
   command.add_flag("--thin", arguments.host.is_thin,
                    "Allocate the capacity on use, which is slower");
@@ -173,19 +183,17 @@ void add_join_commands(CLI::App& app, CommonArguments& common) {
         ->type_name("NAME");
     return command;
   };
-  const char* const certificate_description =
-      "This daemon's certificate from an existing etcd's authority";
 
   add_join_command("etcd", join_etcd, "Configure a member of the cluster's own etcd")
       .add_option("--data-directory", arguments->etcd_data_directory,
                   "Holds etcd's data (default /var/lib/remora/etcd)")
       ->type_name("DIR");
-  add_etcd_certificate_options(add_join_command("placement", join_placement,
-                                                "Configure an instance of the placement service"),
-                               arguments->etcd_tls, certificate_description);
+  add_daemon_options(add_join_command("placement", join_placement,
+                                      "Configure an instance of the placement service"),
+                     *arguments);
   auto& host = add_join_command("host", join_host, "Configure a host, and its hypervisor's client");
   add_host_options(host, *arguments);
-  add_etcd_certificate_options(host, arguments->etcd_tls, certificate_description);
+  add_daemon_options(host, *arguments);
 }
 
 }  // namespace

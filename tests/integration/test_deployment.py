@@ -106,6 +106,27 @@ def test_expired_certificate_is_refused_with_its_cause(deployment):
     create_filled_guest(deployment.administrator, MIB).check_content()
 
 
+def test_cluster_keeps_its_volumes_under_a_new_authority(deployment):
+    start_cluster(deployment)
+    guest = create_filled_guest(deployment.administrator, MIB)
+    config = tomllib.loads((deployment.administrator.directory / "cluster.toml").read_text())
+    (etcd,), (placement,) = config["etcd_endpoints"], config["placement_endpoints"]
+    hosts = ["host0", "host1", "host2"]
+    for name in ("etcd0", "placement0", *hosts):
+        deployment.kill(name)
+        shutil.rmtree(deployment.get_machine(name).directory)
+    shutil.rmtree(deployment.administrator.directory)
+
+    deployment.administrator.run(f"cluster init --etcd {etcd} --placement {placement}")
+    deployment.add_etcd_member("etcd0", etcd)
+    deployment.add_placement("placement0", placement)
+    for host in hosts:
+        deployment.add_host(host)
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.volume.wait_until_converged()
+
+
 def test_only_members_can_use_the_peer_port_of_etcd(deployment):
     address = choose_address()
     deployment.administrator.run(f"cluster init --etcd {address} --placement {choose_address()}")
@@ -193,10 +214,12 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
             ("host", re.sub(r"--address \S+", f"--address {etcd}", options), "already in use"),
             ("host", options.replace("256MiB --thin", "1000TiB"), "are free in"),
             ("host", options.replace("256MiB", "1MiB"), "below the minimum"),
+            ("host", f"{options} --data-directory {deployment.directory}/host0/data/", "twice"),
             ("host", options.replace("rack-host0", "''"), "--domain")]:
         with pytest.raises(CommandError, match=cause):
             deployment.join("host0", kind, credentials, bad_options)
-    deployment.join("host0", "host", credentials, options)
+    path = deployment.join("host0", "host", credentials, f"{options} --http-address 0.0.0.0:9400")
+    assert tomllib.loads(path.read_text())["http_address"] == "0.0.0.0:9400"
     with pytest.raises(CommandError, match="node.toml exists"):
         deployment.join("host0", "host", credentials, options)
 
