@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly all_stages=(lint unit integration simulator model faults asan tsan fuzz tidy)
+readonly all_stages=(lint unit integration package simulator model faults asan tsan fuzz tidy)
 core_count=$(nproc)
 readonly core_count
 
@@ -46,6 +46,10 @@ run_unit_stage() {
 run_integration_stage() {
   build_preset release remora remora-bench
   run_pytest release tests/integration
+}
+
+run_package_stage() {
+  run_pytest release -n 0 tests/package
 }
 
 run_simulator_stage() {
@@ -97,7 +101,7 @@ for stage in "${stages[@]}"; do
   fi
 done
 
-scripts/install_packages.sh build test
+scripts/install_packages.sh build package test
 for stage in "${stages[@]}"; do
   echo "== $stage"
   start_seconds=$SECONDS
