@@ -32,7 +32,8 @@ bool is_failing(Context context, const HostView& view, const proto::ClusterStatu
          (!view.is_up && !is_drained && (!view.has_grant() || view.is_absent));
 }
 
-std::string describe_missing_copies(const VolumeLayout& layout) {
+std::string describe_risk(const VolumeLayout& layout, const std::string& wait_reason) {
+  if (layout.is_stalled()) return wait_reason;  // It names the same hosts.
   std::vector<std::string> causes;
   for (const MemberView& member : layout.get_members()) {
     if (member.is_incoming() && member.is_reachable) {
@@ -41,6 +42,7 @@ std::string describe_missing_copies(const VolumeLayout& layout) {
       causes.push_back(member.host->name + " " + member.describe_outage());
     }
   }
+  if (!wait_reason.empty()) causes.push_back(wait_reason);
   return absl::StrJoin(causes, "; ");
 }
 
@@ -51,13 +53,12 @@ void add_volumes_at_risk(Context context, const Reconciler& reconciler,
     const VersionedVolume* current = context.catalog.find_volume(volume);
     if (current == nullptr) continue;
     const VolumeCondition& condition = reconciler.get_condition(volume);
-    const std::string reason = reconciler.get_wait_reason(volume);
     proto::ClusterStatus::VolumeAtRisk& entry = *status.add_volumes_at_risk();
     entry.set_name(current->record.name());
     entry.set_online_copies(condition.online_copy_count);
     entry.set_is_stalled(condition.is_stalled);
-    entry.set_reason(reason.empty() ? describe_missing_copies(context.make_layout(current->record))
-                                    : reason);
+    entry.set_reason(
+        describe_risk(context.make_layout(current->record), reconciler.get_wait_reason(volume)));
   }
 }
 

@@ -34,15 +34,17 @@ void HostTable::count_members(const proto::VolumeRecord& record, int sign) {
 
 const HostView* HostTable::find_least_loaded(const DomainSet& excluded_domains,
                                              HostPredicate predicate) const {
-  // With three domains, every volume looks for a fourth. That must not visit every host.
-  const bool has_other_domain = std::ranges::any_of(host_count_by_domain_, [&](const auto& entry) {
-    return !excluded_domains.contains(entry.first);
-  });
-  if (!has_other_domain) return nullptr;
+  if (!has_other_domain(excluded_domains)) return nullptr;
   for (const auto& [key, host] : hosts_by_load_) {
     if (!excluded_domains.contains(host->domain) && predicate(*host)) return host;
   }
   return nullptr;
+}
+
+bool HostTable::has_other_domain(const DomainSet& excluded_domains) const {
+  return std::ranges::any_of(host_count_by_domain_, [&](const auto& entry) {
+    return !excluded_domains.contains(entry.first);
+  });
 }
 
 void HostTable::add_to_indexes(const HostView& host) {

@@ -32,6 +32,9 @@ class HostTable {
   // `predicate`, or null.
   const HostView* find_least_loaded(const DomainSet& excluded_domains,
                                     HostPredicate predicate) const;
+  // Counts the domains that have a host in service.
+  size_t count_domains() const { return host_count_by_domain_.size(); }
+  bool has_other_domain(const DomainSet& excluded_domains) const;
 
  private:
   void add_to_indexes(const HostView& host);

@@ -176,7 +176,11 @@ class Planner {
 
   void plan_spare() {
     if (layout_.count_members(&MemberView::is_kept_spare) != 0 || !has_room()) return;
-    const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_live_copy));
+    const DomainSet domains = layout_.collect_domains(&MemberView::is_live_copy);
+    // With three domains this holds for every volume, which must not run at each host's change.
+    plan_.needs_domain = !hosts_.has_other_domain(domains);
+    if (plan_.needs_domain) return;
+    const HostView* host = find_spare_host(domains);
     plan_.needs_host |= host == nullptr;
     if (host != nullptr) add_spare(*host);
   }

@@ -37,9 +37,11 @@ struct Plan {
   std::optional<ReplicaId> removal;
   std::optional<Copy> copy;       // A copy that the volume needs.
   bool is_copy_admitted = false;  // The step starts `copy`, or prepares its start.
-  bool needs_host = false;        // Another host in service may change the plan.
-  bool needs_space = false;       // So may more free space on a host that is in service.
-  std::string wait_reason;        // Why writes, repair or a drain cannot progress, or empty.
+  // What may change the plan, besides the volume's own hosts.
+  bool needs_domain = false;  // A further domain in service.
+  bool needs_host = false;    // Any other host.
+  bool needs_space = false;   // More free space on a host.
+  std::string wait_reason;    // Why writes, repair or a drain cannot progress, or empty.
 
   bool has_step() const { return !additions.empty() || removal.has_value(); }
   bool starts_copy() const {

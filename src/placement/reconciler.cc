@@ -45,6 +45,10 @@ void Reconciler::handle_host_change(const HostView& host) {
     get_entry(volume).controller.allow_internal_attachment();
     runnable_volumes_.insert(volume);
   }
+  const size_t domain_count = context_.hosts.count_domains();
+  if (std::exchange(domain_count_, domain_count) < domain_count) {
+    runnable_volumes_.merge(volumes_needing_domain_);
+  }
   if (host.is_healthy()) {
     runnable_volumes_.merge(volumes_needing_host_);
     needs_admission_ = true;
@@ -95,6 +99,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   const VolumeCondition& condition = entry.controller.get_condition();
   if (entry.queued_purpose) copy_queue_.erase({*entry.queued_purpose, volume});
   volumes_needing_host_.erase(volume);
+  volumes_needing_domain_.erase(volume);
   volumes_by_risk_[condition.risk].erase(volume);
   attached_volume_count_ -= condition.has_guest ? 1 : 0;
   const uint64_t previous_change_count = admission_.get_change_count();
@@ -103,6 +108,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
     const Plan plan = entry.controller.run(*current, may_start_copy);
     entry.queued_purpose = plan.copy ? std::optional(plan.copy->purpose) : std::nullopt;
     if (plan.copy) copy_queue_.emplace(std::pair(plan.copy->purpose, volume), *plan.copy);
+    if (plan.needs_domain) volumes_needing_domain_.insert(volume);
     if (plan.needs_host) volumes_needing_host_.insert(volume);
     volumes_by_risk_[condition.risk].insert(volume);
     attached_volume_count_ += condition.has_guest ? 1 : 0;

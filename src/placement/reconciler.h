@@ -75,6 +75,8 @@ class Reconciler {
   std::map<VolumeId, Entry> entries_;
   std::set<VolumeId> runnable_volumes_;
   std::set<VolumeId> volumes_needing_host_;
+  std::set<VolumeId> volumes_needing_domain_;
+  size_t domain_count_ = 0;  // At the last change of a host.
   VolumesByRisk volumes_by_risk_;
   int attached_volume_count_ = 0;
   CopyQueue copy_queue_;
