@@ -32,7 +32,8 @@ def measure_restart(cluster: Cluster, socket_path: str, host: str, method: str, 
         else:
             cluster.restart(host)
         result = json.loads(load.communicate()[0])
-    print(json.dumps({"host": host, "method": method} | result), flush=True)
+    rounded = {name: round(value) for name, value in result.items()}
+    print(json.dumps({"host": host, "method": method} | rounded), flush=True)
 
 
 def main() -> None:
