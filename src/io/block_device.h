@@ -20,9 +20,10 @@ struct AllocationExtent {
 
 // What a frontend knows of its guest's execution. NBD knows nothing.
 enum class GuestEvent : uint8_t {
-  kStarted,  // The guest runs on this host, for the first time on this connection.
-  kPaused,   // It has stopped, with no request in flight.
-  kResumed,  // It runs again after kPaused on the same connection.
+  kStarted,       // The guest runs on this host, for the first time on this connection.
+  kPaused,        // It has stopped, with no request in flight.
+  kResumed,       // It runs again after kPaused on the same connection.
+  kDisconnected,  // The connection has closed, after kStarted.
 };
 
 // Ranges are non-empty, sector-aligned and inside the device: the frontend checks that, and bounds

@@ -43,11 +43,10 @@ def test_ring_start_moves_the_volume_and_a_resumed_source_takes_it_back(cluster)
     wait_for_owner(volume, "host1")
     assert destination.read(0, 4096) == b"s" * 4096
 
+    destination.close()
     source.start_ring()
     source.write(0, b"r" * 4096)
     wait_for_owner(volume, "host0")
-    with pytest.raises(OSError):
-        destination.read(0, 4096)
     volume.wait_until_converged()
 
 
@@ -57,6 +56,7 @@ def test_source_that_resumes_before_the_switchover_is_recorded_waits_for_it(clus
     cluster.run("dev pause etcd")
     destination.start_ring()
     assert destination.read(0, 4096) == b"s" * 4096
+    destination.close()
     source.start_ring()
     source.start_write(0, b"r" * 4096)
     cluster.run("dev resume etcd")
@@ -64,18 +64,23 @@ def test_source_that_resumes_before_the_switchover_is_recorded_waits_for_it(clus
     wait_for_owner(volume, "host0")
 
 
-def test_resumed_source_is_rejected_once_the_destination_has_written(cluster):
+@pytest.mark.parametrize("destination_state", ["running", "paused", "wrote and exited"])
+def test_stale_source_is_rejected(cluster, destination_state):
     volume, source, destination = start_source(cluster)
     source.stop_ring()
     destination.start_ring()
-    destination.write(0, b"d" * 4096)
+    destination.read(0, 4096)
+    if destination_state == "paused":
+        destination.stop_ring()
+    elif destination_state == "wrote and exited":
+        destination.write(0, b"d" * 4096)
+        destination.close()
     source.start_ring()
     with pytest.raises(OSError):
         source.write(0, b"r" * 4096)
     with pytest.raises(OSError):
         source.read(0, 4096)
-    assert destination.read(0, 4096) == b"d" * 4096
-    wait_for_owner(volume, "host1")
+    assert volume.get_status()["owner"] == "host1"
 
 
 def test_guest_that_ran_during_the_switchover_never_takes_the_volume_back(cluster):

@@ -49,6 +49,12 @@ class VhostUserClient:
         self._send(GET_VRING_BASE, bytes(8))
         assert self._receive_reply() == struct.pack("<2I", 0, self._request_count)
 
+    def close(self) -> None:
+        """Returns once the server has closed its end."""
+        self._socket.shutdown(socket.SHUT_WR)
+        assert self._socket.recv(1) == b""
+        self._socket.close()
+
     def read(self, offset_bytes: int, size_bytes: int) -> bytes:
         self._submit_request(COMMAND_READ, offset_bytes, size_bytes)
         self.wait_for_completion()

@@ -154,7 +154,8 @@ TEST_F(SocketExporterTest, RestartDoesNotStartStoppedRings) {
   restart_daemon();
   guest.synchronize();
   EXPECT_EQ(device.request_count, 0);
-  EXPECT_THAT(device.guest_events, testing::ElementsAre(GuestEvent::kStarted, GuestEvent::kPaused));
+  EXPECT_THAT(device.guest_events, testing::ElementsAre(GuestEvent::kStarted, GuestEvent::kPaused,
+                                                        GuestEvent::kDisconnected));
   guest.start_rings();
   EXPECT_EQ(receive_guest_completion(), 0);
 }

@@ -35,6 +35,11 @@ absl::StatusOr<uint64_t> parse_features(const Message& message) {
 
 }  // namespace
 
+Backend::~Backend() {
+  if (guest_state_ == GuestState::kNeverStarted) return;
+  environment_.context.device.handle_guest_event(GuestEvent::kDisconnected);
+}
+
 absl::StatusOr<Backend::Outcome> Backend::handle_message(const Message& message, Message& reply) {
   switch (message.header.type) {
     case RequestType::kGetFeatures:

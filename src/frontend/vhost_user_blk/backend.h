@@ -21,6 +21,7 @@ class Backend {
 
   // `executor` outlives the backend, and must have abandoned its requests at the destruction.
   explicit Backend(Queue::Environment environment) : environment_(environment) {}
+  ~Backend();
 
   // Appends the reply's payload and descriptors to `reply`.
   absl::StatusOr<Outcome> handle_message(const Message& message, Message& reply);

@@ -217,7 +217,8 @@ TEST_F(VhostServerTest, ReconnectionRepeatsExactlyTheUnfinishedRequestsAfterItsO
   device.resume();
   EXPECT_THAT(take_completed_slots(), testing::UnorderedElementsAre(0, 2, 3));
   EXPECT_EQ(device.request_count, 6);
-  EXPECT_THAT(device.guest_events, ElementsAre(GuestEvent::kStarted, GuestEvent::kStarted));
+  EXPECT_THAT(device.guest_events,
+              ElementsAre(GuestEvent::kStarted, GuestEvent::kDisconnected, GuestEvent::kStarted));
 }
 
 TEST_F(VhostServerTest, LogsEveryChangedPage) {

@@ -48,7 +48,10 @@ void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, Extents
 }
 
 void Attachment::handle_guest_event(GuestEvent event) {
-  if (event == GuestEvent::kPaused) {
+  if (event == GuestEvent::kStarted) ++started_guest_count_;
+  if (event == GuestEvent::kDisconnected) {
+    --started_guest_count_;
+  } else if (event == GuestEvent::kPaused) {
     was_paused_as_owner_ = get_serving_owner({}).ok();
   } else if (event == GuestEvent::kStarted || !was_paused_as_owner_) {
     request_handover();
@@ -152,6 +155,7 @@ void Attachment::start_preparation(const proto::VolumeRecord& record, bool is_ab
   *request.mutable_successor()->mutable_attachment() = identity_;
   *request.mutable_successor()->mutable_source() = record.attachment();
   request.mutable_successor()->set_is_abort(is_abort);
+  request.set_is_for_resumed_guest(is_return_requested_);
   const StoreId store_id = adds_replica ? choose_store(host_.stores, record) : StoreId();
   if (store_id != StoreId()) {
     proto::Member& member = *request.mutable_member();

@@ -49,6 +49,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   const proto::Attachment& get_identity() const { return identity_; }
   VolumeId get_volume_id() const { return volume_id_; }
   bool is_prepared() const { return state_ == State::kPrepared && !successor_.is_abort(); }
+  bool has_started_guest() const { return started_guest_count_ > 0; }
   bool is_ended() const { return state_ == State::kEnded; }
   // True if the attachment has ended and no peer or record can refer to it any more.
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
@@ -89,6 +90,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   uint64_t size_bytes_;
   Callback<void()> request_record_;
 
+  int started_guest_count_ = 0;  // Connections between kStarted and kDisconnected.
   State state_ = State::kResolving;
   Revision known_revision_ = 0;
   bool is_recorded_ = true;
