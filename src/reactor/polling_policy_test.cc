@@ -37,20 +37,9 @@ TEST_F(PollingPolicyTest, KeepsPollingAfterOneGapButNotAfterSeveral) {
   EXPECT_FALSE(policy.should_poll(now));
 }
 
-TEST_F(PollingPolicyTest, LeavesOnlyACoreThatAnotherThreadUses) {
-  EXPECT_FALSE(policy.record_sample(now, {1ms, 900us, /*was_preempted=*/true}));
-  EXPECT_FALSE(policy.record_sample(now, {1ms, 100us, /*was_preempted=*/false}));
-  EXPECT_TRUE(policy.record_sample(now, {1ms, 500us, /*was_preempted=*/true}));
-}
-
-TEST_F(PollingPolicyTest, SuspendsPollingIfEveryCoreIsShared) {
-  const PollingPolicy::Sample contended_sample{1ms, 500us, /*was_preempted=*/true};
+TEST_F(PollingPolicyTest, ResumesPollingAfterASuspension) {
   record_events(100, 50us);
-  for (int count = 1; count < PollingPolicy::kMaxContendedSampleCount; ++count) {
-    EXPECT_TRUE(policy.record_sample(now, contended_sample));
-    EXPECT_TRUE(policy.should_poll(now));
-  }
-  EXPECT_FALSE(policy.record_sample(now, contended_sample));
+  policy.suspend_polling(now);
   EXPECT_FALSE(policy.should_poll(now));
   record_events(PollingPolicy::kSuspensionDuration / 50us, 50us);
   EXPECT_TRUE(policy.should_poll(now));

@@ -23,6 +23,7 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options)
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
+  if (options.poll_duration > Duration::zero()) request_short_time_slice();
   return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
 }
 
@@ -113,12 +114,12 @@ void Reactor::run_iteration() {
 Duration Reactor::prepare_wait() {
   const Instant now = get_time();
   if (polling_policy_.should_poll(now)) {
-    sample_core(now);
+    if (!core_monitor_.ensure_unshared_core(now)) polling_policy_.suspend_polling(now);
     // An iteration that handled events is followed by a check for more, without a yield.
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
     return Duration::zero();
   }
-  sample_start_.reset();
+  core_monitor_.discard_sample();
   if (has_queued_callbacks()) return Duration::zero();
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
   return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
@@ -134,18 +135,6 @@ bool Reactor::run_pollers(bool is_before_sleep) {
     }
   }
   return has_event;
-}
-
-void Reactor::sample_core(Instant now) {
-  if (sample_start_ && now - sample_start_->time < PollingPolicy::kSampleDuration) return;
-  const ThreadUsage usage = get_thread_usage();
-  const std::optional<SampleStart> start = std::exchange(sample_start_, {{now, usage}});
-  if (start && polling_policy_.record_sample(
-                   now, {now - start->time, usage.processor_time - start->usage.processor_time,
-                         usage.preemption_count > start->usage.preemption_count})) {
-    leave_current_core();
-    sample_start_.reset();
-  }
 }
 
 void Reactor::dispatch_events(Duration timeout) {

@@ -7,12 +7,11 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "io/event_loop.h"
-#include "reactor/current_thread.h"
+#include "reactor/core_monitor.h"
 #include "reactor/file_descriptor.h"
 #include "reactor/polling_policy.h"
 #include "reactor/timer_queue.h"
@@ -21,6 +20,7 @@ namespace remora {
 
 struct ReactorOptions {
   // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
+  // Otherwise the thread that creates the reactor also gets a short time slice.
   Duration poll_duration = 1ms;
 };
 
@@ -78,10 +78,6 @@ class Reactor final : public EventLoop {
 
  private:
   using CallbackQueue = std::vector<Callback<void()>>;
-  struct SampleStart {
-    Instant time;
-    ThreadUsage usage;
-  };
 
   Reactor(ReactorOptions options, FileDescriptor epoll, FileDescriptor wakeup);
 
@@ -90,8 +86,6 @@ class Reactor final : public EventLoop {
   Duration prepare_wait();
   // Returns whether a poller found an event.
   bool run_pollers(bool is_before_sleep);
-  // Leaves the core if another thread has competed for it since the last sample.
-  void sample_core(Instant now);
   void dispatch_events(Duration timeout);
   void collect_posted_callbacks();
   // Runs the callbacks that `queue` holds now; those that they add stay queued.
@@ -103,7 +97,7 @@ class Reactor final : public EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   PollingPolicy polling_policy_;
-  std::optional<SampleStart> sample_start_;  // Only while polling.
+  CoreMonitor core_monitor_;
   std::array<epoll_event, 64> event_storage_{};
   std::span<epoll_event> ready_events_;  // Those being dispatched.
   std::vector<Poller*> pollers_;         // A removed poller is null until the next iteration.
