@@ -12,7 +12,7 @@ class FairShareTest : public testing::Test {
   // Returns how many 4 KiB requests start at once.
   uint64_t start_burst() {
     uint64_t count = 0;
-    for (; count < 1000 && share.can_start(count * kBlockBytes); ++count) {
+    for (; count < 10000 && share.can_start(count * kBlockBytes); ++count) {
       share.record_start(kBlockBytes);
     }
     return count;
@@ -24,18 +24,18 @@ class FairShareTest : public testing::Test {
 };
 
 TEST_F(FairShareTest, DoesNotLimitAVolumeWithoutActiveNeighbours) {
-  EXPECT_EQ(start_burst(), 1000);
+  EXPECT_EQ(start_burst(), 10000);
   share.record_sharing();
   scheduler.run_for(FairShare::kSharingMemory);
-  EXPECT_EQ(start_burst(), 1000);
+  EXPECT_EQ(start_burst(), 10000);
 }
 
 TEST_F(FairShareTest, LimitsRequestsBeyondTheGuaranteedRateToASmallWindow) {
   share.record_sharing();
-  EXPECT_EQ(start_burst(), 164);  // 5 ms of the guaranteed rate.
-  EXPECT_EQ(start_burst(), 32);
-  scheduler.run_for(FairShare::kMaxBurst);
-  EXPECT_EQ(start_burst(), 164);
+  EXPECT_EQ(start_burst(), 3277);  // 100 ms of the guaranteed rate.
+  EXPECT_EQ(start_burst(), 16);
+  scheduler.run_for(FairShare::kMaxDebt + 10ms);
+  EXPECT_EQ(start_burst(), 328);
 }
 
 }  // namespace
