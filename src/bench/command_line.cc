@@ -167,6 +167,7 @@ void add_scenario_options(CLI::App& app, DrainOptions& options, SessionOptions& 
   add_instance_options(app, options, session);
   add_migration_options(app, options.migration);
   add_seconds_option(app, "--duration", options.duration, "Length of the phases before and after");
+  app.add_option("--destination", options.destination, "Host that the database moves to");
   add_number(app, "--neighbours", options.neighbour_count, 0, kMaxNeighbourCount,
              "Neighbour volumes on the source, and on the destination");
   add_size(app, "--neighbour-size", options.neighbour_size_bytes, "Size of a neighbour volume");

@@ -50,17 +50,34 @@ class DrainScenario {
     source_ = other_hosts_.front();
     std::erase(other_hosts_, source_);
     session_.get_monitor().start_unmeasured_phase("prefill");
-    REMORA_RETURN_IF_ERROR(
-        add_instance(kDatabaseGroup, source_, options_.size_bytes, options_.workload));
+    REMORA_RETURN_IF_ERROR(add_database());
     REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
                             cluster_.get_volume(get_database().volume_name));
-    destination_ = choose_destination(other_hosts_, status);
+    destination_ = options_.destination.empty() ? choose_destination(other_hosts_, status)
+                                                : options_.destination;
     std::erase(other_hosts_, destination_);
     for (int index = 0; index < options_.neighbour_count; ++index) {
       REMORA_RETURN_IF_ERROR(add_neighbour("source_neighbours", source_));
       REMORA_RETURN_IF_ERROR(add_neighbour("destination_neighbours", destination_));
     }
     return absl::OkStatus();
+  }
+
+  // A destination that the user chose is drained meanwhile, so that it gets no member.
+  absl::Status add_database() {
+    const std::string& destination = options_.destination;
+    if (!destination.empty()) {
+      if (std::ranges::count(other_hosts_, destination) == 0) {
+        return absl::InvalidArgumentError(fmt::format(
+            "destination={} is not a host in service other than {}", destination, source_));
+      }
+      session_.add_cleanup_command({"host", "undrain", destination});
+      REMORA_RETURN_IF_ERROR(cluster_.run_command({"host", "drain", destination}));
+    }
+    REMORA_RETURN_IF_ERROR(
+        add_instance(kDatabaseGroup, source_, options_.size_bytes, options_.workload));
+    return destination.empty() ? absl::OkStatus()
+                               : cluster_.run_command({"host", "undrain", destination});
   }
 
   absl::Status add_neighbour(const std::string& group, const std::string& host) {

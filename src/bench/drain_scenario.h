@@ -10,6 +10,7 @@ struct DrainOptions {
   uint64_t size_bytes = kGiB;
   WorkloadOptions workload;
   MigrationOptions migration;
+  std::string destination;  // Empty selects a host without a member of the database.
   Seconds warm_up{3};
   Seconds duration{6};
   int neighbour_count = 2;
