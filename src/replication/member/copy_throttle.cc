@@ -15,8 +15,12 @@ Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
 }  // namespace
 
 void CopyThrottle::acquire(uint64_t size_bytes, Priority priority, Callback<void()> start) {
-  waiters_.insert(priority == Priority::kStartedChunk ? waiters_.begin() : waiters_.end(),
-                  Waiter{size_bytes, std::move(start)});
+  // A newer peer may name a purpose that this host does not know.
+  auto& [waiters, wait_start_time] =
+      queues_.at(proto::FillPurpose_IsValid(priority.purpose) ? priority.purpose : 0);
+  if (waiters.empty()) wait_start_time = loop_.get_time();
+  waiters.insert(priority.is_chunk_started ? waiters.begin() : waiters.end(),
+                 Waiter{size_bytes, std::move(start)});
   if (!timer_.is_running()) schedule_waiters();
 }
 
@@ -25,8 +29,25 @@ void CopyThrottle::refund(uint64_t size_bytes) {
   schedule_waiters();
 }
 
+size_t CopyThrottle::get_waiter_count() const {
+  size_t waiter_count = 0;
+  for (const Queue& queue : queues_) waiter_count += queue.waiters.size();
+  return waiter_count;
+}
+
+CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
+  Queue* chosen = nullptr;
+  for (Queue& queue : queues_) {
+    if (queue.waiters.empty()) continue;
+    const bool is_starved = chosen != nullptr && now - chosen->wait_start_time >= kMaxStarvation &&
+                            chosen->wait_start_time < queue.wait_start_time;
+    if (!is_starved) chosen = &queue;
+  }
+  return chosen;
+}
+
 void CopyThrottle::schedule_waiters() {
-  if (waiters_.empty()) return;
+  if (choose_queue(loop_.get_time()) == nullptr) return;
   timer_.start(std::max(next_start_time_ - loop_.get_time(), Duration::zero()),
                [this] { start_waiters(); });
 }
@@ -35,10 +56,13 @@ void CopyThrottle::start_waiters() {
   const Instant now = loop_.get_time();
   const uint64_t bytes_per_second = controller_.get_bytes_per_second();
   next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time()});
-  while (!waiters_.empty() && next_start_time_ <= now) {
+  while (next_start_time_ <= now) {
+    Queue* queue = choose_queue(now);
+    if (queue == nullptr) return;
+    queue->wait_start_time = now;
     controller_.record_copy();
-    Waiter waiter = std::move(waiters_.front());
-    waiters_.pop_front();
+    Waiter waiter = std::move(queue->waiters.front());
+    queue->waiters.pop_front();
     next_start_time_ += get_copy_time(waiter.size_bytes, bytes_per_second);
     waiter.start();
   }

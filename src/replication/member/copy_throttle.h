@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
+#include "proto/peer.pb.h"
 #include "replication/member/copy_rate_controller.h"
 
 namespace remora {
@@ -9,10 +11,13 @@ namespace remora {
 // Paces the slices that one store's fills receive, or those that they send.
 class CopyThrottle {
  public:
-  enum class Priority : uint8_t {
-    kNewChunk,
-    // Goes first, so that a low rate completes one chunk after another instead of starting many.
-    kStartedChunk,
+  // A lower purpose still gets one slice in this time.
+  static constexpr Duration kMaxStarvation = 100ms;
+
+  struct Priority {
+    proto::FillPurpose purpose = proto::FILL_PURPOSE_OTHER;
+    // Goes first within its purpose, so that a low rate completes one chunk after another.
+    bool is_chunk_started = false;
   };
 
   CopyThrottle(EventLoop& loop, CopyRateController& controller)
@@ -22,7 +27,7 @@ class CopyThrottle {
   void acquire(uint64_t size_bytes, Priority priority, Callback<void()> start);
   // Returns bytes that were acquired and not copied.
   void refund(uint64_t size_bytes);
-  size_t get_waiter_count() const { return waiters_.size(); }
+  size_t get_waiter_count() const;
 
  private:
   struct Waiter {
@@ -30,12 +35,19 @@ class CopyThrottle {
     Callback<void()> start;
   };
 
+  struct Queue {
+    std::deque<Waiter> waiters;
+    Instant wait_start_time;  // Of the first waiter, since it became the first.
+  };
+
+  // Returns null if nothing waits.
+  Queue* choose_queue(Instant now);
   void schedule_waiters();
   void start_waiters();
 
   EventLoop& loop_;
   CopyRateController& controller_;
-  std::deque<Waiter> waiters_;
+  std::array<Queue, proto::FillPurpose_ARRAYSIZE> queues_;  // By purpose.
   Instant next_start_time_;
   Timer timer_;
 };

@@ -13,7 +13,7 @@ namespace {
 class CopyThrottleTest : public testing::Test {
  protected:
   void copy_continuously() {
-    throttle.acquire(128 * kKiB, CopyThrottle::Priority::kNewChunk, [this] {
+    throttle.acquire(128 * kKiB, {proto::FILL_PURPOSE_REPAIR}, [this] {
       copied_bytes += 128 * kKiB;
       copy_continuously();
     });
@@ -70,10 +70,28 @@ TEST_F(CopyThrottleTest, KeepsTheMinimumRateAndRecoversWhenGuestsStop) {
   EXPECT_NEAR(measure_rate(), 1000, 10);
 }
 
+TEST_F(CopyThrottleTest, HigherPurposesGoFirst) {
+  std::vector<int> order;
+  for (const auto purpose :
+       {proto::FILL_PURPOSE_OTHER, proto::FILL_PURPOSE_REPAIR, proto::FILL_PURPOSE_LOCALITY}) {
+    throttle.acquire(kMiB, {purpose}, [&, purpose] { order.push_back(purpose); });
+  }
+  scheduler.run_for(1s);
+  EXPECT_THAT(order, testing::ElementsAre(2, 1, 0));
+}
+
+TEST_F(CopyThrottleTest, ARepairSlowsOtherCopiesWithoutStoppingThem) {
+  copy_continuously();
+  int slice_count = 0;
+  for (int index = 0; index < 100; ++index) throttle.acquire(kMiB, {}, [&] { ++slice_count; });
+  scheduler.run_for(CopyThrottle::kMaxStarvation * 21 / 2);
+  EXPECT_EQ(slice_count, 10);
+}
+
 TEST_F(CopyThrottleTest, StartedChunksGoFirst) {
   std::vector<int> order;
-  throttle.acquire(kMiB, CopyThrottle::Priority::kNewChunk, [&] { order.push_back(1); });
-  throttle.acquire(kMiB, CopyThrottle::Priority::kStartedChunk, [&] { order.push_back(2); });
+  throttle.acquire(kMiB, {}, [&] { order.push_back(1); });
+  throttle.acquire(kMiB, {.is_chunk_started = true}, [&] { order.push_back(2); });
   scheduler.run_for(1s);
   EXPECT_THAT(order, testing::ElementsAre(2, 1));
 }

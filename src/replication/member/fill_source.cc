@@ -80,15 +80,13 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
   Coverage::Run noted = replica_.get_coverage().get_run(get_chunk(first_block));
   const Sequence min_version =
       damaged_blocks->empty() ? known_versions->find_first_missing(Sequence(1)) : Sequence(1);
-  auto slice =
-      std::make_unique<Slice>(Slice{.responder = std::move(responder),
-                                    .known_versions = *std::move(known_versions),
-                                    .damaged_blocks = *std::move(damaged_blocks),
-                                    .omits_data = request.omit_data(),
-                                    .priority = first_block.value() % kBlocksPerChunk == 0
-                                                    ? CopyThrottle::Priority::kNewChunk
-                                                    : CopyThrottle::Priority::kStartedChunk,
-                                    .noted_coverage = std::move(noted.sequences)});
+  auto slice = std::make_unique<Slice>(
+      Slice{.responder = std::move(responder),
+            .known_versions = *std::move(known_versions),
+            .damaged_blocks = *std::move(damaged_blocks),
+            .omits_data = request.omit_data(),
+            .priority = {request.purpose(), first_block.value() % kBlocksPerChunk != 0},
+            .noted_coverage = std::move(noted.sequences)});
   replica_.list_blocks(first_block, std::min(end_block, get_first_block(noted.end_chunk)),
                        min_version,
                        lifetime_.guard([this, slice = std::move(slice)](

@@ -96,7 +96,7 @@ void FillTarget::schedule_pass() {
     return;
   is_pass_scheduled_ = true;
   // The chunk is chosen after the wait, when the latest reads are known.
-  throttle_.acquire(kSliceBytes, CopyThrottle::Priority::kNewChunk, lifetime_.guard([this] {
+  throttle_.acquire(kSliceBytes, {order_.purpose()}, lifetime_.guard([this] {
     is_pass_scheduled_ = false;
     start_pass();
     schedule_pass();
@@ -135,7 +135,7 @@ void FillTarget::start_attempt(PassIterator pass) {
 }
 
 void FillTarget::acquire_slice(PassIterator pass) {
-  throttle_.acquire(kSliceBytes, CopyThrottle::Priority::kStartedChunk,
+  throttle_.acquire(kSliceBytes, {.purpose = order_.purpose(), .is_chunk_started = true},
                     lifetime_.guard([this, pass] { request_slice(pass); }));
 }
 
@@ -143,6 +143,7 @@ void FillTarget::request_slice(PassIterator pass) {
   proto::FillRequest request;
   *request.mutable_source() =
       metadata::make_replica_address(replica_.get_info().volume_id, pass->source);
+  request.set_purpose(order_.purpose());
   request.set_first_block(pass->next_block.value());
   request.set_end_block(get_first_block(pass->end_chunk).value());
   request.set_chunk_count(replica_.get_info().chunk_count);

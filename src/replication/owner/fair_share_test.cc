@@ -34,8 +34,8 @@ TEST_F(FairShareTest, LimitsRequestsBeyondTheGuaranteedRateToASmallWindow) {
   share.record_sharing();
   EXPECT_EQ(start_burst(), 3277);  // 100 ms of the guaranteed rate.
   EXPECT_EQ(start_burst(), 16);
-  scheduler.run_for(FairShare::kMaxDebt + 10ms);
-  EXPECT_EQ(start_burst(), 328);
+  scheduler.run_for(10ms);
+  EXPECT_EQ(start_burst(), 328 - 16);  // 10 ms, less the debt of the second burst.
 }
 
 }  // namespace

@@ -91,6 +91,11 @@ proto::FillOrder MemberSync::make_fill_order(const MemberLink& target) const {
   // Whatever the stream will send of these sequences precedes the order on the same connection.
   const Sequence through = std::min(stream_.get_commit_point(), target.session.next_sequence - 1);
   order.set_through_sequence(through.value());
+  if (!links_.has_quorum([](const MemberLink& link) { return link.session.is_complete; })) {
+    order.set_purpose(proto::FILL_PURPOSE_REPAIR);
+  } else if (target.is_local || target.member.host() == record_.successor().attachment().host()) {
+    order.set_purpose(proto::FILL_PURPOSE_LOCALITY);
+  }
   // Far copies come first, which spares the disk that serves the guest's reads.
   enum class Rank : uint8_t { kCompleteRemote, kCompleteLocal, kPartial };
   for (const Rank rank : {Rank::kCompleteRemote, Rank::kCompleteLocal, Rank::kPartial}) {
