@@ -39,6 +39,8 @@ add_subdirectory(src/frontend/exporter)
 
 add_subdirectory(src/node)
 
+add_subdirectory(src/fleet/hosts)
+
 add_subdirectory(src/placement)
 
 add_subdirectory(src/etcd)

@@ -1,0 +1,1 @@
+remora_library(fleet_hosts DEPENDS remora_owner TEST_DEPENDS remora_sim_io)

@@ -1,0 +1,186 @@
+#include "fleet/hosts/data_model.h"
+
+#include <algorithm>
+
+#include "metadata/keys.h"
+
+namespace remora::fleet {
+namespace {
+
+constexpr Duration kStepInterval = 10ms;
+
+double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+}  // namespace
+
+DataModel::DataModel(EventLoop& loop, KeyValueStore& key_values, DataRates rates, Events events)
+    : loop_(loop),
+      rates_(rates),
+      events_(std::move(events)),
+      step_timer_(loop),
+      records_(
+          key_values, metadata::kVolumePrefix,
+          [this](const std::string& /*key*/, const auto* previous, const auto* current) {
+            if (current == nullptr) return void(volumes_.erase(VolumeId(previous->record.id())));
+            apply_record(previous != nullptr ? &previous->record : nullptr, current->record);
+          },
+          [] {}) {}
+
+void DataModel::add_host(const std::string& name, const std::string& domain, int store_count,
+                         uint64_t store_capacity_bytes) {
+  ModelledHost& host = hosts_[name];
+  host.domain = domain;
+  for (int index = 0; index < store_count; ++index) {
+    const StoreId id = host.stores.emplace_back(stores_.size() + 1);
+    stores_[id] = {.host = &host, .capacity_bytes = store_capacity_bytes};
+  }
+}
+
+void DataModel::set_host_online(const std::string& name, bool is_online) {
+  ModelledHost& host = hosts_.at(name);
+  if (std::exchange(host.is_online, is_online) == is_online) return;
+  const Instant now = loop_.get_time();
+  const Duration downtime = now - std::exchange(host.change_time, now);
+  if (!is_online) return;
+  const auto changed_bytes =
+      static_cast<uint64_t>(convert_to_seconds(downtime) * rates_.change_bytes_per_second);
+  for (const ReplicaId id : host.replicas) {
+    ModelledReplica& replica = replicas_.at(id.value());
+    const proto::VolumeRecord* record = find_record(replica.volume);
+    if (record == nullptr) continue;
+    if (record->has_attachment() && !record->attachment().is_internal()) {
+      replica.is_unconfirmed |= replica.missing_bytes == 0 && changed_bytes != 0;
+      replica.missing_bytes = std::min(replica.missing_bytes + changed_bytes, record->size_bytes());
+      add_fill(id);
+    }
+    events_.on_member_progress(*record);
+  }
+}
+
+void DataModel::delete_replica(ReplicaId id) {
+  const ModelledReplica replica = std::exchange(replicas_[id.value()], {});
+  if (replica.store == nullptr) return;
+  replica.store->live_bytes -= replica.stored_bytes;
+  replica.store->host->replicas.erase(id);
+}
+
+const proto::VolumeRecord* DataModel::find_record(VolumeId volume) const {
+  const auto* entry = records_.find(metadata::get_volume_key(volume));
+  return entry != nullptr ? &entry->record : nullptr;
+}
+
+const ModelledReplica* DataModel::find_replica(ReplicaId id) const {
+  const auto found = replicas_.find(id.value());
+  return found != replicas_.end() && found->second.store != nullptr ? &found->second : nullptr;
+}
+
+int DataModel::count_replicas(const proto::VolumeRecord& record,
+                              bool (ModelledReplica::*predicate)() const) const {
+  return static_cast<int>(std::ranges::count_if(record.members(), [&](const auto& member) {
+    const ModelledReplica* replica = find_replica(ReplicaId(member.replica_id()));
+    return replica != nullptr && (replica->*predicate)();
+  }));
+}
+
+void DataModel::apply_record(const proto::VolumeRecord* previous,
+                             const proto::VolumeRecord& record) {
+  volumes_.emplace(record.id());
+  for (const proto::Member& member : record.members()) {
+    if (record.has_attachment() && !replicas_.contains(member.replica_id())) {
+      create_replica(record, member);
+    }
+    if (member.role() == proto::ROLE_INCOMING) add_fill(ReplicaId(member.replica_id()));
+  }
+  events_.on_record_change(previous, record);
+  events_.on_member_progress(record);
+}
+
+// Only a volume's initial members are full before their replicas exist.
+void DataModel::create_replica(const proto::VolumeRecord& record, const proto::Member& member) {
+  ModelledStore& store = stores_.at(StoreId(member.store_id()));
+  const uint64_t stored_bytes = member.role() == proto::ROLE_FULL ? record.size_bytes() : 0;
+  replicas_[member.replica_id()] = {.volume = VolumeId(record.id()),
+                                    .store = &store,
+                                    .stored_bytes = stored_bytes,
+                                    .missing_bytes = record.size_bytes() - stored_bytes};
+  store.live_bytes += stored_bytes;
+  store.host->replicas.emplace(member.replica_id());
+}
+
+void DataModel::add_fill(ReplicaId id) {
+  unfinished_fills_.insert(id);
+  if (step_timer_.is_running()) return;
+  last_step_time_ = loop_.get_time();
+  step_timer_.start(kStepInterval, [this] { advance_fills(); });
+}
+
+std::vector<const ModelledHost*> DataModel::list_sources(const proto::VolumeRecord& record) const {
+  std::vector<const ModelledHost*> sources;
+  for (const proto::Member& member : record.members()) {
+    const ModelledReplica* replica = find_replica(ReplicaId(member.replica_id()));
+    if (replica != nullptr && replica->is_online_copy()) sources.push_back(replica->store->host);
+  }
+  if (sources.size() > 1) std::erase(sources, &hosts_.at(record.attachment().host()));
+  return sources;
+}
+
+// Also forgets the fills that have finished or lost their purpose.
+std::vector<DataModel::Fill> DataModel::list_running_fills() {
+  std::vector<Fill> fills;
+  std::erase_if(unfinished_fills_, [&](ReplicaId id) {
+    const ModelledReplica* target = find_replica(id);
+    const proto::VolumeRecord* record = target != nullptr ? find_record(target->volume) : nullptr;
+    const proto::Member* entry = record != nullptr ? metadata::find_member(*record, id) : nullptr;
+    if (entry == nullptr || entry->role() == proto::ROLE_SPARE || target->missing_bytes == 0) {
+      return true;
+    }
+    if (!target->is_online() || !record->has_attachment() ||
+        !hosts_.at(record->attachment().host()).is_online) {
+      return false;
+    }
+    fills.push_back({&replicas_.at(id.value()), record, list_sources(*record)});
+    return false;
+  });
+  return fills;
+}
+
+void DataModel::advance_fills() {
+  const Instant now = loop_.get_time();
+  const double host_bytes =
+      convert_to_seconds(now - std::exchange(last_step_time_, now)) * rates_.copy_bytes_per_second;
+  const std::vector<Fill> fills = list_running_fills();
+  // Neither is iterated.
+  std::unordered_map<const ModelledHost*, int> target_counts;
+  std::unordered_map<const ModelledHost*, int> source_counts;
+  for (const Fill& fill : fills) {
+    ++target_counts[fill.target->store->host];
+    for (const ModelledHost* source : fill.sources) ++source_counts[source];
+  }
+  for (const Fill& fill : fills) {
+    double source_share = 0;
+    for (const ModelledHost* source : fill.sources) source_share += 1.0 / source_counts[source];
+    const double share = std::min(source_share, 1.0 / target_counts[fill.target->store->host]);
+    copy_bytes(fill, static_cast<uint64_t>(share * host_bytes));
+  }
+  if (!unfinished_fills_.empty()) step_timer_.start(kStepInterval, [this] { advance_fills(); });
+}
+
+void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
+  ModelledReplica& target = *fill.target;
+  ModelledStore& store = *target.store;
+  byte_count = std::min(byte_count, target.missing_bytes);
+  const uint64_t added_bytes =
+      std::min(byte_count, fill.record->size_bytes() - target.stored_bytes);
+  target.missing_bytes -= byte_count;
+  target.filled_bytes += byte_count;
+  target.stored_bytes += added_bytes;
+  store.live_bytes += added_bytes;
+  copied_bytes_ += byte_count;
+  if (target.missing_bytes != 0) return;
+  target.is_unconfirmed = false;
+  events_.on_member_progress(*fill.record);
+}
+
+}  // namespace remora::fleet

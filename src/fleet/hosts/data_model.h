@@ -1,0 +1,118 @@
+// The data that simulated hosts would hold, as byte counts. See docs/scale.md.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "metadata/record_cache.h"
+#include "metadata/volume_records.h"
+
+namespace remora::fleet {
+
+// Rates are per second of the event loop's clock.
+struct DataRates {
+  double copy_bytes_per_second = 0;    // Of each host, as a source and as a target.
+  double change_bytes_per_second = 0;  // Distinct bytes that each guest overwrites.
+};
+
+struct ModelledHost {
+  std::string domain;
+  bool is_online = false;
+  Instant change_time;  // Of `is_online`.
+  std::vector<StoreId> stores;
+  std::set<ReplicaId> replicas;
+};
+
+struct ModelledStore {
+  ModelledHost* host = nullptr;
+  uint64_t capacity_bytes = 0;
+  uint64_t live_bytes = 0;
+  bool is_failed = false;
+};
+
+struct ModelledReplica {
+  VolumeId volume;
+  ModelledStore* store = nullptr;
+  uint64_t stored_bytes = 0;
+  uint64_t missing_bytes = 0;  // What a fill must copy. A spare misses the whole volume.
+  uint64_t filled_bytes = 0;
+  bool is_unconfirmed = false;  // It was a copy until its host restarted, and has not caught up.
+
+  bool is_online() const { return store->host->is_online && !store->is_failed; }
+  bool is_online_copy() const { return is_online() && missing_bytes == 0; }
+};
+
+// Follows the volume records in etcd. A volume is fully allocated from its first attachment. While
+// its owner's host is online, each incomplete member other than a spare is filled from the online
+// copies on other hosts than the owner's, or from that if there is none. The fills that a host
+// sends, and those that it receives, share its copy rate equally.
+// Thread ownership: the event loop's thread.
+class DataModel {
+ public:
+  struct Events {
+    // Runs for each change, after the model has applied it. `previous` is null for a new volume.
+    Callback<void(const proto::VolumeRecord* previous, const proto::VolumeRecord& current)>
+        on_record_change;
+    // A member of this volume has become complete or online.
+    Callback<void(const proto::VolumeRecord&)> on_member_progress;
+  };
+
+  DataModel(EventLoop& loop, KeyValueStore& key_values, DataRates rates, Events events);
+
+  // The host starts offline.
+  void add_host(const std::string& name, const std::string& domain, int store_count,
+                uint64_t store_capacity_bytes);
+  // A host that returns misses what the guests have changed meanwhile.
+  void set_host_online(const std::string& name, bool is_online);
+  void fail_store(StoreId store) { stores_.at(store).is_failed = true; }
+  void delete_replica(ReplicaId id);
+  void set_rates(DataRates rates) { rates_ = rates; }
+
+  const std::map<std::string, ModelledHost>& get_hosts() const { return hosts_; }
+  const ModelledStore& get_store(StoreId store) const { return stores_.at(store); }
+  const std::set<VolumeId>& get_volumes() const { return volumes_; }
+  // These two return null for an unknown or deleted id.
+  const proto::VolumeRecord* find_record(VolumeId volume) const;
+  const ModelledReplica* find_replica(ReplicaId id) const;
+  // Counts the members of `record` whose replica exists and satisfies `predicate`.
+  int count_replicas(const proto::VolumeRecord& record,
+                     bool (ModelledReplica::*predicate)() const) const;
+
+  Instant get_time() const { return loop_.get_time(); }
+  const DataRates& get_rates() const { return rates_; }
+  uint64_t get_copied_bytes() const { return copied_bytes_; }
+
+ private:
+  struct Fill {
+    ModelledReplica* target;
+    const proto::VolumeRecord* record;
+    std::vector<const ModelledHost*> sources;
+  };
+
+  void apply_record(const proto::VolumeRecord* previous, const proto::VolumeRecord& record);
+  void create_replica(const proto::VolumeRecord& record, const proto::Member& member);
+  void add_fill(ReplicaId id);
+  std::vector<const ModelledHost*> list_sources(const proto::VolumeRecord& record) const;
+  std::vector<Fill> list_running_fills();
+  void advance_fills();
+  void copy_bytes(const Fill& fill, uint64_t byte_count);
+
+  EventLoop& loop_;
+  DataRates rates_;
+  Events events_;
+  std::map<std::string, ModelledHost> hosts_;
+  std::map<StoreId, ModelledStore> stores_;
+  std::set<VolumeId> volumes_;
+  // Never iterated. A deleted replica has no store, so that a lagging record cannot revive it.
+  std::unordered_map<uint64_t, ModelledReplica> replicas_;
+  std::set<ReplicaId> unfinished_fills_;
+  uint64_t copied_bytes_ = 0;
+  Instant last_step_time_;
+  Timer step_timer_;
+  metadata::RecordCache<proto::VolumeRecord> records_;
+};
+
+}  // namespace remora::fleet

@@ -1,0 +1,21 @@
+// What a host would say about its stores and replicas, derived from the DataModel.
+#pragma once
+
+#include "fleet/hosts/data_model.h"
+#include "proto/host_control.pb.h"
+#include "proto/peer.pb.h"
+
+namespace remora::fleet {
+
+// Omits the owned volumes.
+proto::HostReport make_host_report(const DataModel& data, const std::string& host);
+
+// The missing bytes are the volume's last chunks. Fails with kNotFound for an unknown replica.
+absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& data, ReplicaId id);
+
+// Returns the store for a migration's replica on `host`: that of the volume's member there, or else
+// the healthy one with the fewest live bytes.
+StoreId choose_store(const DataModel& data, const std::string& host,
+                     const proto::VolumeRecord& record);
+
+}  // namespace remora::fleet

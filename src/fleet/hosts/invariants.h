@@ -1,0 +1,22 @@
+// Checks of the records against the DataModel. Each returns its first violation.
+#pragma once
+
+#include "fleet/hosts/data_model.h"
+
+namespace remora::fleet {
+
+// For every change of a record: the epoch does not fall, a host has one live member at most, and
+// the change leaves three full members on intact stores, and online ones in three domains, or as
+// many as before.
+absl::Status check_record_change(const DataModel& data, const proto::VolumeRecord& previous,
+                                 const proto::VolumeRecord& current);
+
+// For a host that has just stopped for its patch: each volume with a replica
+// on it still has `min_copy_count` online complete copies and three online members.
+absl::Status check_stopped_host(const DataModel& data, const std::string& host, int min_copy_count);
+
+// Every volume has exactly three online complete copies in three domains, one on its guest's host,
+// and an online spare in a fourth. No online store holds another replica or exceeds its capacity.
+absl::Status check_convergence(const DataModel& data);
+
+}  // namespace remora::fleet
