@@ -62,6 +62,9 @@ class RecordCache {
 
   // Applies a change from this or another watch of the prefix.
   void apply_change(const KeyValue& change) {
+    // Most of a repeated snapshot is known, and decoding it would stall the event loop.
+    const Entry* cached = change.revision != 0 ? find(change.key) : nullptr;
+    if (cached != nullptr && cached->revision >= change.revision) return;
     absl::StatusOr<Entry> entry = decode_versioned<Message>(change);
     if (entry.ok()) return merge(change.key, *std::move(entry));
     if (change.revision != 0) spdlog::error("{}", entry.status().ToString());

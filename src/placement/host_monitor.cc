@@ -14,6 +14,7 @@ constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRequestedPollDelay = 5ms;
 // How long a command waits to learn of a host that has just started.
 constexpr Duration kRefreshTimeout = 1s;
+constexpr Duration kFirstReportCheckInterval = 100ms;
 
 std::string get_host_name(const std::string& key) {
   return std::string(metadata::get_trailing_name(key));
@@ -28,6 +29,7 @@ HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store
       table_(table),
       replacement_delay_(replacement_delay),
       events_(std::move(events)),
+      first_report_timer_(loop),
       records_(
           store, metadata::kHostPrefix,
           [this](const std::string& key, const auto* /*previous*/, const auto* current) {
@@ -118,6 +120,31 @@ void HostMonitor::refresh_all_hosts(Callback<void()> done) {
       });
 }
 
+void HostMonitor::await_first_reports(Callback<void()> done) {
+  refresh_all_hosts(
+      [this, done = std::move(done)]() mutable { await_silent_hosts(std::move(done)); });
+}
+
+void HostMonitor::await_silent_hosts(Callback<void()> done) {
+  const bool may_be_connecting = std::ranges::any_of(hosts_, [](const auto& entry) {
+    return entry.second.is_silent && !entry.second.has_reported;
+  });
+  if (!may_be_connecting || loop_.get_time() - last_first_report_time_ >= kRefreshTimeout) {
+    return done();
+  }
+  first_report_timer_.start(kFirstReportCheckInterval, [this, done = std::move(done)]() mutable {
+    await_silent_hosts(std::move(done));
+  });
+}
+
+void HostMonitor::restart_absence_delays() {
+  for (auto& [name, host] : hosts_) {
+    if (!host.down_since) continue;
+    host.down_since = loop_.get_time();
+    update_view(name, [](HostView& view) { view.is_absent = false; });
+  }
+}
+
 void HostMonitor::merge_policy(const std::string& name,
                                metadata::Versioned<proto::HostPolicy> policy) {
   policies_.merge(metadata::get_host_policy_key(name), std::move(policy));
@@ -195,6 +222,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time,
   }
   const bool is_up = result.ok();
   host.is_silent = absl::IsDeadlineExceeded(result.status());
+  if (is_up && !std::exchange(host.has_reported, true)) last_first_report_time_ = loop_.get_time();
   if (is_up && host.down_since) {
     spdlog::info("host {} is up", name);
     host.down_since.reset();

@@ -52,6 +52,12 @@ class HostMonitor {
   void refresh_host(const std::string& name, ResultCallback<const HostView*> done);
   // The same for every host, new ones included. The cost grows with the fleet.
   void refresh_all_hosts(Callback<void()> done);
+  // Calls `done` once each host has answered or failed. TLS handshakes run one at a time, so those
+  // of a large fleet outlast a poll's timeout: a timeout counts only when no host has sent its
+  // first report for a second. At most one call is pending.
+  void await_first_reports(Callback<void()> done);
+  // Counts the downtime of the hosts that are down from now.
+  void restart_absence_delays();
   // Records a policy that the caller has just written.
   void merge_policy(const std::string& name, metadata::Versioned<proto::HostPolicy> policy);
 
@@ -79,6 +85,7 @@ class HostMonitor {
     std::optional<Instant> down_since;
     bool is_silent = false;  // The last poll timed out, so commands do not wait for another.
     bool is_report_requested = false;
+    bool has_reported = false;
     uint64_t last_poll_id = 0;  // The newest one that was sent.
     uint64_t applied_poll_id = 0;
     Timer poll_timer;  // Not running while the newest poll is pending.
@@ -93,6 +100,7 @@ class HostMonitor {
 
   static absl::Status annotate_error(const std::string& name, const absl::Status& status);
 
+  void await_silent_hosts(Callback<void()> done);
   void handle_record(const std::string& name, const proto::HostRecord* record);
   void update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update);
   void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
@@ -109,6 +117,8 @@ class HostMonitor {
   Events events_;
   std::map<std::string, Host> hosts_;
   uint64_t poll_count_ = 0;
+  Instant last_first_report_time_;
+  Timer first_report_timer_;
   std::list<SnapshotRead> snapshot_reads_;
   metadata::RecordCache<proto::HostRecord> records_;
   metadata::RecordCache<proto::HostPolicy> policies_;

@@ -7,31 +7,47 @@ namespace remora::placement {
 Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                metadata::EventRecorder& events, Duration replacement_delay)
     : host_events_(events),
-      monitor_(
-          loop, network, store, hosts_, replacement_delay,
-          {.on_cache_update = [this] { start_if_ready(); },
-           .on_host_change =
-               [this](const HostView& host) {
-                 host_events_.handle_host_change(host);
-                 reconciler_.handle_host_change(host);
-               },
-           .on_volume_report = std::bind_front(&Reconciler::handle_volume_report, &reconciler_)}),
-      catalog_(store, hosts_, std::bind_front(&Reconciler::handle_record_change, &reconciler_),
-               [this] { start_if_ready(); }),
+      monitor_(loop, network, store, hosts_, replacement_delay,
+               {.on_cache_update = [this] { start_if_ready(); },
+                .on_host_change = std::bind_front(&Leader::handle_host_change, this),
+                .on_volume_report =
+                    [this](VolumeId volume, bool is_newly_unsettled) {
+                      if (is_elected_) reconciler_.handle_volume_report(volume, is_newly_unsettled);
+                    }}),
+      catalog_(
+          store, hosts_,
+          [this](VolumeId volume) {
+            if (is_elected_) reconciler_.handle_record_change(volume);
+          },
+          [this] { start_if_ready(); }),
       context_{loop, store, hosts_, monitor_, catalog_, events},
       reconciler_(context_, replacement_delay),
       balancer_(context_, reconciler_, replacement_delay),
-      maintenance_(context_, std::bind_front(&Reconciler::handle_host_change, &reconciler_),
+      maintenance_(context_, std::bind_front(&Leader::handle_host_change, this),
                    [this] { start_if_ready(); }),
       volume_commands_(context_, reconciler_),
       attachment_commands_(context_, reconciler_),
       host_commands_(context_, reconciler_, maintenance_),
       maintenance_commands_(context_, reconciler_, maintenance_) {}
 
+// The standby's own network may have been at fault, so every host gets the whole delay again.
+void Leader::take_over() {
+  monitor_.restart_absence_delays();
+  is_elected_ = true;
+  for (const auto& [name, host] : hosts_.get_hosts()) handle_host_change(host);
+  start_if_ready();
+}
+
 // Planning waits until every host was polled once: before that, all of them seem down.
 void Leader::start_if_ready() {
-  if (!is_ready() || std::exchange(is_started_, true)) return;
-  monitor_.refresh_all_hosts([this] { reconciler_.start(); });
+  if (!is_elected_ || !is_ready() || std::exchange(is_started_, true)) return;
+  monitor_.await_first_reports([this] { reconciler_.start(); });
+}
+
+void Leader::handle_host_change(const HostView& host) {
+  if (!is_elected_) return;
+  host_events_.handle_host_change(host);
+  reconciler_.handle_host_change(host);
 }
 
 }  // namespace remora::placement

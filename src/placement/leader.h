@@ -12,12 +12,15 @@
 
 namespace remora::placement {
 
-// Everything that exists only while an instance leads. Destruction abandons the commands in
-// progress; the next leader continues from etcd and the hosts' reports.
+// One term of leadership. It is created before the election, and until take_over() only keeps its
+// caches and its connections to the hosts current, so that a failover loads nothing. Destruction
+// abandons the commands in progress; the next leader continues from etcd and the hosts' reports.
 class Leader {
  public:
   Leader(EventLoop& loop, Network& network, KeyValueStore& store, metadata::EventRecorder& events,
          Duration replacement_delay);
+
+  void take_over();
 
   // Commands need the caches to be loaded.
   bool is_ready() const {
@@ -32,6 +35,7 @@ class Leader {
 
  private:
   void start_if_ready();
+  void handle_host_change(const HostView& host);
 
   HostEventReporter host_events_;
   HostTable hosts_;
@@ -45,6 +49,7 @@ class Leader {
   AttachmentCommands attachment_commands_;
   HostCommands host_commands_;
   MaintenanceCommands maintenance_commands_;
+  bool is_elected_ = false;
   bool is_started_ = false;
 };
 

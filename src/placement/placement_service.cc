@@ -74,6 +74,7 @@ class PlacementService::Instance {
         [this](std::unique_ptr<Stream> stream) { server_.accept(std::move(stream)); });
     if (!listener.ok()) return listener.status();
     listener_ = *std::move(listener);
+    standby_ = create_leader();
     election_.emplace(loop_, store_, get_address(),
                       [this](bool is_leading) { set_leading(is_leading); });
     return absl::OkStatus();
@@ -115,13 +116,17 @@ class PlacementService::Instance {
   void set_leading(bool is_leading) {
     spdlog::info("the placement service at {} {}", get_address(),
                  is_leading ? "is the leader" : "is no longer the leader");
-    leader_.reset();
+    leader_ = std::exchange(standby_, is_leading ? nullptr : create_leader());
     if (!is_leading) return;
-    metadata::EventRecorder& events = event_log_.get_recorder();
-    leader_.emplace(loop_, network_, store_, events, options_.host_replacement_delay);
+    leader_->take_over();
     proto::Event event = metadata::make_event(metadata::kPlacementActor, "leader change");
     event.set_detail(fmt::format("the instance at {} leads", get_address()));
-    events.record_event(event);
+    event_log_.get_recorder().record_event(event);
+  }
+
+  std::unique_ptr<Leader> create_leader() {
+    return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(),
+                                    options_.host_replacement_delay);
   }
 
   EventLoop& loop_;
@@ -131,7 +136,9 @@ class PlacementService::Instance {
   rpc::Server server_;
   placement::EventLog event_log_;
   std::unique_ptr<Listener> listener_;
-  std::optional<Leader> leader_;
+  // After start(), exactly one of these two exists.
+  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Leader> standby_;
   std::optional<placement::LeaderElection> election_;
 };
 
