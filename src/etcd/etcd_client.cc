@@ -25,6 +25,7 @@ EtcdClient::EtcdClient(Reactor& reactor, std::vector<std::string> endpoints, con
     : reactor_(reactor),
       endpoints_(std::move(endpoints)),
       channels_(create_etcd_channels(endpoints_, files)),
+      current_endpoint_index_(reactor.draw_random() % std::max<size_t>(endpoints_.size(), 1)),
       thread_([this] { run_queue(); }) {}
 
 EtcdClient::~EtcdClient() {

@@ -100,7 +100,8 @@ class EtcdClient {
   bool is_wakeup_pending_ = false;
   grpc::Alarm wakeup_alarm_;
 
-  size_t current_endpoint_index_ = 0;  // Only the queue's thread uses it.
+  // Only the queue's thread uses it. It starts at random, which spreads a fleet over the members.
+  size_t current_endpoint_index_;
   std::thread thread_;
 };
 
