@@ -61,6 +61,11 @@ absl::StatusOr<Result> Cluster::query(const std::vector<std::string>& arguments,
   }
 }
 
+std::vector<std::string> Cluster::get_selection_options() const {
+  if (directory_.empty()) return {"--remora", cli_path_};
+  return {"--remora", cli_path_, "--cluster", directory_};
+}
+
 absl::Status Cluster::run_command(std::vector<std::string> arguments) const {
   return run_cli(std::move(arguments)).status();
 }

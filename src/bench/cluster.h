@@ -50,6 +50,9 @@ class Cluster {
   // An empty `directory` leaves the choice of the cluster to the CLI.
   Cluster(std::string cli_path, std::string directory, Seconds timeout);
 
+  // The options that select this CLI and cluster in the example orchestrator.
+  std::vector<std::string> get_selection_options() const;
+
   absl::Status run_command(std::vector<std::string> arguments) const;
   // Runs a command that prints `nbd_uri`, and returns that.
   absl::StatusOr<std::string> request_uri(const std::vector<std::string>& arguments) const;

@@ -4,13 +4,14 @@
 #include <sched.h>
 
 #include <CLI/CLI.hpp>
-#include <filesystem>
 #include <memory>
 
 #include "bench/drain_scenario.h"
 #include "bench/fault_scenario.h"
 #include "bench/load_scenario.h"
+#include "bench/maintenance_scenario.h"
 #include "bench/migrate_scenario.h"
+#include "bench/subprocess.h"
 
 namespace remora::bench {
 namespace {
@@ -196,6 +197,27 @@ void add_scenario_options(CLI::App& app, FaultOptions& options, SessionOptions& 
       ->check(CLI::IsMember(get_fault_names()));
 }
 
+void add_scenario_options(CLI::App& app, MaintenanceOptions& options, SessionOptions& session) {
+  add_instance_options(app, options, session);
+  add_migration_options(app, options.migration);
+  add_seconds_option(app, "--duration", options.duration, "Length of the phases before and after");
+  app.add_option("--orchestrator", options.orchestrator.program_path, "Path of patch_cluster.py")
+      ->capture_default_str();
+  app.add_option("--method", options.orchestrator.method, "How a host is prepared for its reboot")
+      ->check(CLI::IsMember(kPatchMethods))
+      ->capture_default_str();
+  add_number(app, "--batch-size", options.orchestrator.batch_size, 1, kMaxCount,
+             "Hosts that are patched at once");
+  app.add_option("--hosts", options.orchestrator.hosts, "Hosts to patch (default: all)")
+      ->delimiter(',');
+  add_seconds_option(app, "--reboot-time", options.reboot_time, "Downtime of a patched host");
+  add_number(app, "--volumes-per-host", options.volumes_per_host, 1, kMaxNeighbourCount,
+             "VMs on each of those hosts");
+  add_size(app, "--neighbour-size", options.neighbour_size_bytes, "Size of a neighbour volume");
+  add_number(app, "--neighbour-rate", options.neighbour_rate, 1, kMaxRate,
+             "Writes, and reads, per second of a host's busiest neighbour");
+}
+
 template <class Options>
 void add_scenario(CLI::App& root, Invocation& invocation, const std::string& name,
                   absl::Status (*run)(Session&, const Options&), const std::string& description) {
@@ -214,8 +236,7 @@ void add_scenario(CLI::App& root, Invocation& invocation, const std::string& nam
 std::variant<Invocation, ExitStatus> parse_command_line(int argument_count,
                                                         const char* const* arguments) {
   Invocation invocation;
-  invocation.session.cli_path =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("remora");
+  invocation.session.cli_path = get_sibling_program("remora");
   invocation.session.is_polling = count_usable_cores() >= kMinCoreCountForPolling;
 
   CLI::App app("Acts as a VM on a remora cluster: measures latency and checks every read.",
@@ -226,6 +247,8 @@ std::variant<Invocation, ExitStatus> parse_command_line(int argument_count,
   add_scenario(app, invocation, "drain", run_drain, "Drain a host and migrate its VMs under load");
   add_scenario(app, invocation, "migrate", run_migrate, "Migrate a VM repeatedly under load");
   add_scenario(app, invocation, "fault", run_faults, "Fail hosts of a dev cluster under load");
+  add_scenario(app, invocation, "maintenance", run_maintenance,
+               "Patch the hosts of a dev cluster with the example orchestrator, under load");
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "bench/command_line.h"
+#include "bench/hook_server.h"
 #include "bench/interrupt.h"
 #include "bench/text_report.h"
 
@@ -39,6 +40,12 @@ ExitStatus run_invocation(const Invocation& invocation) {
 
 ExitStatus run_main(int argument_count, const char* const* arguments) {
   try {
+    if (argument_count > 2 && arguments[1] == kHookCommand) {
+      const absl::Status status =
+          call_hook(arguments[2], {arguments + 3, arguments + argument_count});
+      print_failure(status);
+      return status.ok() ? ExitStatus::kSuccess : ExitStatus::kOtherFailure;
+    }
     const auto parsed = parse_command_line(argument_count, arguments);
     if (const auto* invocation = std::get_if<Invocation>(&parsed)) {
       return run_invocation(*invocation);

@@ -3,11 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
+#include <latch>
 
 #include "base/status_macros.h"
 
 namespace remora::bench {
 namespace {
+
+constexpr double kMinFrequentWriteRate = 1000;
 
 absl::Status check_requests_fail(Connection& connection, Seconds timeout) {
   for (const Operation operation : {Operation::kRead, Operation::kWrite}) {
@@ -29,15 +33,95 @@ absl::Status check_source_is_fenced(const Session& session, Connection old_conne
   return check_requests_fail(*new_connection, session.get_timeout());
 }
 
-absl::StatusOr<Connection> prepare_destination(Session& session, const std::string& volume_name,
-                                               const std::string& destination,
-                                               Seconds memory_copy_time) {
-  REMORA_ASSIGN_OR_RETURN(const std::string uri,
-                          session.get_cluster().request_uri(
-                              {"volume", "prepare-migration", volume_name, "--to", destination}));
-  REMORA_ASSIGN_OR_RETURN(Connection connection, session.connect(uri));
-  REMORA_RETURN_IF_ERROR(session.sleep_for(memory_copy_time));
-  return connection;
+// The steps of one VM's migration. Different objects may run on different threads.
+class Migration {
+ public:
+  Migration(Session& session, Move move, const MigrationOptions& options)
+      : session_(session),
+        instance_(*move.instance),
+        destination_(std::move(move.destination)),
+        options_(options) {}
+
+  absl::Status prepare() {
+    if (options_.mode == SwitchoverMode::kUnprepared) return absl::OkStatus();
+    REMORA_ASSIGN_OR_RETURN(const std::string uri, request_uri("prepare-migration"));
+    REMORA_ASSIGN_OR_RETURN(connection_, session_.connect(uri));
+    return session_.sleep_for(options_.memory_copy_time);
+  }
+
+  absl::Status switch_over() {
+    VirtualMachine& machine = *instance_.machine;
+    const Clock::time_point stop_time = Clock::now();
+    machine.pause();
+    if (options_.mode != SwitchoverMode::kFirstWrite) {
+      REMORA_ASSIGN_OR_RETURN(const std::string uri, request_uri("migrate"));
+      if (!connection_) {
+        REMORA_ASSIGN_OR_RETURN(connection_, session_.connect(uri));
+      }
+    }
+    REMORA_ASSIGN_OR_RETURN(connection_, machine.replace_connection(*std::move(connection_)));
+    REMORA_RETURN_IF_ERROR(resume_guest());
+    REMORA_ASSIGN_OR_RETURN(pause_, machine.wait_for_first_write(stop_time));
+    instance_.host = destination_;
+    return absl::OkStatus();
+  }
+
+  absl::Status check_outcome() {
+    if (connection_) {
+      REMORA_RETURN_IF_ERROR(check_source_is_fenced(session_, *std::move(connection_)));
+    }
+    // After a first write, the destination updates the volume record in the background.
+    return session_.wait_until("the owner is " + destination_, [&]() -> absl::StatusOr<bool> {
+      REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
+                              session_.get_cluster().get_volume(instance_.volume_name));
+      return status.owner == destination_;
+    });
+  }
+
+  Seconds get_pause() const { return pause_; }
+
+ private:
+  absl::StatusOr<std::string> request_uri(const std::string& command) const {
+    return session_.get_cluster().request_uri(
+        {"volume", command, instance_.volume_name, "--to", destination_});
+  }
+
+  // The pause ends with a write, so a guest that writes rarely must send one at once.
+  absl::Status resume_guest() {
+    VirtualMachine& machine = *instance_.machine;
+    WorkloadOptions& workload = instance_.workload;
+    if (workload.write_rate >= kMinFrequentWriteRate || workload.depth != 0) {
+      machine.resume();
+      return absl::OkStatus();
+    }
+    REMORA_RETURN_IF_ERROR(
+        machine.sweep(Operation::kWrite, {workload.range.offset_bytes, kBlockBytes}));
+    ++workload.seed;
+    return machine.start_workload(workload);
+  }
+
+  Session& session_;
+  Instance& instance_;
+  std::string destination_;
+  const MigrationOptions& options_;
+  std::optional<Connection>
+      connection_;  // The destination's, and after the switchover the old one.
+  Seconds pause_{};
+};
+
+absl::Status run_step(std::vector<Migration>& migrations, absl::Status (Migration::*step)()) {
+  std::latch start(std::ssize(migrations));
+  std::vector<std::future<absl::Status>> results;
+  results.reserve(migrations.size());
+  for (Migration& migration : migrations) {
+    results.push_back(std::async(std::launch::async, [&] {
+      start.arrive_and_wait();
+      return (migration.*step)();
+    }));
+  }
+  absl::Status status;
+  for (auto& result : results) status.Update(result.get());
+  return status;
 }
 
 }  // namespace
@@ -56,44 +140,27 @@ std::string get_mode_name(SwitchoverMode mode) {
       ->first;
 }
 
+absl::StatusOr<std::vector<Seconds>> migrate_together(Session& session,
+                                                      const std::vector<Move>& moves,
+                                                      const MigrationOptions& options) {
+  std::vector<Migration> migrations;
+  migrations.reserve(moves.size());
+  for (const Move& move : moves) migrations.emplace_back(session, move, options);
+  for (const auto step :
+       {&Migration::prepare, &Migration::switch_over, &Migration::check_outcome}) {
+    REMORA_RETURN_IF_ERROR(run_step(migrations, step));
+  }
+  std::vector<Seconds> pauses(migrations.size());
+  std::ranges::transform(migrations, pauses.begin(), &Migration::get_pause);
+  return pauses;
+}
+
 absl::StatusOr<Seconds> migrate_instance(Session& session, Instance& instance,
                                          const std::string& destination,
                                          const MigrationOptions& options) {
-  const Cluster& cluster = session.get_cluster();
-  VirtualMachine& machine = *instance.machine;
-  absl::StatusOr<Connection> connection;
-  if (options.mode != SwitchoverMode::kUnprepared) {
-    connection =
-        prepare_destination(session, instance.volume_name, destination, options.memory_copy_time);
-    REMORA_RETURN_IF_ERROR(connection.status());
-  }
-
-  const Clock::time_point stop_time = Clock::now();
-  machine.pause();
-  if (options.mode != SwitchoverMode::kFirstWrite) {
-    REMORA_ASSIGN_OR_RETURN(
-        const std::string uri,
-        cluster.request_uri({"volume", "migrate", instance.volume_name, "--to", destination}));
-    if (options.mode == SwitchoverMode::kUnprepared) connection = session.connect(uri);
-    REMORA_RETURN_IF_ERROR(connection.status());
-  }
-  REMORA_ASSIGN_OR_RETURN(std::optional<Connection> old_connection,
-                          machine.replace_connection(*std::move(connection)));
-  machine.resume();
-  REMORA_ASSIGN_OR_RETURN(const Seconds pause, machine.wait_for_first_write(stop_time));
-
-  instance.host = destination;
-  if (old_connection) {
-    REMORA_RETURN_IF_ERROR(check_source_is_fenced(session, *std::move(old_connection)));
-  }
-  // After a first write, the destination updates the volume record in the background.
-  REMORA_RETURN_IF_ERROR(
-      session.wait_until("the owner is " + destination, [&]() -> absl::StatusOr<bool> {
-        REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
-                                cluster.get_volume(instance.volume_name));
-        return status.owner == destination;
-      }));
-  return pause;
+  REMORA_ASSIGN_OR_RETURN(const std::vector<Seconds> pauses,
+                          migrate_together(session, {{&instance, destination}}, options));
+  return pauses.front();
 }
 
 }  // namespace remora::bench

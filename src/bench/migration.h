@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "bench/session.h"
 
@@ -25,5 +26,16 @@ struct MigrationOptions {
 absl::StatusOr<Seconds> migrate_instance(Session& session, Instance& instance,
                                          const std::string& destination,
                                          const MigrationOptions& options);
+
+struct Move {
+  Instance* instance;
+  std::string destination;
+};
+
+// The same for several VMs: all are prepared, and then all switch over at the same moment.
+// Calls for different instances may run concurrently.
+absl::StatusOr<std::vector<Seconds>> migrate_together(Session& session,
+                                                      const std::vector<Move>& moves,
+                                                      const MigrationOptions& options);
 
 }  // namespace remora::bench

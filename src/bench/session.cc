@@ -36,7 +36,8 @@ VirtualMachine& Session::add_machine(const std::string& group, Connection connec
 
 absl::StatusOr<Instance> Session::create_instance(const std::string& group, const std::string& host,
                                                   uint64_t size_bytes,
-                                                  const WorkloadOptions& workload) {
+                                                  const WorkloadOptions& workload,
+                                                  size_t thread_index) {
   REMORA_RETURN_IF_ERROR(Workload::create(workload, size_bytes, Clock::now()).status());
   const std::string name = volume_name_prefix_ + std::to_string(volume_count_++);
   REMORA_RETURN_IF_ERROR(cluster_.run_command(
@@ -47,7 +48,7 @@ absl::StatusOr<Instance> Session::create_instance(const std::string& group, cons
   add_cleanup_command({"volume", "detach", name});
   REMORA_ASSIGN_OR_RETURN(Connection connection, connect(uri));
   VolumeModel& model = add_model(make_empty_snapshot(connection.get_size_bytes()));
-  VirtualMachine& machine = add_machine(group, std::move(connection), model);
+  VirtualMachine& machine = add_machine(group, std::move(connection), model, thread_index);
   REMORA_RETURN_IF_ERROR(prefill(machine, workload.range));
   // A member may have fallen behind during the prefill, and its catch-up would distort a baseline.
   REMORA_RETURN_IF_ERROR(

@@ -43,6 +43,7 @@ class Session {
   const Cluster& get_cluster() const { return cluster_; }
   Monitor& get_monitor() { return monitor_; }
   Seconds get_timeout() const { return options_.timeout; }
+  Seconds get_copy_timeout() const { return options_.copy_timeout; }
   // The report's `result`, which the scenario fills.
   Json& get_result() { return result_; }
 
@@ -54,7 +55,8 @@ class Session {
                               size_t thread_index = 0);
   // Creates, attaches and prefills a volume. release_resources() deletes it.
   absl::StatusOr<Instance> create_instance(const std::string& group, const std::string& host,
-                                           uint64_t size_bytes, const WorkloadOptions& workload);
+                                           uint64_t size_bytes, const WorkloadOptions& workload,
+                                           size_t thread_index = 0);
   // Writes all of `range`. With `is_aging`, then writes as much again at random offsets.
   absl::Status prefill(VirtualMachine& machine, ByteRange range) const;
   // The watcher lives until release_resources().
@@ -62,7 +64,8 @@ class Session {
   // release_resources() runs `arguments`, after the commands that were added later.
   void add_cleanup_command(std::vector<std::string> arguments);
 
-  // These return early with a guest's failure, or with kCancelled on an interrupt.
+  // These return early with a guest's failure, or with kCancelled on an interrupt. Those that
+  // start no phase are thread-safe while no machine is added.
   absl::Status check_health();
   absl::Status sleep_for(Seconds duration);
   absl::Status run_phase(const std::string& name, Seconds duration);

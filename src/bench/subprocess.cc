@@ -13,6 +13,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <filesystem>
 
 #include "base/check.h"
 #include "base/status_macros.h"
@@ -81,7 +82,7 @@ absl::StatusOr<std::string> run_subprocess(std::vector<std::string> arguments, S
   const OutputFile errors;
   REMORA_ASSIGN_OR_RETURN(const pid_t pid, spawn_process(arguments, output, errors));
   const bool has_exited = wait_for_exit(pid, timeout);
-  if (!has_exited) kill(pid, SIGKILL);
+  if (!has_exited) kill(-pid, SIGKILL);
   int wait_status = 0;
   REMORA_CHECK_EQ(waitpid(pid, &wait_status, 0), pid);
   if (wait_status == 0) return output.read_text();
@@ -97,6 +98,10 @@ absl::StatusOr<std::string> run_subprocess(std::vector<std::string> arguments, S
       WIFEXITED(wait_status)
           ? fmt::format("{} exited with status {}: {}", command, WEXITSTATUS(wait_status), message)
           : fmt::format("{} died of signal {}: {}", command, WTERMSIG(wait_status), message));
+}
+
+std::string get_sibling_program(const std::string& name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
 
 }  // namespace remora::bench

@@ -15,4 +15,7 @@ namespace remora::bench {
 // Thread-safe.
 absl::StatusOr<std::string> run_subprocess(std::vector<std::string> arguments, Seconds timeout);
 
+// Returns the path of `name` in the directory of this executable.
+std::string get_sibling_program(const std::string& name);
+
 }  // namespace remora::bench

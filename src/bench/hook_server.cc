@@ -1,0 +1,93 @@
+#include "bench/hook_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <future>
+#include <list>
+
+#include "base/check.h"
+
+namespace remora::bench {
+namespace {
+
+// A call is one packet of arguments, one per line. Its reply is one packet: this, or the error.
+constexpr std::string_view kSuccessReply = "ok";
+constexpr size_t kMaxPacketBytes = 128 * 1024;
+
+int open_socket() {
+  const int descriptor = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+  REMORA_CHECK(descriptor >= 0);
+  return descriptor;
+}
+
+// Calls bind() or connect().
+bool use_address(int (*function)(int, const sockaddr*, socklen_t), int socket,
+                 const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof(address.sun_path) - 1);
+  return function(socket, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+// After a failure, the peer receives an empty packet.
+void send_packet(int socket, std::string_view text) {
+  if (send(socket, text.data(), text.size(), MSG_NOSIGNAL) < 0) shutdown(socket, SHUT_RDWR);
+}
+
+std::string receive_packet(int socket) {
+  std::string text(kMaxPacketBytes, '\0');
+  text.resize(std::max<ssize_t>(recv(socket, text.data(), text.size(), 0), 0));
+  return text;
+}
+
+}  // namespace
+
+HookServer::HookServer(Handler handler) : handler_(std::move(handler)), listener_(open_socket()) {
+  std::string directory = "/tmp/remora-hook-XXXXXX";  // $TMPDIR may be too long for a socket.
+  REMORA_CHECK(mkdtemp(directory.data()) != nullptr);
+  directory_ = directory;
+  REMORA_CHECK(use_address(bind, listener_, get_socket_path()));
+  REMORA_CHECK(listen(listener_, SOMAXCONN) == 0);
+  thread_ = std::thread([this] { accept_calls(); });
+}
+
+HookServer::~HookServer() {
+  shutdown(listener_, SHUT_RDWR);
+  thread_.join();
+  close(listener_);
+  std::filesystem::remove_all(directory_);
+}
+
+void HookServer::accept_calls() {
+  std::list<std::future<void>> calls;
+  for (int socket = 0; (socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
+    calls.remove_if([](const std::future<void>& call) {
+      return call.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    });
+    calls.push_back(std::async(std::launch::async, &HookServer::serve_call, this, socket));
+  }
+}
+
+void HookServer::serve_call(int socket) {
+  const absl::Status status = handler_(absl::StrSplit(receive_packet(socket), '\n'));
+  send_packet(socket, status.ok() ? kSuccessReply : std::string(status.message()));
+  close(socket);
+}
+
+absl::Status call_hook(const std::string& socket_path, const std::vector<std::string>& arguments) {
+  const int socket = open_socket();
+  const absl::Cleanup close_socket = [socket] { close(socket); };
+  if (!use_address(connect, socket, socket_path)) {
+    return absl::ErrnoToStatus(errno, "cannot connect to " + socket_path);
+  }
+  send_packet(socket, absl::StrJoin(arguments, "\n"));
+  const std::string reply = receive_packet(socket);
+  if (reply == kSuccessReply) return absl::OkStatus();
+  return absl::UnknownError(reply.empty() ? "no reply from " + socket_path : reply);
+}
+
+}  // namespace remora::bench

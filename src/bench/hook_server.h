@@ -1,0 +1,43 @@
+// Lets a child program run a function of this process as a command: `remora-bench hook SOCKET ...`.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+namespace remora::bench {
+
+inline constexpr std::string_view kHookCommand = "hook";
+
+// Listens on a Unix socket in a new private directory. Destruction waits for the running calls.
+class HookServer {
+ public:
+  // Each call runs on its own thread.
+  using Handler = std::function<absl::Status(const std::vector<std::string>& arguments)>;
+
+  explicit HookServer(Handler handler);
+  ~HookServer();
+  HookServer(const HookServer&) = delete;
+  HookServer& operator=(const HookServer&) = delete;
+
+  std::string get_socket_path() const { return directory_ / "hook.sock"; }
+
+ private:
+  void accept_calls();
+  void serve_call(int socket);
+
+  Handler handler_;
+  std::filesystem::path directory_;
+  int listener_;
+  std::thread thread_;
+};
+
+// Returns the result of the server's handler.
+absl::Status call_hook(const std::string& socket_path, const std::vector<std::string>& arguments);
+
+}  // namespace remora::bench
