@@ -53,3 +53,5 @@ add_subdirectory(src/cli)
 add_subdirectory(src/sim)
 
 add_subdirectory(src/bench)
+
+add_subdirectory(src/fleet)

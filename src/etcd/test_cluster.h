@@ -16,7 +16,9 @@ namespace remora {
 
 class TestCluster {
  public:
-  explicit TestCluster(size_t member_count) : process_ids_(member_count) {
+  // Every member also gets `etcd_options`.
+  explicit TestCluster(size_t member_count, std::vector<std::string> etcd_options = {})
+      : etcd_options_(std::move(etcd_options)), process_ids_(member_count) {
     std::vector<FileDescriptor> sockets;
     const auto reserve_address = [&] {
       return get_local_address(sockets.emplace_back(*open_tcp_listener(ip_address_ + ":0")).get());
@@ -35,6 +37,8 @@ class TestCluster {
 
   const std::vector<std::string>& get_endpoints() const { return endpoints_; }
   const TestAuthority& get_authority() const { return authority_; }
+  const std::string& get_ip_address() const { return ip_address_; }
+  const std::vector<pid_t>& get_process_ids() const { return process_ids_; }
 
   void start_member(size_t index) {
     std::vector<std::string> arguments = {"etcd",
@@ -54,6 +58,7 @@ class TestCluster {
                                           "--election-timeout=500",
                                           "--logger=zap",
                                           "--log-outputs=" + directory_.get_path("etcd.log")};
+    arguments.insert(arguments.end(), etcd_options_.begin(), etcd_options_.end());
     std::vector<char*> pointers(arguments.size() + 1);
     std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
     process_ids_[index] = _Fork();
@@ -86,6 +91,7 @@ class TestCluster {
   std::vector<std::string> endpoints_;
   std::vector<std::string> peer_urls_;
   std::vector<std::string> members_;
+  std::vector<std::string> etcd_options_;
   std::vector<pid_t> process_ids_;  // Zero for a member that is not running.
 };
 

@@ -1,0 +1,159 @@
+#include "fleet/control_plane.h"
+
+#include <fmt/ranges.h>
+
+#include <fstream>
+
+#include "bench/subprocess.h"
+#include "cli/config.h"
+#include "cli/files.h"
+#include "etcd/access_control.h"
+
+namespace remora::fleet {
+namespace {
+
+constexpr size_t kEtcdMemberCount = 3;
+constexpr size_t kInstanceCount = 2;
+constexpr int kFirstPlacementPort = 7399;
+constexpr Duration kCommandTimeout = 60s;
+// An accelerated run would otherwise keep the writes of many modelled hours. A fleet's default of
+// 5 minutes has passed in less than this at every useful acceleration.
+constexpr const char* kCompactionOption = "--auto-compaction-retention=10s";
+
+std::string format_tls_settings(const TlsFiles& files) {
+  return fmt::format("ca_file = {:?}\ncertificate_file = {:?}\nkey_file = {:?}\n", files.ca_path,
+                     files.certificate_path, files.key_path);
+}
+
+// Returns the number after `label` in a file of /proc/PID, or its first number if `label` is empty.
+uint64_t read_process_counter(pid_t pid, const std::string& file_name, const std::string& label) {
+  std::ifstream file(fmt::format("/proc/{}/{}", pid, file_name));
+  for (std::string word; word != label && file >> word;) {
+  }
+  uint64_t value = 0;
+  file >> value;
+  return value;
+}
+
+uint64_t get_peak_memory_bytes(pid_t pid) {
+  return read_process_counter(pid, "status", "VmHWM:") * kKiB;
+}
+
+std::string get_instance_address(const TestCluster& etcd, size_t index) {
+  return fmt::format("{}:{}", etcd.get_ip_address(), kFirstPlacementPort + index);
+}
+
+}  // namespace
+
+ControlPlane::ControlPlane(const FleetOptions& options)
+    : options_(options),
+      // The last two restore etcd's defaults.
+      etcd_(kEtcdMemberCount,
+            {kCompactionOption, "--heartbeat-interval=100", "--election-timeout=1000"}),
+      placement_files_(
+          etcd_.get_authority().issue({cli::kPlacementName, PeerRole::kAdministrator, {}})),
+      cli_(bench::get_sibling_program("remora"), directory_.get_path(""), kCommandTimeout) {}
+
+ControlPlane::~ControlPlane() {
+  for (size_t index = 0; index < kInstanceCount; ++index) {
+    if (const auto process = find_instance(index); process.ok()) process->kill().IgnoreError();
+  }
+}
+
+absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
+  const TlsFiles administrator =
+      etcd_.get_authority().issue({"administrator", PeerRole::kAdministrator, {}});
+  REMORA_RETURN_IF_ERROR(
+      enable_etcd_access_control(etcd_.get_endpoints(), administrator, host_names));
+  std::vector<std::string> addresses;
+  for (size_t index = 0; index < kInstanceCount; ++index) {
+    REMORA_RETURN_IF_ERROR(cli::create_file(
+        directory_.get_path(fmt::format("placement{}.toml", index)),
+        fmt::format(
+            "listen_address = {:?}\netcd_endpoints = {}\nreplacement_delay_seconds = {}\n{}",
+            addresses.emplace_back(get_instance_address(etcd_, index)), etcd_.get_endpoints(),
+            options_.convert_to_real_time(kReplacementDelay).count(),
+            format_tls_settings(placement_files_))));
+  }
+  REMORA_RETURN_IF_ERROR(cli::create_file(
+      directory_.get_path(cli::kClientConfigName),
+      fmt::format("placement_endpoints = {}\n{}", addresses, format_tls_settings(administrator))));
+  REMORA_RETURN_IF_ERROR(launch_instance(0));
+  REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
+  REMORA_RETURN_IF_ERROR(client.find_leader());
+  return launch_instance(1);
+}
+
+absl::StatusOr<cli::PlacementClient> ControlPlane::connect_client() const {
+  return cli::PlacementClient::create(directory_.get_path(""), kCommandTimeout);
+}
+
+absl::StatusOr<Seconds> ControlPlane::measure_failover(const std::string& volume_name) {
+  const std::scoped_lock lock(mutex_);
+  REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
+  REMORA_ASSIGN_OR_RETURN(const cli::Process leader, find_instance(leader_index_));
+  record_placement_memory();
+  const Clock::time_point kill_time = Clock::now();
+  REMORA_RETURN_IF_ERROR(leader.kill());
+  proto::NamedVolumeRequest request;
+  request.set_name(volume_name);
+  REMORA_RETURN_IF_ERROR(client.call_idempotent(rpc::kShowVolume, request).status());
+  const Seconds failover_time = Clock::now() - kill_time;
+  REMORA_RETURN_IF_ERROR(launch_instance(std::exchange(leader_index_, 1 - leader_index_)));
+  return failover_time;
+}
+
+Json ControlPlane::summarize_resources() {
+  const std::scoped_lock lock(mutex_);
+  record_placement_memory();
+  uint64_t etcd_bytes = 0;
+  uint64_t database_bytes = 0;
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    etcd_bytes = std::max(etcd_bytes, get_peak_memory_bytes(etcd_.get_process_ids()[index]));
+    database_bytes = std::max<uint64_t>(
+        database_bytes,
+        std::filesystem::file_size(etcd_.get_data_directory(index) + "/member/snap/db"));
+  }
+  return {{"placement_peak_memory_mib", peak_placement_bytes_ / kMiB},
+          {"etcd_peak_memory_mib", etcd_bytes / kMiB},
+          {"etcd_database_mib", database_bytes / kMiB}};
+}
+
+Seconds ControlPlane::get_leader_cpu_time() {
+  const std::scoped_lock lock(mutex_);
+  const auto leader = find_instance(leader_index_);
+  return Duration(leader.ok() ? read_process_counter(leader->get_pid(), "schedstat", "") : 0);
+}
+
+absl::Status ControlPlane::launch_instance(size_t index) {
+  const std::string name = fmt::format("placement{}", index);
+  const std::filesystem::path log_directory =
+      options_.log_directory.empty() ? directory_.get_path("") : options_.log_directory;
+  REMORA_ASSIGN_OR_RETURN(
+      const auto process,
+      cli::LaunchedProcess::launch({.arguments = {bench::get_sibling_program("remora"), "placement",
+                                                  "--config", directory_.get_path(name + ".toml")},
+                                    .working_directory = directory_.get_path(""),
+                                    .lock_path = directory_.get_path(name + ".lock"),
+                                    .log_path = log_directory / (name + ".log")}));
+  return process.wait_until_ready(kCommandTimeout);
+}
+
+absl::StatusOr<cli::Process> ControlPlane::find_instance(size_t index) const {
+  REMORA_ASSIGN_OR_RETURN(
+      auto process,
+      cli::Process::find(directory_.get_path(fmt::format("placement{}.lock", index))));
+  if (!process) return absl::InternalError(fmt::format("placement{} has exited", index));
+  return *std::move(process);
+}
+
+void ControlPlane::record_placement_memory() {
+  for (size_t index = 0; index < kInstanceCount; ++index) {
+    if (const auto process = find_instance(index); process.ok()) {
+      peak_placement_bytes_ =
+          std::max(peak_placement_bytes_, get_peak_memory_bytes(process->get_pid()));
+    }
+  }
+}
+
+}  // namespace remora::fleet

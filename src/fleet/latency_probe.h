@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "bench/histogram.h"
+#include "fleet/testbed.h"
+
+namespace remora::fleet {
+
+// Collects the latencies of commands. While it exists, it also times `volume show` as an RPC
+// on an open connection, and whole runs of the CLI for `volume show` and `status`. Thread-safe.
+class LatencyProbe {
+ public:
+  explicit LatencyProbe(Testbed& testbed);
+
+  // Runs `command`, and records its latency under `name`.
+  absl::Status measure(const std::string& name, absl::FunctionRef<absl::Status()> command);
+  // For each name: count, failure_count, p50_ms, p99_ms and max_ms.
+  Json summarize();
+
+ private:
+  struct Samples {
+    bench::Histogram latencies;
+    int failure_count = 0;
+  };
+
+  void sample_rpcs(const std::stop_token& stop_token);
+  void sample_commands(const std::stop_token& stop_token);
+  std::string choose_volume(size_t sample_index) const;
+
+  Testbed& testbed_;
+  std::mutex mutex_;
+  std::map<std::string, Samples> samples_;
+  std::jthread rpc_thread_;
+  std::jthread command_thread_;
+};
+
+}  // namespace remora::fleet

@@ -1,0 +1,18 @@
+// What remora-fleet does to a converged fleet, and measures. Each step returns its part of the
+// report, and fails if an invariant is violated. See docs/scale.md.
+#pragma once
+
+#include "fleet/testbed.h"
+
+namespace remora::fleet {
+
+enum class Loss : uint8_t { kDevice, kHost, kDomain };
+
+// Observes the fleet, and then kills the placement leader the configured number of times.
+absl::StatusOr<Json> run_quiet_step(Testbed& testbed);
+// Patches every host with the example orchestrator. `method` is one of bench::kPatchMethods.
+absl::StatusOr<Json> run_patch_step(Testbed& testbed, const std::string& method);
+// Guests on lost hosts restart elsewhere at once. Lost hosts return after the repair.
+absl::StatusOr<Json> run_loss_step(Testbed& testbed, Loss loss);
+
+}  // namespace remora::fleet
