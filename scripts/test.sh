@@ -44,7 +44,7 @@ run_unit_stage() {
 }
 
 run_integration_stage() {
-  build_preset release remora remora-bench
+  build_preset release remora remora-bench remora-fleet
   run_pytest release tests/integration
 }
 
