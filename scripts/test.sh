@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly all_stages=(lint unit integration package simulator model faults asan tsan fuzz tidy)
+readonly all_stages=(lint unit integration package qemu simulator model faults asan tsan fuzz tidy)
 core_count=$(nproc)
 readonly core_count
 
@@ -50,6 +50,12 @@ run_integration_stage() {
 
 run_package_stage() {
   run_pytest release -n 0 tests/package
+}
+
+run_qemu_stage() {
+  build_preset release remora
+  scripts/build_guest.sh
+  run_pytest release tests/qemu
 }
 
 run_simulator_stage() {
@@ -101,7 +107,7 @@ for stage in "${stages[@]}"; do
   fi
 done
 
-scripts/install_packages.sh build package test
+scripts/install_packages.sh build guest package test
 for stage in "${stages[@]}"; do
   echo "== $stage"
   start_seconds=$SECONDS

@@ -16,12 +16,13 @@ from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S
 
 BLOCK = b"x" * 4096
+DOMAIN_UUID = uuid.uuid4()
 
 
 class Domain:
     """A domain's definition on one host."""
 
-    def __init__(self, deployment, host, volume_names=("data", "log"), domain_uuid=uuid.uuid4()):
+    def __init__(self, deployment, host, volume_names=("data", "log"), domain_uuid=DOMAIN_UUID):
         self.link_directory = deployment.directory / host / "links"
         self.handles = {}
         self._cluster_directory = deployment.get_machine(host).directory
@@ -164,7 +165,7 @@ def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes):
 
 def test_second_domain_is_refused_and_leaves_the_first_alone(deployment, volumes):
     running = Domain(deployment, "host0", ["log"]).start()
-    for host, message in [("host0", "log is in use by domain"), ("host1", "attached to host host0")]:
+    for host, message in [("host0", "log is in use by domain"), ("host1", "to host host0")]:
         with pytest.raises(CommandError, match=message):
             Domain(deployment, host, domain_uuid=uuid.uuid4()).start()
         assert get_hosts(volumes[:1]) == {(None, None)}

@@ -2,6 +2,7 @@ from collections.abc import Iterator
 
 import pytest
 
+from tests.integration.conftest import cluster  # noqa: F401
 from tests.qemu.machine import MachineGroup, run_machines
 
 

@@ -85,11 +85,10 @@ class Machine(GuestShell):
         """
         self.monitor.call("migrate-set-parameters", {"max-bandwidth": 16 * GIB})
         self.monitor.call("migrate", {"uri": f"unix:{destination.directory}/migration"})
-        result = wait_until(lambda: self.monitor.call("query-migrate"),
-                            lambda result: result["status"] in ("completed", "failed"),
-                            "the migration to end")
-        assert result["status"] == "completed", result
-        wait_until(lambda: destination.monitor.call("query-status")["running"],
+        wait_until(lambda: self.monitor.call("query-migrate")["status"] in ("completed", "failed"),
+                   description="the migration to end")
+        assert (result := self.monitor.call("query-migrate"))["status"] == "completed", result
+        wait_until(lambda: bool(destination.monitor.call("query-status")["running"]),
                    description="the destination to resume")
         return destination._get_event_time_s("RESUME") - self._get_event_time_s("STOP")
 
@@ -102,8 +101,8 @@ class Machine(GuestShell):
         return "".join(path.read_text(errors="replace") for path in self.directory.glob("*.log"))
 
     def _get_event_time_s(self, name: str) -> float:
-        timestamp = [event for event in self.monitor.events if event["event"] == name][-1][
-            "timestamp"]
+        timestamp = next(event["timestamp"] for event in reversed(self.monitor.events)
+                         if event["event"] == name)
         return float(timestamp["seconds"] + timestamp["microseconds"] / 1e6)
 
     def _connect(self, socket_name: str) -> JsonConnection:

@@ -8,16 +8,17 @@ start of vhost-user rings. The three kinds of disk take turns.
 
 import argparse
 import os
+import random
 import socket
 import statistics
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.qemu.machine import (FRONTENDS, Disk, Machine, MachineGroup, is_kvm_usable,
-                                make_file_disk, make_volume_disk, run_machines)
+from tests.qemu.machine import (FRONTENDS, Disk, MachineGroup, is_kvm_usable, make_file_disk,
+                                make_volume_disk, run_machines)
 from tests.support.cluster import GIB, run_cluster
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -38,9 +39,9 @@ class ObservedMachine:
         self.arrival_times_s: list[float] = []
         socket_path = Path(tempfile.mkdtemp(dir=machines.directory), "port")
         with socket.create_server(str(socket_path), family=socket.AF_UNIX) as listener:
-            self.machine: Machine = machines.start([disk + ["-serial", f"unix:{socket_path}"]],
-                                                   is_incoming=is_incoming, memory_mib=160)
-            self.reader: Future[None] = executor.submit(self._read_port, listener.accept()[0])
+            self.machine = machines.start([disk + ["-serial", f"unix:{socket_path}"]],
+                                          is_incoming=is_incoming, cpu_count=1, memory_mib=160)
+            self.reader = executor.submit(self._read_port, listener.accept()[0])
 
     def wait_for_writes(self, write_count: int) -> None:
         wait_until(lambda: len(self.arrival_times_s), lambda count: count >= write_count,
@@ -81,14 +82,25 @@ class Subject:
             (self._current.arrival_times_s[1] - source.arrival_times_s[-1]) * 1000)
 
 
+def format_median_difference(samples: list[float], baseline: list[float]) -> str:
+    """Includes the 95% confidence interval, by bootstrap."""
+    generator = random.Random(1)
+    differences = [statistics.median(generator.choices(samples, k=len(samples)))
+                   - statistics.median(generator.choices(baseline, k=len(baseline)))
+                   for _ in range(2000)]
+    bounds = statistics.quantiles(differences, n=40)
+    return (f"{statistics.median(samples) - statistics.median(baseline):+.1f} "
+            f"({bounds[0]:+.1f} to {bounds[-1]:+.1f})")
+
+
 def print_results(subjects: dict[str, Subject]) -> None:
     print(f"Pause in ms, under {'KVM' if is_kvm_usable() else 'software emulation'}")
-    print(f"{'disk':12}{'min':>8}{'median':>8}{'p90':>8}{'max':>8}  added to the median")
-    file_median_ms = statistics.median(subjects["file"].pauses_ms)
+    print(f"{'disk':12}{'min':>8}{'median':>8}{'p90':>8}{'max':>8}  added to the median (95%)")
     for name, subject in subjects.items():
         deciles_ms = statistics.quantiles(subject.pauses_ms, n=10, method="inclusive")
+        difference = format_median_difference(subject.pauses_ms, subjects["file"].pauses_ms)
         print(f"{name:12}{min(subject.pauses_ms):8.1f}{deciles_ms[4]:8.1f}{deciles_ms[8]:8.1f}"
-              f"{max(subject.pauses_ms):8.1f}{deciles_ms[4] - file_median_ms:+8.1f}")
+              f"{max(subject.pauses_ms):8.1f}  {difference if name != 'file' else ''}")
 
 
 def main() -> None:
@@ -100,10 +112,9 @@ def main() -> None:
           run_machines() as machines):
         def create_volume_subject(frontend: str) -> Subject:
             volume = Volume(cluster, frontend, GIB)
-            return Subject(
-                machines, executor, make_volume_disk(frontend, volume.run("attach", "--host host0")),
-                lambda host: make_volume_disk(frontend,
-                                              volume.run("prepare-migration", f"--to {host}")))
+            first_disk = make_volume_disk(frontend, volume.run("attach", "--host host0"))
+            return Subject(machines, executor, first_disk, lambda host: make_volume_disk(
+                frontend, volume.run("prepare-migration", f"--to {host}")))
 
         file_path = machines.directory / "disk.raw"
         file_path.touch()

@@ -1,0 +1,161 @@
+"""Real libvirt daemons, each in its own namespaces, on the hosts of a deployment. Needs root."""
+
+import json
+import os
+import stat
+import subprocess
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from tests.qemu.machine import KERNEL_COMMAND_LINE, get_memory_size_kib, is_kvm_usable
+from tests.qemu.protocols import GuestShell
+from tests.support.cluster import BUILD_DIRECTORY, CommandError, Json
+from tests.support.deployment import Deployment
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+DOMAIN_NAME = "vm"
+MEMORY_MIB = 256
+QEMU_GROUP_ID = 60002
+# docs/qemu.md shows the same elements.
+DISK_TEMPLATES = {
+    "vhost-user": """
+    <disk type='vhostuser' device='disk'>
+      <driver name='qemu' type='raw'/>
+      <source type='unix' path='/run/remora-libvirt/{volume}/vhost-user'>
+        <reconnect enabled='yes' timeout='1'/>
+      </source>
+      <target dev='{target}' bus='virtio'/>
+    </disk>""",
+    "nbd": """
+    <disk type='network' device='disk'>
+      <driver name='qemu' type='raw' cache='none' discard='unmap'/>
+      <source protocol='nbd'>
+        <host transport='unix' socket='/run/remora-libvirt/{volume}/nbd'/>
+      </source>
+      <target dev='{target}' bus='virtio'/>
+    </disk>"""}
+
+
+def make_domain_xml(frontend: str, volume_names: Sequence[str]) -> str:
+    """The guest sees the volumes as /dev/vdb, /dev/vdc and so on."""
+    disks = "".join(DISK_TEMPLATES[frontend].format(volume=name, target=f"vd{letter}")
+                    for name, letter in zip(volume_names, "bcde"))
+    # libvirt rounds <memory> to whole MiB, so the size that avoids QEMU's bug needs arguments.
+    size = f"{get_memory_size_kib(MEMORY_MIB)}K"
+    memory_arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in (
+        "-object", f"memory-backend-memfd,id=memory,size={size},share=on", "-m", size,
+        "-machine", "memory-backend=memory"))
+    return f"""
+<domain type='{"kvm" if is_kvm_usable() else "qemu"}'
+        xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+  <name>{DOMAIN_NAME}</name>
+  <uuid>{uuid.uuid4()}</uuid>
+  <memory unit='MiB'>{MEMORY_MIB}</memory>
+  <memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>
+  <vcpu>2</vcpu>
+  <os>
+    <type arch='x86_64' machine='pc'>hvm</type>
+    <kernel>/var/lib/guest/vmlinuz</kernel>
+    <initrd>/var/lib/guest/initrd</initrd>
+    <cmdline>{KERNEL_COMMAND_LINE}</cmdline>
+  </os>
+  <features><acpi/></features>
+  <on_reboot>destroy</on_reboot>
+  <devices>
+    <disk type='file' device='disk'>
+      <source file='/var/lib/guest/root.ext4'/><target dev='vda' bus='virtio'/><readonly/>
+    </disk>{disks}
+    <channel type='unix'><target type='virtio' name='org.qemu.guest_agent.0'/></channel>
+    <controller type='usb' model='none'/>
+    <memballoon model='none'/>
+  </devices>
+  <qemu:commandline>{memory_arguments}</qemu:commandline>
+</domain>"""
+
+
+class LibvirtHost(GuestShell):
+    """One hypervisor. As a GuestShell, it reaches the domain while that runs here."""
+
+    def __init__(self, name: str, directory: Path, process_id: int) -> None:
+        self.name = name
+        self.uri = f"qemu+unix:///system?socket={directory}/libvirt-sock"
+        self.root_directory = Path(f"/proc/{process_id}/root")
+        self._directory = directory
+        self._process_id = process_id
+
+    def run_virsh(self, *arguments: str, stdin: str = "") -> str:
+        result = subprocess.run(["virsh", "--connect", self.uri, *arguments], input=stdin,
+                                capture_output=True, text=True, timeout=TIMEOUT_S)
+        if result.returncode != 0:
+            raise CommandError(result.stderr)
+        return result.stdout.strip()
+
+    def run_domain_command(self, command: str, *arguments: str) -> str:
+        return self.run_virsh(command, DOMAIN_NAME, *arguments)
+
+    def is_running(self) -> bool:
+        return DOMAIN_NAME in self.run_virsh("list", "--name", "--state-running").split()
+
+    def migrate_to(self, destination: "LibvirtHost", *options: str) -> None:
+        self.run_domain_command("migrate", destination.uri, "--migrateuri",
+                                f"unix://{destination._directory}/migration/socket", *options)
+
+    def wait_for_agent(self) -> None:
+        wait_until(lambda: "state='connected'" in self.run_domain_command("dumpxml"),
+                   description="the guest agent")
+
+    def call_agent(self, command: str, arguments: Json) -> Any:
+        request = json.dumps({"execute": command, "arguments": arguments})
+        return json.loads(self.run_domain_command(
+            "qemu-agent-command", "--timeout", str(TIMEOUT_S), request))["return"]
+
+    def kill_qemu(self) -> None:
+        self._end_process(f"run/libvirt/qemu/{DOMAIN_NAME}.pid", "KILL")
+
+    def restart_daemon(self) -> None:
+        self._end_process("run/libvirtd.pid", "TERM")
+        self.wait_until_ready()
+
+    def wait_until_ready(self) -> None:
+        def is_ready() -> bool:
+            try:
+                return bool(self.run_virsh("version"))
+            except CommandError:
+                return False
+        wait_until(is_ready, description=f"libvirtd on {self.name}")
+
+    def _end_process(self, pid_file: str, signal_name: str) -> None:
+        process_id = int((self.root_directory / pid_file).read_text())
+        subprocess.run(["nsenter", f"--pid=/proc/{self._process_id}/ns/pid_for_children",
+                        "sh", "-c", f"kill -{signal_name} {process_id}"], check=True)
+        wait_until(lambda: not (self.root_directory / f"proc/{process_id}").exists(),
+                   description=f"the process of {pid_file} to exit")
+
+
+@contextmanager
+def run_libvirt_host(deployment: Deployment, name: str) -> Iterator[LibvirtHost]:
+    """QEMU runs as libvirt-qemu, and reaches the sockets through a group, as on a packaged host."""
+    host_directory = deployment.directory / name
+    directory = host_directory / "libvirt"
+    (directory / "migration").mkdir(parents=True)
+    for path in (deployment.directory, host_directory, host_directory / "run", directory):
+        path.chmod(0o755)
+    for path, mode in ((host_directory / "run/guests", 0o750), (directory / "migration", 0o770)):
+        os.chown(path, 0, QEMU_GROUP_ID)
+        path.chmod(stat.S_ISGID | mode)
+    # When process 1 of the PID namespace ends, the kernel kills libvirtd and every QEMU.
+    with subprocess.Popen(
+            ["unshare", "--mount", "--uts", "--pid", "--mount-proc", "--kill-child",
+             Path(__file__).with_name("libvirt_host.sh"), directory, name,
+             deployment.get_machine(name).directory, str(QEMU_GROUP_ID),
+             BUILD_DIRECTORY / "remora"], stdin=subprocess.DEVNULL) as process:
+        host = LibvirtHost(name, directory, process.pid)
+        try:
+            yield host
+        finally:
+            for path in host.root_directory.glob("var/log/libvirt/qemu/*.log"):
+                print(f"--- {name}: {path.name}", path.read_text()[-2000:], sep="\n")
+            process.kill()

@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Usage: libvirt_host.sh DIRECTORY HOST_NAME CLUSTER_DIRECTORY QEMU_GROUP_ID REMORA
+# Runs libvirtd as one hypervisor, with remora's hook installed and its socket in DIRECTORY.
+# Must be the first process of new mount, PID and UTS namespaces: it replaces /etc, /run and /var.
+set -euo pipefail
+readonly directory=$1 host_name=$2 cluster_directory=$3 qemu_group_id=$4 remora=$5
+repository=$(cd "$(dirname "$0")/../.." && pwd)
+PATH=$directory/bin:/usr/sbin:/usr/bin:/sbin:/bin
+
+if (($$ != 1)); then
+  echo "expected to be process 1 of a new PID namespace, found pid=$$" >&2
+  exit 1
+fi
+
+# QEMU can then neither create control groups nor change the machine's files.
+umount --lazy /sys/fs/cgroup 2>/dev/null || true
+for path in /run /var/cache /var/lib /var/log; do mount -t tmpfs -o mode=755 tmpfs $path; done
+mkdir /run/etc /run/etc_work /var/lib/guest
+mount -t overlay -o lowerdir=/etc,upperdir=/run/etc,workdir=/run/etc_work overlay /etc
+mount --bind -o ro "$repository/build/guest" /var/lib/guest
+hostname "$host_name"
+
+rm -rf /etc/libvirt /etc/remora
+ln -s "$cluster_directory" /etc/remora
+install -D "$repository/integrations/libvirt/remora" /etc/libvirt/hooks/qemu.d/remora
+mkdir "$directory"/{bin,drivers}
+ln -s "$remora" "$directory/bin/remora"
+
+groupadd --force --system libvirt-qemu
+groupadd --non-unique --gid "$qemu_group_id" test-guest
+id libvirt-qemu &>/dev/null || useradd --system --gid libvirt-qemu libvirt-qemu
+usermod --append --groups "test-guest,$(stat --format=%g /dev/kvm 2>/dev/null || echo nogroup)" \
+  libvirt-qemu
+
+cat >/etc/libvirt/libvirtd.conf <<END
+host_uuid = "$(cat /proc/sys/kernel/random/uuid)"
+unix_sock_dir = "$directory"
+auth_unix_rw = "none"
+END
+cat >/etc/libvirt/qemu.conf <<END
+security_driver = "none"
+dynamic_ownership = 0
+remember_owner = 0
+namespaces = []
+cgroup_controllers = []
+stdio_handler = "file"
+END
+# The other drivers would manage the machine's networks, firewall and devices.
+ln -s /usr/lib/*/libvirt/connection-driver/libvirt_driver_qemu.so "$directory/drivers"
+
+# As process 1, this shell reaps the QEMU processes. It starts libvirtd again if a test ends it.
+while LIBVIRT_DRIVER_DIR=$directory/drivers libvirtd; do :; done
