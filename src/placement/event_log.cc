@@ -25,21 +25,30 @@ bool matches_filter(const proto::Event& event, const proto::ListEventsRequest& r
 EventLog::EventLog(EventLoop& loop, KeyValueStore& store, size_t capacity)
     : store_(store),
       capacity_(capacity),
+      apply_timer_(loop),
       recorder_(loop, store, std::bind_front(&EventLog::merge_event, this)),
-      watch_(store.watch(metadata::kEventPrefix, std::bind_front(&EventLog::apply_update, this))) {}
+      watch_(store.watch(metadata::kEventPrefix, std::bind_front(&EventLog::queue_changes, this))) {
+}
 
 // A snapshot removes nothing, because this instance's newest events are not in it yet. Events that
 // it lacks for another reason are the oldest, which are deleted next.
-void EventLog::apply_update(const WatchUpdate& update) {
-  for (const KeyValue& change : update.changes) {
-    absl::StatusOr<proto::Event> event = metadata::decode_value<proto::Event>(change);
-    if (event.ok()) {
+void EventLog::queue_changes(const WatchUpdate& update) {
+  queued_changes_.insert(queued_changes_.end(), update.changes.begin(), update.changes.end());
+  if (!apply_timer_.is_running()) apply_changes();
+}
+
+void EventLog::apply_changes() {
+  for (int count = 0; count < kMaxChangesPerStep && !queued_changes_.empty(); ++count) {
+    const KeyValue& change = queued_changes_.front();
+    if (auto event = metadata::decode_value<proto::Event>(change); event.ok()) {
       merge_event(change.key, *std::move(event));
-      continue;
+    } else {
+      if (change.revision != 0) spdlog::error("{}", event.status().ToString());
+      events_.erase(change.key);
     }
-    if (change.revision != 0) spdlog::error("{}", event.status().ToString());
-    events_.erase(change.key);
+    queued_changes_.pop_front();
   }
+  if (!queued_changes_.empty()) return apply_timer_.start(100us, [this] { apply_changes(); });
   is_loaded_ = true;
   delete_oldest_events();
 }
@@ -75,17 +84,16 @@ absl::StatusOr<proto::ListEventsResponse> EventLog::list_events(
   const auto end =
       request.page_token().empty() ? events_.end() : events_.lower_bound(request.page_token());
   proto::ListEventsResponse response;
-  const std::string* last_key = nullptr;
+  int examined_count = 0;
   for (auto entry = std::reverse_iterator(end); entry != events_.rend(); ++entry) {
-    const auto& [key, event] = *entry;
+    const proto::Event& event = entry->second;
     if (event.unix_time_us() < request.since_unix_time_us()) break;
-    if (!matches_filter(event, request)) continue;
-    if (last_key != nullptr && std::cmp_equal(response.events_size(), limit)) {
-      response.set_next_page_token(*last_key);
+    if (std::cmp_equal(response.events_size(), limit) ||
+        examined_count++ == kMaxExaminedEventsPerReply) {
+      response.set_next_page_token(std::prev(entry)->first);
       break;
     }
-    *response.add_events() = event;
-    last_key = &key;
+    if (matches_filter(event, request)) *response.add_events() = event;
   }
   return response;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -15,6 +16,9 @@ class EventLog {
   // A migration causes about five events, so this holds one move of each of 20,000 volumes.
   static constexpr size_t kDefaultCapacity = 100'000;
   static constexpr uint32_t kMaxEventsPerReply = 1000;
+  // These two bound one step to about a millisecond, since a migration may wait behind it.
+  static constexpr int kMaxExaminedEventsPerReply = 10'000;
+  static constexpr int kMaxChangesPerStep = 1000;
 
   EventLog(EventLoop& loop, KeyValueStore& store, size_t capacity = kDefaultCapacity);
 
@@ -25,13 +29,16 @@ class EventLog {
       const proto::ListEventsRequest& request) const;
 
  private:
-  void apply_update(const WatchUpdate& update);
+  void queue_changes(const WatchUpdate& update);
+  void apply_changes();
   void merge_event(const std::string& key, proto::Event event);
   void delete_oldest_events();
 
   KeyValueStore& store_;
   const size_t capacity_;
   std::map<std::string, proto::Event, std::less<>> events_;  // By key, and thus by time.
+  std::deque<KeyValue> queued_changes_;
+  Timer apply_timer_;
   bool is_loaded_ = false;
   bool is_deleting_ = false;
   metadata::EventRecorder recorder_;

@@ -13,8 +13,6 @@ namespace {
 using metadata::EventRecorder;
 using ::testing::ElementsAre;
 
-constexpr size_t kCapacity = 200;
-
 class EventLogTest : public ::testing::Test {
  protected:
   EventLogTest() { scheduler.run_for(1s); }
@@ -38,7 +36,7 @@ class EventLogTest : public ::testing::Test {
 
   // Returns what an instance that starts now would list.
   proto::ListEventsResponse list_stored_events() {
-    const EventLog new_log(process, store, kCapacity);
+    const EventLog new_log(process, store);
     scheduler.run_for(5s);
     return new_log.list_events({}).value();
   }
@@ -47,7 +45,7 @@ class EventLogTest : public ::testing::Test {
   sim::KeyValueService etcd{scheduler};
   sim::Process process{scheduler, "placement"};
   sim::SimulatedKeyValueStore store{etcd, process};
-  EventLog log{process, store, kCapacity};
+  EventLog log{process, store};
   EventRecorder host_recorder{process, store};
 };
 
@@ -103,7 +101,25 @@ TEST_F(EventLogTest, PagesContinueWithoutGapOrRepetition) {
   EXPECT_EQ(log.list_events(request)->next_page_token(), "");
 }
 
+TEST_F(EventLogTest, LargeLogIsLoadedAndSearchedInBoundedSteps) {
+  record_event(host_recorder, "oldest");
+  for (int index = 0; index < EventLog::kMaxExaminedEventsPerReply; ++index) {
+    record_event(host_recorder, "other");
+    scheduler.run_for(1ms);
+  }
+  scheduler.run_for(1s);
+  const EventLog new_log(process, store);
+  ASSERT_TRUE(scheduler.run_until([&] { return new_log.list_events({}).ok(); }));
+  proto::ListEventsRequest request;
+  request.set_volume("oldest");
+  EXPECT_THAT(list_volumes(new_log, request), ElementsAre());
+  request.set_page_token(new_log.list_events(request)->next_page_token());
+  EXPECT_THAT(list_volumes(new_log, request), ElementsAre("oldest"));
+}
+
 TEST_F(EventLogTest, DeletesTheOldestEventsBeyondTheCapacity) {
+  constexpr size_t kCapacity = 200;
+  const EventLog small_log(process, store, kCapacity);
   for (int index = 0; index < 1000; ++index) record_event(host_recorder, std::to_string(index));
   scheduler.run_for(10s);
   const proto::ListEventsResponse stored = list_stored_events();

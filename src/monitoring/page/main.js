@@ -69,8 +69,13 @@ async function refreshVolumes(callApi) {
 
 async function refreshEvents(callApi) {
   const selection = getSelection();
-  const filter = selection.volume ? {volume: selection.volume} : {host: selection.host};
-  const {events} = await callApi('events', {...filter, limit: MAX_EVENT_ROW_COUNT});
+  const request = selection.volume ? {volume: selection.volume} : {host: selection.host};
+  const events = [];
+  do {
+    const page = await callApi('events', {...request, limit: MAX_EVENT_ROW_COUNT - events.length});
+    events.push(...page.events);
+    request.page_token = page.next_page_token;
+  } while (request.page_token && events.length < MAX_EVENT_ROW_COUNT);
   renderEvents(events, selection);
 }
 
