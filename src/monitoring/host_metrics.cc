@@ -1,5 +1,7 @@
 #include "monitoring/host_metrics.h"
 
+#include <set>
+
 namespace remora::monitoring {
 namespace {
 
@@ -89,7 +91,10 @@ void add_host_metrics(MetricSet& metrics, const proto::HostStatistics& host) {
   add_guest_metrics(metrics, "read", host.guests().read());
   add_guest_metrics(metrics, "write", host.guests().write());
   add_guest_metrics(metrics, "discard", host.guests().discard());
-  for (const auto& store : host.stores()) {
+  std::set<std::string> paths;
+  for (proto::StoreStatistics store : host.stores()) {
+    // A missing store keeps its path when another store moves there, and labels must be unique.
+    while (!paths.insert(store.path()).second) store.mutable_path()->append("'");
     add_store_metrics(metrics, store);
     add_copy_metrics(metrics, store);
   }

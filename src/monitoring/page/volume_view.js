@@ -27,8 +27,8 @@ function createCell(allocatedCount, localCount) {
 function createChunkPane({host, bytes_per_cell, allocated_counts, local_counts}) {
   const allocatedCount = sumValues(allocated_counts);
   const localFraction = allocatedCount > 0 ? sumValues(local_counts) / allocatedCount : 1;
-  // Keeps the map about three times as wide as it is high.
-  const columnCount = Math.max(16, Math.ceil(Math.sqrt(allocated_counts.length * 3) / 8) * 8);
+  // Keeps the map about as high as the chart beside it.
+  const columnCount = Math.max(16, Math.round(Math.sqrt(allocated_counts.length * 2.7)));
   return createPane(host ? `Chunks on ${host}` : 'Chunks',
     host && `${formatPercent(localFraction)} local`,
     createElement('div.chunks', {style: `--column-count: ${columnCount}`},
