@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/names.h"
 #include "node/node.h"
 #include "placement/placement_service.h"
 #include "reactor/certificates.h"
@@ -20,8 +21,7 @@ inline constexpr const char* kClientConfigName = "client.toml";
 inline constexpr const char* kClusterConfigName = "cluster.toml";
 // The store's disk, in each data directory. The daemon holds an flock() on it.
 inline constexpr const char* kStoreLogName = "log";
-// The name in the placement service's certificate.
-inline constexpr const char* kPlacementName = "placement";
+using metadata::kPlacementName;
 
 struct ClientConfig {
   std::vector<std::string> placement_endpoints;

@@ -11,6 +11,7 @@
 #include "etcd/etcd_client.h"
 #include "etcd_api/rpc.grpc.pb.h"
 #include "metadata/keys.h"
+#include "metadata/names.h"
 
 namespace remora {
 namespace {
@@ -22,7 +23,7 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kRetryDelay = 20ms;
 // etcd requires a user of this name that has the role of this name.
 constexpr const char* kRootName = "root";
-constexpr const char* kPlacementName = "placement";
+using metadata::kPlacementName;
 
 // Makes blocking, idempotent changes. After a failure, it skips the rest and keeps that status.
 class AccessEditor {

@@ -4,11 +4,12 @@
 #include <string>
 
 #include "io/key_value_store.h"
+#include "metadata/names.h"
 #include "proto/events.pb.h"
 
 namespace remora::metadata {
 
-inline constexpr const char* kPlacementActor = "placement";
+inline constexpr const char* kPlacementActor = kPlacementName;
 
 proto::Event make_event(std::string actor, std::string action);
 

@@ -8,6 +8,9 @@
 
 namespace remora::metadata {
 
+// The name in the placement service's certificate.
+inline constexpr const char* kPlacementName = "placement";
+
 // Fail with kInvalidArgument and a message that states the rule.
 absl::Status validate_volume_name(std::string_view name);
 absl::Status validate_host_name(std::string_view name);

@@ -1,13 +1,11 @@
 #include "monitoring/cluster_client.h"
 
 #include "metadata/keys.h"
+#include "metadata/names.h"
 
 namespace remora::monitoring {
-namespace {
 
-constexpr const char* kPlacementName = "placement";
-
-}  // namespace
+using metadata::kPlacementName;
 
 ClusterClient::ClusterClient(EventLoop& loop, Network& network, KeyValueStore& store)
     : loop_(loop),

@@ -1,7 +1,6 @@
 #include "monitoring/cluster_metrics.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
+#include "placement/copy_admission.h"
 
 namespace remora::monitoring {
 namespace {
@@ -32,8 +31,7 @@ void add_host_state(MetricSet& metrics, const proto::ClusterStatus::Host& host) 
 }
 
 void add_copy_state(MetricSet& metrics, const proto::ClusterStatus::Copies& copies) {
-  const std::string& name = proto::CopyPurpose_Name(copies.purpose());
-  const Labels labels{{"purpose", absl::AsciiStrToLower(absl::StripPrefix(name, "COPY_PURPOSE_"))}};
+  const Labels labels{{"purpose", placement::format_copy_purpose(copies.purpose())}};
   metrics.add_gauge("cluster_running_copies", "Replicas that are being filled.",
                     copies.running_count(), labels);
   metrics.add_gauge("cluster_waiting_copies", "Copies that wait for admission.",
