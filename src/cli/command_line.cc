@@ -9,6 +9,7 @@
 
 #include "base/status_macros.h"
 #include "cli/command_definition.h"
+#include "cli/config_check.h"
 #include "cli/config_file.h"
 #include "cli/daemons.h"
 #include "cli/dev_commands.h"
@@ -28,6 +29,7 @@ namespace fs = std::filesystem;
 
 struct Arguments : CommonArguments {
   std::string config_path;
+  bool is_check_only = false;
   VolumeCommandArguments volume;
   HostArguments host;
   EventArguments events;
@@ -203,18 +205,22 @@ void add_dev_commands(CLI::App& app, Arguments& arguments) {
 }
 
 void add_daemon_commands(CLI::App& app, Arguments& arguments) {
-  const auto add_daemon_command = [&](const char* name, auto run, const char* description) {
-    add_command(app, arguments, name, description,
-                [&arguments, run]() -> CommandResult {
-                  REMORA_RETURN_IF_ERROR(run(arguments.config_path));
-                  return Output{.json = Json::object()};
-                })
-        .add_option("--config", arguments.config_path, "TOML configuration file")
+  const auto add_daemon_command = [&](const char* name, auto run, auto check,
+                                      const char* description) {
+    CLI::App& command =
+        add_command(app, arguments, name, description, [&arguments, run, check]() -> CommandResult {
+          REMORA_RETURN_IF_ERROR((arguments.is_check_only ? check : run)(arguments.config_path));
+          return Output{.json = Json::object()};
+        });
+    command.add_option("--config", arguments.config_path, "TOML configuration file")
         ->type_name("FILE")
         ->required();
+    command.add_flag("--check", arguments.is_check_only,
+                     "Check the configuration and the certificates, and exit");
   };
-  add_daemon_command("node", run_node, "Run a host's daemon in the foreground");
-  add_daemon_command("placement", run_placement, "Run the placement service in the foreground");
+  add_daemon_command("node", run_node, check_node_config, "Run a host's daemon in the foreground");
+  add_daemon_command("placement", run_placement, check_placement_config,
+                     "Run the placement service in the foreground");
 }
 
 // Commands use the throwing overloads of std::filesystem, whose errors name the path and the cause.

@@ -10,11 +10,7 @@ namespace remora::cli {
 
 absl::StatusOr<std::unique_ptr<CommandRelay>> CommandRelay::start(
     const std::filesystem::path& config_path) {
-  REMORA_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path));
-  if (config.socket_path.empty()) {
-    return absl::InvalidArgumentError(config_path.string() +
-                                      ": a file in relayed_clients requires the key socket");
-  }
+  REMORA_ASSIGN_OR_RETURN(const ClientConfig config, load_relayed_client_config(config_path));
   std::filesystem::create_directories(std::filesystem::path(config.socket_path).parent_path());
   REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
   auto self = std::make_unique<CommandRelay>(std::move(reactor));

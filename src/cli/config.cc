@@ -82,6 +82,13 @@ absl::StatusOr<ClientConfig> load_client_config(const std::filesystem::path& pat
   return config;
 }
 
+absl::StatusOr<ClientConfig> load_relayed_client_config(const std::filesystem::path& path) {
+  REMORA_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(path));
+  if (!config.socket_path.empty()) return config;
+  return absl::InvalidArgumentError(path.string() +
+                                    ": a file in relayed_clients requires the key socket");
+}
+
 absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   ClusterConfig config;
   ConfigFile file(path);

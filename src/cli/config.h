@@ -71,6 +71,7 @@ struct ClusterConfig {
 
 // Paths in the results are absolute. Errors name the file, the line and the expected form.
 absl::StatusOr<ClientConfig> load_client_config(const std::filesystem::path& path);
+absl::StatusOr<ClientConfig> load_relayed_client_config(const std::filesystem::path& path);
 absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
 absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path);
 absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path);

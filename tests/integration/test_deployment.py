@@ -160,6 +160,23 @@ def test_machine_gets_only_its_own_keys(deployment):
     assert stat.S_IMODE((machine.parent / "data").stat().st_mode) == 0o700
 
 
+def test_check_finds_mistakes_beside_a_running_daemon(deployment):
+    start_cluster(deployment)
+    placement = deployment.get_machine("placement0")
+    placement.run(f"placement --check --config {placement.directory}/placement.toml")
+    machine = deployment.get_machine("host0")
+    path = machine.directory / "node.toml"
+    machine.run(f"node --check --config {path}")
+    original = path.read_text()
+    for old, new, cause in [("thin =", "thinn =", r"node.toml:\d+: unknown key 'thinn'"),
+                            ('"host0"', '"host9"', "names 'host0' .*, expected 'host9'"),
+                            ("host0.key", "host0.hypervisor.key", "mismatch"),
+                            ("client.toml", "../../administrator/client.toml", "the key socket")]:
+        path.write_text(original.replace(old, new))
+        with pytest.raises(CommandError, match=cause):
+            machine.run(f"node --check --config {path}")
+
+
 def test_new_etcd_gets_the_users_of_all_hosts(deployment):
     address = choose_address()
     deployment.administrator.run(f"cluster init --etcd {address} --placement {choose_address()}")
