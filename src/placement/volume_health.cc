@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <vector>
 
 #include "placement/chunk_map.h"
@@ -67,9 +68,9 @@ absl::StatusOr<Holding> decode_holding(const proto::VolumeRecord& record,
 }
 
 // Returns the lowest number of `sets` that contain one sequence in [1, through].
-int count_min_overlap(const std::vector<SequenceSet>& sets, Sequence through) {
+int count_min_overlap(const std::map<std::string, SequenceSet>& sets, Sequence through) {
   std::map<Sequence, int> count_changes{{Sequence(1), 0}};
-  for (const SequenceSet& set : sets) {
+  for (const auto& [host, set] : sets) {
     for (const auto& [begin, end] : set.intervals()) {
       ++count_changes[std::max(begin, Sequence(1))];
       --count_changes[end];
@@ -85,22 +86,24 @@ int count_min_overlap(const std::vector<SequenceSet>& sets, Sequence through) {
   return min_count;
 }
 
-// Each holding is on a distinct host: a host has one store, and a store holds one member.
+// Counts hosts. One has two members if a failed store returned after its member was replaced.
 int count_min_copies(const std::vector<Holding>& holdings, uint64_t chunk_count,
                      Sequence commit_point) {
   if (commit_point == Sequence()) {
-    return static_cast<int>(std::ranges::count_if(holdings, [](const Holding& holding) {
-      return holding.member->role() != proto::ROLE_SPARE;
-    }));
+    std::set<std::string> hosts;
+    for (const Holding& holding : holdings) {
+      if (holding.member->role() != proto::ROLE_SPARE) hosts.insert(holding.member->host());
+    }
+    return static_cast<int>(hosts.size());
   }
   int min_count = std::numeric_limits<int>::max();
   for (ChunkIndex chunk; chunk < ChunkIndex(chunk_count);) {
     ChunkIndex end_chunk(chunk_count);
-    std::vector<SequenceSet> sets;
+    std::map<std::string, SequenceSet> sets;
     for (const Holding& holding : holdings) {
       Coverage::Run run = holding.get_run(chunk);
       end_chunk = std::min(end_chunk, run.end_chunk);
-      sets.push_back(std::move(run.sequences));
+      sets[holding.member->host()].add(run.sequences);
     }
     min_count = std::min(min_count, count_min_overlap(sets, commit_point));
     chunk = end_chunk;

@@ -67,6 +67,11 @@ TEST_F(VolumeHealthTest, HealthyVolumeHasThreeCopiesAndIsLocal) {
   EXPECT_EQ(compute_status().allocated_bytes(), 4 * kChunkBytes);
 }
 
+TEST_F(VolumeHealthTest, TwoMembersOnOneHostAreOneCopy) {
+  record.mutable_members(2)->set_host("host2");
+  EXPECT_EQ(count_copies(), 2);
+}
+
 TEST_F(VolumeHealthTest, EmptyMemberIsNoCopyWhileThreeOthersAreSilent) {
   record.set_opened_epoch(1);
   record.mutable_members(3)->set_role(proto::ROLE_INCOMING);
