@@ -32,9 +32,11 @@ Balancer::Balancer(Context context, Reconciler& reconciler, Duration quiet_perio
     : context_(context),
       reconciler_(reconciler),
       quiet_period_(quiet_period),
-      last_drain_time_(context.loop.get_time()),
       timer_(context.loop) {
-  reconciler_.call_when_planned([this] { start_round(); });
+  reconciler_.call_when_planned([this] {
+    last_drain_time_ = context_.loop.get_time();
+    start_round();
+  });
 }
 
 void Balancer::start_round() {

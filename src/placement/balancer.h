@@ -15,7 +15,7 @@ namespace remora::placement {
 class Balancer {
  public:
   // Hosts that a drain has emptied are about to receive the next drain's copies, so no move starts
-  // until `quiet_period` after the last drain copy, or after this object's creation.
+  // until `quiet_period` after the last drain copy, or after the reconciler's start.
   Balancer(Context context, Reconciler& reconciler, Duration quiet_period);
 
  private:

@@ -14,6 +14,10 @@ constexpr int kMaxReachableMembers = 8;
 // One entry stays free for a migration's destination.
 constexpr int kMaxPlannedMembers = metadata::kMaxMembers - 1;
 
+bool accepts_copy(const VolumeLayout& layout, const HostView& host) {
+  return host.is_in_service() && !layout.get_history().overflowed_hosts.contains(host.name);
+}
+
 class Planner {
  public:
   Planner(const VolumeLayout& layout, const HostTable& hosts, const CopyAdmission& admission)
@@ -37,6 +41,7 @@ class Planner {
       }
     }
     if (!plan_.has_step()) plan_removal();
+    if (!plan_.has_step() && plan_.needs_space) plan_spare_eviction();
     return std::move(plan_);
   }
 
@@ -87,9 +92,11 @@ class Planner {
            std::ranges::count(plan_.additions, &host, &Addition::host) == 0;
   }
 
+  // Prefers a store in which the spare could be promoted.
   void add_spare(const HostView& host) {
-    const StoreView* store =
-        host.has_space() ? host.choose_store(0) : host.choose_emergency_store();
+    const StoreView* store = host.choose_store(layout_.get_copy_bytes());
+    if (store == nullptr) store = host.choose_store(0);
+    if (store == nullptr) store = host.choose_emergency_store();
     plan_.additions.push_back({&host, store->id, proto::ROLE_SPARE});
   }
 
@@ -261,6 +268,20 @@ class Planner {
             domains.contains(removed.host->domain));
   }
 
+  // A spare is promoted in its own store. If that is too full while another store of its host is
+  // not, the spare makes way for the copy.
+  void plan_spare_eviction() {
+    const bool lacks_copy = layout_.count_members(&MemberView::is_kept_copy) < kCopyCount;
+    for (const MemberView& member : members_) {
+      const HostView& host = *member.host;
+      if (member.is_kept_spare() && (member.is_local || lacks_copy) && !can_receive_copy(host) &&
+          accepts_copy(layout_, host) && host.choose_store(layout_.get_copy_bytes()) != nullptr &&
+          can_remove(member) && !is_needed_for_maintenance(member)) {
+        plan_.removal = member.id;
+      }
+    }
+  }
+
   void plan_move(const BalanceMove& move) {
     Copy copy{proto::COPY_PURPOSE_BALANCE,
               layout_.list_copy_sources(),
@@ -301,9 +322,7 @@ class Planner {
 
 const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& host,
                                    uint64_t max_percent) {
-  if (!host.is_in_service() || layout.get_history().overflowed_hosts.contains(host.name)) {
-    return nullptr;
-  }
+  if (!accepts_copy(layout, host)) return nullptr;
   const MemberView* member = layout.find_member_on(host);
   if (member == nullptr) return host.choose_store(layout.get_copy_bytes(), max_percent);
   if (!member->is_spare() || member->is_dead) return nullptr;

@@ -18,6 +18,8 @@ class ConvergenceModel {
         host.domain = std::to_string(index % domain_count);
         host.is_up = true;
         host.stores = {{.id = StoreId(1), .capacity_bytes = 100 * kGiB}};
+        if (index % 2 == 0)
+          host.stores.push_back({.id = StoreId(1000), .capacity_bytes = 100 * kGiB});
       });
     }
     has_fourth_domain_ = domain_count > kCopyCount;

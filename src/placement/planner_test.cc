@@ -207,6 +207,9 @@ const std::vector<Scenario> kScenarios = {
 
     {"ReusesHostWithAnotherStore", "A B C:failed:two-stores", "A B C", "", "+C"},
     {"KeepsMemberOnHealthyStoreOfThatHost", "A B C:failed:two-stores D", "A B C:new-store D?", "A", ""},
+    {"SpareOnFullStoreMakesWayForLocalCopy", "A B C D:full:two-stores", "A B C D?", "D", "-D"},
+    {"SpareOnFullStoreMakesWayForDrain", "A B C:draining D:full:two-stores", "A B C D?", "A", "-D"},
+    {"SpareOnFullStoreStaysOtherwise", "A B C D:full:two-stores E:full", "A B C D?", "E", ""},
     {"WaitsForMissingStore", "A B C:missing D", "A B C D?", "A", ""},
     {"ReplacesStoreThatStaysMissing", "A B C:missing-long D", "A B C D?", "A", "+D"},
     {"ReplacesRetiringHostThatIsDown", "A B C:retiring:down D=B", "A B C", "", "+D"},
