@@ -184,8 +184,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
                        monitoring::create_host_content([&] { return node.get_statistics(); }));
   REMORA_RETURN_IF_ERROR(run_until_stop_or_reload(*daemon, config_path));
 
-  exporter.keep_connections();
-  node.stop([&] { reactor.stop(); });
+  exporter.prepare_restart([&] { node.stop([&] { reactor.stop(); }); });
   reactor.run();  // Another termination signal ends this too.
   const SharedDescriptor connections = pass_connections(exporter.take_suspended());
   spdlog::info("stopped");

@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStartTimeout = 300s;           // Includes preallocation.
-constexpr Duration kTerminationGracePeriod = 10s;  // Exceeds the bounds of Node::stop().
+constexpr Duration kTerminationGracePeriod = 10s;  // Exceeds the duration of Node::stop().
 constexpr Duration kPollInterval = 10ms;
 
 std::string get_notification_name(const std::string& name) { return name + ".notify"; }

@@ -25,15 +25,20 @@ class SocketExporter final : public Exporter {
                                                         BlockDevice& device) override;
 
   // From now on, an export that is destroyed suspends its connections instead of closing them.
-  void keep_connections() { keeps_connections_ = true; }
+  // `done` runs once this process's page tables for guests' memory are released, or after a
+  // timeout. Requests are served meanwhile, whereas an exit would release them inside the stall.
+  void prepare_restart(Callback<void()> done);
   // Returns the suspended connections that no export has continued.
   SuspendedExports take_suspended() { return std::exchange(suspended_, {}); }
 
  private:
+  void release_page_tables(Instant deadline, Callback<void()> done);
+
   Reactor& reactor_;
   const std::string socket_directory_;
   SuspendedExports suspended_;
   bool keeps_connections_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora

@@ -22,7 +22,8 @@ class SocketExporterTest : public testing::Test {
     volume = exporter->create_export("db", id, device).value();
   }
   SharedDescriptor stop_daemon() {
-    exporter->keep_connections();
+    exporter->prepare_restart([this] { reactor->stop(); });
+    reactor->run();
     volume.reset();
     return pack_exports(exporter->take_suspended()).value();
   }

@@ -12,20 +12,18 @@
 namespace remora::vhost {
 namespace {
 
-// Unmapping takes time in proportion to the pages that were accessed, and freeing the memory of a
-// guest that has exited takes longer still. Above this size another thread does both.
-constexpr size_t kUnmapStepBytes = 16 * kMiB;
+// Dropping page-table entries costs about 0.1 microseconds for each page that was accessed, and
+// locks the process's memory map. A multiple of a 2 MiB huge page.
+constexpr size_t kSliceBytes = 4 * kMiB;
 
 constinit thread_local SharedMemory* first_mapping = nullptr;
 struct sigaction previous_bus_action;
 
-// Steps bound the time for which the process's memory map is locked.
-void unmap_in_steps(MutableBytes mapping) {
-  for (size_t offset = 0; offset < mapping.size(); offset += kUnmapStepBytes) {
-    madvise(mapping.data() + offset, std::min(kUnmapStepBytes, mapping.size() - offset),
-            MADV_DONTNEED);
-  }
-  munmap(mapping.data(), mapping.size());
+// Returns the offset of the next slice.
+size_t release_slice(MutableBytes mapping, size_t offset_bytes) {
+  const size_t size_bytes = std::min(kSliceBytes, mapping.size() - offset_bytes);
+  madvise(mapping.data() + offset_bytes, size_bytes, MADV_DONTNEED);
+  return offset_bytes + size_bytes;
 }
 
 }  // namespace
@@ -75,11 +73,25 @@ SharedMemory::~SharedMemory() {
   SharedMemory** link = &first_mapping;
   while (*link != this) link = &(*link)->next_;
   *link = next_;
-  if (mapping_.size() <= kUnmapStepBytes) {
+  if (mapping_.size() <= kSliceBytes) {
     munmap(mapping_.data(), mapping_.size());
     return;
   }
-  std::thread([mapping = mapping_, file = std::move(file_)] { unmap_in_steps(mapping); }).detach();
+  // Takes seconds for a large guest, whose memory is also freed here if it has exited.
+  std::thread([mapping = mapping_, file = std::move(file_)] {
+    for (size_t offset = 0; offset < mapping.size();) offset = release_slice(mapping, offset);
+    munmap(mapping.data(), mapping.size());
+  }).detach();
+}
+
+bool SharedMemory::release_next_slice() {
+  for (SharedMemory* memory = first_mapping; memory != nullptr; memory = memory->next_) {
+    if (memory->released_bytes_ < memory->mapping_.size()) {
+      memory->released_bytes_ = release_slice(memory->mapping_, memory->released_bytes_);
+      return true;
+    }
+  }
+  return false;
 }
 
 bool SharedMemory::is_mapping_of(const FileDescriptor& file, FileRange range) const {
