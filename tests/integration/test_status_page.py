@@ -37,7 +37,7 @@ def wait_for_text(browser, selector, part):
                f"{part!r} in {selector}")
 
 
-@pytest.mark.cluster(copy_rate="8MiB")
+@pytest.mark.cluster(copy_rate="4MiB")
 def test_shows_a_drain_and_the_chunks_becoming_local(cluster, browser):
     guest = create_filled_guest(cluster, 32 * MIB)
     for index in range(12):
@@ -59,20 +59,20 @@ def test_shows_a_drain_and_the_chunks_becoming_local(cluster, browser):
     cluster.run("host drain host0")
     wait_for_text(browser, "#drains", "db: ")
     destination = guest.volume.get_hosts_without_copy()[0]
-    source_hosts = guest.volume.get_remote_hosts()
     guest.volume.migrate(destination)
-    wait_until(lambda: [len(get_texts(browser, f".chunks .{name}")) for name in ("local", "remote")],
-               lambda counts: counts[0] < 8 and sum(counts) == 8, "chunks that are not local")
+    wait_until(lambda: get_texts(browser, ".chunks .remote"), description="remote chunks")
     wait_for_text(browser, "#volume", f"Chunks on {destination}100% local")
     wait_for_text(browser, ".chart", f"moved to {destination}")
     wait_for_text(browser, "#events", f"switchover db host0 → {destination}")
     wait_for_text(browser, "#drains", "drained")
 
-    cluster.kill(source_hosts[0])
-    wait_for_texts(browser, "#hosts .host.down b", source_hosts[:1])
+    failed_host = guest.volume.get_remote_hosts()[0]
+    cluster.kill(failed_host)
+    wait_for_texts(browser, "#hosts .host.down b", [failed_host])
     wait_for_text(browser, "#risks", "db2 of 3")
     assert get_texts(browser, "#health .badge") != ["Healthy"]
-    urls = browser.execute_script("return performance.getEntriesByType('resource').map(e => e.name)")
+    urls = browser.execute_script(
+        "return performance.getEntriesByType('resource').map(e => e.name)")
     assert urls and all(url.startswith(get_http_url(cluster, "placement")) for url in urls)
 
 

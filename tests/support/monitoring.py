@@ -96,8 +96,8 @@ def run_prometheus(cluster: Cluster, directory: Path) -> Iterator[Prometheus]:
                           cwd=directory) as process:
         try:
             prometheus = Prometheus(f"http://{address}")
-            wait_until(lambda: prometheus.call_api("query?query=up==1").get("result", []),
-                       lambda series: len(series) == sum(map(len, jobs.values())), "all scrapes")
+            wait_until(lambda: len(prometheus.call_api("query?query=up==1").get("result", [])),
+                       lambda count: count == sum(map(len, jobs.values())), "all scrapes")
             yield prometheus
         finally:
             process.kill()
