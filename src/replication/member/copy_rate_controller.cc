@@ -17,17 +17,17 @@ constexpr double kDecreaseFactor = 0.8;
 
 }  // namespace
 
-void CopyRateController::record_guest_request(Instant start_time) {
+void CopyRateController::record_latency(Signal& signal, Instant start_time) {
   const Instant now = loop_.get_time();
   advance_window(now);
   last_request_time_ = now;
-  window_.log_latency_sum += std::log(std::max<Duration>(now - start_time, 1us).count());
-  ++window_.request_count;
+  signal.log_latency_sum += std::log(std::max<Duration>(now - start_time, 1us).count());
+  ++signal.request_count;
 }
 
 void CopyRateController::record_copy() {
   last_copy_time_ = loop_.get_time();
-  window_.has_copy = true;
+  has_window_copied_ = true;
 }
 
 uint64_t CopyRateController::get_bytes_per_second() {
@@ -36,31 +36,39 @@ uint64_t CopyRateController::get_bytes_per_second() {
 }
 
 void CopyRateController::advance_window(Instant now) {
-  if (now < window_.end_time) return;
-  const Window window = std::exchange(window_, {.end_time = now + kWindowDuration});
-  if (window.request_count == 0) {
+  if (now < window_end_time_) return;
+  window_end_time_ = now + kWindowDuration;
+  const bool has_copied = std::exchange(has_window_copied_, false);
+  if (device_.request_count + commits_.request_count == 0) {
     if (last_request_time_ + kIdleDelay < now) bytes_per_second_ = rates_.max_bytes_per_second;
     return;
   }
-  const double log_latency = window.log_latency_sum / window.request_count;
-  if (window.has_copy) return adjust_rate(log_latency);
-  reference_log_latency_ =
-      std::lerp(reference_log_latency_.value_or(log_latency), log_latency, kReferenceWeight);
+  bool is_tolerated = true;
+  bool needs_reference = false;
+  for (Signal* signal : {&device_, &commits_}) {
+    auto& [log_latency_sum, request_count, reference] = *signal;
+    if (request_count == 0) continue;
+    const double log_latency = std::exchange(log_latency_sum, 0) / std::exchange(request_count, 0);
+    if (!has_copied) {
+      reference = std::lerp(reference.value_or(log_latency), log_latency, kReferenceWeight);
+    }
+    needs_reference |= !reference;
+    is_tolerated &= reference && log_latency <= *reference + std::log(kToleratedSlowdown);
+  }
+  if (has_copied) return adjust_rate(is_tolerated, needs_reference);
   windows_since_reference_ = 0;
   // Copies that begin under load begin slowly.
   if (last_copy_time_ + kIdleDelay < now) bytes_per_second_ = rates_.min_bytes_per_second;
 }
 
-void CopyRateController::adjust_rate(double log_latency) {
+void CopyRateController::adjust_rate(bool is_tolerated, bool needs_reference) {
   if (rates_.min_bytes_per_second >= rates_.max_bytes_per_second) return;
-  const bool is_tolerated = reference_log_latency_ &&
-                            log_latency <= *reference_log_latency_ + std::log(kToleratedSlowdown);
   bytes_per_second_ =
       std::clamp<double>(bytes_per_second_ * (is_tolerated ? kIncreaseFactor : kDecreaseFactor),
                          rates_.min_bytes_per_second, rates_.max_bytes_per_second);
-  if (++windows_since_reference_ >= kWindowsPerPause || !reference_log_latency_) {
+  if (++windows_since_reference_ >= kWindowsPerPause || needs_reference) {
     windows_since_reference_ = 0;
-    resume_time_ = window_.end_time;
+    resume_time_ = window_end_time_;
   }
 }
 

@@ -11,7 +11,7 @@ struct CopyRates {
   uint64_t max_bytes_per_second = 0;
 };
 
-// Chooses the rate of one host's background copies from the latency of its guests' requests.
+// Chooses the rate of one store's background copies from the latency of guests' requests.
 //
 // It compares the mean latency of windows with copies against that of windows without, and pauses
 // the copies now and then so that the reference follows the guests' load and the device's state.
@@ -20,8 +20,10 @@ class CopyRateController {
   CopyRateController(EventLoop& loop, CopyRates rates)
       : loop_(loop), rates_(rates), bytes_per_second_(rates.max_bytes_per_second) {}
 
-  // Runs for every append and read.
-  void record_guest_request(Instant start_time);
+  // Runs for every append and read of the store, which shows a busy device.
+  void record_guest_request(Instant start_time) { record_latency(device_, start_time); }
+  // Runs for commits of the host's own guests, which also show a busy network.
+  void record_guest_commit(Instant issue_time) { record_latency(commits_, issue_time); }
   void record_copy();
 
   uint64_t get_bytes_per_second();
@@ -31,23 +33,26 @@ class CopyRateController {
   Instant get_resume_time() const { return resume_time_; }
 
  private:
-  struct Window {
-    Instant end_time;
-    double log_latency_sum = 0;  // The geometric mean is not dominated by one stall.
+  // One kind of latency. The geometric mean is not dominated by one stall.
+  struct Signal {
+    double log_latency_sum = 0;  // Of the current window.
     uint64_t request_count = 0;
-    bool has_copy = false;
+    std::optional<double> reference_log_latency;
   };
 
+  void record_latency(Signal& signal, Instant start_time);
   void advance_window(Instant now);
-  void adjust_rate(double log_latency);
+  void adjust_rate(bool is_tolerated, bool needs_reference);
 
   EventLoop& loop_;
   const CopyRates rates_;
   double bytes_per_second_;
-  Window window_;
+  Signal device_;
+  Signal commits_;
+  Instant window_end_time_;
+  bool has_window_copied_ = false;
   Instant last_request_time_ = Instant::min();
   Instant last_copy_time_ = Instant::min();
-  std::optional<double> reference_log_latency_;
   int windows_since_reference_ = 0;
   Instant resume_time_;
 };

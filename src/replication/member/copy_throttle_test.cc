@@ -26,7 +26,11 @@ class CopyThrottleTest : public testing::Test {
     for (int step = 0; step < 1000; ++step) {
       history.push_back(copied_bytes);
       const uint64_t recent_bytes = copied_bytes - history[history.size() - 10];
-      if (get_latency) {
+      if (get_latency && is_network_limiting) {
+        controller.record_guest_request(process.get_time() - 100us);
+        controller.record_guest_commit(process.get_time() -
+                                       get_latency(100.0 * recent_bytes / kMiB));
+      } else if (get_latency) {
         controller.record_guest_request(process.get_time() -
                                         get_latency(100.0 * recent_bytes / kMiB));
       }
@@ -46,6 +50,7 @@ class CopyThrottleTest : public testing::Test {
   sim::Process process{scheduler, "host"};
   CopyRateController controller{process, {50 * kMiB, 1000 * kMiB}};
   CopyThrottle throttle{process, controller};
+  bool is_network_limiting = false;
   uint64_t copied_bytes = 0;
   std::vector<uint64_t> history = std::vector<uint64_t>(10);
 };
@@ -59,6 +64,12 @@ TEST_F(CopyThrottleTest, ApproachesTheMaximumRateIfGuestsAreUnaffected) {
 }
 
 TEST_F(CopyThrottleTest, SettlesNearTheRateAtWhichGuestsSlowDown) {
+  const double rate = measure_settled_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
+  EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
+}
+
+TEST_F(CopyThrottleTest, SlowsDownForCommitsWhileTheDeviceIsUnaffected) {
+  is_network_limiting = true;
   const double rate = measure_settled_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
 }

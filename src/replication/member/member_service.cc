@@ -13,6 +13,9 @@ MemberService::MemberService(HostContext& host, CopyRates copy_rates, rpc::Serve
     : host_(host), copy_rates_(copy_rates), delete_tombstone_(std::move(delete_tombstone)) {
   update_stores();
   add_handlers(server);
+  host.record_commit = lifetime_.guard([this](Instant issue_time) {
+    for (auto& [id, store] : stores_) store.context.copy_rate.record_guest_commit(issue_time);
+  });
   tombstone_watch_ = host.key_values.watch(
       metadata::get_tombstone_prefix(host.host_name), [this](const WatchUpdate& update) {
         for (const KeyValue& entry : update.changes) {

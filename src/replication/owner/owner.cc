@@ -182,6 +182,7 @@ Sequence Owner::append(const RecordHeader& header, Buffer data) {
 
 void Owner::handle_commit(Instant issue_time) {
   lease_.extend(issue_time);
+  if (is_serving()) host_.record_commit(issue_time);
   record_end_if_finished();
   if (is_serving() || phase_ == Phase::kReleasing) listener_.handle_write_progress();
   closer_.advance();

@@ -23,6 +23,8 @@ struct HostContext {
   std::string host_name;
   const HostStores& stores;
   uint64_t boot_count = 0;
+  // Owners call this when a guest's record that was issued at the given time has been committed.
+  Callback<void(Instant)> record_commit = [](Instant) {};
 };
 
 // How long a state machine waits before it repeats a failed request to etcd or to a peer.
