@@ -28,8 +28,9 @@ void MeteredDevice::choose_next_request(Sampler& sampler, Instant now) {
   const uint64_t request_count =
       sampler.next_timed_count - std::exchange(sampler.last_timed_count, sampler.next_timed_count);
   const Duration elapsed = std::max(now - std::exchange(sampler.last_timed_time, now), 1ns);
-  sampler.group_size =
-      std::clamp<uint64_t>(request_count * kSampleInterval / elapsed, 1, kMaxGroupSize);
+  // Growth is gradual, so that a short burst does not thin out the samples of a quiet volume.
+  const uint32_t max_size = std::min(2 * sampler.group_size, kMaxGroupSize);
+  sampler.group_size = std::clamp<uint64_t>(request_count * kSampleInterval / elapsed, 1, max_size);
   sampler.group_end_count += sampler.group_size;
   sampler.next_timed_count = sampler.group_end_count - (random_() % sampler.group_size);
 }
