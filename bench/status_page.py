@@ -57,7 +57,7 @@ def main() -> None:
     parser.add_argument("url")
     parser.add_argument("--screenshot")
     arguments = parser.parse_args()
-    for path in ("/metrics", "/api/status", "/api/volumes", "/api/events"):
+    for path in ("/metrics", "/api/status"):
         fetch_path = partial(fetch_text, arguments.url + path)
         print_timing(f"{path} ({len(fetch_path())} bytes)", fetch_path)
     with run_browser() as browser:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <httplib.h>
+#include <sys/resource.h>
 
 #include <future>
 #include <thread>
@@ -103,6 +104,23 @@ TEST_F(MonitoringServerTest, RangeBeyondTheBodyReturnsNothingElse) {
     if (result) EXPECT_THAT("page", HasSubstr(result->body)) << range;
   }
   EXPECT_EQ(send_request("/")->body, "page");
+}
+
+// cpp-httplib uses select(), and a large cluster's leader has more descriptors than that supports.
+TEST_F(MonitoringServerTest, ServesDescriptorsAboveTheLimitOfSelect) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  server.reset();
+  // The server starts after the client has got a low descriptor, and before it connects.
+  httplib::Client client("127.0.0.1", port);
+  std::vector<FileDescriptor> descriptors;
+  client.set_socket_options([&](int /*socket*/) {
+    while (descriptors.size() < FD_SETSIZE) descriptors.emplace_back(dup(STDERR_FILENO));
+    server = start_server(port).value();
+  });
+  EXPECT_EQ(client.Get("/")->body, "page");
 }
 
 TEST_F(MonitoringServerTest, PortInUseIsAnError) {

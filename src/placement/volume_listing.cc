@@ -66,7 +66,8 @@ proto::ListVolumesResponse list_volumes(Context context, const proto::ListVolume
         *response.add_volumes() = std::move(summary);
       }
     }
-    if (count == kMaxExaminedVolumeCount) {
+    if (count == kMaxExaminedVolumeCount ||
+        (request.limit() != 0 && std::cmp_equal(response.volumes_size(), request.limit()))) {
       response.set_next_start_after(entry->first);
       break;
     }

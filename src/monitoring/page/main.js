@@ -60,7 +60,7 @@ async function refreshVolumes(callApi) {
   const request = {name_prefix: document.getElementById('search').value.trim(), member_host: host};
   const volumes = [];
   do {
-    const page = await callApi('volumes', request);
+    const page = await callApi('volumes', {...request, limit: MAX_VOLUME_ROW_COUNT + 1});
     volumes.push(...page.volumes);
     request.start_after = page.next_start_after;
   } while (request.start_after && volumes.length <= MAX_VOLUME_ROW_COUNT);
