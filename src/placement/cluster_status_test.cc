@@ -63,6 +63,20 @@ TEST_F(ClusterStatusTest, DrainResumesWhenCapacityIsFreed) {
   EXPECT_TRUE(get_status().drains(0).is_complete());
 }
 
+TEST_F(ClusterStatusTest, DrainNamesAStepThatKeepsFailing) {
+  add_hosts(5);
+  ASSERT_TRUE(create_volume("db").ok());
+  // The host never took this attachment, so it refuses every change.
+  change_volume(get_record("db").id(), [](proto::VolumeRecord& record) {
+    record.mutable_attachment()->set_host("host0");
+  });
+  drain_host("host1");
+  scheduler.run_for(10s);
+  const proto::DrainStatus drain = get_status().drains(0);
+  ASSERT_EQ(drain.stuck_volume_count(), 1);
+  EXPECT_THAT(drain.stuck_volumes(0).reason(), HasSubstr("keeps failing: host 'host0'"));
+}
+
 TEST_F(ClusterStatusTest, ListsAreBoundedAndOnlyAdmittedVolumesAreAttached) {
   add_hosts(4);
   for (int index = 0; index < 40; ++index) ASSERT_TRUE(create_volume(std::to_string(index)).ok());

@@ -120,6 +120,16 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   return plan;
 }
 
+std::string VolumeController::get_wait_reason() const {
+  for (const CallState* call : {&member_call_, &attachment_call_}) {
+    const bool is_retrying = call->is_pending || call->retry_timer.is_running();
+    if (wait_reason_.empty() && is_retrying && call->failure_count == kMaxRetryDoublings) {
+      return "its next step keeps failing: " + std::string(call->last_status.message());
+    }
+  }
+  return wait_reason_;
+}
+
 MemberHistory VolumeController::update_history(const proto::VolumeRecord& record,
                                                const proto::OwnedVolumeReport* report) {
   const Instant now = context_.loop.get_time();
@@ -267,6 +277,7 @@ void VolumeController::call_host(CallState& call, Revision revision, const std::
       spdlog::info("volume {:016x}: {} failed: {}", id_.value(), name,
                    response.status().ToString());
     }
+    call.last_status = response.status();
     read_outcome(call);
   };
   context_.monitor.call_host(host, method, request, kCallTimeout, lifetime_.guard(handle_reply));

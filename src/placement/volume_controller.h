@@ -46,7 +46,7 @@ class VolumeController {
   void resume() { --suspension_count_; }
 
   // Why writes, repair or a drain cannot progress, or empty.
-  const std::string& get_wait_reason() const { return wait_reason_; }
+  std::string get_wait_reason() const;
   const VolumeCondition& get_condition() const { return condition_; }
 
  private:
@@ -60,6 +60,7 @@ class VolumeController {
     bool is_pending = false;
     Revision sent_revision = 0;
     int failure_count = 0;
+    absl::Status last_status;
     Timer retry_timer;
   };
 
