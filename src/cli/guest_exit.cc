@@ -2,19 +2,18 @@
 
 #include <fmt/core.h>
 
+#include <chrono>
 #include <map>
-#include <set>
 #include <thread>
 
-#include "proto/attachments.pb.h"
-#include "proto/host_control.pb.h"
+#include "cli/volume_commands.h"
 
 namespace remora::cli {
 namespace {
 
-// Together longer than QEMU takes to reconnect to a restarted daemon.
-constexpr int kAttemptCount = 30;
-constexpr Duration kAttemptInterval = 100ms;
+// Longer than QEMU takes to reconnect to a restarted daemon.
+constexpr Duration kRetryPeriod = 3s;
+constexpr Duration kRetryInterval = 100ms;
 
 class GuestExit {
  public:
@@ -22,13 +21,12 @@ class GuestExit {
 
   // Repeats advance_volume(), since the migration's other host changes the volume concurrently.
   absl::Status settle_volume(const std::string& volume) {
-    for (int attempt = 1;; ++attempt) {
-      REMORA_ASSIGN_OR_RETURN(const auto attachments,
-                              client_.call_idempotent(rpc::kListAttachments, name_volume(volume)));
-      const bool is_last_attempt = attempt == kAttemptCount;
-      absl::Status status = advance_volume(volume, attachments, is_last_attempt);
-      if (status.ok() || is_last_attempt || absl::IsDeadlineExceeded(status)) return status;
-      std::this_thread::sleep_for(kAttemptInterval);
+    const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
+    while (true) {
+      const bool is_last_attempt = std::chrono::steady_clock::now() >= deadline;
+      absl::Status status = advance_volume(volume, is_last_attempt);
+      if (status.ok() || is_last_attempt) return status;
+      std::this_thread::sleep_for(kRetryInterval);
     }
   }
 
@@ -40,29 +38,25 @@ class GuestExit {
   }
 
  private:
-  static proto::NamedVolumeRequest name_volume(const std::string& volume) {
-    proto::NamedVolumeRequest request;
-    request.set_name(volume);
-    return request;
-  }
-
-  absl::Status advance_volume(const std::string& volume,
-                              const proto::VolumeAttachments& attachments, bool is_last_attempt) {
+  absl::Status advance_volume(const std::string& volume, bool is_last_attempt) {
+    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client_, volume));
     if (attachments.destination().host() == host_) {
-      returned_volumes_[volume] = attachments.owner().host();
-      return abort_migration(volume);
+      return return_to_source(volume, attachments.owner().host());
     }
     if (attachments.owner().host() != host_) return absl::OkStatus();
     if (attachments.has_destination()) {
       return complete_migration(volume, attachments.destination(), is_last_attempt);
     }
-    if (attachments.source().connection_count() > 0) {
-      returned_volumes_[volume] = attachments.source().host();
-      absl::Status status = abort_migration(volume);
-      // The second attempt shows whether the refusal came from a concurrent abort by the source.
-      if (!absl::IsFailedPrecondition(status) || refused_volumes_.insert(volume).second) {
-        return status;
-      }
+    const proto::VolumeAttachments::Entry& source = attachments.source();
+    if (attachments.has_source() && !source.has_connection_count() && !is_last_attempt) {
+      return absl::UnavailableError(fmt::format("host {} does not answer", source.host()));
+    }
+    if (source.connection_count() > 0) {
+      absl::Status status = return_to_source(volume, source.host());
+      if (!absl::IsFailedPrecondition(status)) return status;
+      // The abort is also refused if the source's own abort came first.
+      REMORA_ASSIGN_OR_RETURN(const auto current, list_attachments(client_, volume));
+      if (current.owner().host() != host_) return absl::OkStatus();
     }
     has_unreturnable_volume_ = true;
     return detach(volume, host_);
@@ -72,10 +66,7 @@ class GuestExit {
                                   const proto::VolumeAttachments::Entry& destination,
                                   bool is_last_attempt) {
     if (destination.connection_count() > 0) {
-      proto::MigrateVolumeRequest request;
-      request.set_name(volume);
-      request.set_host(destination.host());
-      return client_.call_idempotent(rpc::kMigrateVolume, request).status();
+      return migrate_volume(client_, {.name = volume, .host = destination.host()}).status();
     }
     if (destination.has_connection_count() && is_last_attempt) return detach(volume, host_);
     // The VM may be running there, so the preparation stays, and its first write completes it.
@@ -85,25 +76,29 @@ class GuestExit {
                     volume, destination.host()));
   }
 
-  absl::Status abort_migration(const std::string& volume) {
-    return client_.call_once(rpc::kAbortMigration, name_volume(volume)).status();
+  absl::Status return_to_source(const std::string& volume, const std::string& source) {
+    returned_volumes_[volume] = source;
+    return abort_migration(client_, {.name = volume}).status();
   }
 
   absl::Status detach(const std::string& volume, const std::string& host) {
-    proto::DetachVolumeRequest request;
-    request.set_name(volume);
-    request.set_host(host);
-    return client_.call_once(rpc::kDetachVolume, request).status();
+    return detach_volume(client_, {.name = volume, .host = host}).status();
   }
 
   PlacementClient& client_;
   const std::string host_;
   std::map<std::string, std::string> returned_volumes_;  // The value is the migration's source.
-  std::set<std::string> refused_volumes_;
   bool has_unreturnable_volume_ = false;
 };
 
 }  // namespace
+
+absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& client,
+                                                          const std::string& volume) {
+  proto::NamedVolumeRequest request;
+  request.set_name(volume);
+  return client.call_idempotent(rpc::kListAttachments, request);
+}
 
 absl::Status handle_guest_exit(PlacementClient& client, const std::string& host,
                                const std::vector<std::string>& volumes) {

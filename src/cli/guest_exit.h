@@ -8,8 +8,12 @@
 #include <vector>
 
 #include "cli/placement_client.h"
+#include "proto/attachments.pb.h"
 
 namespace remora::cli {
+
+absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& client,
+                                                          const std::string& volume);
 
 // Ends every attachment of `volumes` on `host`:
 //

@@ -12,7 +12,6 @@
 #include "cli/guest_exit.h"
 #include "cli/libvirt_links.h"
 #include "cli/libvirt_xml.h"
-#include "proto/attachments.pb.h"
 
 namespace remora::cli {
 namespace {
@@ -44,10 +43,8 @@ absl::StatusOr<proto::AttachmentInfo> request_attachment(
 absl::StatusOr<bool> is_migrating_here(LocalHost& host, const LibvirtDomain& domain,
                                        const LibvirtLinks& links) {
   if (!links.has_recent_incoming_mark()) return false;
-  proto::NamedVolumeRequest request;
-  request.set_name(*domain.volumes.begin());
   REMORA_ASSIGN_OR_RETURN(const auto attachments,
-                          host.client.call_idempotent(rpc::kListAttachments, request));
+                          list_attachments(host.client, *domain.volumes.begin()));
   return attachments.has_owner() && attachments.owner().host() != host.name;
 }
 

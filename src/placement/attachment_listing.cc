@@ -27,7 +27,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   if (record.has_predecessor()) {
     queries.push_back({&record.predecessor().attachment(), result->mutable_source()});
   }
-  const auto count_connections = [context](const Query& query, auto finish) {
+  const auto count_connections = [context](const Query& query, const auto& finish) {
     const std::string& host = query.attachment->host();
     query.entry->set_host(host);
     if (!context.monitor.is_registered(host)) return finish();

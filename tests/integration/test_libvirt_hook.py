@@ -163,6 +163,19 @@ def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes):
     assert get_hosts(volumes) == {(None, None)}
 
 
+def test_domain_that_stops_without_the_placement_service_can_start_again(deployment, volumes):
+    domain = Domain(deployment, "host0", ["data"]).start()
+    deployment.kill("placement0")
+    domain.write_all()
+    with pytest.raises(CommandError, match="placement"):
+        domain.stop()
+    deployment.start("placement0")
+    deployment.wait_until_up("host0")
+    domain.start().write_all()
+    domain.stop()
+    assert get_hosts(volumes[:1]) == {(None, None)}
+
+
 def test_second_domain_is_refused_and_leaves_the_first_alone(deployment, volumes):
     running = Domain(deployment, "host0", ["log"]).start()
     for host, message in [("host0", "log is in use by domain"), ("host1", "to host host0")]:

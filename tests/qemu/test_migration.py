@@ -59,3 +59,16 @@ def test_source_resumes_until_the_destination_has_written(cluster, machines, fro
         assert_disk_rejects_requests(source, device)
         assert read_block(destination, device) == "destination"
     assert destination.find_io_errors() == []
+
+
+def test_resumed_source_takes_no_unwritten_disk_from_the_running_guest(cluster, machines):
+    volumes = [Volume(cluster, name, 4 * MIB) for name in DEVICES]
+    guest = ClusterGuest(machines, volumes, "vhost-user", "host0")
+    write_block(guest.machine, "vdc", "source")
+    destination = guest.start_destination("host1")
+    guest.machine.migrate_to(destination)
+    write_block(destination, "vdb", "destination")
+    guest.machine.monitor.call("cont")
+    for device in DEVICES:
+        assert_disk_rejects_requests(guest.machine, device)
+        write_block(destination, device, "destination")
