@@ -55,3 +55,5 @@ add_subdirectory(src/sim)
 add_subdirectory(src/bench)
 
 add_subdirectory(src/fleet)
+
+add_subdirectory(src/store_bench)

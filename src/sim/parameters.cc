@@ -106,6 +106,7 @@ Parameters draw_parameters(Random& random) {
   parameters.domain_count = random.draw_boolean(0.2)
                                 ? random.draw_integer(kCopyCount, parameters.host_count)
                                 : parameters.host_count;
+  parameters.max_device_count = random.draw_element<size_t>({1, 2, 3});
   parameters.placement_count = random.draw_element<size_t>({1, 1, 1, 2});
   parameters.volume_count = random.draw_element<size_t>({1, 1, 1, 2, 3});
   const Duration duration = parameters.fault_phase_duration = random.draw_duration(1s, 15s);

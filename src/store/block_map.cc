@@ -32,12 +32,11 @@ BlockMap::BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_re
       frozen_(std::make_unique<MapDelta>(memory)) {}
 
 void BlockMap::load_group(GroupIndex index, const ChunkGroup& group) {
-  ChunkIndex chunk = get_first_chunk(index);
-  for (const ChunkSummary& summary : group) {
-    if (summary.max_version != Sequence()) raise_max_version(chunk, summary.max_version) = summary;
-    page_count_ += std::popcount(summary.page_mask);
-    ++chunk;
+  uint64_t written_mask = 0;
+  for (uint64_t offset = 0; offset < kChunksPerGroup; ++offset) {
+    if (group.at(offset).max_version != Sequence()) written_mask |= 1ULL << offset;
   }
+  if (written_mask != 0) groups_[index] = std::make_unique<Group>(Group{written_mask, group});
 }
 
 void BlockMap::put_block(BlockIndex block, const BlockEntry& entry) {
@@ -55,7 +54,7 @@ uint64_t BlockMap::zero_blocks(BlockIndex first_block, BlockIndex end_block, Seq
       change_count += 1 + std::popcount(summary.page_mask);
       summary.zero_version = std::max(summary.zero_version, version);
       active_->chunks[chunk].zero_version = summary.zero_version;
-      if (summary.zero_version == summary.max_version) set_page_mask(summary, 0);
+      if (summary.zero_version == summary.max_version) summary.page_mask = 0;
       block = chunk_end;
       continue;
     }
@@ -74,7 +73,6 @@ void BlockMap::drop_chunk(ChunkIndex chunk) {
                         active_->blocks.lower_bound(get_first_block(chunk + 1)));
   active_->chunks[chunk] = {.is_dropped = true};
   Group& group = *groups_.at(get_group(chunk));
-  set_page_mask(group.summaries.at(get_group_offset(chunk)), 0);
   group.summaries.at(get_group_offset(chunk)) = {};
   group.written_mask &= ~(1ULL << get_group_offset(chunk));
   if (group.written_mask == 0) groups_.erase(get_group(chunk));
@@ -170,11 +168,6 @@ ChunkSummary& BlockMap::raise_max_version(ChunkIndex chunk, Sequence version) {
   return summary;
 }
 
-void BlockMap::set_page_mask(ChunkSummary& summary, uint32_t page_mask) {
-  page_count_ += std::popcount(page_mask) - std::popcount(summary.page_mask);
-  summary.page_mask = page_mask;
-}
-
 bool BlockMap::has_page(PageIndex index) const {
   return (get_summary(ChunkIndex(index / kPagesPerChunk)).page_mask & get_page_bit(index)) != 0;
 }
@@ -188,12 +181,12 @@ const Page& BlockMap::get_checkpointed_page(PageIndex index) const {
 
 void BlockMap::retire_block(BlockIndex block, const BlockEntry& entry) {
   const PageIndex index = get_page(block);
-  ChunkSummary& summary = raise_max_version(get_chunk(block), entry.version);
+  uint32_t& page_mask = raise_max_version(get_chunk(block), entry.version).page_mask;
   // A page that was empty is known without a load, which keeps new volumes cached.
-  Page* page = (summary.page_mask & get_page_bit(index)) == 0
+  Page* page = (page_mask & get_page_bit(index)) == 0
                    ? &cache_.insert_empty_page(replica_key_, index)
                    : cache_.find_page(replica_key_, index);
-  set_page_mask(summary, summary.page_mask | get_page_bit(index));
+  page_mask |= get_page_bit(index);
   if (page != nullptr) merge_entry(page->at(block.value() % kBlocksPerPage), entry);
 }
 

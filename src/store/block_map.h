@@ -28,11 +28,12 @@ class BlockMap {
   // Returns the lowest chunk at or above `from` that has any version, or kNoChunk.
   ChunkIndex find_written_chunk(ChunkIndex from) const;
   ChunkSet get_written_chunks() const;
-  // An upper bound: a checkpointed page counts in full, and each block of a delta in addition.
-  uint64_t estimate_live_blocks() const {
-    return (page_count_ * kBlocksPerPage) + active_->blocks.size() + frozen_->blocks.size();
-  }
   const ChunkSummary& get_summary(ChunkIndex chunk) const;
+  // Exact for the last checkpoint. Every later change of a block counts as one more.
+  uint64_t estimate_live_blocks() const {
+    return merged_block_count_ + frozen_->blocks.size() + active_->blocks.size();
+  }
+  void set_merged_block_count(uint64_t count) { merged_block_count_ = count; }
   // Counts calls of drop_chunk(), the only way in which a version can fall.
   uint64_t get_drop_count() const { return drop_count_; }
 
@@ -56,7 +57,6 @@ class BlockMap {
   };
 
   ChunkSummary& raise_max_version(ChunkIndex chunk, Sequence version);
-  void set_page_mask(ChunkSummary& summary, uint32_t page_mask);
   bool has_page(PageIndex index) const;
   const Page& get_checkpointed_page(PageIndex index) const;
   void retire_block(BlockIndex block, const BlockEntry& entry);
@@ -67,8 +67,8 @@ class BlockMap {
   std::unique_ptr<MapDelta> frozen_;
   // A cached page is valid only while its bit of `page_mask` is set.
   absl::btree_map<GroupIndex, std::unique_ptr<Group>> groups_;
-  uint64_t page_count_ = 0;  // The set bits of all page masks.
   uint64_t drop_count_ = 0;
+  uint64_t merged_block_count_ = 0;
 };
 
 }  // namespace remora::store

@@ -11,13 +11,14 @@ constexpr Duration kSlicePause = 20us;
 }  // namespace
 
 Checkpointer::Checkpointer(Device& device, const Geometry& geometry, SegmentTable& segments,
-                           CheckpointTrigger& trigger, PageCache& cache, LogWriter& log,
-                           ReplicaTable& replicas, Callback<void()> on_finished)
+                           CheckpointTrigger& trigger, PageCache& cache, MapMerger& merger,
+                           LogWriter& log, ReplicaTable& replicas, Callback<void()> on_finished)
     : device_(device),
       geometry_(geometry),
       segments_(segments),
       trigger_(trigger),
       cache_(cache),
+      merger_(merger),
       log_(log),
       replicas_(replicas),
       on_finished_(std::move(on_finished)),
@@ -92,17 +93,14 @@ void Checkpointer::announce_checkpoint() {
 
 void Checkpointer::write_batch() {
   device_.update_map([this](MapReader& reader,
-                            MapBatch& batch) { return job_.fill_batch(geometry_, reader, batch); },
+                            MapBatch& batch) { return job_.fill_batch(merger_, reader, batch); },
                      continue_with(&Checkpointer::confirm_checkpoint));
 }
 
-absl::Status Checkpointer::Job::fill_batch(const Geometry& geometry, MapReader& reader,
-                                           MapBatch& batch) {
-  MapMerger merger(geometry, reader, batch);
+absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader, MapBatch& batch) {
+  std::vector<std::pair<ReplicaKey, const MapDelta*>> deltas;
   for (const FrozenReplica& replica : replicas) {
-    if (absl::Status status = merger.merge_delta(replica.key, *replica.delta); !status.ok()) {
-      return status;
-    }
+    deltas.emplace_back(replica.key, replica.delta);
     if (replica.state) {
       put_row(batch, {Table::kReplica, replica.key}, *replica.state);
     } else {
@@ -110,7 +108,8 @@ absl::Status Checkpointer::Job::fill_batch(const Geometry& geometry, MapReader& 
     }
   }
   put_row(batch, {Table::kCheckpoint}, checkpoint);
-  absl::StatusOr<LiveBlockCounts> counts = merger.merge_segments(checkpoint.number());
+  absl::StatusOr<LiveBlockCounts> counts =
+      merger.merge_deltas(deltas, checkpoint.number(), reader, batch);
   if (!counts.ok()) return counts.status();
   live_counts = *std::move(counts);
   return absl::OkStatus();
@@ -128,12 +127,13 @@ void Checkpointer::retire_deltas() {
   uint64_t remaining_count = kSliceSize;
   for (; !job_.replicas.empty(); job_.replicas.pop_back()) {
     const FrozenReplica& replica = job_.replicas.back();
-    remaining_count -=
-        replicas_.find_replica(replica.key)->get_map().retire_frozen_delta(remaining_count);
+    BlockMap& map = replicas_.find_replica(replica.key)->get_map();
+    remaining_count -= map.retire_frozen_delta(remaining_count);
     if (remaining_count == 0) {
       slice_timer_.start(kSlicePause, [this] { retire_deltas(); });
       return;
     }
+    map.set_merged_block_count(merger_.get_resident_rows().get_replica_blocks(replica.key));
     if (!replica.state) replicas_.remove_replica(replica.key);
   }
   update_segments();

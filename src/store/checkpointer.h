@@ -13,8 +13,8 @@ class Checkpointer {
  public:
   // `on_finished` runs after each successful checkpoint.
   Checkpointer(Device& device, const Geometry& geometry, SegmentTable& segments,
-               CheckpointTrigger& trigger, PageCache& cache, LogWriter& log, ReplicaTable& replicas,
-               Callback<void()> on_finished);
+               CheckpointTrigger& trigger, PageCache& cache, MapMerger& merger, LogWriter& log,
+               ReplicaTable& replicas, Callback<void()> on_finished);
 
   void initialize(proto::Superblock superblock, proto::StoreCheckpoint checkpoint);
   // The store id, boot count and scrub position become durable through the next checkpoint.
@@ -38,7 +38,7 @@ class Checkpointer {
     std::vector<FrozenReplica> replicas;
     LiveBlockCounts live_counts;
 
-    absl::Status fill_batch(const Geometry& geometry, MapReader& reader, MapBatch& batch);
+    absl::Status fill_batch(MapMerger& merger, MapReader& reader, MapBatch& batch);
   };
 
   void freeze_replicas();
@@ -59,6 +59,7 @@ class Checkpointer {
   SegmentTable& segments_;
   CheckpointTrigger& trigger_;
   PageCache& cache_;
+  MapMerger& merger_;  // Belongs to the update job while that is pending.
   LogWriter& log_;
   ReplicaTable& replicas_;
   Callback<void()> on_finished_;

@@ -76,7 +76,8 @@ void Cleaner::handle_cleaned_segment() {
   --busy_count_;
   device_.get_activity().cleaned_bytes += geometry_.segment_blocks * kBlockBytes;
   cleaned_generations_.push_back(segments_.get_generation());
-  trigger_.note_reclaimable_space();
+  // Otherwise the space is not needed before the checkpoint that the copies lead to.
+  geometry_.is_thin ? trigger_.note_reclaimable_space() : trigger_.note_mutation();
   if (segments_.is_free_space_below(SpaceLevel::kContinuousCheckpoints)) {
     trigger_.request_checkpoint();
   }

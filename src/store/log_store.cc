@@ -18,11 +18,11 @@ class LogStore final : public Store {
         disk_(disk),
         options_(std::move(options)),
         on_open_(std::move(done)),
+        recovery_timer_(loop),
         database_(std::move(database)) {
     loader_.emplace(loop, disk, *database_, options_, [this](absl::StatusOr<LoadedStore> store) {
       loader_.reset();
-      const absl::Status status = store.ok() ? recover(*store) : store.status();
-      if (!status.ok()) handle_recovery_failure(status);
+      store.ok() ? start_recovery(*std::move(store)) : handle_recovery_failure(store.status());
     });
   }
 
@@ -97,17 +97,30 @@ class LogStore final : public Store {
                  state, parts_->mutations, parts_->reader, parts_->lister));
   }
 
-  absl::Status recover(const LoadedStore& store) {
+  void start_recovery(LoadedStore store) {
     parts_ = std::make_unique<StoreComponents>(loop_, disk_, *database_, store.geometry, options_);
-    absl::Status status = recover_state(store, parts_->segments, parts_->replicas);
-    if (!status.ok()) return status;
+    loaded_ = std::make_unique<LoadedStore>(std::move(store));
+    recovery_ = std::make_unique<StoreRecovery>(*loaded_, parts_->segments, parts_->replicas);
+    continue_recovery();
+  }
+
+  void continue_recovery() {
+    const absl::StatusOr<bool> is_done = recovery_->recover_slice();
+    if (is_done.ok() && !*is_done)
+      return recovery_timer_.start(Duration::zero(), [this] { continue_recovery(); });
+    recovery_.reset();
+    const std::unique_ptr<LoadedStore> store = std::move(loaded_);
+    is_done.ok() ? finish_recovery(*store) : handle_recovery_failure(is_done.status());
+  }
+
+  void finish_recovery(LoadedStore& store) {
+    parts_->merger.get_resident_rows() = std::move(store.checkpoint.rows);
     for (const auto& [key, state] : parts_->replicas.get_states()) {
       if (!state->is_deleted()) publish_replica(*state);
     }
     parts_->checkpointer.initialize(store.superblock, store.checkpoint.header);
     const Address unused = parts_->geometry.get_address(start_log(store.log.end));
     deallocate_from(unused, [this](IoError) { write_first_checkpoint(); });
-    return absl::OkStatus();
   }
 
   void handle_recovery_failure(const absl::Status& status) {
@@ -191,6 +204,9 @@ class LogStore final : public Store {
   StatusCallback on_open_;
   std::optional<StoreLoader> loader_;
   std::unique_ptr<StoreComponents> parts_;
+  std::unique_ptr<LoadedStore> loaded_;  // With the next two, only during recovery.
+  std::unique_ptr<StoreRecovery> recovery_;
+  Timer recovery_timer_;
   absl::btree_map<ReplicaId, std::unique_ptr<LogReplica>> replicas_;
   std::unique_ptr<MapDatabase> database_;  // Destroyed first: its jobs refer to the members above.
 };

@@ -36,8 +36,11 @@ TEST_F(LogStoreTest, SizeEstimateFollowsWritesAndDiscards) {
   ASSERT_EQ(write(0, 3), IoError::kNone);
   EXPECT_EQ(get_replica().estimate_live_bytes(), 3 * kBlockBytes);
   scheduler.run_for(60s);
-  EXPECT_EQ(get_replica().estimate_live_bytes(), 256 * kKiB);
+  EXPECT_EQ(get_replica().estimate_live_bytes(), 3 * kBlockBytes);
+  restart();
+  EXPECT_EQ(get_replica().estimate_live_bytes(), 3 * kBlockBytes);
   ASSERT_EQ(write(0, kBlocksPerChunk, RecordKind::kZero), IoError::kNone);
+  scheduler.run_for(1s);
   EXPECT_EQ(get_replica().estimate_live_bytes(), 0);
 }
 

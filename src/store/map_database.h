@@ -7,10 +7,11 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/callback.h"
 
@@ -21,18 +22,31 @@ inline constexpr size_t kMaxMapKeyBytes = 16;
 // Reports corruption as kDataLoss.
 class MapReader {
  public:
+  using Rows = std::vector<std::optional<std::string>>;
   using RowVisitor = absl::FunctionRef<absl::Status(std::string_view key, std::string_view value)>;
 
   virtual ~MapReader() = default;
 
-  virtual absl::StatusOr<std::optional<std::string>> find_row(std::string_view key) = 0;
+  // Returns one value for each key, or nothing where there is no row. May read them in parallel.
+  virtual absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) = 0;
   // Visits the rows whose key starts with `prefix`, in key order, until `visit` fails.
   virtual absl::Status scan_rows(std::string_view prefix, RowVisitor visit) = 0;
 };
 
 struct MapBatch {
-  bool clears_database = false;                            // Applied before `rows`.
-  std::map<std::string, std::optional<std::string>> rows;  // No value deletes the row.
+  enum class Kind : uint8_t {
+    kPut,
+    kDelete,
+    kPatch,  // Readers see the result of patch_row() in map_rows.h.
+  };
+  struct Change {
+    Kind kind = Kind::kPut;
+    std::string key;
+    std::string value;
+  };
+
+  bool clears_database = false;  // Applied before `changes`.
+  std::vector<Change> changes;
 };
 
 // Thread ownership: one event loop. Destruction waits for running jobs and drops the others.

@@ -5,128 +5,217 @@
 namespace remora::store {
 namespace {
 
-ChunkIndex find_changed_chunk(const MapDelta& delta, ChunkIndex from) {
-  const auto block = delta.blocks.lower_bound(get_first_block(from));
-  const auto chunk = delta.chunks.lower_bound(from);
+using BlockIterator = decltype(MapDelta::blocks)::const_iterator;
+using ChunkIterator = decltype(MapDelta::chunks)::const_iterator;
+
+// About this many pages are read together.
+constexpr size_t kMaxPendingPages = 512;
+
+ChunkIndex find_changed_chunk(const MapDelta& delta, BlockIterator block, ChunkIterator change) {
   return std::min(block == delta.blocks.end() ? kNoChunk : get_chunk(block->first),
-                  chunk == delta.chunks.end() ? kNoChunk : chunk->first);
+                  change == delta.chunks.end() ? kNoChunk : change->first);
 }
 
 }  // namespace
 
-absl::Status MapMerger::merge_delta(ReplicaKey replica_key, const MapDelta& delta) {
-  for (ChunkIndex chunk = find_changed_chunk(delta, ChunkIndex()); chunk != kNoChunk;) {
-    const GroupIndex group = get_group(chunk);
-    if (absl::Status status = merge_group(replica_key, delta, group); !status.ok()) return status;
-    chunk = find_changed_chunk(delta, get_first_chunk(group + 1));
-  }
-  return absl::OkStatus();
-}
+// One checkpoint's merge.
+class MapMerger::Merge {
+ public:
+  Merge(MapMerger& merger, MapReader& reader, MapBatch& batch)
+      : merger_(merger),
+        geometry_(merger.geometry_),
+        rows_(merger.rows_),
+        reader_(reader),
+        batch_(batch) {}
 
-absl::Status MapMerger::merge_group(ReplicaKey replica_key, const MapDelta& delta,
-                                    GroupIndex index) {
-  const RowKey key{Table::kChunkGroup, replica_key, index};
-  proto::ChunkGroup message;
-  if (absl::Status status = read_row(reader_, key, message); !status.ok()) return status;
-  absl::StatusOr<ChunkGroup> group = decode_group(key, message);
-  if (!group.ok()) return group.status();
-  const ChunkIndex first_chunk = get_first_chunk(index);
-  for (ChunkIndex chunk = find_changed_chunk(delta, first_chunk);
-       chunk < first_chunk + kChunksPerGroup; chunk = find_changed_chunk(delta, chunk + 1)) {
-    absl::Status status = merge_chunk(replica_key, delta, chunk, group->at(chunk - first_chunk));
-    if (!status.ok()) return status;
+  absl::Status add_delta(ReplicaKey replica_key, const MapDelta& delta) {
+    BlockIterator block = delta.blocks.begin();
+    ChunkIterator change = delta.chunks.begin();
+    for (ChunkIndex chunk; (chunk = find_changed_chunk(delta, block, change)) != kNoChunk;) {
+      const bool has_change = change != delta.chunks.end() && change->first == chunk;
+      add_chunk(replica_key, chunk, has_change ? &(change++)->second : nullptr, block,
+                delta.blocks.end());
+      if (pages_.size() < kMaxPendingPages) continue;
+      if (absl::Status status = merge_pending_pages(); !status.ok()) return status;
+    }
+    return absl::OkStatus();
   }
-  write_group(batch_, key, *group);
-  return absl::OkStatus();
-}
 
-absl::Status MapMerger::merge_chunk(ReplicaKey replica_key, const MapDelta& delta, ChunkIndex chunk,
-                                    ChunkSummary& summary) {
-  const uint32_t old_page_mask = summary.page_mask;
-  const auto change = delta.chunks.find(chunk);
-  const bool changes_all_pages = change != delta.chunks.end();
-  const bool is_dropped = changes_all_pages && change->second.is_dropped;
-  if (is_dropped) summary = {};
-  if (changes_all_pages) {
-    summary.zero_version = std::max(summary.zero_version, change->second.zero_version);
-    summary.max_version = std::max(summary.max_version, summary.zero_version);
+  absl::Status merge_pending_pages() {
+    // Cached pages go first, since storing a page may evict another.
+    std::erase_if(pages_, [this](const PendingPage& pending) { return merge_if_known(pending); });
+    std::vector<PageId> ids(pages_.size());
+    std::ranges::transform(pages_, ids.begin(), &PendingPage::id);
+    absl::Status status =
+        read_pages(reader_, geometry_, ids, [this](size_t index, const Page& page) {
+          merge_page(pages_[index], cache_page(pages_[index].id, page));
+        });
+    for (const PendingChunk& chunk : chunks_) {
+      if (chunk.summary != chunk.old_summary)
+        rows_.set_summary(chunk.replica_key, chunk.index, chunk.summary);
+    }
+    pages_.clear();
+    chunks_.clear();
+    return status;
   }
-  auto block = delta.blocks.lower_bound(get_first_block(chunk));
-  const PageIndex first_page = get_page(get_first_block(chunk));
-  for (PageIndex index = first_page; index < first_page + kPagesPerChunk; ++index) {
-    const auto is_in_page = [&] {
-      return block != delta.blocks.end() && get_page(block->first) == index;
+
+  absl::StatusOr<LiveBlockCounts> merge_segments(uint64_t checkpoint_number) {
+    LiveBlockCounts counts;
+    for (const auto& [segment, difference] : live_block_differences_) {
+      const std::vector<uint32_t>& old_counts = rows_.get_segment_blocks();
+      const int64_t live_blocks =
+          (segment < old_counts.size() ? old_counts[segment] : 0) + difference;
+      if (live_blocks < 0 || std::cmp_greater(live_blocks, geometry_.segment_blocks)) {
+        return absl::DataLossError(
+            fmt::format("segment {} would have {} live blocks", segment, live_blocks));
+      }
+      counts.emplace_back(segment, live_blocks);
+      rows_.set_segment_blocks(segment, live_blocks);
+      if (live_blocks > 0) continue;
+      if (absl::Status status = delete_summaries(segment); !status.ok()) return status;
+    }
+    for (const auto& [segment, summary] : added_blocks_) {
+      put_row(batch_, {Table::kSegmentSummary, segment, checkpoint_number}, summary);
+    }
+    return counts;
+  }
+
+ private:
+  struct PendingChunk {
+    ReplicaKey replica_key = 0;
+    ChunkIndex index;
+    ChunkSummary old_summary;
+    ChunkSummary summary;
+    bool is_dropped = false;
+  };
+  struct PendingPage {
+    PageId id;
+    size_t chunk_index = 0;  // In `chunks_`.
+    BlockIterator begin;     // Its entries in the delta.
+    BlockIterator end;
+  };
+
+  // Advances `block` past the chunk. `change` may be null.
+  void add_chunk(ReplicaKey replica_key, ChunkIndex index, const ChunkChange* change,
+                 BlockIterator& block, BlockIterator end) {
+    const ChunkSummary old_summary = rows_.get_summary(replica_key, index);
+    const bool is_dropped = change != nullptr && change->is_dropped;
+    ChunkSummary summary = is_dropped ? ChunkSummary() : old_summary;
+    if (change != nullptr) {
+      summary.zero_version = std::max(summary.zero_version, change->zero_version);
+      summary.max_version = std::max(summary.max_version, summary.zero_version);
+    }
+    const PageIndex first_page = get_page(get_first_block(index));
+    for (PageIndex page = first_page; page < first_page + kPagesPerChunk; ++page) {
+      const BlockIterator begin = block;
+      for (; block != end && get_page(block->first) == page; ++block) {
+        summary.max_version = std::max(summary.max_version, block->second.version);
+      }
+      if (begin != block ||
+          (change != nullptr && (old_summary.page_mask & get_page_bit(page)) != 0)) {
+        pages_.push_back({{replica_key, page}, chunks_.size(), begin, block});
+      }
+    }
+    chunks_.push_back({replica_key, index, old_summary, summary, is_dropped});
+  }
+
+  bool merge_if_known(const PendingPage& pending) {
+    if ((chunks_[pending.chunk_index].old_summary.page_mask & get_page_bit(pending.id.index)) ==
+        0) {
+      merge_page(pending, cache_page(pending.id, Page()));
+      return true;
+    }
+    const std::unique_ptr<CachedPage>& cached = merger_.get_cache_slot(pending.id);
+    if (cached == nullptr || cached->id != pending.id) return false;
+    merge_page(pending, cached->page);
+    return true;
+  }
+
+  Page& cache_page(const PageId& id, const Page& page) {
+    std::unique_ptr<CachedPage>& cached = merger_.get_cache_slot(id);
+    if (cached == nullptr) cached = std::make_unique<CachedPage>();
+    cached->id = id;
+    return cached->page = page;
+  }
+
+  // Changes `page` from its old content to its new one.
+  void merge_page(const PendingPage& pending, Page& page) {
+    PendingChunk& chunk = chunks_[pending.chunk_index];
+    const Sequence zero_version = chunk.summary.zero_version;
+    uint64_t changed_mask = 0;
+    const auto replace_entry = [&](uint64_t offset, const BlockEntry& entry) {
+      if (entry == page.at(offset)) return;
+      count_replacement(pending.id, offset, page.at(offset).address, entry.address);
+      page.at(offset) = entry;
+      changed_mask |= 1ULL << offset;
     };
-    const bool has_row = (old_page_mask & get_page_bit(index)) != 0;
-    if (!is_in_page() && !(changes_all_pages && has_row)) continue;
-    const absl::StatusOr<Page> old_page =
-        has_row ? read_page(reader_, geometry_, replica_key, index) : Page();
-    if (!old_page.ok()) return old_page.status();
-    Page page = is_dropped ? Page() : *old_page;
-    for (; is_in_page(); ++block) {
-      merge_entry(page.at(block->first.value() % kBlocksPerPage), block->second);
-      summary.max_version = std::max(summary.max_version, block->second.version);
+    if (chunk.is_dropped || zero_version != chunk.old_summary.zero_version) {
+      for (uint64_t offset = 0; offset < kBlocksPerPage; ++offset) {
+        if (chunk.is_dropped || page.at(offset).version <= zero_version) replace_entry(offset, {});
+      }
     }
-    std::ranges::replace_if(
-        page, [&](const BlockEntry& entry) { return entry.version <= summary.zero_version; },
-        BlockEntry());
-    count_replacements(replica_key, index, *old_page, page);
-    summary.page_mask &= ~get_page_bit(index);
-    if (write_page(batch_, replica_key, index, page)) summary.page_mask |= get_page_bit(index);
+    for (const auto& [block, newer] : std::ranges::subrange(pending.begin, pending.end)) {
+      const uint64_t offset = block.value() % kBlocksPerPage;
+      BlockEntry entry = page.at(offset);
+      merge_entry(entry, newer);
+      if (entry.version > zero_version) replace_entry(offset, entry);
+    }
+    chunk.summary.page_mask &= ~get_page_bit(pending.id.index);
+    if (write_page(batch_, pending.id, page, changed_mask))
+      chunk.summary.page_mask |= get_page_bit(pending.id.index);
   }
-  return absl::OkStatus();
-}
 
-void MapMerger::count_replacements(ReplicaKey replica_key, PageIndex index, const Page& old_page,
-                                   const Page& new_page) {
-  for (uint64_t offset = 0; offset < kBlocksPerPage; ++offset) {
-    const BlockEntry& old_entry = old_page.at(offset);
-    const BlockEntry& new_entry = new_page.at(offset);
-    if (old_entry.address == new_entry.address) continue;
-    if (old_entry.has_data()) {
-      --segment_changes_[geometry_.get_segment(old_entry.address)].live_block_difference;
+  void count_replacement(const PageId& id, uint64_t offset, Address old_address,
+                         Address new_address) {
+    if (old_address == new_address) return;
+    if (old_address != Address()) --live_block_differences_[geometry_.get_segment(old_address)];
+    if (new_address != Address()) {
+      const SegmentIndex segment = geometry_.get_segment(new_address);
+      ++live_block_differences_[segment];
+      add_to_summary(added_blocks_[segment], geometry_,
+                     {id.replica_key, BlockIndex(id.index * kBlocksPerPage) + offset, new_address});
     }
-    if (new_entry.has_data()) {
-      SegmentChange& change = segment_changes_[geometry_.get_segment(new_entry.address)];
-      ++change.live_block_difference;
-      add_to_summary(change.added_blocks,
-                     {replica_key, BlockIndex(index * kBlocksPerPage) + offset, new_entry.address});
-    }
+    rows_.add_replica_blocks(
+        id.replica_key, (new_address != Address() ? 1 : 0) - (old_address != Address() ? 1 : 0));
   }
-}
 
-absl::StatusOr<LiveBlockCounts> MapMerger::merge_segments(uint64_t checkpoint_number) {
-  LiveBlockCounts counts;
-  for (const auto& [segment, change] : segment_changes_) {
-    const RowKey key{Table::kSegmentUsage, segment};
-    proto::SegmentUsage usage;
-    if (absl::Status status = read_row(reader_, key, usage); !status.ok()) return status;
-    const int64_t live_blocks = usage.live_blocks() + change.live_block_difference;
-    if (live_blocks < 0 || std::cmp_greater(live_blocks, geometry_.segment_blocks)) {
-      return absl::DataLossError(
-          fmt::format("segment {} would have {} live blocks", segment, live_blocks));
-    }
-    counts.emplace_back(segment, live_blocks);
-    if (live_blocks == 0) {
-      if (absl::Status status = delete_segment_rows(segment); !status.ok()) return status;
-      continue;
-    }
-    usage.set_live_blocks(live_blocks);
-    put_row(batch_, key, usage);
-    if (change.added_blocks.replica_keys_size() > 0) {
-      put_row(batch_, {Table::kSegmentSummary, segment, checkpoint_number}, change.added_blocks);
-    }
+  absl::Status delete_summaries(SegmentIndex segment) {
+    proto::SegmentSummary summary;
+    return scan_table(reader_, Table::kSegmentSummary, segment, summary, [&](const RowKey& key) {
+      delete_row(batch_, key);
+      return absl::OkStatus();
+    });
   }
+
+  MapMerger& merger_;
+  const Geometry& geometry_;
+  ResidentRows& rows_;
+  MapReader& reader_;
+  MapBatch& batch_;
+  std::vector<PendingChunk> chunks_;
+  std::vector<PendingPage> pages_;
+  absl::btree_map<SegmentIndex, int64_t> live_block_differences_;
+  std::map<SegmentIndex, proto::SegmentSummary> added_blocks_;
+};
+
+MapMerger::MapMerger(const Geometry& geometry, uint64_t cache_bytes)
+    : geometry_(geometry), cache_(std::max<uint64_t>(cache_bytes / sizeof(CachedPage), 1)) {}
+
+absl::StatusOr<LiveBlockCounts> MapMerger::merge_deltas(Deltas deltas, uint64_t checkpoint_number,
+                                                        MapReader& reader, MapBatch& batch) {
+  Merge merge(*this, reader, batch);
+  for (const auto& [replica_key, delta] : deltas) {
+    if (absl::Status status = merge.add_delta(replica_key, *delta); !status.ok()) return status;
+  }
+  if (absl::Status status = merge.merge_pending_pages(); !status.ok()) return status;
+  absl::StatusOr<LiveBlockCounts> counts = merge.merge_segments(checkpoint_number);
+  if (counts.ok()) rows_.write_rows(batch, checkpoint_number);
   return counts;
 }
 
-absl::Status MapMerger::delete_segment_rows(SegmentIndex segment) {
-  delete_row(batch_, {Table::kSegmentUsage, segment});
-  proto::SegmentSummary summary;
-  return scan_table(reader_, Table::kSegmentSummary, segment, summary, [&](const RowKey& key) {
-    delete_row(batch_, key);
-    return absl::OkStatus();
-  });
+std::unique_ptr<MapMerger::CachedPage>& MapMerger::get_cache_slot(const PageId& id) {
+  constexpr uint64_t kReplicaStride = 0x9e3779b97f4a7c15;
+  return cache_[((id.replica_key * kReplicaStride) + id.index) % cache_.size()];
 }
 
 }  // namespace remora::store

@@ -2,40 +2,41 @@
 
 #include <map>
 
-#include "store/map_rows.h"
+#include "store/resident_rows.h"
 
 namespace remora::store {
 
 using LiveBlockCounts = std::vector<std::pair<SegmentIndex, uint32_t>>;
 
-// Merges deltas into the rows of the map database. Runs inside a checkpoint's update job.
+// Merges deltas into the rows of the map database. Belongs to the checkpoints' update jobs, and
+// must not be used again after an error.
+//
+// It reads each page that it changes, because the segment of an overwritten block loses a live
+// block. It writes only the changed entries.
 class MapMerger {
  public:
-  MapMerger(const Geometry& geometry, MapReader& reader, MapBatch& batch)
-      : geometry_(geometry), reader_(reader), batch_(batch) {}
+  using Deltas = std::span<const std::pair<ReplicaKey, const MapDelta*>>;
 
-  // At most once per replica.
-  absl::Status merge_delta(ReplicaKey replica_key, const MapDelta& delta);
-  // Writes the usage and summary of each segment that gained or lost blocks.
-  absl::StatusOr<LiveBlockCounts> merge_segments(uint64_t checkpoint_number);
+  MapMerger(const Geometry& geometry, uint64_t cache_bytes);
+
+  ResidentRows& get_resident_rows() { return rows_; }
+  // `deltas` ascend by key. Returns the counts of the segments that gained or lost blocks.
+  absl::StatusOr<LiveBlockCounts> merge_deltas(Deltas deltas, uint64_t checkpoint_number,
+                                               MapReader& reader, MapBatch& batch);
 
  private:
-  struct SegmentChange {
-    int64_t live_block_difference = 0;
-    proto::SegmentSummary added_blocks;
+  class Merge;
+  struct CachedPage {
+    PageId id;
+    Page page;
   };
 
-  absl::Status merge_group(ReplicaKey replica_key, const MapDelta& delta, GroupIndex index);
-  absl::Status merge_chunk(ReplicaKey replica_key, const MapDelta& delta, ChunkIndex chunk,
-                           ChunkSummary& summary);
-  void count_replacements(ReplicaKey replica_key, PageIndex index, const Page& old_page,
-                          const Page& new_page);
-  absl::Status delete_segment_rows(SegmentIndex segment);
+  std::unique_ptr<CachedPage>& get_cache_slot(const PageId& id);
 
   Geometry geometry_;
-  MapReader& reader_;
-  MapBatch& batch_;
-  std::map<SegmentIndex, SegmentChange> segment_changes_;
+  ResidentRows rows_;
+  // Direct-mapped and write-through, so that a working set that fits needs no reads.
+  std::vector<std::unique_ptr<CachedPage>> cache_;
 };
 
 }  // namespace remora::store

@@ -3,14 +3,19 @@
 #include <endian.h>
 
 #include <algorithm>
+#include <bit>
 
-#include "store/log_format.h"
+#include "base/bytes.h"
+#include "store/page_patch.h"
 
 namespace remora::store {
 namespace {
 
 constexpr size_t kTablePrefixBytes = sizeof(RowKey::table);
 constexpr size_t kOwnerPrefixBytes = kTablePrefixBytes + sizeof(RowKey::owner);
+
+// A patch of more entries is about as large as the row of a sequentially written page.
+constexpr int kMaxPatchEntries = 24;
 
 Bytes view_string(std::string_view text) { return std::as_bytes(std::span(text)); }
 
@@ -40,15 +45,65 @@ absl::Status decode_value(const RowKey& key, std::string_view value,
   if (checksum != compute_row_checksum(encode_key(key), bytes))
     return make_malformed_row_error(key);
   const auto version = consume_struct<uint32_t>(bytes);
-  if (version && *version != kFormatVersion) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the map database has format version {}; this build reads {}", *version, kFormatVersion));
+  if (version && (*version == 0 || *version > kMapFormatVersion)) {
+    return absl::FailedPreconditionError(
+        fmt::format("the map database has format version {}; this build reads 1 to {}", *version,
+                    kMapFormatVersion));
   }
   if (!version || !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_malformed_row_error(key);
   }
   return absl::OkStatus();
 }
+
+std::string encode_value(std::string_view key, const google::protobuf::MessageLite& message) {
+  std::string value(sizeof(uint32_t), '\0');
+  append_struct(value, kMapFormatVersion);
+  message.AppendToString(&value);
+  const uint32_t checksum = compute_row_checksum(key, view_string(value).subspan(sizeof(uint32_t)));
+  std::memcpy(value.data(), &checksum, sizeof(checksum));
+  return value;
+}
+
+// `page` is empty. `message` is scratch space, whose reuse saves allocations.
+absl::Status decode_page(const RowKey& key, std::string_view value, proto::MapPage& message,
+                         Page& page) {
+  if (absl::Status status = decode_value(key, value, message); !status.ok()) return status;
+  const int entry_count = message.version_differences_size();
+  if (entry_count != message.address_differences_size() ||
+      std::cmp_greater(entry_count, kBlocksPerPage)) {
+    return make_malformed_row_error(key);
+  }
+  BlockEntry previous;
+  int checksum_count = 0;
+  for (int offset = 0; offset < entry_count; ++offset) {
+    BlockEntry& entry = page.at(offset);
+    entry.version = previous.version + message.version_differences(offset);
+    entry.address = previous.address + message.address_differences(offset);
+    if (entry.has_data()) {
+      if (checksum_count == message.checksums_size()) return make_malformed_row_error(key);
+      entry.checksum = message.checksums(checksum_count++);
+    }
+    previous = entry;
+  }
+  return absl::OkStatus();
+}
+
+void encode_page(const Page& page, proto::MapPage& message) {
+  message.Clear();
+  message.mutable_version_differences()->Reserve(kBlocksPerPage);
+  message.mutable_address_differences()->Reserve(kBlocksPerPage);
+  message.mutable_checksums()->Reserve(kBlocksPerPage);
+  BlockEntry previous;
+  for (const BlockEntry& entry : page) {
+    message.add_version_differences(static_cast<int64_t>(entry.version - previous.version));
+    message.add_address_differences(static_cast<int64_t>(entry.address - previous.address));
+    if (entry.has_data()) message.add_checksums(entry.checksum);
+    previous = entry;
+  }
+}
+
+RowKey get_page_key(const PageId& id) { return {Table::kPage, id.replica_key, id.index}; }
 
 }  // namespace
 
@@ -62,25 +117,20 @@ std::string encode_key(const RowKey& key) {
 
 void put_row(MapBatch& batch, const RowKey& key, const google::protobuf::MessageLite& message) {
   std::string encoded_key = encode_key(key);
-  std::string value(sizeof(uint32_t), '\0');
-  append_struct(value, kFormatVersion);
-  message.AppendToString(&value);
-  const uint32_t checksum =
-      compute_row_checksum(encoded_key, view_string(value).subspan(sizeof(uint32_t)));
-  std::memcpy(value.data(), &checksum, sizeof(checksum));
-  batch.rows.insert_or_assign(std::move(encoded_key), std::move(value));
+  std::string value = encode_value(encoded_key, message);
+  batch.changes.push_back({MapBatch::Kind::kPut, std::move(encoded_key), std::move(value)});
 }
 
 void delete_row(MapBatch& batch, const RowKey& key) {
-  batch.rows.insert_or_assign(encode_key(key), std::nullopt);
+  batch.changes.push_back({MapBatch::Kind::kDelete, encode_key(key), {}});
 }
 
 absl::Status read_row(MapReader& reader, const RowKey& key,
                       google::protobuf::MessageLite& message) {
-  const absl::StatusOr<std::optional<std::string>> row = reader.find_row(encode_key(key));
-  if (!row.ok()) return row.status();
+  const absl::StatusOr<MapReader::Rows> rows = reader.find_rows(std::array{encode_key(key)});
+  if (!rows.ok()) return rows.status();
   message.Clear();
-  const std::optional<std::string>& value = *row;
+  const std::optional<std::string>& value = rows->front();
   return value ? decode_value(key, *value, message) : absl::OkStatus();
 }
 
@@ -103,82 +153,96 @@ absl::Status make_malformed_row_error(const RowKey& key) {
                                          static_cast<char>(key.table), key.owner, key.index));
 }
 
-absl::StatusOr<Page> read_page(MapReader& reader, const Geometry& geometry, ReplicaKey replica_key,
-                               PageIndex index) {
-  const RowKey key{Table::kPage, replica_key, index};
+absl::Status read_pages(MapReader& reader, const Geometry& geometry, std::span<const PageId> ids,
+                        absl::FunctionRef<void(size_t, const Page&)> visit) {
+  std::vector<std::string> keys(ids.size());
+  std::ranges::transform(ids, keys.begin(),
+                         [](const PageId& id) { return encode_key(get_page_key(id)); });
+  const absl::StatusOr<MapReader::Rows> rows = reader.find_rows(keys);
+  if (!rows.ok()) return rows.status();
+  const auto is_valid = [&](const BlockEntry& entry) {
+    return !entry.has_data() || (entry.address >= geometry.get_address(1) &&
+                                 entry.address.value() < geometry.get_block_count());
+  };
   proto::MapPage message;
-  if (absl::Status status = read_row(reader, key, message); !status.ok()) return status;
-  const int entry_count = message.version_differences_size();
-  if (entry_count != message.address_differences_size() ||
-      std::cmp_greater(entry_count, kBlocksPerPage)) {
-    return make_malformed_row_error(key);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const RowKey key = get_page_key(ids[index]);
+    const std::optional<std::string>& value = (*rows)[index];
+    Page page;
+    if (absl::Status status = value ? decode_page(key, *value, message, page) : absl::OkStatus();
+        !status.ok())
+      return status;
+    if (!std::ranges::all_of(page, is_valid)) return make_malformed_row_error(key);
+    visit(index, page);
   }
-  Page page;
-  BlockEntry previous;
-  int checksum_count = 0;
-  for (int offset = 0; offset < entry_count; ++offset) {
-    BlockEntry& entry = page.at(offset);
-    entry.version = previous.version + message.version_differences(offset);
-    entry.address = previous.address + message.address_differences(offset);
-    if (entry.has_data()) {
-      if (checksum_count == message.checksums_size() ||
-          !geometry.is_data_extent(entry.address, 1)) {
-        return make_malformed_row_error(key);
-      }
-      entry.checksum = message.checksums(checksum_count++);
-    }
-    previous = entry;
-  }
-  return page;
+  return absl::OkStatus();
 }
 
-bool write_page(MapBatch& batch, ReplicaKey replica_key, PageIndex index, const Page& page) {
-  const RowKey key{Table::kPage, replica_key, index};
-  if (page == Page()) {
+bool write_page(MapBatch& batch, const PageId& id, const Page& page, uint64_t changed_mask) {
+  const bool exists = std::ranges::any_of(
+      page, [](const BlockEntry& entry) { return entry.version != Sequence(); });
+  if (changed_mask == 0) return exists;
+  const RowKey key = get_page_key(id);
+  if (!exists) {
     delete_row(batch, key);
-    return false;
+  } else if (std::popcount(changed_mask) <= kMaxPatchEntries) {
+    batch.changes.push_back(
+        {MapBatch::Kind::kPatch, encode_key(key), encode_patch(page, changed_mask)});
+  } else {
+    proto::MapPage message;
+    encode_page(page, message);
+    put_row(batch, key, message);
   }
+  return exists;
+}
+
+std::string patch_row(std::string_view key, std::optional<std::string_view> value,
+                      std::span<const std::string_view> patches) {
   proto::MapPage message;
-  message.mutable_version_differences()->Reserve(kBlocksPerPage);
-  message.mutable_address_differences()->Reserve(kBlocksPerPage);
-  message.mutable_checksums()->Reserve(kBlocksPerPage);
-  BlockEntry previous;
-  for (const BlockEntry& entry : page) {
-    message.add_version_differences(static_cast<int64_t>(entry.version - previous.version));
-    message.add_address_differences(static_cast<int64_t>(entry.address - previous.address));
-    if (entry.has_data()) message.add_checksums(entry.checksum);
-    previous = entry;
-  }
-  put_row(batch, key, message);
-  return true;
+  Page page;
+  if (value && !decode_page(decode_key(key).value_or(RowKey()), *value, message, page).ok())
+    return "";
+  if (!apply_patches(patches, page)) return "";
+  encode_page(page, message);
+  return encode_value(key, message);
+}
+
+bool has_summary_count(const proto::ChunkGroup& message, int count) {
+  return message.max_versions_size() == count && message.zero_versions_size() == count &&
+         message.page_masks_size() == count;
+}
+
+ChunkSummary decode_summary(const proto::ChunkGroup& message, int index) {
+  return {Sequence(message.max_versions(index)), Sequence(message.zero_versions(index)),
+          message.page_masks(index)};
+}
+
+void add_summary(proto::ChunkGroup& message, const ChunkSummary& summary) {
+  message.add_max_versions(summary.max_version.value());
+  message.add_zero_versions(summary.zero_version.value());
+  message.add_page_masks(summary.page_mask);
 }
 
 absl::StatusOr<ChunkGroup> decode_group(const RowKey& key, const proto::ChunkGroup& message) {
   const int chunk_count = message.max_versions_size();
-  if (chunk_count != message.zero_versions_size() || chunk_count != message.page_masks_size() ||
-      std::cmp_greater(chunk_count, kChunksPerGroup)) {
+  if (!has_summary_count(message, chunk_count) || std::cmp_greater(chunk_count, kChunksPerGroup)) {
     return make_malformed_row_error(key);
   }
   ChunkGroup group;
-  for (int offset = 0; offset < chunk_count; ++offset) {
-    group.at(offset) = {Sequence(message.max_versions(offset)),
-                        Sequence(message.zero_versions(offset)), message.page_masks(offset)};
-  }
+  for (int offset = 0; offset < chunk_count; ++offset)
+    group.at(offset) = decode_summary(message, offset);
   return group;
 }
 
-void write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group) {
+bool write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group) {
   if (group == ChunkGroup()) {
     delete_row(batch, key);
-    return;
+    return false;
   }
   proto::ChunkGroup message;
-  for (const ChunkSummary& summary : group) {
-    message.add_max_versions(summary.max_version.value());
-    message.add_zero_versions(summary.zero_version.value());
-    message.add_page_masks(summary.page_mask);
-  }
+  for (const ChunkSummary& summary : group) add_summary(message, summary);
   put_row(batch, key, message);
+  return true;
 }
 
 absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& reader,
@@ -193,9 +257,9 @@ absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& read
       return make_malformed_row_error(key);
     }
     for (int extent = 0; extent < extent_count; ++extent) {
-      const Address address(summary.addresses(extent));
-      if (!geometry.is_data_extent(address, summary.block_counts(extent)) ||
-          geometry.get_segment(address) != segment) {
+      const Address address =
+          geometry.get_address(segment, summary.addresses(extent) % geometry.segment_blocks);
+      if (!geometry.is_data_extent(address, summary.block_counts(extent))) {
         return make_malformed_row_error(key);
       }
       for (uint64_t offset = 0; offset < summary.block_counts(extent); ++offset) {
@@ -211,19 +275,21 @@ absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& read
   return references;
 }
 
-void add_to_summary(proto::SegmentSummary& summary, const BlockReference& reference) {
+void add_to_summary(proto::SegmentSummary& summary, const Geometry& geometry,
+                    const BlockReference& reference) {
+  const uint64_t offset = reference.address.value() % geometry.segment_blocks;
   if (const int last = summary.replica_keys_size() - 1; last >= 0) {
     const uint32_t block_count = summary.block_counts(last);
     if (summary.replica_keys(last) == reference.replica_key &&
         summary.first_blocks(last) + block_count == reference.block.value() &&
-        summary.addresses(last) + block_count == reference.address.value()) {
+        summary.addresses(last) + block_count == offset) {
       summary.set_block_counts(last, block_count + 1);
       return;
     }
   }
   summary.add_replica_keys(reference.replica_key);
   summary.add_first_blocks(reference.block.value());
-  summary.add_addresses(reference.address.value());
+  summary.add_addresses(offset);
   summary.add_block_counts(1);
 }
 

@@ -12,13 +12,19 @@
 
 namespace remora::store {
 
+// Rows of version 1 are read too.
+inline constexpr uint32_t kMapFormatVersion = 2;
+
 enum class Table : char {
   kCheckpoint = 'C',      // One StoreCheckpoint.
   kChunkGroup = 'G',      // By replica key and group.
+  kJournal = 'J',         // By slot.
+  kSegmentGroup = 'L',    // By group.
   kPage = 'P',            // By replica key and page.
   kReplica = 'R',         // By replica key.
   kSegmentSummary = 'S',  // By segment and checkpoint number.
-  kSegmentUsage = 'U',    // By segment. Only segments with live blocks.
+  kReplicaUsage = 'T',    // One row.
+  kSegmentUsage = 'U',    // By segment. Only in format version 1.
 };
 
 struct RowKey {
@@ -42,14 +48,23 @@ absl::Status scan_table(MapReader& reader, Table table, std::optional<uint32_t> 
                         absl::FunctionRef<absl::Status(const RowKey&)> visit);
 absl::Status make_malformed_row_error(const RowKey& key);
 
-absl::StatusOr<Page> read_page(MapReader& reader, const Geometry& geometry, ReplicaKey replica_key,
-                               PageIndex index);
-// Deletes the row of an empty page, and returns whether the row exists.
-bool write_page(MapBatch& batch, ReplicaKey replica_key, PageIndex index, const Page& page);
+// Calls `visit` with each index of `ids`, in order, and its page.
+absl::Status read_pages(MapReader& reader, const Geometry& geometry, std::span<const PageId> ids,
+                        absl::FunctionRef<void(size_t, const Page&)> visit);
+// `changed_mask` has the entries that differ from the row's. Deletes the row of an empty page, and
+// returns whether the row exists.
+bool write_page(MapBatch& batch, const PageId& id, const Page& page, uint64_t changed_mask);
+// Returns the value of a page's row after `patches` (page_patch.h). If one of the inputs is
+// malformed, so is the result: the error belongs to the page's reader, not to a compaction.
+std::string patch_row(std::string_view key, std::optional<std::string_view> value,
+                      std::span<const std::string_view> patches);
 
+bool has_summary_count(const proto::ChunkGroup& message, int count);
+ChunkSummary decode_summary(const proto::ChunkGroup& message, int index);
+void add_summary(proto::ChunkGroup& message, const ChunkSummary& summary);
 absl::StatusOr<ChunkGroup> decode_group(const RowKey& key, const proto::ChunkGroup& message);
-// Deletes the row of an empty group.
-void write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group);
+// Deletes the row of an empty group, and returns whether the row exists.
+bool write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group);
 
 // A block that was written to a segment. It is live if the block map still has its address.
 struct BlockReference {
@@ -61,6 +76,7 @@ struct BlockReference {
 absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& reader,
                                                                  const Geometry& geometry,
                                                                  SegmentIndex segment);
-void add_to_summary(proto::SegmentSummary& summary, const BlockReference& reference);
+void add_to_summary(proto::SegmentSummary& summary, const Geometry& geometry,
+                    const BlockReference& reference);
 
 }  // namespace remora::store

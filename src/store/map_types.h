@@ -32,6 +32,13 @@ inline constexpr uint64_t kPagesPerChunk = kBlocksPerChunk / kBlocksPerPage;
 using PageIndex = uint32_t;  // Within a replica.
 using Page = std::array<BlockEntry, kBlocksPerPage>;
 
+struct PageId {
+  ReplicaKey replica_key = 0;
+  PageIndex index = 0;
+
+  auto operator<=>(const PageId&) const = default;
+};
+
 constexpr PageIndex get_page(BlockIndex block) { return block.value() / kBlocksPerPage; }
 constexpr uint32_t get_page_bit(PageIndex page) { return 1U << (page % kPagesPerChunk); }
 

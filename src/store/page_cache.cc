@@ -28,18 +28,18 @@ void PageCache::evict_pages() {
   }
 }
 
-void PageCache::load_pages(ReplicaKey replica_key, std::vector<PageIndex> indexes,
+void PageCache::load_pages(ReplicaKey replica_key, std::span<const PageIndex> indexes,
                            Disk::Completion done) {
+  std::vector<PageId> ids;
+  ids.reserve(indexes.size());
+  for (const PageIndex index : indexes) ids.push_back({replica_key, index});
   auto loaded = std::make_shared<std::vector<std::pair<PageIndex, Page>>>();
   device_.read_map(
-      [geometry = geometry_, replica_key, indexes = std::move(indexes), loaded](MapReader& reader) {
-        loaded->reserve(indexes.size());
-        for (const PageIndex index : indexes) {
-          const absl::StatusOr<Page> page = read_page(reader, geometry, replica_key, index);
-          if (!page.ok()) return page.status();
-          loaded->emplace_back(index, *page);
-        }
-        return absl::OkStatus();
+      [geometry = geometry_, ids = std::move(ids), loaded](MapReader& reader) {
+        loaded->reserve(ids.size());
+        return read_pages(reader, geometry, ids, [&](size_t index, const Page& page) {
+          loaded->emplace_back(ids[index].index, page);
+        });
       },
       [this, replica_key, loaded, generation = generation_,
        done = std::move(done)](IoError error) mutable {

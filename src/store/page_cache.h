@@ -19,7 +19,8 @@ class PageCache {
   void evict_pages();
 
   // Loads nothing if invalidate_loads() was called meanwhile: `done` must check what is cached.
-  void load_pages(ReplicaKey replica_key, std::vector<PageIndex> indexes, Disk::Completion done);
+  void load_pages(ReplicaKey replica_key, std::span<const PageIndex> indexes,
+                  Disk::Completion done);
   // Called when the database has changed, before cached pages are brought up to date.
   void invalidate_loads() { ++generation_; }
 

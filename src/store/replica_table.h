@@ -34,12 +34,12 @@ class ReplicaTable {
       return;
     }
     ReplicaState* state = find_replica(key);
-    std::vector<PageIndex> pages = state->get_map().find_pages_to_load(blocks);
+    const std::vector<PageIndex> pages = state->get_map().find_pages_to_load(blocks);
     if (pages.empty()) {
       done(IoError::kNone, state);
       return;
     }
-    context_.cache.load_pages(key, std::move(pages),
+    context_.cache.load_pages(key, pages,
                               [this, key, blocks, done = std::move(done)](IoError) mutable {
                                 load_blocks(key, blocks, std::move(done));
                               });

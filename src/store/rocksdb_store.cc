@@ -1,54 +1,23 @@
 #include "store/rocksdb_store.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-#include <thread>
+#include <atomic>
+#include <latch>
 
-#include "store/paced_file_system.h"
+#include "store/rocksdb_options.h"
+#include "store/worker_pool.h"
 
 namespace remora {
 namespace {
 
-// Runs tasks in order. Destruction waits for the running one and drops the others.
-class WorkerThread {
- public:
-  explicit WorkerThread(const char* name)
-      : thread_([this, name](const std::stop_token& stop) {
-          pthread_setname_np(pthread_self(), name);
-          while (Callback<void()> task = wait_for_task(stop)) task();
-        }) {}
-
-  void submit(Callback<void()> task) {
-    {
-      const std::scoped_lock lock(mutex_);
-      tasks_.push_back(std::move(task));
-    }
-    has_task_.notify_one();
-  }
-
- private:
-  Callback<void()> wait_for_task(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    has_task_.wait(lock, stop, [this] { return !tasks_.empty(); });
-    if (stop.stop_requested()) return {};
-    Callback<void()> task = std::move(tasks_.front());
-    tasks_.pop_front();
-    return task;
-  }
-
-  std::mutex mutex_;
-  std::condition_variable_any has_task_;
-  std::deque<Callback<void()>> tasks_;
-  std::jthread thread_;
-};
+// Reads block, so this is the queue depth that a map outside the page cache gets from its device.
+constexpr size_t kMaxReadThreads = 16;
+// A small map is likely to be cached, and threads would only compete with guests for cores.
+constexpr uint64_t kMapBytesPerLookupThread = 256 * kMiB;
+constexpr size_t kMinKeysPerLookupThread = 4;
 
 absl::Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
@@ -62,41 +31,16 @@ std::string make_key_limit(std::string_view prefix) {
   return std::string(prefix).append(kMaxMapKeyBytes + 1, '\xff');
 }
 
-rocksdb::Options make_options() {
-  // Partitioned and cached indexes and filters keep memory bounded for a map of any size.
-  rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(32 * kMiB);
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table.partition_filters = true;
-  table.cache_index_and_filter_blocks = true;
-
-  rocksdb::Options options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.create_if_missing = true;
-  options.compression = rocksdb::kNoCompression;  // Pages are mostly checksums.
-  options.level_compaction_dynamic_level_bytes = true;
-  static const std::unique_ptr<rocksdb::Env> kEnvironment = create_paced_environment();
-  options.env = kEnvironment.get();
-  options.allow_fallocate = false;
-  options.max_open_files = 512;
-  options.max_manifest_file_size = 16 * kMiB;
-  options.info_log_level = rocksdb::InfoLogLevel::ERROR_LEVEL;
-  options.keep_log_file_num = 2;
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  options.avoid_flush_during_shutdown = true;
-  return options;
-}
-
 // Has no write-ahead log: the store's log is one, and each batch is flushed to a table file.
 class RocksDbMapDatabase final : public MapDatabase, private MapReader {
  public:
   RocksDbMapDatabase(std::unique_ptr<rocksdb::DB> database, PostFunction post)
-      : database_(std::move(database)), post_(std::move(post)) {}
+      : database_(std::move(database)), post_(std::move(post)) {
+    update_lookup_thread_count();
+  }
 
   void read(ReadJob job, StatusCallback done) override {
-    submit_job(read_thread_, std::move(job), std::move(done));
+    submit_job(read_threads_, std::move(job), std::move(done));
   }
 
   void update(UpdateJob job, StatusCallback done) override {
@@ -111,18 +55,54 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
   }
 
  private:
-  void submit_job(WorkerThread& thread, ReadJob job, StatusCallback done) {
-    thread.submit([this, job = std::move(job), done = lifetime_.guard(std::move(done))]() mutable {
-      post_([status = job(*this), done = std::move(done)]() mutable { done(status); });
-    });
+  void submit_job(WorkerPool& pool, ReadJob job, StatusCallback done) {
+    pool.submit_task(
+        [this, job = std::move(job), done = lifetime_.guard(std::move(done))]() mutable {
+          post_([status = job(*this), done = std::move(done)]() mutable { done(status); });
+        });
   }
 
-  absl::StatusOr<std::optional<std::string>> find_row(std::string_view key) override {
-    std::string value;
-    const rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    if (!status.ok()) return convert_status(status);
-    return value;
+  absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
+    Rows rows(keys.size());
+    const size_t count =
+        std::clamp<size_t>(keys.size() / kMinKeysPerLookupThread, 1, lookup_thread_count_);
+    std::vector<rocksdb::Status> statuses(count);
+    std::latch finished(static_cast<ptrdiff_t>(count));
+    const auto find_part = [&](size_t part) {
+      const size_t begin = keys.size() * part / count;
+      const size_t size = (keys.size() * (part + 1) / count) - begin;
+      statuses[part] = read_rows(keys.subspan(begin, size), std::span(rows).subspan(begin, size));
+      finished.count_down();
+    };
+    for (size_t part = 1; part < count; ++part)
+      lookup_threads_.submit_task([&, part] { find_part(part); });
+    find_part(0);
+    finished.wait();
+    for (const rocksdb::Status& status : statuses) {
+      if (!status.ok()) return convert_status(status);
+    }
+    return rows;
+  }
+
+  rocksdb::Status read_rows(std::span<const std::string> keys,
+                            std::span<std::optional<std::string>> rows) {
+    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
+    std::vector<rocksdb::PinnableSlice> values(keys.size());
+    std::vector<rocksdb::Status> statuses(keys.size());
+    database_->MultiGet(rocksdb::ReadOptions(), database_->DefaultColumnFamily(), keys.size(),
+                        slices.data(), values.data(), statuses.data());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (statuses[index].IsNotFound()) continue;
+      if (!statuses[index].ok()) return statuses[index];
+      rows[index] = values[index].ToString();
+    }
+    return rocksdb::Status::OK();
+  }
+
+  void update_lookup_thread_count() {
+    uint64_t map_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &map_bytes);
+    lookup_thread_count_ = std::min(1 + (map_bytes / kMapBytesPerLookupThread), kMaxReadThreads);
   }
 
   absl::Status scan_rows(std::string_view prefix, RowVisitor visit) override {
@@ -144,9 +124,15 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
     rocksdb::WriteBatch writes;
     rocksdb::Status status;
     if (batch.clears_database) status = writes.DeleteRange("", make_key_limit(""));
-    for (const auto& [key, value] : batch.rows) {
-      if (status.ok()) status = value ? writes.Put(key, *value) : writes.Delete(key);
+    for (const auto& [kind, key, value] : batch.changes) {
+      if (!status.ok()) return status;
+      if (kind == MapBatch::Kind::kPatch) {
+        status = writes.Merge(key, value);
+      } else {
+        status = kind == MapBatch::Kind::kPut ? writes.Put(key, value) : writes.Delete(key);
+      }
     }
+    update_lookup_thread_count();
     rocksdb::WriteOptions write_options;
     write_options.disableWAL = true;
     if (status.ok()) status = database_->Write(write_options, &writes);
@@ -156,15 +142,18 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
   std::unique_ptr<rocksdb::DB> database_;
   PostFunction post_;
   Lifetime lifetime_;
-  WorkerThread read_thread_{"map-read"};
-  WorkerThread update_thread_{"map-update"};
+  std::atomic<size_t> lookup_thread_count_ = 1;
+  WorkerPool lookup_threads_{"map-lookup", kMaxReadThreads};  // Outlives the jobs that wait for it.
+  WorkerPool read_threads_{"map-read", kMaxReadThreads};
+  WorkerPool update_thread_{"map-update", 1};
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
+                                                                       uint64_t capacity_bytes,
                                                                        PostFunction post) {
-  const rocksdb::Options options = make_options();
+  const rocksdb::Options options = make_rocksdb_options(capacity_bytes);
   rocksdb::DB* database = nullptr;
   const auto open_database = [&] {
     if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {

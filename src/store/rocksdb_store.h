@@ -11,9 +11,10 @@ namespace remora {
 // Runs a callback on the event loop's thread. Called from other threads.
 using PostFunction = std::function<void(Callback<void()>)>;
 
-// Opens or creates the database in `directory`, and blocks meanwhile. A corrupt database is
-// replaced by an empty one.
+// Opens or creates the database of a store of `capacity_bytes` in `directory`, and blocks
+// meanwhile. A corrupt database is replaced by an empty one.
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
+                                                                       uint64_t capacity_bytes,
                                                                        PostFunction post);
 
 // The database is not open. Its store then opens empty.

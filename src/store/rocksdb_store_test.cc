@@ -39,12 +39,13 @@ class RocksDbStoreTest : public testing::Test {
     disk.reset();
     disk = open_disk(*reactor, directory / "data", 256 * kMiB).value();
     const auto post = [this](Callback<void()> callback) { reactor->post(std::move(callback)); };
-    store = open_store(*reactor, *disk, open_rocksdb_map_database(directory / "map", post).value(),
-                       {.host_name = "host1", .checkpoint_delay = 200ms},
-                       [this](const absl::Status& status) {
-                         EXPECT_EQ(status, absl::OkStatus());
-                         reactor->stop();
-                       });
+    store = open_store(
+        *reactor, *disk,
+        open_rocksdb_map_database(directory / "map", disk->get_size_bytes(), post).value(),
+        {.host_name = "host1", .checkpoint_delay = 200ms}, [this](const absl::Status& status) {
+          EXPECT_EQ(status, absl::OkStatus());
+          reactor->stop();
+        });
     reactor->run();
   }
 

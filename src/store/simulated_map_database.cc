@@ -1,5 +1,7 @@
 #include "store/simulated_map_database.h"
 
+#include "store/map_rows.h"
+
 namespace remora {
 namespace {
 
@@ -24,10 +26,16 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   }
 
  private:
-  absl::StatusOr<std::optional<std::string>> find_row(std::string_view key) override {
+  std::optional<std::string> find_row(std::string_view key) const {
     const auto row = state_.rows.find(key);
     if (row == state_.rows.end()) return std::nullopt;
     return row->second;
+  }
+
+  absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
+    Rows rows;
+    for (const std::string& key : keys) rows.push_back(find_row(key));
+    return rows;
   }
 
   absl::Status scan_rows(std::string_view prefix, RowVisitor visit) override {
@@ -41,11 +49,14 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   absl::Status write_batch(MapBatch batch) {
     if (state_.fails_updates) return absl::UnavailableError("injected map database failure");
     if (batch.clears_database) state_.rows.clear();
-    for (auto& [key, value] : batch.rows) {
-      if (value) {
-        state_.rows[key] = std::move(*value);
-      } else {
+    for (auto& [kind, key, value] : batch.changes) {
+      if (kind == MapBatch::Kind::kPatch) {
+        value = store::patch_row(key, find_row(key), std::array<std::string_view, 1>{value});
+      }
+      if (kind == MapBatch::Kind::kDelete) {
         state_.rows.erase(key);
+      } else {
+        state_.rows[key] = std::move(value);
       }
     }
     return absl::OkStatus();

@@ -82,7 +82,7 @@ class Replica {
   virtual bool is_promoted() const = 0;
   // Chunks with any version above zero, zeroed ones included.
   virtual ChunkSet get_written_chunks() const = 0;
-  // At least the applied data, and far more for blocks that are scattered. Takes constant time.
+  // Of the blocks with data. May count overwritten and zeroed ones until the next checkpoint.
   virtual uint64_t estimate_live_bytes() const = 0;
   // Blocks whose current version failed verification in a read, in cleaning or in a scrub.
   virtual const BlockSet& get_damaged_blocks() const = 0;

@@ -18,6 +18,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                }),
       pool(device, geometry, segments),
       cache(device, geometry, options.map_cache_bytes),
+      merger(geometry, options.map_cache_bytes),
       log(device, geometry, segments, trigger, memory, [this] { attester.schedule_attestation(); }),
       attester(device, log),
       extent_writer(device, geometry, segments, trigger),
@@ -25,7 +26,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       mutations(device, segments, trigger, log, extent_writer, replicas),
       reader(device, geometry, segments, log, replicas, memory),
       lister(device, replicas),
-      checkpointer(device, geometry, segments, trigger, cache, log, replicas,
+      checkpointer(device, geometry, segments, trigger, cache, merger, log, replicas,
                    [this] {
                      pool.schedule_maintenance();
                      cleaner.schedule_cleaning();

@@ -27,6 +27,7 @@ struct StoreComponents {
   SegmentTable segments;
   SegmentPool pool;
   PageCache cache;
+  MapMerger merger;
   LogWriter log;
   LogAttester attester;
   ExtentWriter extent_writer;

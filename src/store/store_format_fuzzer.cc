@@ -19,8 +19,8 @@ class SingleRowReader final : public MapReader {
   SingleRowReader(const RowKey& key, std::string value)
       : key_(encode_key(key)), value_(std::move(value)) {}
 
-  absl::StatusOr<std::optional<std::string>> find_row(std::string_view /*key*/) override {
-    return value_;
+  absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
+    return Rows(keys.size(), value_);
   }
   absl::Status scan_rows(std::string_view /*prefix*/, RowVisitor visit) override {
     return visit(key_, value_);
@@ -41,7 +41,7 @@ Message parse_message(std::string_view input) {
 SingleRowReader make_reader(const RowKey& key, const google::protobuf::MessageLite& message) {
   MapBatch batch;
   put_row(batch, key, message);
-  return {key, batch.rows.begin()->second.value_or("")};
+  return {key, batch.changes.front().value};
 }
 
 std::vector<std::byte> copy_to_blocks(std::string_view input, size_t offset_bytes,
@@ -61,7 +61,8 @@ void recover(LoadedStore store) {
   StoreComponents parts(process, disk, *database, kGeometry, {});
   store.geometry = kGeometry;
   store.checkpoint.header.set_log_segment(1);
-  recover_state(store, parts.segments, parts.replicas).IgnoreError();
+  StoreRecovery recovery(store, parts.segments, parts.replicas);
+  while (!recovery.recover_slice().value_or(true)) continue;
 }
 
 void fuzz_superblock(std::string_view input) {
@@ -97,9 +98,13 @@ void fuzz_replica_row(std::string_view input) {
 
 void fuzz_map_rows(std::string_view input) {
   const RowKey page_key{Table::kPage, kKey};
-  for (SingleRowReader reader : {SingleRowReader(page_key, std::string(input)),
-                                 make_reader(page_key, parse_message<proto::MapPage>(input))}) {
-    read_page(reader, kGeometry, kKey, 0).IgnoreError();
+  for (SingleRowReader reader :
+       {SingleRowReader(page_key, std::string(input)),
+        make_reader(page_key, parse_message<proto::MapPage>(input)),
+        SingleRowReader(page_key,
+                        patch_row(encode_key(page_key), std::nullopt, std::array{input}))}) {
+    read_pages(reader, kGeometry, std::array{PageId{kKey, 0}}, [](size_t, const Page&) {
+    }).IgnoreError();
   }
   SingleRowReader reader =
       make_reader({Table::kSegmentSummary, 1}, parse_message<proto::SegmentSummary>(input));

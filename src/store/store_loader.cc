@@ -5,7 +5,8 @@
 namespace remora::store {
 namespace {
 
-absl::Status read_checkpoint(MapReader& reader, LoadedCheckpoint& checkpoint) {
+absl::Status read_checkpoint(MapReader& reader, uint64_t max_segment_count,
+                             LoadedCheckpoint& checkpoint) {
   absl::Status status = read_row(reader, {Table::kCheckpoint}, checkpoint.header);
   if (!status.ok()) return status;
   proto::ReplicaCheckpoint replica;
@@ -13,19 +14,7 @@ absl::Status read_checkpoint(MapReader& reader, LoadedCheckpoint& checkpoint) {
     checkpoint.replicas.emplace_back(key.owner, replica);
     return absl::OkStatus();
   }));
-  proto::ChunkGroup message;
-  status.Update(
-      scan_table(reader, Table::kChunkGroup, std::nullopt, message, [&](const RowKey& key) {
-        const absl::StatusOr<ChunkGroup> group = decode_group(key, message);
-        if (group.ok()) checkpoint.groups.emplace_back(key, *group);
-        return group.status();
-      }));
-  proto::SegmentUsage usage;
-  status.Update(
-      scan_table(reader, Table::kSegmentUsage, std::nullopt, usage, [&](const RowKey& key) {
-        checkpoint.live_counts.emplace_back(key.owner, usage.live_blocks());
-        return key.index == 0 ? absl::OkStatus() : make_malformed_row_error(key);
-      }));
+  status.Update(checkpoint.rows.load_rows(reader, max_segment_count));
   return status;
 }
 
@@ -65,7 +54,8 @@ StoreLoader::StoreLoader(EventLoop& loop, Disk& disk, MapDatabase& database,
 void StoreLoader::load_checkpoint(const absl::StatusOr<proto::Superblock>& superblock) {
   device_.read_map(
       [this](MapReader& reader) {
-        checkpoint_status_ = read_checkpoint(reader, store_.checkpoint);
+        checkpoint_status_ =
+            read_checkpoint(reader, disk_bytes_ / kMinSegmentBytes, store_.checkpoint);
         return absl::OkStatus();
       },
       [this, superblock](IoError) {

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <deque>
-
 #include "store/log_scanner.h"
-#include "store/map_merger.h"
+#include "store/resident_rows.h"
 
 namespace remora::store {
 
@@ -11,8 +9,7 @@ namespace remora::store {
 struct LoadedCheckpoint {
   proto::StoreCheckpoint header;
   std::vector<std::pair<ReplicaKey, proto::ReplicaCheckpoint>> replicas;
-  std::deque<std::pair<RowKey, ChunkGroup>> groups;
-  LiveBlockCounts live_counts;
+  ResidentRows rows;
 };
 
 struct LoadedStore {

@@ -3,33 +3,9 @@
 namespace remora::store {
 namespace {
 
-absl::Status restore_checkpoint(const LoadedStore& store, SegmentTable& segments,
-                                ReplicaTable& replicas) {
-  for (const auto& [segment, live_blocks] : store.checkpoint.live_counts) {
-    if (!store.geometry.is_data_segment(segment) || live_blocks == 0 ||
-        live_blocks > store.geometry.segment_blocks) {
-      return make_malformed_row_error({Table::kSegmentUsage, segment});
-    }
-    segments.load_segment(segment, live_blocks);
-  }
-  replicas.raise_last_key(store.checkpoint.header.last_replica_key());
-  for (const auto& [key, message] : store.checkpoint.replicas) {
-    const ReplicaInfo info{ReplicaId(message.id()), VolumeId(message.volume_id()),
-                           message.chunk_count()};
-    if (key == 0 || replicas.find_replica(key) != nullptr || !ReplicaState::is_valid(info) ||
-        !replicas.add_replica(key, info).decode(message)) {
-      return make_malformed_row_error({Table::kReplica, key});
-    }
-  }
-  for (const auto& [key, group] : store.checkpoint.groups) {
-    ReplicaState* state = replicas.find_replica(key.owner);
-    if (state == nullptr || key.index > get_group(ChunkIndex(state->get_info().chunk_count - 1))) {
-      return make_malformed_row_error(key);
-    }
-    state->get_map().load_group(key.index, group);
-  }
-  return absl::OkStatus();
-}
+constexpr size_t kSliceSegments = 512;
+constexpr size_t kSliceGroups = 64;
+constexpr size_t kSliceRecords = 128;
 
 std::map<ReplicaKey, uint64_t> find_synced_fill_numbers(const RecoveredLog& log) {
   std::map<ReplicaKey, uint64_t> fill_numbers;
@@ -75,22 +51,91 @@ bool replay_record(const Geometry& geometry, const LogRecord& record, SegmentTab
 
 }  // namespace
 
-absl::Status recover_state(const LoadedStore& store, SegmentTable& segments,
-                           ReplicaTable& replicas) {
-  if (absl::Status status = restore_checkpoint(store, segments, replicas); !status.ok()) {
-    return status;
+StoreRecovery::StoreRecovery(const LoadedStore& store, SegmentTable& segments,
+                             ReplicaTable& replicas)
+    : store_(store),
+      rows_(store.checkpoint.rows),
+      segments_(segments),
+      replicas_(replicas),
+      synced_fill_numbers_(find_synced_fill_numbers(store.log)),
+      next_group_(rows_.get_groups().begin()) {
+  replicas_.raise_last_key(store.checkpoint.header.last_replica_key());
+}
+
+absl::StatusOr<bool> StoreRecovery::recover_slice() {
+  absl::Status status;
+  if (next_segment_ < rows_.get_segment_blocks().size()) {
+    status = restore_segments();
+  } else if (next_replica_ < store_.checkpoint.replicas.size()) {
+    status = restore_replica();
+  } else if (next_group_ != rows_.get_groups().end()) {
+    status = restore_groups();
+  } else if (next_commit_ < store_.log.commits.size()) {
+    status = replay_commits();
+  } else {
+    retain_segment(segments_, store_.checkpoint.header.log_segment());
+    return true;
   }
-  retain_segment(segments, store.checkpoint.header.log_segment());
-  std::map<ReplicaKey, uint64_t> synced_fill_numbers = find_synced_fill_numbers(store.log);
-  for (const DecodedCommit& commit : store.log.commits) {
-    retain_segment(segments, store.geometry.get_segment(commit.header.address));
+  if (!status.ok()) return status;
+  return false;
+}
+
+absl::Status StoreRecovery::restore_segments() {
+  const std::vector<uint32_t>& counts = rows_.get_segment_blocks();
+  for (const size_t end = std::min(next_segment_ + kSliceSegments, counts.size());
+       next_segment_ < end; ++next_segment_) {
+    const uint32_t live_blocks = counts[next_segment_];
+    if (live_blocks == 0) continue;
+    if (!store_.geometry.is_data_segment(next_segment_) ||
+        live_blocks > store_.geometry.segment_blocks) {
+      return absl::DataLossError(
+          fmt::format("segment {} cannot have {} live blocks", next_segment_, live_blocks));
+    }
+    segments_.load_segment(next_segment_, live_blocks);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StoreRecovery::restore_replica() {
+  const auto& [key, message] = store_.checkpoint.replicas[next_replica_++];
+  const ReplicaInfo info{ReplicaId(message.id()), VolumeId(message.volume_id()),
+                         message.chunk_count()};
+  if (key == 0 || replicas_.find_replica(key) != nullptr || !ReplicaState::is_valid(info) ||
+      !replicas_.add_replica(key, info).decode(message)) {
+    return make_malformed_row_error({Table::kReplica, key});
+  }
+  replicas_.find_replica(key)->get_map().set_merged_block_count(rows_.get_replica_blocks(key));
+  return absl::OkStatus();
+}
+
+absl::Status StoreRecovery::restore_groups() {
+  for (size_t count = 0; count < kSliceGroups && next_group_ != rows_.get_groups().end();
+       ++count, ++next_group_) {
+    const auto [key, index] = next_group_->first;
+    const ChunkGroup& group = *next_group_->second;
+    // The journal may have emptied the groups of a replica that no longer exists.
+    if (group == ChunkGroup()) continue;
+    ReplicaState* state = replicas_.find_replica(key);
+    if (state == nullptr || index > get_group(ChunkIndex(state->get_info().chunk_count - 1))) {
+      return make_malformed_row_error({Table::kChunkGroup, key, index});
+    }
+    state->get_map().load_group(index, group);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StoreRecovery::replay_commits() {
+  for (size_t count = 0; count < kSliceRecords && next_commit_ < store_.log.commits.size();) {
+    const DecodedCommit& commit = store_.log.commits[next_commit_++];
+    retain_segment(segments_, store_.geometry.get_segment(commit.header.address));
     for (const LogRecord& record : commit.records) {
-      if (get_fill_number(record.entry) > synced_fill_numbers[record.replica_key]) continue;
-      if (!replay_record(store.geometry, record, segments, replicas)) {
+      if (get_fill_number(record.entry) > synced_fill_numbers_[record.replica_key]) continue;
+      if (!replay_record(store_.geometry, record, segments_, replicas_)) {
         return absl::DataLossError(fmt::format("log commit {} has an invalid record for replica {}",
                                                commit.header.position, record.replica_key));
       }
     }
+    count += 1 + commit.records.size();
   }
   return absl::OkStatus();
 }

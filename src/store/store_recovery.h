@@ -5,9 +5,31 @@
 
 namespace remora::store {
 
-// Rebuilds the empty `segments` and `replicas` from the checkpoint and replays the log. Performs no
-// I/O. After kDataLoss both are unusable.
-absl::Status recover_state(const LoadedStore& store, SegmentTable& segments,
-                           ReplicaTable& replicas);
+// Rebuilds the replicas and the segments' states from a checkpoint and the log after it. Works in
+// slices, because the event loop may be serving other stores. Performs no I/O.
+class StoreRecovery {
+ public:
+  // The arguments outlive this object.
+  StoreRecovery(const LoadedStore& store, SegmentTable& segments, ReplicaTable& replicas);
+
+  // Does about 100 µs of work, and returns whether all is done. Fails with kDataLoss.
+  absl::StatusOr<bool> recover_slice();
+
+ private:
+  absl::Status restore_segments();
+  absl::Status restore_replica();
+  absl::Status restore_groups();
+  absl::Status replay_commits();
+
+  const LoadedStore& store_;
+  const ResidentRows& rows_;
+  SegmentTable& segments_;
+  ReplicaTable& replicas_;
+  std::map<ReplicaKey, uint64_t> synced_fill_numbers_;
+  size_t next_segment_ = 0;
+  size_t next_replica_ = 0;
+  ResidentRows::Groups::const_iterator next_group_;
+  size_t next_commit_ = 0;
+};
 
 }  // namespace remora::store

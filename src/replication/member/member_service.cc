@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 #include "metadata/keys.h"
 
 namespace remora {
@@ -187,17 +185,10 @@ void MemberService::delete_member(ReplicaId id) {
 
 void MemberService::fill_report(proto::HostReport& report) const {
   for (const auto& [store_id, store] : stores_) {
-    // The estimates are upper bounds, and the store knows their true sum.
-    uint64_t estimated_bytes = 1;
-    for (const auto& [id, member] : store.members) estimated_bytes += member->estimate_live_bytes();
-    const double scale =
-        std::min(1.0, static_cast<double>(store.context.store.get_usage().live_bytes) /
-                          static_cast<double>(estimated_bytes));
     for (const auto& [id, member] : store.members) {
       report.add_replica_ids(id.value());
       report.add_replica_volume_ids(member->get_info().volume_id.value());
-      report.add_replica_bytes(
-          std::llround(scale * static_cast<double>(member->estimate_live_bytes())));
+      report.add_replica_bytes(member->estimate_live_bytes());
       if (member->needs_owner())
         report.add_unsettled_volume_ids(member->get_info().volume_id.value());
     }

@@ -1,0 +1,105 @@
+#include "store/rocksdb_options.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/merge_operator.h>
+#include <rocksdb/table.h>
+
+#include "store/map_rows.h"
+#include "store/paced_file_system.h"
+#include "store/page_patch.h"
+
+namespace remora {
+namespace {
+
+// With n sorted runs, m flushes cost w rewrites of each byte, where m = (n + w)! / (n! w!).
+constexpr int kSortedRunCount = 16;
+
+template <class Slices>
+std::vector<std::string_view> view_slices(const Slices& slices) {
+  std::vector<std::string_view> views(slices.size());
+  std::ranges::transform(slices, views.begin(), &rocksdb::Slice::ToStringView);
+  return views;
+}
+
+class PatchOperator final : public rocksdb::MergeOperator {
+ public:
+  const char* Name() const override { return "remora.PagePatch"; }
+
+  bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
+    const rocksdb::Slice* row = input.existing_value;
+    output->new_value =
+        store::patch_row(input.key.ToStringView(),
+                         row == nullptr ? std::nullopt : std::optional(row->ToStringView()),
+                         view_slices(input.operand_list));
+    return true;
+  }
+
+  bool PartialMergeMulti(const rocksdb::Slice& /*key*/, const std::deque<rocksdb::Slice>& operands,
+                         std::string* value, rocksdb::Logger* /*logger*/) const override {
+    std::optional<std::string> patch = store::combine_patches(view_slices(operands));
+    if (patch) *value = *std::move(patch);
+    return patch.has_value();
+  }
+};
+
+rocksdb::Env* get_environment() {
+  static const std::unique_ptr<rocksdb::Env> kEnvironment = [] {
+    std::unique_ptr<rocksdb::Env> environment = create_paced_environment();
+    // A compaction of a whole map takes minutes, and must not hold up the small ones.
+    environment->SetBackgroundThreads(1, rocksdb::Env::BOTTOM);
+    return environment;
+  }();
+  return kEnvironment.get();
+}
+
+// Partitioned and cached indexes and filters keep memory bounded for a map of any size. The cache
+// holds those of a full store, so that a lookup reads only blocks that have its key.
+rocksdb::BlockBasedTableOptions make_table_options(uint64_t capacity_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache =
+      rocksdb::NewLRUCache(std::max(32 * kMiB, capacity_bytes / 16384), /*num_shard_bits=*/4,
+                           /*strict_capacity_limit=*/false, /*high_pri_pool_ratio=*/0.9);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.cache_index_and_filter_blocks = true;
+  return table;
+}
+
+// Leveled compaction would rewrite a patch about 30 times on its way to a full store's pages.
+void set_compaction_options(rocksdb::Options& options) {
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level0_file_num_compaction_trigger = kSortedRunCount;
+  options.level0_slowdown_writes_trigger = 3 * kSortedRunCount;
+  options.level0_stop_writes_trigger = 4 * kSortedRunCount;
+  // Bounds the patches per page, and so the reads per lookup.
+  options.compaction_options_universal.max_size_amplification_percent = 25;
+  options.target_file_size_base = 512 * kMiB;
+  options.max_background_jobs = 4;
+}
+
+}  // namespace
+
+rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes) {
+  rocksdb::Options options;
+  options.env = get_environment();
+  options.table_factory.reset(
+      rocksdb::NewBlockBasedTableFactory(make_table_options(capacity_bytes)));
+  options.merge_operator = std::make_shared<PatchOperator>();
+  set_compaction_options(options);
+  options.create_if_missing = true;
+  options.compression = rocksdb::kNoCompression;  // Pages are mostly checksums.
+  options.allow_fallocate = false;
+  options.max_open_files = 512;
+  options.max_manifest_file_size = 16 * kMiB;
+  options.skip_stats_update_on_db_open = true;
+  options.info_log_level = rocksdb::InfoLogLevel::ERROR_LEVEL;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.avoid_flush_during_shutdown = true;
+  return options;
+}
+
+}  // namespace remora

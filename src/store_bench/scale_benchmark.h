@@ -1,0 +1,27 @@
+// Measures one store's map at scale. docs/store.md describes the method.
+#pragma once
+
+#include <string>
+
+#include "store/store_options.h"
+
+namespace remora::store_bench {
+
+struct BenchmarkOptions {
+  std::string directory;
+  uint64_t data_bytes = 0;  // Of all replicas together.
+  uint64_t capacity_bytes = 0;
+  uint64_t replica_count = 144;
+  // A new store gets this many blocks at the start of each chunk.
+  uint64_t filled_chunk_blocks = kBlocksPerChunk;
+  double write_seconds = 0;
+  bool crashes = false;
+  bool drops_page_cache = false;
+  StoreOptions store{.host_name = "bench", .is_thin = false};
+};
+
+// Opens the store in `directory`, or creates and fills it. Then writes single blocks at uniformly
+// random offsets, stops, and prints one line of figures for each of these phases.
+void run_scale_benchmark(const BenchmarkOptions& options);
+
+}  // namespace remora::store_bench
