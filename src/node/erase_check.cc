@@ -90,7 +90,7 @@ CopyProbe make_inspection_probe(rpc::HostChannels& channels) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() = metadata::make_replica_address(volume, member);
     channels.get_channel(member.host(), rpc::TrafficClass::kCopy)
-        .call(rpc::kInspectReplica, request, kInspectionTimeout,
+        .call(rpc::kProbeReplica, request, kInspectionTimeout,
               [done = std::move(done)](const auto& response) mutable {
                 done(response.ok() && response->report().damaged_chunks().bounds().empty());
               });

@@ -91,13 +91,14 @@ inline constexpr RawMethod kRead{2, "read", kHosts};
 inline constexpr Method<proto::SyncRequest, proto::ReplicaReport> kSync{{3, "sync", kHosts}};
 inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kReadTail{{4, "read tail", kHosts}};
 inline constexpr Method<proto::ForwardedReadRequest, proto::Empty> kForwardRead{{5, "forward read", kHosts}};
+inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kProbeReplica{{104, "probe replica", kHosts}};
 inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{6, "fill", kHosts | kAdministrators}};
 inline constexpr Method<proto::PrepareHandoverRequest, proto::PrepareHandoverResponse> kPrepareHandover{{7, "prepare handover", kHosts}};
 inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{{8, "release", kHosts}};
 
 // Placement service to host.
 inline constexpr Method<proto::Empty, proto::HostReport> kGetHostReport{{32, "get host report", kAdministrators}};
-inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kHosts | kAdministrators}};
+inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kAdministrators}};
 inline constexpr Method<proto::HostAttachRequest, proto::AttachmentInfo> kHostAttach{{34, "attach", kAdministrators}};
 inline constexpr Method<proto::HostDetachRequest, proto::Empty> kHostDetach{{35, "detach", kAdministrators}};
 inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostPrepareMigration{{36, "prepare migration", kAdministrators}};

@@ -63,11 +63,13 @@ void MemberService::add_handlers(rpc::Server& server) {
       member->handle_fill(request, std::move(responder));
     }
   });
-  server.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
-    if (Member* member = find_member(decode_address(request.replica()), responder)) {
-      member->handle_inspect(std::move(responder));
-    }
-  });
+  for (const auto& method : {rpc::kInspectReplica, rpc::kProbeReplica}) {
+    server.add_handler(method, [this](const auto& request, rpc::Responder responder) {
+      if (Member* member = find_member(decode_address(request.replica()), responder)) {
+        member->handle_inspect(std::move(responder));
+      }
+    });
+  }
 }
 
 MemberService::StoreMembers* MemberService::find_store(StoreId id, rpc::Responder& responder) {
