@@ -84,7 +84,7 @@ class MemberLinks {
   }
 
   // Returns whether the counted members of `mask` are on at least kCopyCount hosts. A host can
-  // have two members, one of them on a store that it has lost.
+  // have two members, one of them on a store that it has lost, or that had failed.
   bool has_quorum(MemberMask mask) const;
   template <std::predicate<const MemberLink&> Predicate>
   bool has_quorum(Predicate predicate) const {

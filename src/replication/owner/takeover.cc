@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "metadata/host_stores.h"
 
 namespace remora {
@@ -33,20 +35,21 @@ bool Takeover::is_store_lost(const proto::Member& member) const {
 }
 
 bool Takeover::has_enough_replies() const {
-  // Each committed record is on three members, so one of them replies unless three are missing.
-  // An unconfirmed reply may come from a rolled-back store, and counts as one more missing member.
-  int missing_count = 0;
+  // Each committed record is on three hosts, so one replies unless members on three are missing.
+  // An unconfirmed reply may come from a rolled-back store, and counts as one more missing host.
+  std::set<std::string_view> missing_hosts;
   bool is_reply_unconfirmed = false;
   bool can_missing_member_reply = false;
   for (const auto& link : links_) {
     if (has_replied(*link)) {
       is_reply_unconfirmed |= link->session.report->is_unconfirmed;
     } else {
-      ++missing_count;
+      missing_hosts.insert(link->member.host());
       can_missing_member_reply |=
           !is_store_lost(link->member) && !ignored_members_.contains(link->address.replica_id);
     }
   }
+  const auto missing_count = std::ssize(missing_hosts);
   return missing_count + (is_reply_unconfirmed && can_missing_member_reply ? 1 : 0) < kCopyCount;
 }
 
