@@ -26,7 +26,8 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
       network_(environment.fabric, process_, PeerRole::kHost),
       key_values_(environment.etcd, process_),
       exporter_(environment, process_, monitor, parameters.workload) {
-  const size_t device_count = environment.get_random().draw_integer(1, parameters.max_device_count);
+  const size_t device_count = environment.get_random().draw_integer(parameters.min_device_count,
+                                                                    parameters.max_device_count);
   for (size_t i = 0; i < device_count; ++i) {
     devices_.push_back(std::make_unique<Device>(environment, monitor, parameters, process_, i));
   }

@@ -69,6 +69,7 @@ enum class Command : uint8_t {
 struct Parameters {
   size_t host_count = 0;
   size_t domain_count = 0;
+  size_t min_device_count = 1;
   size_t max_device_count = 1;  // Each host draws its own count.
   size_t placement_count = 0;
   size_t volume_count = 0;  // At the start.

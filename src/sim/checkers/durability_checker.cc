@@ -1,6 +1,7 @@
 #include "sim/checkers/durability_checker.h"
 
 #include <ranges>
+#include <set>
 
 namespace remora::sim {
 namespace {
@@ -105,11 +106,15 @@ Sequence DurabilityChecker::find_durable_record(const GuestRequest& request,
 }
 
 bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk) {
-  return std::ranges::count_if(record_.members(), [&](const proto::Member& member) {
-           Holdings& holdings = replicas_[ReplicaId(member.replica_id())].holdings;
-           return holdings.records[header.epoch].contains(header.sequence) ||
-                  get_held_sequences(holdings, chunk.value()).contains(header.sequence);
-         }) >= kCopyCount;
+  std::set<std::string_view> hosts;
+  for (const proto::Member& member : record_.members()) {
+    Holdings& holdings = replicas_[ReplicaId(member.replica_id())].holdings;
+    if (holdings.records[header.epoch].contains(header.sequence) ||
+        get_held_sequences(holdings, chunk.value()).contains(header.sequence)) {
+      hosts.insert(member.host());
+    }
+  }
+  return hosts.size() >= kCopyCount;
 }
 
 void DurabilityChecker::add_holdings(ReplicaId replica, uint64_t drop_count, Holdings holdings) {
@@ -176,10 +181,13 @@ SequenceSet DurabilityChecker::get_held_sequences(const Holdings& holdings, uint
 void DurabilityChecker::check_copy_count(std::string_view cause) {
   if (record_.members().empty()) return;  // The volume was deleted.
   for (uint64_t chunk = 0; chunk < get_chunk_count(record_.size_bytes()); ++chunk) {
-    std::array<SequenceSet, kCopyCount> copies;  // Element i has more than i copies.
+    std::map<std::string_view, SequenceSet> held_by_host;
     for (const proto::Member& member : record_.members()) {
-      const SequenceSet held =
-          get_held_sequences(replicas_[ReplicaId(member.replica_id())].holdings, chunk);
+      held_by_host[member.host()].add(
+          get_held_sequences(replicas_[ReplicaId(member.replica_id())].holdings, chunk));
+    }
+    std::array<SequenceSet, kCopyCount> copies;  // Element i has more than i copies.
+    for (const auto& [host, held] : held_by_host) {
       for (size_t i = kCopyCount - 1; i > 0; --i)
         copies[i].add(intersect_sets(copies[i - 1], held));
       copies[0].add(held);

@@ -12,7 +12,7 @@
 namespace remora::sim {
 
 // Checks one volume's invariant after every step that could break it: each committed sequence is
-// durable, for every chunk, on three members that the record lists. A sequence is committed once
+// durable, for every chunk, on listed members on three hosts. A sequence is committed once
 // a guest's write is acknowledged by it, or a commit point or the record includes it.
 //
 // A replica gains a sequence when its store reports it durable, and loses it as soon as the store

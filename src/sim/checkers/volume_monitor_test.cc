@@ -21,7 +21,11 @@ class VolumeMonitorTest : public ::testing::Test {
     spdlog::set_level(spdlog::level::off);
     record.set_id(kVolume.value());
     record.set_size_bytes(kChunkBytes);
-    for (uint64_t id = 1; id <= 4; ++id) record.add_members()->set_replica_id(id);
+    for (uint64_t id = 1; id <= 4; ++id) {
+      proto::Member& member = *record.add_members();
+      member.set_replica_id(id);
+      member.set_host(fmt::format("host{}", id));
+    }
     store_record();
     get_volume().ownership.observe_command(OwnershipCommand::kAttach, "a");
     open_epoch(kSource, "a");

@@ -1,0 +1,109 @@
+// Hosts with three devices each, of which single ones fail.
+#include "sim/scenario_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class DeviceScenarioTest : public ScenarioFixture {
+ protected:
+  void start_hosts(size_t host_count) {
+    start_cluster(host_count, [](Parameters& parameters) {
+      parameters.min_device_count = parameters.max_device_count = 3;
+    });
+  }
+
+  std::vector<StoreId> list_member_stores(const Host& host) const {
+    std::vector<StoreId> ids;
+    for (const proto::Member& member : volume->record.members()) {
+      if (member.host() == host.get_name()) ids.emplace_back(member.store_id());
+    }
+    return ids;
+  }
+  Device& get_member_device(Host& host) {
+    return *host.find_device(list_member_stores(host).at(0));
+  }
+
+  static std::vector<StoreId> list_store_ids(const Host& host) {
+    std::vector<StoreId> ids;
+    for (const auto& device : host.get_devices())
+      ids.push_back(device->get_store()->get_watermark().store_id);
+    return ids;
+  }
+};
+
+TEST_P(DeviceScenarioTest, CopyOnAFailedDeviceIsReplacedOnAnotherOfTheSameHost) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(3));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const std::vector<StoreId> old_stores = list_member_stores(host);
+  Device& device = get_member_device(host);
+  device.set_failure_probability(1);
+  ASSERT_TRUE(cluster->run_until(
+      [&] {
+        return list_member_stores(host).size() == 1 && list_member_stores(host) != old_stores;
+      },
+      60s));
+  const uint64_t write_count = get_write_count();
+  EXPECT_TRUE(cluster->run_until([&] { return get_write_count() > write_count; }, 5s));
+
+  // The tombstone has waited for the failed store.
+  host.get_process().crash();
+  device.set_failure_probability(0);
+  host.start_daemon();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(DeviceScenarioTest, ReplacedDeviceCostsOnlyItsOwnStore) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(3));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const std::vector<StoreId> old_ids = list_store_ids(host);
+  Device& device = get_member_device(host);
+  host.get_process().crash();
+  device.mark_damaged();
+  device.restore_snapshot({});
+  host.start_daemon();
+  ASSERT_TRUE(simulation->check_recovery());
+  for (size_t index = 0; index < old_ids.size(); ++index) {
+    EXPECT_EQ(list_store_ids(host)[index] == old_ids[index], &host.get_device(index) != &device);
+  }
+}
+
+TEST_P(DeviceScenarioTest, MissingStoreSurvivesAnotherStoreTakingItsPath) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(4));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const std::vector<StoreId> old_ids = list_store_ids(host);
+  const std::vector<StoreId> member_stores = list_member_stores(host);
+  Device& device = get_member_device(host);
+  device.swap_paths(host.get_device(&device == &host.get_device(0) ? 1 : 0));
+  for (int boot = 0; boot < 2; ++boot) {
+    host.get_process().crash();
+    device.set_mounted(false);
+    host.start_daemon();
+    ASSERT_TRUE(simulation->run_for(20s));
+  }
+  device.set_mounted(true);
+  ASSERT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(list_store_ids(host), old_ids);
+  EXPECT_EQ(list_member_stores(host), member_stores);
+}
+
+TEST_P(DeviceScenarioTest, TakeoverSurvivesTheLossOfTwoHostsWithThreeMembers) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(3));
+  const std::vector<Host*> peers = list_hosts(proto::ROLE_FULL);
+  get_member_device(*peers[0]).set_failure_probability(1);
+  ASSERT_TRUE(cluster->run_until([&] { return list_member_stores(*peers[0]).size() == 2; }, 60s));
+  peers[0]->get_process().crash();
+  get_owner().get_process().crash();
+  for (Host* host : {peers[0], &get_owner()}) {
+    for (const auto& device : host->get_devices()) {
+      device->mark_damaged();
+      device->set_failure_probability(0);
+    }
+    host->replace_host();
+  }
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, DeviceScenarioTest, ::testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace remora::sim
