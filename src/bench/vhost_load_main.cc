@@ -19,6 +19,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
+constexpr std::chrono::nanoseconds kConnectionCheckInterval = 1s;
+
 struct LoadOptions {
   std::string socket_path;
   uint64_t size_mib = 256;
@@ -45,7 +47,7 @@ class Load {
 
   void write_all_blocks() {
     for (uint64_t block = 0; block < versions_.size(); ++block) {
-      while (free_slots_.empty()) exchange_requests(1s);
+      while (free_slots_.empty()) exchange_requests(kConnectionCheckInterval);
       submit_request(block, /*is_read=*/false, Clock::now());
     }
     drain_requests();
@@ -57,7 +59,7 @@ class Load {
     const Clock::time_point start = Clock::now();
     const auto get_time = [&](double elapsed_s) { return start + int64_t(elapsed_s * 1e9) * 1ns; };
     for (uint64_t count = 0;; ++count) {
-      while (free_slots_.empty()) exchange_requests(1s);
+      while (free_slots_.empty()) exchange_requests(kConnectionCheckInterval);
       const auto intended = options_.rate > 0 ? get_time(count / options_.rate) : Clock::now();
       if (intended >= get_time(options_.duration_s)) break;
       while (Clock::now() < intended) exchange_requests(intended - Clock::now());
@@ -124,7 +126,10 @@ class Load {
       eventfd_t interrupt_count = 0;
       const int ready_count = ppoll(&interrupt, 1, &timeout_spec, nullptr);
       if (ready_count > 0) eventfd_read(interrupt.fd, &interrupt_count);
-      if (ready_count == 0 && timeout == 1s) REMORA_CHECK(client_.try_receive().ok());
+      if (ready_count == 0 && timeout == kConnectionCheckInterval && !client_.try_receive().ok()) {
+        std::cerr << "the server has closed the connection\n";
+        std::exit(EXIT_FAILURE);
+      }
     }
     while (const auto completion = ring_.take_completion()) {
       const auto [block, is_read, intended_time] = requests_.at(completion->slot);
@@ -137,7 +142,7 @@ class Load {
   }
 
   void drain_requests() {
-    while (free_slots_.size() < requests_.size()) exchange_requests(1s);
+    while (free_slots_.size() < requests_.size()) exchange_requests(kConnectionCheckInterval);
   }
 
   const LoadOptions options_;
