@@ -60,13 +60,6 @@ void add_handover_handlers(AttachmentTable& attachments, rpc::Server& server) {
   server.add_handler(rpc::kPrepareHandover, [&](const auto& request, rpc::Responder responder) {
     if (Owner* owner = find_source(attachments, request.successor().source().id(),
                                    request.successor().attachment().id(), responder)) {
-      // The guest may have written to its other disks, so the resumed one is stale.
-      const AttachmentId source_id(request.successor().source().id());
-      if (request.is_for_resumed_guest() &&
-          attachments.find_attachment(source_id)->has_started_guest()) {
-        return responder.fail(
-            absl::FailedPreconditionError("the guest has started on the migration's destination"));
-      }
       prepare_handover(*owner, request, std::move(responder));
     }
   });

@@ -155,7 +155,7 @@ void Attachment::start_preparation(const proto::VolumeRecord& record, bool is_ab
   *request.mutable_successor()->mutable_attachment() = identity_;
   *request.mutable_successor()->mutable_source() = record.attachment();
   request.mutable_successor()->set_is_abort(is_abort);
-  request.set_is_for_resumed_guest(is_return_requested_);
+  request.mutable_successor()->set_is_automatic(is_return_requested_);
   const StoreId store_id = adds_replica ? choose_store(host_.stores, record) : StoreId();
   if (store_id != StoreId()) {
     proto::Member& member = *request.mutable_member();

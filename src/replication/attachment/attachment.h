@@ -49,7 +49,6 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   const proto::Attachment& get_identity() const { return identity_; }
   VolumeId get_volume_id() const { return volume_id_; }
   bool is_prepared() const { return state_ == State::kPrepared && !successor_.is_abort(); }
-  bool has_started_guest() const { return started_guest_count_ > 0; }
   bool is_ended() const { return state_ == State::kEnded; }
   // True if the attachment has ended and no peer or record can refer to it any more.
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
@@ -68,6 +67,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
     kEnded,
   };
 
+  bool has_started_guest() const override { return started_guest_count_ > 0; }
   void handle_serving_change() override;
   void handle_write_progress() override;
   void handle_epoch_end(const absl::Status& status, AttachmentId successor_id) override;

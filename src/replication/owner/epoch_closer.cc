@@ -31,6 +31,12 @@ absl::Status EpochCloser::check_abort(const proto::Successor& successor,
         fmt::format("the destination {} has already written to volume {}",
                     record.attachment().host(), record.name()));
   }
+  // That guest may have written to its other disks, which makes the resumed one stale.
+  if (successor.is_automatic() && listener_.has_started_guest()) {
+    return absl::FailedPreconditionError(
+        fmt::format("the guest of volume {} has started on the destination {}", record.name(),
+                    record.attachment().host()));
+  }
   return absl::OkStatus();
 }
 

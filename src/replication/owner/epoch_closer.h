@@ -12,6 +12,7 @@ class EpochCloser {
   class Listener {
    public:
     virtual ~Listener() = default;
+    virtual bool has_started_guest() const = 0;
     // All I/O must stop now: the release record is appended when this call returns.
     virtual void handle_release_start() = 0;
     // The owner has nothing left to do. `successor_id` is zero after a detach.
