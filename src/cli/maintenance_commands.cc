@@ -29,17 +29,16 @@ CommandResult wait_until_ready(PlacementClient& client, const HostArguments& arg
                                Request request, Wording wording) {
   request.set_host(arguments.name);
   REMORA_ASSIGN_OR_RETURN(proto::HostReadiness readiness, client.call_idempotent(method, request));
-  const absl::Status status =
-      poll_until_done(arguments.timeout, [&]() -> absl::StatusOr<std::string> {
-        if (request.is_repeated()) {
-          REMORA_ASSIGN_OR_RETURN(readiness, client.call_idempotent(method, request));
-        }
-        request.set_is_repeated(true);
-        if (readiness.is_ready()) return "";
-        return fmt::format(
-            "{} {}{}", arguments.name, wording.waiting,
-            format_volume_reasons(readiness.blocking_volumes(), readiness.blocking_volume_count()));
-      });
+  absl::Status status = poll_until_done(arguments.timeout, [&]() -> absl::StatusOr<std::string> {
+    if (request.is_repeated()) {
+      REMORA_ASSIGN_OR_RETURN(readiness, client.call_idempotent(method, request));
+    }
+    request.set_is_repeated(true);
+    if (readiness.is_ready()) return "";
+    return fmt::format(
+        "{} {}{}", arguments.name, wording.waiting,
+        format_volume_reasons(readiness.blocking_volumes(), readiness.blocking_volume_count()));
+  });
   if (!status.ok() && !absl::IsDeadlineExceeded(status)) return status;
   return Output{make_readiness_json(arguments.name, readiness),
                 status.ok() ? fmt::format("Host {} {}.\n", arguments.name, wording.finished) : "",

@@ -23,7 +23,7 @@ auto on_success(Done done, Function function) {
 // Calls start(item, finish) for every item, and `done` once every `finish` has been called. If
 // `items` is empty, `done` runs inside this call.
 template <class Range, class Function>
-void run_in_parallel(Range&& items, Function start, Callback<void()> done) {
+void run_in_parallel(Range&& items, const Function& start, Callback<void()> done) {
   struct State {
     std::ptrdiff_t remaining_count;
     Callback<void()> done;

@@ -106,7 +106,7 @@ void MaintenanceCommands::read_volumes(const HostView& host, StatusCallback done
   }
   for (const ReplicaView& replica : host.replicas) volumes.insert(replica.volume);
   const auto status = std::make_shared<absl::Status>();
-  const auto read_volume = [this, status](VolumeId volume, auto finish) {
+  const auto read_volume = [this, status](VolumeId volume, const auto& finish) {
     context_.catalog.read_volume(volume, [status, finish](const auto& result) {
       if (!absl::IsNotFound(result.status())) status->Update(result.status());
       finish();
