@@ -53,13 +53,62 @@ The test machine's `openssl.cnf` prefers P-384 for the key exchange, which is pr
 6.6 ms that the run without it saves. remora keeps following the system's configuration, because that
 is the operator's cryptographic policy.
 
-## Result
+## Result of static linking
 
 Static linking saves 21 ms, and a call takes 28 to 33 ms. Unprepared migrations of an idle volume
 between two hosts took p50 36 ms and at most 87 ms, including the CLI (200 runs, load average 40). So
 the 50 ms bound does not hold on a saturated machine; it has not been measured on an idle one.
 
-Not built: a Unix socket from the CLI to its own host's daemon, which would keep a connection to the
-placement service open. It would remove OpenSSL from the command, leaving about the time of `--version`
-plus one RPC, but hosts would have to forward requests with a hypervisor's role. A prepared migration
-that switches over on the first write has no CLI in its pause at all.
+## The command socket
+
+With the libraries static, an unprepared migration still took p50 35 ms and at most 51 ms on an idle
+machine, and more than half of the command was OpenSSL. The options for taking TLS out of it:
+
+| Option | Why or why not |
+|---|---|
+| The host's daemon forwards commands with its own certificate | Every host certificate would gain the hypervisor role, and an older placement service would refuse it. |
+| A socket on the placement service | Helps only on that machine. |
+| The daemon copies bytes to a pool of open TLS connections | 48 commands at once would need 48 connections from each of 600 hosts. |
+| The daemon forwards frames over one connection, with a client's certificate | Kept. It knows no method and checks no role, so the placement service stays the only authority, and its event log still names the host. |
+
+Two things were not obvious. A relay that changes its endpoint on `UNAVAILABLE` leaves the leader
+whenever one volume's host is down, so it asks each instance once a second instead. And a command that
+writes its request to a paused daemon's socket, times out and succeeds over TLS would run again when
+that daemon resumes. So the CLI first exchanges a keepalive with the relay.
+
+## The process's own start
+
+`volume show` with a missing cluster directory, 300 runs of each variant in turn, at load average 24.
+Page faults do not depend on the load, and explain the times. Each row includes those above it.
+
+| Variant | Page faults | p50, ms | Kept |
+|---|---|---|---|
+| Before | 720 | 9.5 | |
+| `--gc-sections`, packed relocations, initializers contiguous | 594 | 8.7 | Yes |
+| zlib static; gRPC's and RocksDB's initializers deferred | 474 | 7.3 | Yes |
+| OpenSSL not loaded (stubs) | 337 | 5.3 | No |
+| For comparison: an empty program that links spdlog; `true` | 127; 49 | 2.7; 1.2 | |
+
+Release 0.1.0, which had fewer commands, took 676 faults and 8.8 ms. Defining only the `volume`
+commands made no measurable difference at the time; it keeps new commands out of the pause.
+I expected these changes to halve the time. They gained a quarter. My first comparison was also wrong:
+a file fresh from the linker starts about 0.7 ms slower than a copy of it, so all variants must be copies.
+
+Loading OpenSSL on demand would gain 2 ms more, but the ELF loader cannot do it. It needs generated
+trampolines for 190 functions, or a second binary, which is too much for 4% of the limit.
+
+## Result
+
+`remora-bench migrate --mode unprepared` on tmpfs, at load average 31 to 42, so only the ratios mean much:
+
+| Pause, ms | 0.1.0, p50 and maximum | With the socket |
+|---|---|---|
+| One VM, 40 migrations | 53; 79 | 23; 36 |
+| 48 VMs at once, 6 times | 287; 795 | 102; 230 |
+
+48 unprepared migrations at once miss the 50 ms limit on this machine. A profile of one such burst has
+about 330 ms of CPU time in the commands (before the changes to their start), 200 ms in etcd, 80 ms in
+the hosts and 45 ms in their TLS handshakes. The first migration between two hosts takes 10 to 20 ms
+longer than later ones, because they connect inside the pause. This machine's preference for P-384 is
+about half of that. Preparing a migration takes etcd and the handshakes out of the pause, and switching
+over on the first write also the command.

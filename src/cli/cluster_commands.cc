@@ -134,9 +134,9 @@ std::vector<CertificateRequest> make_requests(Subject subject, const ClusterConf
           {arguments.name + std::string(kHypervisorSuffix), PeerRole::kHypervisor}};
 }
 
-CommandResult issue_credentials(const fs::path& directory, const ClusterArguments& arguments,
+CommandResult issue_credentials(const fs::path& path, const ClusterArguments& arguments,
                                 Subject subject) {
-  REMORA_ASSIGN_OR_RETURN(const Authority authority, open_authority(directory));
+  REMORA_ASSIGN_OR_RETURN(const Authority authority, open_authority(path));
   if (subject == Subject::kEtcd && authority.config.has_external_etcd()) {
     return absl::FailedPreconditionError(
         "this cluster uses an existing etcd, since it was created with --etcd-ca");
@@ -157,9 +157,8 @@ CommandResult issue_credentials(const fs::path& directory, const ClusterArgument
     REMORA_RETURN_IF_ERROR(output.copy_credentials(authority.directory, request.name));
     names.push_back(request.name);
   }
-  const fs::path& path = output.get_directory();
   REMORA_RETURN_IF_ERROR(subject == Subject::kClient
-                             ? make_client_config(output, path / kClientConfigName,
+                             ? make_client_config(output, output.get_directory() / kClientConfigName,
                                                   authority.config, arguments.name, {})
                                    .create_file()
                              : export_cluster_config(output, authority.config));
@@ -199,25 +198,25 @@ CommandResult create_cluster(const fs::path& path, const ClusterArguments& argum
   return describe_certificates(directory, directory.list_certificates());
 }
 
-CommandResult issue_etcd(const fs::path& directory, const ClusterArguments& arguments) {
-  return issue_credentials(directory, arguments, Subject::kEtcd);
+CommandResult issue_etcd(const fs::path& path, const ClusterArguments& arguments) {
+  return issue_credentials(path, arguments, Subject::kEtcd);
 }
 
-CommandResult issue_placement(const fs::path& directory, const ClusterArguments& arguments) {
-  return issue_credentials(directory, arguments, Subject::kPlacement);
+CommandResult issue_placement(const fs::path& path, const ClusterArguments& arguments) {
+  return issue_credentials(path, arguments, Subject::kPlacement);
 }
 
-CommandResult issue_host(const fs::path& directory, const ClusterArguments& arguments) {
-  return issue_credentials(directory, arguments, Subject::kHost);
+CommandResult issue_host(const fs::path& path, const ClusterArguments& arguments) {
+  return issue_credentials(path, arguments, Subject::kHost);
 }
 
-CommandResult issue_client(const fs::path& directory, const ClusterArguments& arguments) {
-  return issue_credentials(directory, arguments, Subject::kClient);
+CommandResult issue_client(const fs::path& path, const ClusterArguments& arguments) {
+  return issue_credentials(path, arguments, Subject::kClient);
 }
 
-CommandResult restore_etcd_access(const fs::path& directory,
+CommandResult restore_etcd_access(const fs::path& path,
                                   const ClusterArguments& /*arguments*/) {
-  REMORA_ASSIGN_OR_RETURN(const Authority authority, open_authority(directory));
+  REMORA_ASSIGN_OR_RETURN(const Authority authority, open_authority(path));
   REMORA_ASSIGN_OR_RETURN(const std::vector<std::string> hosts,
                           authority.directory.list_certificates_with_role(PeerRole::kHost));
   REMORA_RETURN_IF_ERROR(grant_access(authority, hosts));
@@ -226,7 +225,7 @@ CommandResult restore_etcd_access(const fs::path& directory,
       fmt::format("The placement service and {} hosts have access to etcd.\n", hosts.size())};
 }
 
-CommandResult list_certificates(const fs::path& path, const ClusterArguments& /*arguments*/) {
+CommandResult list_certificates(const fs::path& path) {
   const ClusterDirectory directory(fs::canonical(path));
   return describe_certificates(directory, directory.list_certificates());
 }

@@ -17,6 +17,7 @@ absl::StatusOr<std::unique_ptr<CommandRelay>> CommandRelay::start(
   REMORA_ASSIGN_OR_RETURN(self->network_, create_network(*self->reactor_, config.tls));
 
   std::vector<std::unique_ptr<rpc::Channel>> channels;
+  channels.reserve(config.placement_endpoints.size());
   for (const std::string& address : config.placement_endpoints) {
     channels.push_back(std::make_unique<rpc::Channel>(
         *self->reactor_, kPlacementName, [&network = *self->network_, address] {
