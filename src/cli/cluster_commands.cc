@@ -158,7 +158,8 @@ CommandResult issue_credentials(const fs::path& path, const ClusterArguments& ar
     names.push_back(request.name);
   }
   REMORA_RETURN_IF_ERROR(subject == Subject::kClient
-                             ? make_client_config(output, output.get_directory() / kClientConfigName,
+                             ? make_client_config(output,
+                                                  output.get_directory() / kClientConfigName,
                                                   authority.config, arguments.name, {})
                                    .create_file()
                              : export_cluster_config(output, authority.config));
@@ -214,8 +215,7 @@ CommandResult issue_client(const fs::path& path, const ClusterArguments& argumen
   return issue_credentials(path, arguments, Subject::kClient);
 }
 
-CommandResult restore_etcd_access(const fs::path& path,
-                                  const ClusterArguments& /*arguments*/) {
+CommandResult restore_etcd_access(const fs::path& path, const ClusterArguments& /*arguments*/) {
   REMORA_ASSIGN_OR_RETURN(const Authority authority, open_authority(path));
   REMORA_ASSIGN_OR_RETURN(const std::vector<std::string> hosts,
                           authority.directory.list_certificates_with_role(PeerRole::kHost));

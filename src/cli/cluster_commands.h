@@ -25,18 +25,15 @@ struct ClusterArguments {
 // For the name of a host or a client.
 absl::Status validate_certificate_name(const std::string& name);
 
-CommandResult create_cluster(const std::filesystem::path& path,
-                             const ClusterArguments& arguments);
+CommandResult create_cluster(const std::filesystem::path& path, const ClusterArguments& arguments);
 
 // These copy the authority's certificate, the subject's certificates and keys, and the endpoints to
 // the output directory. A subject that exists keeps its key and is renewed. Those for a daemon
 // first give it access to etcd, which must be running.
 CommandResult issue_etcd(const std::filesystem::path& path, const ClusterArguments& arguments);
-CommandResult issue_placement(const std::filesystem::path& path,
-                              const ClusterArguments& arguments);
+CommandResult issue_placement(const std::filesystem::path& path, const ClusterArguments& arguments);
 CommandResult issue_host(const std::filesystem::path& path, const ClusterArguments& arguments);
-CommandResult issue_client(const std::filesystem::path& path,
-                           const ClusterArguments& arguments);
+CommandResult issue_client(const std::filesystem::path& path, const ClusterArguments& arguments);
 
 CommandResult restore_etcd_access(const std::filesystem::path& path,
                                   const ClusterArguments& arguments);

@@ -122,7 +122,8 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
                     "administrator, hypervisor or read-only")
       ->required();
 
-  add_command(group, common, "certificates", "List the certificates in the cluster directory, with their expiry",
+  add_command(group, common, "certificates",
+              "List the certificates in the cluster directory, with their expiry",
               [&common] { return list_certificates(common.get_directory_or_default()); });
   auto& renew = add_cluster_command(group, "renew", renew_certificates,
                                     "Extend certificates, and keep their keys");

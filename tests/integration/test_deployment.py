@@ -12,8 +12,7 @@ import tomllib
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
-from tests.support.deployment import (choose_address, create_deployment, run_etcdctl,
-                                      start_cluster)
+from tests.support.deployment import create_deployment, run_etcdctl, start_cluster
 from tests.support.guest import create_filled_guest, run_load, run_tool
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S
@@ -128,8 +127,8 @@ def test_cluster_keeps_its_volumes_under_a_new_authority(deployment):
 
 
 def test_only_members_can_use_the_peer_port_of_etcd(deployment):
-    address = choose_address()
-    deployment.administrator.run(f"cluster init --etcd {address} --placement {choose_address()}")
+    address, placement = deployment.reserve_address(), deployment.reserve_address()
+    deployment.administrator.run(f"cluster init --etcd {address} --placement {placement}")
     deployment.add_etcd_member("etcd0", address)
     deployment.issue("host host0")
     certificates = deployment.administrator.directory / "certificates"
@@ -178,8 +177,8 @@ def test_check_finds_mistakes_beside_a_running_daemon(deployment):
 
 
 def test_new_etcd_gets_the_users_of_all_hosts(deployment):
-    address = choose_address()
-    deployment.administrator.run(f"cluster init --etcd {address} --placement {choose_address()}")
+    address, placement = deployment.reserve_address(), deployment.reserve_address()
+    deployment.administrator.run(f"cluster init --etcd {address} --placement {placement}")
     deployment.add_etcd_member("etcd0", address)
     deployment.issue("host host0")
     deployment.kill("etcd0")
@@ -194,7 +193,7 @@ def test_new_etcd_gets_the_users_of_all_hosts(deployment):
 
 def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
     administrator = deployment.administrator
-    etcd, placement = choose_address(), choose_address()
+    etcd, placement = deployment.reserve_address(), deployment.reserve_address()
     for options, cause in [(f"--etcd {etcd} --placement {etcd}", "given twice"),
                            (f"--etcd localhost:1 --placement {placement}", "expected IP:PORT"),
                            (f"--etcd {etcd} --placement 0.0.0.0:1", "other machines"),
@@ -226,7 +225,7 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
 
     options = deployment.get_host_options("host0")
     for kind, bad_options, cause in [
-            ("placement", f"--address {choose_address()}", "expected one of"),
+            ("placement", f"--address {deployment.reserve_address()}", "expected one of"),
             ("placement", f"--address {placement}", "no credentials for placement"),
             ("host", re.sub(r"--address \S+", f"--address {etcd}", options), "already in use"),
             ("host", options.replace("256MiB --thin", "1000TiB"), "are free in"),

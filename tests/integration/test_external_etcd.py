@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
-from tests.support.deployment import choose_address, create_deployment, run_etcdctl
+from tests.support.deployment import create_deployment, run_etcdctl
 from tests.support.guest import create_filled_guest, run_tool
 from tests.support.waiting import wait_until
 
@@ -16,7 +16,7 @@ HOSTS = ["host0", "host1", "host2"]
 class ExternalEtcd:
     def __init__(self, deployment):
         self.deployment = deployment
-        self.address = choose_address()
+        self.address = deployment.reserve_address()
         self.certificates = deployment.directory / "etcd-certificates"
         self.certificates.mkdir()
         self._run_openssl("ca")
@@ -35,7 +35,7 @@ class ExternalEtcd:
         trusted_path = self.certificates / "trusted.pem"
         trusted_path.write_text("".join(
             path.read_text() for path in (self.certificates / "ca.crt", *trusted_paths)))
-        peer_url = f"http://{choose_address()}"
+        peer_url = f"http://{self.deployment.reserve_address()}"
         self.deployment.start("etcd", [
             "etcd", f"--data-dir={self.deployment.directory / 'etcd'}", "--client-cert-auth",
             f"--listen-client-urls=https://{self.address}", f"--listen-peer-urls={peer_url}",
@@ -56,7 +56,7 @@ class ExternalEtcd:
 
     def initialize(self, administrator, options=""):
         """Returns the placement service's address."""
-        address = choose_address()
+        address = self.deployment.reserve_address()
         administrator.run(f"cluster init --placement {address} --etcd {self.address} "
                           f"--etcd-ca {self.certificates}/ca.crt {options}")
         return address

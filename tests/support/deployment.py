@@ -2,7 +2,6 @@
 
 import getpass
 import os
-import random
 import shlex
 import socket
 import subprocess
@@ -17,18 +16,6 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 # etcd compares a peer's source address with its certificate, and on loopback that is always this.
 IP_ADDRESS = "127.0.0.1"
 HOST_OPTIONS = "--capacity 256MiB --thin"
-
-
-def choose_address() -> str:
-    """Returns an address whose port, and etcd's peer port after it, are free and not ephemeral.
-
-    A daemon's HTTP port is 2000 higher, and so outside the range.
-    """
-    while True:
-        port = random.SystemRandom().randrange(20000, 22000, 2)
-        with suppress(OSError), socket.create_server((IP_ADDRESS, port)), \
-                socket.create_server((IP_ADDRESS, port + 1)):
-            return f"{IP_ADDRESS}:{port}"
 
 
 def run_etcdctl(address: str, certificates: Path, user: str,
@@ -47,6 +34,25 @@ class Deployment:
         self.administrator = Cluster(directory / "administrator")
         self._commands: dict[str, list[str | Path]] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._reservations: list[socket.socket] = []
+
+    def reserve_address(self) -> str:
+        """Reserves a free port, and etcd's peer port after it, against other deployments.
+
+        A daemon's HTTP port is 2000 higher, and so outside the range.
+        """
+        for port in range(20000, 22000, 2):
+            reservation = socket.socket(socket.AF_UNIX)
+            try:
+                reservation.bind(f"\0remora-test-port-{port}")
+                for probed_port in (port, port + 1):
+                    socket.create_server((IP_ADDRESS, probed_port)).close()
+            except OSError:
+                reservation.close()
+                continue
+            self._reservations.append(reservation)
+            return f"{IP_ADDRESS}:{port}"
+        raise RuntimeError("no port from 20000 to 21999 is free")
 
     def get_machine(self, name: str) -> Cluster:
         return Cluster(self.directory / name / "etc")
@@ -73,7 +79,7 @@ class Deployment:
 
     def get_host_options(self, name: str) -> str:
         root = self.directory / name
-        return (f"--address {choose_address()} --domain rack-{name} {HOST_OPTIONS} "
+        return (f"--address {self.reserve_address()} --domain rack-{name} {HOST_OPTIONS} "
                 f"--data-directory {root / 'data'} --runtime-directory {root / 'run'}")
 
     def start_host(self, name: str, options: str = "") -> None:
@@ -115,6 +121,8 @@ class Deployment:
                         if process.poll() is not None]
         for name in list(self._processes):
             self.kill(name)
+        for reservation in self._reservations:
+            reservation.close()
         for name in self._commands:
             print(f"--- {name}", self.read_log(name)[-3000:], sep="\n")
         assert not exited_names
@@ -132,8 +140,8 @@ def create_deployment() -> Iterator[Deployment]:
 
 def start_cluster(deployment: Deployment, etcd_count: int = 1, placement_count: int = 1) -> None:
     """Starts etcdN, placementN, and host0 to host2."""
-    etcd_addresses = [choose_address() for _ in range(etcd_count)]
-    placement_addresses = [choose_address() for _ in range(placement_count)]
+    etcd_addresses = [deployment.reserve_address() for _ in range(etcd_count)]
+    placement_addresses = [deployment.reserve_address() for _ in range(placement_count)]
     deployment.administrator.run(f"cluster init --etcd {','.join(etcd_addresses)} "
                                  f"--placement {','.join(placement_addresses)}")
     for index, address in enumerate(etcd_addresses):
