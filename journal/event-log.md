@@ -36,7 +36,7 @@ within 20 ms is still written only once.
 | `remora events --volume` for it | 19 ms | 31 ms |
 | `remora events` | 15 ms | 16 ms |
 | Longest wait for the instance while it loads the log | 180 ms | 88 ms |
-| Time until the log is loaded; commands do not wait for it | 1.8 s | 1.9 s |
+| Time until the log is loaded; other commands do not wait for it | 1.8 s | 1.9 s |
 
 A migration can wait behind any step of the leader, and the status page repeats that search every 3 s,
 so the slower command is the better trade. The remaining 88 ms occur once for each start of an instance.

@@ -27,7 +27,8 @@ of them may share a machine, so failing to bind must not stop a daemon.
 Three defaults of cpp-httplib 0.11 had to change: `SO_REUSEPORT` lets two daemons share a port
 silently, idle connections hold a thread for 5 s, and plain bodies are compressed with Brotli. It also
 uses `select()`. I expected that to fail above 1,024 descriptors; a test shows that it does not. It
-does not bound the size of a request's header, which is one more reason for the loopback default.
+accepted 50,000 header lines, so any local user could have exhausted a daemon's memory. A subclass
+now bounds each request's size and duration.
 
 ## Timing requests
 

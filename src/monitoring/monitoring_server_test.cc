@@ -98,6 +98,14 @@ TEST_F(MonitoringServerTest, RefusesMethodsThatModify) {
   EXPECT_EQ(httplib::Client("127.0.0.1", port).Post("/")->status, 405);
 }
 
+TEST_F(MonitoringServerTest, RefusesAnOversizedHeader) {
+  httplib::Headers headers;
+  for (int index = 0; index < 100; ++index) headers.emplace("Name", std::string(1000, 'x'));
+  const httplib::Result result = send_request("/", headers);
+  EXPECT_TRUE(!result || result->status == 400);  // The reset may overtake the reply.
+  EXPECT_EQ(send_request("/")->body, "page");
+}
+
 TEST_F(MonitoringServerTest, RangeBeyondTheBodyReturnsNothingElse) {
   for (const char* range : {"bytes=2-100000", "bytes=100000-", "bytes=-100000", "bytes=0-1,9-99"}) {
     const httplib::Result result = send_request("/", {{"Range", range}});

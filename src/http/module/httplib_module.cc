@@ -5,11 +5,11 @@
 #include <thread>
 
 #include "http/http_module.h"
+#include "http/module/bounded_server.h"
 
 namespace remora::http {
 namespace {
 
-constexpr time_t kClientTimeoutSeconds = 1;
 constexpr int kMethodNotAllowed = 405;
 
 // Through a provider, because cpp-httplib would compress a plain body with Brotli's slowest level.
@@ -35,11 +35,6 @@ class HttplibServer final : public Server {
       const int is_enabled = 1;
       setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     });
-    // An idle connection would occupy a thread.
-    server_.set_keep_alive_max_count(1);
-    server_.set_keep_alive_timeout(kClientTimeoutSeconds);
-    server_.set_read_timeout(kClientTimeoutSeconds);
-    server_.set_write_timeout(kClientTimeoutSeconds);
     server_.set_default_headers({
         {"Cache-Control", "no-store"},
         {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
@@ -81,7 +76,7 @@ class HttplibServer final : public Server {
   }
 
   Handler handler_;
-  httplib::Server server_;
+  BoundedServer server_;
   int port_ = 0;
   std::jthread thread_;
 };
