@@ -125,6 +125,8 @@ TEST_F(MaintenanceTest, TwoLeadersMakeOneGrant) {
   scheduler.run_for(6s);
   get_store().set_reachable(true);
   ASSERT_TRUE(is_leading("placement0") && is_leading("placement1"));
+  // Each instance then reads the record before the other's swap is applied.
+  for (auto& [name, instance] : instances) instance.store.get_options().latency = {300ms, 300ms};
   EXPECT_EQ(count_concurrent_grants("placement0", "placement1"), 1);
 }
 
