@@ -27,9 +27,10 @@ MemberView VolumeLayout::make_view(const proto::Member& member) const {
   const StoreView* store = host.find_store(member);
   MemberView view{.entry = &member, .id = ReplicaId(member.replica_id()), .host = &host};
   view.live_bytes = host.get_replica_bytes(view.id);
-  view.is_lost = host.has_lost(member) || (store != nullptr && store->is_failed);
-  view.is_dead = view.is_lost || host.is_absent || (store != nullptr && store->is_absent) ||
-                 (host.is_retiring && !host.is_up) || history_.unwritable_members.contains(view.id);
+  view.is_lost =
+      host.has_lost(member) || (store != nullptr && (store->is_failed || store->is_absent));
+  view.is_dead = view.is_lost || host.is_absent || (host.is_retiring && !host.is_up) ||
+                 history_.unwritable_members.contains(view.id);
   view.is_reachable = host.can_serve(member);
   const auto* state = find_member_state(report_, member);
   view.is_accepting = state != nullptr && state->is_accepting_writes();

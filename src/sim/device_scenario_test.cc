@@ -6,8 +6,9 @@ namespace {
 
 class DeviceScenarioTest : public ScenarioFixture {
  protected:
-  void start_hosts(size_t host_count) {
-    start_cluster(host_count, [](Parameters& parameters) {
+  void start_hosts(size_t host_count, Duration replacement_delay = 1h) {
+    start_cluster(host_count, [&](Parameters& parameters) {
+      parameters.host_replacement_delay = replacement_delay;
       parameters.min_device_count = parameters.max_device_count = 3;
     });
   }
@@ -49,6 +50,21 @@ TEST_P(DeviceScenarioTest, CopyOnAFailedDeviceIsReplacedOnAnotherOfTheSameHost) 
   host.get_process().crash();
   device.set_failure_probability(0);
   host.start_daemon();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(DeviceScenarioTest, CopyOnAMissingDeviceIsReplacedOnlyAfterTheDelay) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(3, 30s));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const std::vector<StoreId> old_stores = list_member_stores(host);
+  Device& device = get_member_device(host);
+  host.get_process().crash();
+  device.set_mounted(false);
+  host.start_daemon();
+  const auto is_replaced = [&] { return list_member_stores(host) != old_stores; };
+  EXPECT_FALSE(cluster->run_until(is_replaced, 25s));
+  EXPECT_TRUE(cluster->run_until(is_replaced, 30s));
+  device.set_mounted(true);
   EXPECT_TRUE(simulation->check_recovery());
 }
 
