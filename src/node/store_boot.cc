@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
 #include "metadata/watermarks.h"
@@ -31,7 +33,11 @@ void StoreBoot::format_store(ResultCallback<Store*> done) {
 
 absl::Status StoreBoot::check_mount_point() const {
   for (const proto::HostWatermark::Directory& recorded : recorded_.directories()) {
-    if (recorded.path() == directory_.get_path() && recorded.mount_point() != state_.mount_point) {
+    if (recorded.path() != directory_.get_path()) continue;
+    // A mount below the recorded one is an addition, not a loss.
+    const std::filesystem::path relative =
+        std::filesystem::path(state_.mount_point).lexically_relative(recorded.mount_point());
+    if (!relative.empty() && *relative.begin() == "..") {
       return absl::NotFoundError(
           fmt::format("expected a file system at mount point {}, found only that of {}",
                       recorded.mount_point(), state_.mount_point));

@@ -117,6 +117,46 @@ TEST_F(RocksDbStoreTest, KeepsDataAcrossRestarts) {
   }
 }
 
+// More checkpoints than sorted runs, so that compactions combine and apply the patches.
+TEST_F(RocksDbStoreTest, KeepsPatchedPagesAcrossCompactions) {
+  write_replica();
+  Replica& replica = *store->find_replica(kReplicaId);
+  std::map<BlockIndex, Sequence> versions;
+  for (uint64_t round = 0; round < 40; ++round) {
+    for (uint64_t index = 0; index < 10; ++index) {
+      const RecordHeader header{
+          .epoch = Epoch(1),
+          .sequence = replica.get_commit_point() + 1,
+          .first_block = BlockIndex(((round % 25 * 7) + (index * 131)) % kBlockCount),
+          .block_count = 1,
+          .kind = (round + index) % 4 == 0 ? RecordKind::kZero : RecordKind::kData};
+      ASSERT_EQ(append_record(replica, header, expect_success()), IoError::kNone);
+      reactor->run();
+      replica.commit(Epoch(1), versions[header.first_block] = header.sequence);
+    }
+    store->write_checkpoint([this](const absl::Status&) { reactor->stop(); });
+    reactor->run();
+  }
+  open();
+  uint64_t live_bytes = 0;
+  for (BlockIndex block; block.value() < kBlockCount; ++block) {
+    const std::array blocks{block};
+    store->find_replica(kReplicaId)
+        ->read_blocks(blocks, Sequence(1), ReadPriority::kGuest,
+                      [&](IoError error, const BlockData& data) {
+                        reactor->stop();
+                        ASSERT_EQ(error, IoError::kNone);
+                        const Sequence initial((block.value() / kMaxTransferBlocks) + 1);
+                        EXPECT_EQ(data.versions[0], versions.emplace(block, initial).first->second);
+                        expect_valid_contents(kReplicaId, blocks, data);
+                        live_bytes += data.stored_mask * kBlockBytes;
+                      });
+    reactor->run();
+  }
+  EXPECT_EQ(store->get_usage().live_bytes, live_bytes);
+  EXPECT_EQ(store->find_replica(kReplicaId)->estimate_live_bytes(), live_bytes);
+}
+
 TEST_F(RocksDbStoreTest, DeletionReturnsSpaceToFileSystem) {
   constexpr uint64_t kPoolBytes = 16 * kMiB;
   write_replica();

@@ -1,0 +1,202 @@
+"""Hosts with several devices, and devices that fail, are missing or are replaced."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import create_filled_guest, run_tool
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.sanitized
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="mount and losetup require root")
+
+
+def get_stores(cluster, host):
+    return {Path(store["path"]).name: store for store in cluster.get_host(host)["stores"]}
+
+
+def wait_for_stores(cluster, host, names):
+    """Returns the store ids, once exactly these directories are listed and in service."""
+    stores = wait_until(
+        lambda: get_stores(cluster, host),
+        lambda stores: set(stores) == set(names) and not any(
+            store["failure"] for store in stores.values()), f"the stores of {host}")
+    return {name: store["id"] for name, store in stores.items()}
+
+
+def find_used_directory(cluster, host):
+    stores = wait_until(lambda: get_stores(cluster, host),
+                        lambda stores: any(store["live_bytes"] for store in stores.values()))
+    return Path(max(stores.values(), key=lambda store: store["live_bytes"])["path"])
+
+
+def restart_with_directories(cluster, host, names):
+    cluster.kill(host)
+    path = Path(cluster.get_processes()[host]["config_path"])
+    directories = json.dumps([str(cluster.get_data_directory(host) / name) for name in names])
+    path.write_text(re.sub(r"(?m)^data_directory = .*", f"data_directory = {directories}",
+                           path.read_text()))
+    cluster.restart(host)
+
+
+def run_or_skip(*arguments):
+    result = subprocess.run(arguments, capture_output=True, text=True)
+    if result.returncode != 0:
+        pytest.skip(f"{arguments[0]} does not work on this machine: {result.stderr}")
+    return result.stdout.strip()
+
+
+@pytest.mark.cluster(nodes=3, devices=2)
+def test_replicas_spread_over_the_devices_and_order_is_irrelevant(cluster):
+    guests = [create_filled_guest(cluster, MIB, name=f"v{index}") for index in range(4)]
+    wait_until(lambda: get_stores(cluster, "host1"),
+               lambda stores: all(store["live_bytes"] for store in stores.values()))
+    store_ids = wait_for_stores(cluster, "host1", ["device0", "device1"])
+    restart_with_directories(cluster, "host1", ["device1", "device0"])
+    assert wait_for_stores(cluster, "host1", store_ids) == store_ids
+    for guest in guests:
+        guest.volume.wait_until_converged()
+        assert guest.volume.get_member("host1")["filled_bytes"] == 0
+        guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3, devices=2)
+def test_replaced_device_costs_only_its_own_store(cluster):
+    guest = create_filled_guest(cluster)
+    old_ids = wait_for_stores(cluster, "host1", ["device0", "device1"])
+    directory = find_used_directory(cluster, "host1")
+    cluster.kill("host1")
+    shutil.rmtree(directory)
+    cluster.restart("host1")
+    new_ids = wait_for_stores(cluster, "host1", old_ids)
+    assert [name for name in old_ids if new_ids[name] != old_ids[name]] == [directory.name]
+    guest.write()
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3, devices=2)
+def test_device_is_added_and_another_is_removed(cluster):
+    guest = create_filled_guest(cluster)
+    old_ids = wait_for_stores(cluster, "host1", ["device0", "device1"])
+    restart_with_directories(cluster, "host1", ["added", *old_ids])
+    store_ids = wait_for_stores(cluster, "host1", ["added", *old_ids])
+    assert old_ids.items() < store_ids.items()
+
+    del store_ids[find_used_directory(cluster, "host1").name]
+    restart_with_directories(cluster, "host1", store_ids)
+    assert wait_for_stores(cluster, "host1", store_ids) == store_ids
+    guest.write()
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3, devices=2, replacement_delay=1)
+def test_host_starts_with_a_device_that_cannot_be_opened(cluster):
+    guest = create_filled_guest(cluster)
+    directory = find_used_directory(cluster, "host0")
+    cluster.kill("host0")
+    (directory / "log").unlink()
+    (directory / "log").mkdir()
+    cluster.restart("host0")
+    wait_until(lambda: get_stores(cluster, "host0")[directory.name],
+               lambda store: "Is a directory" in (store["failure"] or ""))
+    guest.connect(guest.uri)
+    guest.write()  # Requires a new copy on the other device.
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
+@requires_root
+@pytest.mark.cluster(nodes=4, replacement_delay=600)
+def test_missing_mount_is_neither_formatted_nor_lost(cluster, tmp_path):
+    directory = cluster.get_data_directory("host0")
+    file_system = tmp_path / "file_system"
+    file_system.mkdir()
+    run_or_skip("mount", "--types", "tmpfs", "tmpfs", file_system)
+    try:
+        cluster.kill("host0")
+        cluster.run("dev wipe host0")
+        run_tool("mount", "--bind", file_system, directory)
+        cluster.restart("host0")
+        store_ids = wait_for_stores(cluster, "host0", ["host0"])
+        guest = create_filled_guest(cluster)
+        cluster.kill("host0")
+        run_tool("umount", "--lazy", directory)
+
+        cluster.restart("host0")
+        store = wait_until(lambda: get_stores(cluster, "host0")["host0"],
+                           lambda store: "mount point" in (store["failure"] or ""))
+        assert store["is_missing"] and store["id"] == store_ids["host0"]
+        guest.connect(guest.uri)
+        guest.write(0, MIB)
+        guest.check_content()
+        assert not list(directory.iterdir())
+
+        run_tool("mount", "--bind", file_system, directory)
+        assert wait_for_stores(cluster, "host0", store_ids) == store_ids
+        guest.volume.wait_until_converged()
+        assert guest.volume.get_member("host0")["filled_bytes"] <= MIB
+        guest.check_content()
+    finally:
+        subprocess.run(["umount", "--lazy", "--quiet", directory, file_system])
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="256MiB", preallocate="")
+def test_store_on_a_block_device(cluster, tmp_path):
+    image = tmp_path / "device.img"
+    image.write_bytes(os.urandom(MIB))  # A used device, and larger than the store.
+    os.truncate(image, 300 * MIB)
+    device = run_or_skip("losetup", "--find", "--show", image)
+    try:
+        cluster.kill("host0")
+        cluster.run("dev wipe host0")
+        (cluster.get_data_directory("host0") / "log").symlink_to(device)
+        cluster.restart("host0")
+        store_ids = wait_for_stores(cluster, "host0", ["host0"])
+        guest = create_filled_guest(cluster)
+        cluster.kill("host0")
+        cluster.restart("host0")
+        assert wait_for_stores(cluster, "host0", store_ids) == store_ids
+        guest.connect(guest.uri)
+        guest.check_content()
+        guest.volume.wait_until_converged()
+        assert bytes(guest.expected[:4096]) in image.read_bytes()
+    finally:
+        run_tool("losetup", "--detach", device)  # Takes effect when the daemon closes it.
+
+
+@pytest.mark.cluster(nodes=3)
+def test_store_with_a_corrupt_map_page_is_replaced_without_an_operator(cluster):
+    guest = create_filled_guest(cluster, 64 * MIB)
+    old_ids = wait_for_stores(cluster, "host0", ["host0"])
+    cluster.stop()
+    # The middle of the largest table holds pages, which are not read while the store opens.
+    table = max((cluster.get_data_directory("host0") / "map").glob("*.sst"),
+                key=lambda path: path.stat().st_size)
+    content = bytearray(table.read_bytes())
+    content[len(content) // 2] ^= 1
+    table.write_bytes(content)
+    cluster.start()
+    guest.connect(guest.uri)
+    guest.check_content()
+    wait_until(lambda: get_stores(cluster, "host0").get("host0"),
+               lambda store: store and not store["failure"] and store["id"] != old_ids["host0"])
+    assert "is corrupt and is formatted again" in cluster.read_log("host0")
+    guest.write()
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
+def test_second_daemon_of_a_host_is_refused(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    with pytest.raises(CommandError, match="is locked"):
+        cluster.run(f"node --config {cluster.get_processes()['host0']['config_path']}")
+    guest.write(0, MIB)
