@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <future>
-#include <latch>
 
 #include "base/status_macros.h"
 #include "bench/text_report.h"
@@ -33,34 +31,17 @@ absl::StatusOr<std::vector<std::string>> plan_route(const Cluster& cluster,
   return route;
 }
 
-// Pauses all VMs at once, each on a thread of its own, as a hypervisor that evacuates a host does.
-absl::Status migrate_together(Session& session, std::vector<Instance>& instances,
-                              const std::string& destination, const MigrationOptions& options,
-                              std::vector<Seconds>& pauses) {
-  std::latch start(std::ssize(instances));
-  std::vector<std::future<absl::StatusOr<Seconds>>> results;
-  results.reserve(instances.size());
-  for (Instance& instance : instances) {
-    results.push_back(std::async(std::launch::async, [&] {
-      start.arrive_and_wait();
-      return migrate_instance(session, instance, destination, options);
-    }));
-  }
-  for (auto& result : results) {
-    REMORA_ASSIGN_OR_RETURN(pauses.emplace_back(), result.get());
-  }
-  return absl::OkStatus();
-}
-
 absl::Status run_migrations(Session& session, std::vector<Instance>& instances,
                             const std::vector<std::string>& route, const MigrateOptions& options) {
   session.get_monitor().start_measured_phase("migrating");
   Histogram pauses;
   Json pauses_ms = Json::array();
   for (size_t index = 1; index < route.size(); ++index) {
-    std::vector<Seconds> new_pauses;
-    REMORA_RETURN_IF_ERROR(
-        migrate_together(session, instances, route[index], options.migration, new_pauses));
+    std::vector<Move> moves;
+    moves.reserve(instances.size());
+    for (Instance& instance : instances) moves.push_back({&instance, route[index]});
+    REMORA_ASSIGN_OR_RETURN(const std::vector<Seconds> new_pauses,
+                            migrate_together(session, moves, options.migration));
     for (const Seconds pause : new_pauses) {
       pauses.record(std::chrono::round<std::chrono::nanoseconds>(pause));
       pauses_ms.push_back(to_milliseconds(pause));
