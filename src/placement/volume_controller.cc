@@ -76,7 +76,7 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   const VolumeLayout layout(record, context_.hosts, report, update_history(record, report));
   condition_ = assess_condition(layout);
   // An admitted copy that the record does not list yet is planned again, and keeps its turn.
-  if (!member_call_.is_pending && std::exchange(requested_copy_, std::nullopt)) {
+  if (member_call_.is_ready(volume.revision) && std::exchange(requested_copy_, std::nullopt)) {
     may_start_copy = true;
   }
   register_copies(layout);
