@@ -6,10 +6,10 @@
 namespace remora::placement {
 namespace {
 
-// Eight hosts, and an attached volume on each.
+// Each host has an attached volume.
 class FailoverTest : public ::testing::Test, protected FakeCluster {
  protected:
-  static constexpr int kHostCount = 8;
+  static constexpr int kHostCount = 200;
 
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
@@ -37,18 +37,29 @@ class FailoverTest : public ::testing::Test, protected FakeCluster {
 
   static std::string get_name(int index) { return fmt::format("host{}", index); }
 
+  // Cuts placement0 off from all hosts, and restores one link after the other.
+  void cut_links_until(Duration first_delay, Duration interval) {
+    for (int index = 0; index < kHostCount; ++index) {
+      fabric.block_link("placement0", get_name(index));
+      scheduler.schedule(first_delay + index * interval,
+                         [=, this] { fabric.unblock_link("placement0", get_name(index)); });
+    }
+  }
+
   int record_change_count = 0;
 };
 
 TEST_F(FailoverTest, NewLeaderChangesNothingWhileItsConnectionsAreStillBeingEstablished) {
-  for (int index = 1; index < kHostCount; ++index) {
-    fabric.block_link("placement0", get_name(index));
-    scheduler.schedule(index * 400ms,
-                       [=, this] { fabric.unblock_link("placement0", get_name(index)); });
-  }
+  cut_links_until(1900ms, 4ms);
   start_instance("placement0");
   scheduler.run_for(30s);
   EXPECT_EQ(record_change_count, 0);
+}
+
+TEST_F(FailoverTest, LeaderChangesFewRecordsWhileItLosesAndRegainsTheFleet) {
+  cut_links_until(4s, 4ms);
+  scheduler.run_for(30s);
+  EXPECT_LT(record_change_count, kHostCount / 10);
 }
 
 TEST_F(FailoverTest, StandbyPlansEveryVolumeOnceElected) {

@@ -9,12 +9,16 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kStandbyPollInterval = 5s;
 constexpr Duration kPollTimeout = 2s;
 // Merges the requests of a burst of record changes.
 constexpr Duration kRequestedPollDelay = 5ms;
 // How long a command waits to learn of a host that has just started.
 constexpr Duration kRefreshTimeout = 1s;
-constexpr Duration kFirstReportCheckInterval = 100ms;
+constexpr int kMassSilenceHostCount = 16;
+constexpr Duration kSettleTime = 1s;
+// Hosts that keep flapping must not stop planning.
+constexpr Duration kMaxSettleTime = 15s;
 
 std::string get_host_name(const std::string& key) {
   return std::string(metadata::get_trailing_name(key));
@@ -29,7 +33,7 @@ HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store
       table_(table),
       replacement_delay_(replacement_delay),
       events_(std::move(events)),
-      first_report_timer_(loop),
+      poll_interval_(kStandbyPollInterval),
       records_(
           store, metadata::kHostPrefix,
           [this](const std::string& key, const auto* /*previous*/, const auto* current) {
@@ -70,7 +74,7 @@ const proto::OwnedVolumeReport* HostMonitor::find_owned_volume(const std::string
   if (!is_registered(name)) return nullptr;
   const auto& owned_volumes = hosts_.at(name).owned_volumes;
   const auto found = owned_volumes.find(volume);
-  return found == owned_volumes.end() ? nullptr : &found->second;
+  return found == owned_volumes.end() ? nullptr : &found->second.report;
 }
 
 bool HostMonitor::is_unsettled(const std::string& name, VolumeId volume) const {
@@ -120,24 +124,30 @@ void HostMonitor::refresh_all_hosts(Callback<void()> done) {
       });
 }
 
-void HostMonitor::await_first_reports(Callback<void()> done) {
-  refresh_all_hosts(
-      [this, done = std::move(done)]() mutable { await_silent_hosts(std::move(done)); });
+void HostMonitor::poll_all_hosts(Callback<void()> done) {
+  const auto poll_unless_silent = [this](const std::string& name, const auto& finish) {
+    hosts_.at(name).is_silent ? finish() : poll_host(name, kPollTimeout, finish);
+  };
+  run_in_parallel(list_hosts(), poll_unless_silent, std::move(done));
 }
 
-void HostMonitor::await_silent_hosts(Callback<void()> done) {
-  const bool may_be_connecting = std::ranges::any_of(hosts_, [](const auto& entry) {
-    return entry.second.is_silent && !entry.second.has_reported;
-  });
-  if (!may_be_connecting || loop_.get_time() - last_first_report_time_ >= kRefreshTimeout) {
-    return done();
-  }
-  first_report_timer_.start(kFirstReportCheckInterval, [this, done = std::move(done)]() mutable {
-    await_silent_hosts(std::move(done));
-  });
+bool HostMonitor::is_reachability_changing() const {
+  const Instant now = loop_.get_time();
+  return last_change_time_ && now - *last_change_time_ < kSettleTime &&
+         now - first_change_time_ < kMaxSettleTime;
 }
 
-void HostMonitor::restart_absence_delays() {
+void HostMonitor::set_silent(Host& host, bool is_silent) {
+  if (std::exchange(host.is_silent, is_silent) == is_silent) return;
+  silent_host_count_ += is_silent ? 1 : -1;
+  if (silent_host_count_ < kMassSilenceHostCount) return;
+  const Instant now = loop_.get_time();
+  if (!last_change_time_ || now - *last_change_time_ >= kSettleTime) first_change_time_ = now;
+  last_change_time_ = now;
+}
+
+void HostMonitor::start_leading() {
+  poll_interval_ = kPollInterval;
   for (auto& [name, host] : hosts_) {
     if (!host.down_since) continue;
     host.down_since = loop_.get_time();
@@ -158,6 +168,7 @@ absl::Status HostMonitor::annotate_error(const std::string& name, const absl::St
 void HostMonitor::handle_record(const std::string& name, const proto::HostRecord* record) {
   if (record == nullptr) {
     replace_report(hosts_.at(name), {});
+    set_silent(hosts_.at(name), false);
     hosts_.erase(name);
     update_view(name, [](HostView& view) {
       view.is_up = false;
@@ -166,7 +177,7 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
     return;
   }
   Host& host = hosts_.try_emplace(name, loop_).first->second;
-  host.is_silent = false;
+  set_silent(host, false);
   host.applied_poll_id = poll_count_;  // Pending polls may have gone to the previous boot.
   update_view(name, [&](HostView& view) { view.apply_record(*record); });
   poll_host(name, kPollTimeout, [] {});
@@ -195,7 +206,7 @@ void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<
           // A silent host always has a poll pending, so that it is up as soon as it resumes.
           const bool is_urgent = polled.is_report_requested || polled.is_silent;
           if (poll_id == polled.last_poll_id) {
-            schedule_poll(name, is_urgent ? kRequestedPollDelay : kPollInterval);
+            schedule_poll(name, is_urgent ? kRequestedPollDelay : draw_poll_delay());
           }
         }
         done();
@@ -213,6 +224,11 @@ void HostMonitor::schedule_poll(const std::string& name, Duration delay) {
   hosts_.at(name).poll_timer.start(delay, [this, name] { poll_host(name, kPollTimeout, [] {}); });
 }
 
+// Without jitter, the polls of all hosts would stay in one burst that delays commands.
+Duration HostMonitor::draw_poll_delay() {
+  return poll_interval_ * 3 / 4 + Duration(loop_.draw_random() % (poll_interval_.count() / 2));
+}
+
 void HostMonitor::apply_poll_result(const std::string& name, Instant send_time,
                                     absl::StatusOr<proto::HostReport> result) {
   Host& host = hosts_.at(name);
@@ -221,8 +237,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time,
     result = absl::FailedPreconditionError("its stores are not those in its record");
   }
   const bool is_up = result.ok();
-  host.is_silent = absl::IsDeadlineExceeded(result.status());
-  if (is_up && !std::exchange(host.has_reported, true)) last_first_report_time_ = loop_.get_time();
+  set_silent(host, absl::IsDeadlineExceeded(result.status()));
   if (is_up && host.down_since) {
     spdlog::info("host {} is up", name);
     host.down_since.reset();
@@ -244,11 +259,12 @@ void HostMonitor::replace_report(Host& host, proto::HostReport report) {
   for (proto::OwnedVolumeReport& owned : *report.mutable_owned_volumes()) {
     const VolumeId volume(owned.volume_id());
     owned.clear_read_counts();  // Otherwise each poll of a busy volume would count as a change.
-    const auto previous = previous_owned.extract(volume);
-    if (!previous || previous.mapped().SerializeAsString() != owned.SerializeAsString()) {
-      events_.on_volume_report(volume, false);
-    }
-    host.owned_volumes[volume] = std::move(owned);
+    host.owned_volumes.insert(previous_owned.extract(volume));
+    OwnedVolume& known = host.owned_volumes[volume];
+    std::string encoding = owned.SerializeAsString();
+    if (known.encoding == encoding) continue;
+    known = {std::move(owned), std::move(encoding)};
+    events_.on_volume_report(volume, false);
   }
   for (const auto& [volume, owned] : previous_owned) events_.on_volume_report(volume, false);
 
@@ -257,7 +273,8 @@ void HostMonitor::replace_report(Host& host, proto::HostReport report) {
     host.unsettled_volumes.emplace(id);
     if (!previous_unsettled.contains(VolumeId(id))) events_.on_volume_report(VolumeId(id), true);
   }
-  report.clear_owned_volumes();
+  // Unlike clear(), this frees the messages, and does so while they are in the processor's cache.
+  report.mutable_owned_volumes()->DeleteSubrange(0, report.owned_volumes_size());
   report.clear_unsettled_volume_ids();
   host.report = std::move(report);
 }

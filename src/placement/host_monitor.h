@@ -52,12 +52,15 @@ class HostMonitor {
   void refresh_host(const std::string& name, ResultCallback<const HostView*> done);
   // The same for every host, new ones included. The cost grows with the fleet.
   void refresh_all_hosts(Callback<void()> done);
-  // Calls `done` once each host has answered or failed. TLS handshakes run one at a time, so those
-  // of a large fleet outlast a poll's timeout: a timeout counts only when no host has sent its
-  // first report for a second. At most one call is pending.
-  void await_first_reports(Callback<void()> done);
-  // Counts the downtime of the hosts that are down from now.
-  void restart_absence_delays();
+  // Changes from a standby's poll interval to a leader's, and restarts each host's downtime: the
+  // standby's own network may have been at fault.
+  void start_leading();
+  // Calls `done` once each host that is not silent has answered a new poll, or failed it.
+  void poll_all_hosts(Callback<void()> done);
+  // True while many hosts are falling silent or returning. The cause is then usually this
+  // instance: its network, its load, or its queue of TLS handshakes. The table shows an arbitrary
+  // part of the fleet as down, and steps planned from it would add to the load.
+  bool is_reachability_changing() const;
   // Records a policy that the caller has just written.
   void merge_policy(const std::string& name, metadata::Versioned<proto::HostPolicy> policy);
 
@@ -76,16 +79,20 @@ class HostMonitor {
   }
 
  private:
+  struct OwnedVolume {
+    proto::OwnedVolumeReport report;
+    std::string encoding;  // Of `report`. Comparing it touches far less memory.
+  };
+
   struct Host {
     explicit Host(EventLoop& loop) : poll_timer(loop) {}
 
     proto::HostReport report;  // Without the volumes, which are in the next two.
-    std::map<VolumeId, proto::OwnedVolumeReport> owned_volumes;
+    std::map<VolumeId, OwnedVolume> owned_volumes;
     std::set<VolumeId> unsettled_volumes;
     std::optional<Instant> down_since;
     bool is_silent = false;  // The last poll timed out, so commands do not wait for another.
     bool is_report_requested = false;
-    bool has_reported = false;
     uint64_t last_poll_id = 0;  // The newest one that was sent.
     uint64_t applied_poll_id = 0;
     Timer poll_timer;  // Not running while the newest poll is pending.
@@ -100,12 +107,13 @@ class HostMonitor {
 
   static absl::Status annotate_error(const std::string& name, const absl::Status& status);
 
-  void await_silent_hosts(Callback<void()> done);
+  void set_silent(Host& host, bool is_silent);
   void handle_record(const std::string& name, const proto::HostRecord* record);
   void update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update);
   void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
   void poll_host_if_down(const std::string& name, Callback<void()> done);
   void schedule_poll(const std::string& name, Duration delay);
+  Duration draw_poll_delay();
   void apply_poll_result(const std::string& name, Instant send_time,
                          absl::StatusOr<proto::HostReport> result);
   void replace_report(Host& host, proto::HostReport report);
@@ -117,8 +125,11 @@ class HostMonitor {
   Events events_;
   std::map<std::string, Host> hosts_;
   uint64_t poll_count_ = 0;
-  Instant last_first_report_time_;
-  Timer first_report_timer_;
+  Duration poll_interval_;
+  int silent_host_count_ = 0;
+  // Of the latest series of changes during which many hosts were silent.
+  Instant first_change_time_;
+  std::optional<Instant> last_change_time_;
   std::list<SnapshotRead> snapshot_reads_;
   metadata::RecordCache<proto::HostRecord> records_;
   metadata::RecordCache<proto::HostPolicy> policies_;

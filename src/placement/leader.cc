@@ -30,9 +30,8 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
       host_commands_(context_, reconciler_, maintenance_),
       maintenance_commands_(context_, reconciler_, maintenance_) {}
 
-// The standby's own network may have been at fault, so every host gets the whole delay again.
 void Leader::take_over() {
-  monitor_.restart_absence_delays();
+  monitor_.start_leading();
   is_elected_ = true;
   for (const auto& [name, host] : hosts_.get_hosts()) handle_host_change(host);
   start_if_ready();
@@ -41,7 +40,7 @@ void Leader::take_over() {
 // Planning waits until every host was polled once: before that, all of them seem down.
 void Leader::start_if_ready() {
   if (!is_elected_ || !is_ready() || std::exchange(is_started_, true)) return;
-  monitor_.await_first_reports([this] { reconciler_.start(); });
+  monitor_.poll_all_hosts([this] { reconciler_.start(); });
 }
 
 void Leader::handle_host_change(const HostView& host) {

@@ -5,6 +5,7 @@ namespace {
 
 // Bounds the time for which a command, such as a migration, waits for the event loop.
 constexpr int kMaxVolumesPerBatch = 64;
+constexpr Duration kPostponedBatchDelay = 100ms;
 
 }  // namespace
 
@@ -85,6 +86,9 @@ void Reconciler::schedule_batch() {
 // Copies start only after every runnable volume has joined the queue, so that the most urgent of
 // the volumes that one event affects starts first.
 void Reconciler::run_batch() {
+  if (context_.monitor.is_reachability_changing()) {
+    return batch_timer_.start(kPostponedBatchDelay, [this] { run_batch(); });
+  }
   for (int count = 0; count < kMaxVolumesPerBatch && !runnable_volumes_.empty(); ++count) {
     run_volume(runnable_volumes_.extract(runnable_volumes_.begin()).value(), false);
   }
