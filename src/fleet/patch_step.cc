@@ -35,6 +35,7 @@ class PatchCycle final : public bench::Hypervisor {
                    {"patched_tib", convert_to_tib(testbed_.get_copied_bytes() - initial_bytes)},
                    {"latencies", probe_.summarize()},
                    {"failover_s", failover_times_}});
+    spdlog::info("waiting for convergence after {}", bench::format_json(report));
     REMORA_ASSIGN_OR_RETURN(const Clock::time_point end_time, testbed_.wait_until_converged());
     REMORA_ASSIGN_OR_RETURN(const Revision last_revision,
                             testbed_.get_hosts().read_etcd_revision());

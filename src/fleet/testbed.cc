@@ -20,7 +20,11 @@ absl::Status Testbed::start() {
   const std::vector<std::string> names = make_host_names(options_);
   REMORA_RETURN_IF_ERROR(control_plane_.start(names));
   hosts_.emplace(options_, control_plane_.get_etcd());
-  for (const std::string& name : names) hosts_->start_host(name);
+  // In one process, the handshakes of all hosts with etcd would exceed their timeout.
+  for (const std::string& name : names) {
+    hosts_->start_host(name);
+    REMORA_RETURN_IF_ERROR(hosts_->read_etcd_revision(name).status());
+  }
   REMORA_RETURN_IF_ERROR(wait_until(
       [&] { return control_plane_.get_cli().list_usable_hosts(names.size()).status(); }));
   return create_volumes();

@@ -47,7 +47,7 @@ void DataModel::set_host_online(const std::string& name, bool is_online) {
   const auto changed_bytes =
       static_cast<uint64_t>(convert_to_seconds(downtime) * rates_.change_bytes_per_second);
   for (const ReplicaId id : host.replicas) {
-    ModelledReplica& replica = replicas_.at(id.value());
+    ModelledReplica& replica = replicas_.at(id);
     const proto::VolumeRecord* record = find_record(replica.volume);
     if (record == nullptr) continue;
     if (record->has_attachment() && !record->attachment().is_internal()) {
@@ -60,8 +60,9 @@ void DataModel::set_host_online(const std::string& name, bool is_online) {
 }
 
 void DataModel::delete_replica(ReplicaId id) {
-  const ModelledReplica replica = std::exchange(replicas_[id.value()], {});
-  if (replica.store == nullptr) return;
+  deleted_replicas_.insert(id);
+  if (!replicas_.contains(id)) return;
+  const ModelledReplica replica = replicas_.extract(id).mapped();
   replica.store->live_bytes -= replica.stored_bytes;
   replica.store->host->replicas.erase(id);
 }
@@ -72,8 +73,8 @@ const proto::VolumeRecord* DataModel::find_record(VolumeId volume) const {
 }
 
 const ModelledReplica* DataModel::find_replica(ReplicaId id) const {
-  const auto found = replicas_.find(id.value());
-  return found != replicas_.end() && found->second.store != nullptr ? &found->second : nullptr;
+  const auto found = replicas_.find(id);
+  return found != replicas_.end() ? &found->second : nullptr;
 }
 
 int DataModel::count_replicas(const proto::VolumeRecord& record,
@@ -88,10 +89,11 @@ void DataModel::apply_record(const proto::VolumeRecord* previous,
                              const proto::VolumeRecord& record) {
   volumes_.emplace(record.id());
   for (const proto::Member& member : record.members()) {
-    if (record.has_attachment() && !replicas_.contains(member.replica_id())) {
+    const ReplicaId id(member.replica_id());
+    if (record.has_attachment() && !replicas_.contains(id) && !deleted_replicas_.contains(id)) {
       create_replica(record, member);
     }
-    if (member.role() == proto::ROLE_INCOMING) add_fill(ReplicaId(member.replica_id()));
+    if (member.role() == proto::ROLE_INCOMING) add_fill(id);
   }
   events_.on_record_change(previous, record);
   events_.on_member_progress(record);
@@ -101,10 +103,10 @@ void DataModel::apply_record(const proto::VolumeRecord* previous,
 void DataModel::create_replica(const proto::VolumeRecord& record, const proto::Member& member) {
   ModelledStore& store = stores_.at(StoreId(member.store_id()));
   const uint64_t stored_bytes = member.role() == proto::ROLE_FULL ? record.size_bytes() : 0;
-  replicas_[member.replica_id()] = {.volume = VolumeId(record.id()),
-                                    .store = &store,
-                                    .stored_bytes = stored_bytes,
-                                    .missing_bytes = record.size_bytes() - stored_bytes};
+  replicas_[ReplicaId(member.replica_id())] = {.volume = VolumeId(record.id()),
+                                               .store = &store,
+                                               .stored_bytes = stored_bytes,
+                                               .missing_bytes = record.size_bytes() - stored_bytes};
   store.live_bytes += stored_bytes;
   store.host->replicas.emplace(member.replica_id());
 }
@@ -140,7 +142,7 @@ std::vector<DataModel::Fill> DataModel::list_running_fills() {
         !hosts_.at(record->attachment().host()).is_online) {
       return false;
     }
-    fills.push_back({&replicas_.at(id.value()), record, list_sources(*record)});
+    fills.push_back({&replicas_.at(id), record, list_sources(*record)});
     return false;
   });
   return fills;
@@ -152,8 +154,8 @@ void DataModel::advance_fills() {
       convert_to_seconds(now - std::exchange(last_step_time_, now)) * rates_.copy_bytes_per_second;
   const std::vector<Fill> fills = list_running_fills();
   // Neither is iterated.
-  std::unordered_map<const ModelledHost*, int> target_counts;
-  std::unordered_map<const ModelledHost*, int> source_counts;
+  absl::flat_hash_map<const ModelledHost*, int> target_counts;
+  absl::flat_hash_map<const ModelledHost*, int> source_counts;
   for (const Fill& fill : fills) {
     ++target_counts[fill.target->store->host];
     for (const ModelledHost* source : fill.sources) ++source_counts[source];

@@ -1,10 +1,11 @@
 // The data that simulated hosts would hold, as byte counts. See docs/scale.md.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "metadata/record_cache.h"
@@ -74,7 +75,7 @@ class DataModel {
   const std::map<std::string, ModelledHost>& get_hosts() const { return hosts_; }
   const ModelledStore& get_store(StoreId store) const { return stores_.at(store); }
   const std::set<VolumeId>& get_volumes() const { return volumes_; }
-  // These two return null for an unknown or deleted id.
+  // These two return null for an unknown or deleted id. Results last until the next record change.
   const proto::VolumeRecord* find_record(VolumeId volume) const;
   const ModelledReplica* find_replica(ReplicaId id) const;
   // Counts the members of `record` whose replica exists and satisfies `predicate`.
@@ -106,8 +107,8 @@ class DataModel {
   std::map<std::string, ModelledHost> hosts_;
   std::map<StoreId, ModelledStore> stores_;
   std::set<VolumeId> volumes_;
-  // Never iterated. A deleted replica has no store, so that a lagging record cannot revive it.
-  std::unordered_map<uint64_t, ModelledReplica> replicas_;
+  absl::flat_hash_map<ReplicaId, ModelledReplica> replicas_;  // Never iterated.
+  std::set<ReplicaId> deleted_replicas_;  // A lagging record must not revive them.
   std::set<ReplicaId> unfinished_fills_;
   uint64_t copied_bytes_ = 0;
   Instant last_step_time_;

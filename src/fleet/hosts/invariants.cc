@@ -26,10 +26,11 @@ bool is_online(const DataModel& data, const proto::Member& member) {
   return is_intact(data, member) && data.get_hosts().at(member.host()).is_online;
 }
 
-// The planner may still regard a host that has just returned as absent, and drop its members.
-bool is_known_online(const DataModel& data, const proto::Member& member) {
-  return is_online(data, member) &&
-         data.get_time() - data.get_hosts().at(member.host()).change_time >= kDiscoveryTime;
+// The planner may not know yet that such a host has stopped or returned.
+bool has_recent_host_change(const DataModel& data, const proto::VolumeRecord& record) {
+  return std::ranges::any_of(record.members(), [&](const proto::Member& member) {
+    return data.get_time() - data.get_hosts().at(member.host()).change_time < kDiscoveryTime;
+  });
 }
 
 // Returns the domain of each full member that satisfies `predicate`.
@@ -82,13 +83,12 @@ absl::Status check_record_change(const DataModel& data, const proto::VolumeRecor
     return std::min<size_t>(list_copy_domains(data, record, is_intact).size(), kCopyCount);
   };
   const auto count_domains = [&](const proto::VolumeRecord& record) {
-    return std::min<size_t>(count_distinct(list_copy_domains(data, record, is_known_online)),
-                            kCopyCount);
+    return std::min<size_t>(count_distinct(list_copy_domains(data, record, is_online)), kCopyCount);
   };
   if (count_copies(current) < count_copies(previous)) {
     return make_violation(current, "has lost one of its last three copies to a removal");
   }
-  if (count_domains(current) < count_domains(previous)) {
+  if (count_domains(current) < count_domains(previous) && !has_recent_host_change(data, previous)) {
     return make_violation(current, "has lost one of its last three domains to a removal");
   }
   return absl::OkStatus();
