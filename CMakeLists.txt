@@ -43,6 +43,8 @@ add_subdirectory(src/fleet/hosts)
 
 add_subdirectory(src/placement)
 
+add_subdirectory(src/recovery)
+
 add_subdirectory(src/etcd)
 
 add_subdirectory(src/http)

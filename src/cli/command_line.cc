@@ -17,6 +17,7 @@
 #include "cli/host_commands.h"
 #include "cli/libvirt_hook.h"
 #include "cli/maintenance_commands.h"
+#include "cli/metadata_commands.h"
 #include "cli/setup_command_line.h"
 #include "cli/sizes.h"
 #include "cli/status_command.h"
@@ -287,6 +288,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
     add_status_command(app, *values);
     add_dev_commands(app, *values);
     add_setup_commands(app, *values);
+    add_metadata_commands(app, *values);
     add_daemon_commands(app, *values);
     add_libvirt_hook_command(app, *values);
   }

@@ -34,6 +34,15 @@ PartialFile::~PartialFile() {
   if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
 }
 
+absl::Status PartialFile::write(std::string_view content) {
+  while (!content.empty()) {
+    const ssize_t count = ::write(file_.get(), content.data(), content.size());
+    if (count < 0) return make_errno_status("cannot write {}", path_);
+    content.remove_prefix(count);
+  }
+  return absl::OkStatus();
+}
+
 // link() refuses an existing name atomically, also on NFS, which lacks RENAME_NOREPLACE.
 absl::Status PartialFile::publish() {
   if (fsync(file_.get()) != 0) return make_errno_status("cannot write {}", path_);

@@ -23,6 +23,7 @@ class PartialFile {
 
   // Absolute.
   const std::string& get_temporary_path() const { return temporary_path_; }
+  absl::Status write(std::string_view content);
   // Without `may_overwrite`, also refuses a file that has appeared since create().
   absl::Status publish();
 

@@ -16,7 +16,7 @@ std::string append_id(std::string_view prefix, uint64_t id) {
 std::string get_volume_key(VolumeId volume) { return append_id(kVolumePrefix, volume.value()); }
 
 std::string get_volume_name_key(std::string_view name) {
-  return fmt::format("{}names/{}", kRootPrefix, name);
+  return fmt::format("{}{}", kVolumeNamePrefix, name);
 }
 
 std::string get_host_key(std::string_view host) { return fmt::format("{}{}", kHostPrefix, host); }
@@ -26,7 +26,11 @@ std::string get_host_policy_key(std::string_view host) {
 }
 
 std::string get_watermark_key(std::string_view host) {
-  return fmt::format("{}watermarks/{}", kRootPrefix, host);
+  return fmt::format("{}{}", kWatermarkPrefix, host);
+}
+
+std::string get_address_key(std::string_view host) {
+  return fmt::format("{}{}/address", kOrderPrefix, host);
 }
 
 std::string get_tombstone_prefix(std::string_view host) {
@@ -47,6 +51,15 @@ std::string get_attachment_key(std::string_view host, VolumeId volume) {
 
 std::string get_event_key(int64_t unix_time_us, uint64_t recorder_id) {
   return append_id(append_id(kEventPrefix, unix_time_us) + '-', recorder_id);
+}
+
+bool is_address_key(std::string_view key) {
+  return key.starts_with(kOrderPrefix) && key.ends_with("/address");
+}
+
+bool is_tombstone_key(std::string_view key) {
+  return key.starts_with(kOrderPrefix) && parse_trailing_id(key) &&
+         key.substr(0, key.size() - kIdDigitCount).ends_with("/tombstones/");
 }
 
 std::string_view get_trailing_name(std::string_view key) { return key.substr(key.rfind('/') + 1); }

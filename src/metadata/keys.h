@@ -5,6 +5,8 @@
 //   orders/HOST/tombstones/REPLICA_ID    Tombstone       placement, any host
 //   orders/HOST/attachments/VOLUME_ID    Attachment      placement, any host
 //   orders/placement/events/TIME-ID      Event           placement, any host
+//   orders/HOST/address                  HostRecord      that host, while frozen
+//   orders/.generation                   Generation      placement, any host
 //   hosts/HOST                           HostRecord      that host
 //   watermarks/HOST                      HostWatermark   that host
 //   names/NAME                           VolumeName      placement
@@ -31,6 +33,10 @@ inline constexpr const char* kOrderPrefix = "/remora/v1/orders/";
 // No host can be named "placement".
 inline constexpr const char* kEventPrefix = "/remora/v1/orders/placement/events/";
 inline constexpr const char* kHostPrefix = "/remora/v1/hosts/";
+inline constexpr const char* kWatermarkPrefix = "/remora/v1/watermarks/";
+inline constexpr const char* kVolumeNamePrefix = "/remora/v1/names/";
+// Under orders/, so that any host can freeze it with the permissions that it has.
+inline constexpr const char* kGenerationKey = "/remora/v1/orders/.generation";
 inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
@@ -43,6 +49,7 @@ std::string get_volume_name_key(std::string_view name);
 std::string get_host_key(std::string_view host);
 std::string get_host_policy_key(std::string_view host);
 std::string get_watermark_key(std::string_view host);
+std::string get_address_key(std::string_view host);
 std::string get_tombstone_prefix(std::string_view host);
 std::string get_tombstone_key(std::string_view host, ReplicaId replica);
 std::string get_attachment_prefix(std::string_view host);
@@ -50,6 +57,8 @@ std::string get_attachment_key(std::string_view host, VolumeId volume);
 // Keys sort by time.
 std::string get_event_key(int64_t unix_time_us, uint64_t recorder_id);
 
+bool is_address_key(std::string_view key);
+bool is_tombstone_key(std::string_view key);
 // Returns what follows the last '/' of `key`.
 std::string_view get_trailing_name(std::string_view key);
 // Returns nothing unless the trailing name is 16 hexadecimal digits.

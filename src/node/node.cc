@@ -48,6 +48,7 @@ struct Node::Services {
         commands(host, attachments, server) {
     channels.set_local_host(host.host_name, server);
     add_handover_handlers(attachments, server);
+    node.recovery_.add_handler(server);
     server.add_handler(rpc::kGetHostReport, [this, &stores = node.stores_](
                                                 const proto::Empty&, rpc::Responder responder) {
       responder.reply(make_report(stores));
@@ -75,17 +76,19 @@ struct Node::Services {
   CorruptStoreReplacer replacer;
   AttachmentTable attachments;
   VolumeCommands commands;
-  std::unique_ptr<Listener> listener;
 };
 
 Node::Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
            std::span<DataDirectory* const> directories, Exporter& exporter, NodeOptions options)
     : loop_(loop),
       network_(network),
-      key_values_(key_values),
       exporter_(exporter),
       options_(std::move(options)),
-      stores_(loop, key_values, options_.host_name, directories, [this] { handle_store_change(); }),
+      key_values_(loop, key_values, "host " + options_.host_name,
+                  [this] { handle_metadata_disruption(); }),
+      stores_(loop, key_values_, options_.host_name, directories,
+              [this] { handle_store_change(); }),
+      recovery_(key_values, key_values_, stores_, [this] { return make_host_record(); }),
       store_timer_(loop) {}
 
 Node::~Node() = default;
@@ -115,30 +118,51 @@ void Node::handle_store_change() {
 void Node::start_services() {
   store_timer_.start(kReadinessTimeout, [this] { notify_if_ready(); });
   services_ = std::make_unique<Services>(*this);
-  auto listener = network_.listen(options_.listen_address, [this](std::unique_ptr<Stream> stream) {
-    services_->server.accept(std::move(stream));
-  });
-  if (!listener.ok()) {
+  recovery_server_.reset();
+  if (const absl::Status status = start_listener(); !status.ok()) {
     services_.reset();
-    return finish_start(listener.status());
+    return finish_start(status);
   }
-  services_->listener = *std::move(listener);
   spdlog::info("host {}: boot {}, listening on {}", options_.host_name, services_->host.boot_count,
-               services_->listener->get_address());
+               listener_->get_address());
   register_host();
+}
+
+absl::Status Node::start_listener() {
+  if (listener_) return absl::OkStatus();
+  auto listener = network_.listen(options_.listen_address, [this](std::unique_ptr<Stream> stream) {
+    (services_ ? services_->server : *recovery_server_).accept(std::move(stream));
+  });
+  if (listener.ok()) listener_ = *std::move(listener);
+  return listener.status();
+}
+
+void Node::handle_metadata_disruption() {
+  if (is_stopping_) return;
+  if (key_values_.get_status().ok()) {
+    if (services_) register_host();
+    return;
+  }
+  if (!services_ && !recovery_server_) recovery_.add_handler(recovery_server_.emplace(loop_));
+  const absl::Status status = start_listener();
+  status.ok() ? recovery_.publish_address() : finish_start(status);
+}
+
+proto::HostRecord Node::make_host_record() const {
+  proto::HostRecord record;
+  record.set_name(options_.host_name);
+  record.set_address(listener_->get_address());
+  record.set_domain(options_.domain);
+  record.set_protocol_version(metadata::kProtocolVersion);
+  record.set_boot_count(services_ ? services_->host.boot_count : 0);
+  for (const auto& [id, store] : stores_.get_stores()) record.add_store_ids(id.value());
+  return record;
 }
 
 // Also when only a store's state has changed: the placement service then asks for a report at once.
 void Node::register_host() {
-  proto::HostRecord record;
-  record.set_name(options_.host_name);
-  record.set_address(services_->listener->get_address());
-  record.set_domain(options_.domain);
-  record.set_protocol_version(metadata::kProtocolVersion);
-  record.set_boot_count(services_->host.boot_count);
-  for (const auto& [id, store] : stores_.get_stores()) record.add_store_ids(id.value());
   ++unregistered_count_;
-  stores_.get_writer().write_host_record(std::move(record), [this] {
+  stores_.get_writer().write_host_record(make_host_record(), [this] {
     --unregistered_count_;
     notify_if_ready();
   });
@@ -189,6 +213,7 @@ void Node::release_leases() {
 }
 
 void Node::stop_services() {
+  listener_.reset();
   services_.reset();
   wait_for_stores([](Store& store, auto completion) { store.attest_log(completion); },
                   kAttestationTimeout, std::move(on_stopped_));

@@ -7,7 +7,7 @@
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
 #include "io/network.h"
-#include "node/store_set.h"
+#include "node/recovery_service.h"
 #include "proto/statistics.pb.h"
 #include "replication/member/copy_rate_controller.h"
 
@@ -49,6 +49,9 @@ class Node {
 
   void handle_store_change();
   void start_services();
+  absl::Status start_listener();
+  void handle_metadata_disruption();
+  proto::HostRecord make_host_record() const;
   void register_host();
   void notify_if_ready();
   void finish_start(const absl::Status& status);
@@ -61,13 +64,17 @@ class Node {
 
   EventLoop& loop_;
   Network& network_;
-  KeyValueStore& key_values_;
   Exporter& exporter_;
   const NodeOptions options_;
+  metadata::GenerationGuard key_values_;
   StatusCallback on_ready_;
   Callback<void()> on_stopped_;
   StoreSet stores_;
+  RecoveryService recovery_;
   std::unique_ptr<Services> services_;
+  std::optional<rpc::Server>
+      recovery_server_;  // Instead of the services, which wait for a recovery.
+  std::unique_ptr<Listener> listener_;
   Timer store_timer_;  // Runs while a step of start() or stop() waits for the stores.
   Lifetime store_wait_;
   bool is_stopping_ = false;

@@ -9,6 +9,7 @@
 #include "metadata/watermarks.h"
 #include "node/erase_check.h"
 #include "replication/protocol/host_context.h"
+#include "replication/protocol/stored_record.h"
 
 namespace remora {
 
@@ -47,17 +48,45 @@ absl::Status StoreBoot::check_mount_point() const {
 }
 
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
+  store_ = nullptr;
   directory_.open_store(mode, lifetime_.guard([this, mode](absl::StatusOr<Store*> store) {
     if (!store.ok()) return finish_boot(store.status());
     store_ = *store;
-    mode == kFormat || state_.is_empty ? count_boot() : check_watermark();
+    mode == kFormat || state_.is_empty ? count_boot() : check_metadata();
   }));
+}
+
+// The record is at least as new as a replica's copy, or else the last deletion is. A replica of
+// version 0.1.0 has no copy, and proves only that one of the two keys exists.
+void StoreBoot::check_metadata() {
+  const std::vector<Replica*> replicas = store_->get_replicas();
+  if (replicas.empty()) return check_watermark();
+  was_frozen_ |= !key_values_.get_status().ok();
+  if (!key_values_.get_status().ok())
+    return timer_.start(kRetryDelay, [this] { check_metadata(); });
+  unchecked_count_ = replicas.size();
+  check_status_ = absl::OkStatus();
+  for (const Replica* replica : replicas) {
+    const VolumeId volume = replica->get_info().volume_id;
+    const proto::VersionedRecord copy = load_record(*replica);
+    const uint64_t generation = metadata::get_generation(replica->get_promised_epoch());
+    key_values_.require_revision({metadata::get_volume_key(volume), metadata::kLastDeletionKey},
+                                 std::max(copy.revision(), metadata::tag_revision(generation, 1)),
+                                 fmt::format("volume '{}' ({:016x}), which the store in {} has",
+                                             copy.record().name(), volume, directory_.get_path()),
+                                 lifetime_.guard([this](const absl::Status& status) {
+                                   check_status_.Update(status);
+                                   if (--unchecked_count_ > 0) return;
+                                   if (check_status_.ok()) return check_watermark();
+                                   timer_.start(kRetryDelay, [this] { check_metadata(); });
+                                 }));
+  }
 }
 
 void StoreBoot::check_watermark() {
   const StoreWatermark stored = store_->get_watermark();
   // etcd was restored from a backup, or an operator has deleted the key to readmit the store.
-  if (stored.boot_count > recorded_.boot_count()) return count_boot();
+  if (was_frozen_ || stored.boot_count > recorded_.boot_count()) return count_boot();
   const proto::StoreWatermark* recorded = metadata::find_store(recorded_, stored.store_id.value());
   if (recorded == nullptr) {
     if (absl::Status status = check_mount_point(); !status.ok()) return finish_boot(status);
@@ -119,6 +148,7 @@ void StoreBoot::raise_promise(ReplicaId id) {
       lifetime_.guard([this, id](absl::StatusOr<metadata::VersionedVolume> volume) {
         if (volume.ok()) {
           store_->find_replica(id)->raise_promised_epoch(Epoch(volume->record.epoch()));
+          store_record(*store_->find_replica(id), volume->record, volume->revision);
         } else if (!absl::IsNotFound(volume.status()) && !absl::IsDataLoss(volume.status())) {
           retried_replicas_.push_back(id);
           return timer_.start(kRetryDelay, [this] {

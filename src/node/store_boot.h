@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
-#include "io/key_value_store.h"
+#include "metadata/generation_guard.h"
 #include "node/data_directory.h"
 #include "proto/records.pb.h"
 
@@ -18,7 +18,7 @@ namespace remora {
 class StoreBoot {
  public:
   // `recorded` is the watermark that the previous boot left. The arguments outlive this object.
-  StoreBoot(EventLoop& loop, KeyValueStore& key_values, DataDirectory& directory,
+  StoreBoot(EventLoop& loop, metadata::GenerationGuard& key_values, DataDirectory& directory,
             const std::string& host_name, const proto::HostWatermark& recorded)
       : key_values_(key_values),
         directory_(directory),
@@ -26,6 +26,7 @@ class StoreBoot {
         recorded_(recorded),
         timer_(loop) {}
 
+  // Checks that etcd is not older than the records in the store, and waits for a recovery if it is.
   // Checks the store, counts the boot, and raises each replica's promised epoch to the recorded
   // one. Retries for as long as etcd is unavailable. A store with a corrupt map is returned out of
   // service. Fails with kNotFound if the directory's file system is not mounted, and with
@@ -33,25 +34,31 @@ class StoreBoot {
   void open_store(ResultCallback<Store*> done);
   // The same with a new store in place of the open one.
   void format_store(ResultCallback<Store*> done);
+  // Returns the open store, whether or not it has passed its check, or null.
+  Store* get_unchecked_store() const { return store_; }
   // Valid once a store has been returned.
   const std::string& get_mount_point() const { return state_.mount_point; }
 
  private:
   absl::Status check_mount_point() const;
   void start_opening(DataDirectory::OpenMode mode);
+  void check_metadata();
   void check_watermark();
   void erase_store(int required_copy_count);
   void count_boot();
   void raise_promise(ReplicaId id);
   void finish_boot(absl::StatusOr<Store*> result);
 
-  KeyValueStore& key_values_;
+  metadata::GenerationGuard& key_values_;
   DataDirectory& directory_;
   const std::string& host_name_;
   const proto::HostWatermark& recorded_;
   ResultCallback<Store*> done_;
   DataDirectory::State state_;
   Store* store_ = nullptr;
+  bool was_frozen_ = false;  // The metadata was, so `recorded_` may be outdated.
+  size_t unchecked_count_ = 0;
+  absl::Status check_status_;
   size_t unraised_count_ = 0;
   std::vector<ReplicaId> retried_replicas_;
   Timer timer_;

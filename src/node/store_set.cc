@@ -38,7 +38,7 @@ StoreSet::Slot::Slot(StoreSet& set, DataDirectory& directory)
       boot(set.loop_, set.key_values_, directory, set.host_name_, set.recorded_),
       retry_timer(set.loop_) {}
 
-StoreSet::StoreSet(EventLoop& loop, KeyValueStore& key_values, std::string host_name,
+StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
                    std::span<DataDirectory* const> directories, Callback<void()> on_change)
     : loop_(loop),
       key_values_(key_values),
@@ -161,6 +161,18 @@ void StoreSet::format_store(StoreId id) {
       slot.boot.format_store(std::bind_front(&StoreSet::handle_boot, this, std::ref(slot)));
     });
   }
+}
+
+absl::StatusOr<std::vector<Store*>> StoreSet::list_unchecked_stores() const {
+  std::vector<Store*> stores;
+  for (const Slot& slot : slots_) {
+    Store* store = slot.is_opening ? slot.boot.get_unchecked_store() : slot.store;
+    if (store != nullptr) stores.push_back(store);
+    if (store == nullptr && slot.is_opening) {
+      return absl::UnavailableError(fmt::format("the store in {} is being opened", slot.path));
+    }
+  }
+  return stores;
 }
 
 bool StoreSet::is_settled() const {

@@ -21,7 +21,7 @@ class StoreSet {
  public:
   // `on_change` runs when get_stores() or is_settled() may have changed. The arguments outlive this
   // object.
-  StoreSet(EventLoop& loop, KeyValueStore& key_values, std::string host_name,
+  StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
            std::span<DataDirectory* const> directories, Callback<void()> on_change);
 
   // Counts the boot and starts to open the stores. Waits for as long as etcd is unavailable. `done`
@@ -33,6 +33,9 @@ class StoreSet {
   uint64_t get_boot_count() const { return watermark_.boot_count(); }
   // Changes only just before `on_change`. A store that is removed stays valid during that call.
   const HostStores& get_stores() const { return stores_; }
+  // For a recovery of the metadata: includes the stores whose boot check waits for it. Fails with
+  // kUnavailable while one is being opened.
+  absl::StatusOr<std::vector<Store*>> list_unchecked_stores() const;
   // True if no directory is being opened, and get_stores() reflects all of them.
   bool is_settled() const;
   // Not OK if no store is in service and one was refused, which is an error of configuration.
@@ -65,7 +68,7 @@ class StoreSet {
   const Slot* find_slot(const std::string& path) const;
 
   EventLoop& loop_;
-  KeyValueStore& key_values_;
+  metadata::GenerationGuard& key_values_;
   const std::string host_name_;
   Callback<void()> on_change_;
   StatusCallback on_started_;

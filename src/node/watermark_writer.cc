@@ -17,7 +17,8 @@ constexpr size_t kMaxTombstonesPerTransaction = 100;
 
 }  // namespace
 
-WatermarkWriter::WatermarkWriter(EventLoop& loop, KeyValueStore& key_values, std::string host_name,
+WatermarkWriter::WatermarkWriter(EventLoop& loop, metadata::GenerationGuard& key_values,
+                                 std::string host_name,
                                  Callback<proto::HostWatermark()> get_watermark)
     : key_values_(key_values),
       host_name_(std::move(host_name)),
@@ -32,6 +33,8 @@ void WatermarkWriter::count_boot(ResultCallback<proto::HostWatermark> done) {
 
 void WatermarkWriter::read_watermark() {
   key_values_.read(key_, lifetime_.guard([this](const absl::StatusOr<KeyValue>& entry) {
+    // A recovery needs the stores to be open, and the frozen watermark may be outdated.
+    if (!key_values_.get_status().ok()) return on_counted_(proto::HostWatermark());
     if (!entry.ok()) {
       spdlog::warn("waiting for etcd: {}", entry.status().ToString());
       return timer_.start(kRetryDelay, [this] { read_watermark(); });

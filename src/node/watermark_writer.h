@@ -7,7 +7,7 @@
 
 #include "base/types.h"
 #include "io/event_loop.h"
-#include "io/key_value_store.h"
+#include "metadata/generation_guard.h"
 #include "proto/records.pb.h"
 
 namespace remora {
@@ -17,7 +17,7 @@ namespace remora {
 class WatermarkWriter {
  public:
   // `get_watermark` returns what is durable on the devices now.
-  WatermarkWriter(EventLoop& loop, KeyValueStore& key_values, std::string host_name,
+  WatermarkWriter(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
                   Callback<proto::HostWatermark()> get_watermark);
 
   // Reads the previous boot's watermark, which is empty if there is none, and increments its boot
@@ -45,7 +45,7 @@ class WatermarkWriter {
   void start_write();
   void finish_write(const Write& write, const absl::StatusOr<TransactionResult>& result);
 
-  KeyValueStore& key_values_;
+  metadata::GenerationGuard& key_values_;
   const std::string host_name_;
   const std::string key_;
   Callback<proto::HostWatermark()> get_watermark_;

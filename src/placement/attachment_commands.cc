@@ -128,7 +128,8 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
       return done(proto::Empty());
     }
     // Until an internal attachment has opened its epoch, the guest that it displaces can write.
-    const bool is_takeover_running = record.opened_epoch() < record.epoch();
+    const bool is_takeover_running =
+        record.has_attachment() && record.opened_epoch() < record.epoch();
     if (!has_guest(record) && !is_takeover_running) return done(proto::Empty());
     done = reread_before(VolumeId(record.id()), std::move(done));
     if (!request.is_forced()) {

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "metadata/generation_guard.h"
 #include "placement/command_event.h"
 #include "placement/event_log.h"
 #include "placement/leader.h"
@@ -34,10 +35,10 @@ class PlacementService::Instance {
   Instance(EventLoop& loop, Network& network, KeyValueStore& store, PlacementOptions options)
       : loop_(loop),
         network_(network),
-        store_(store),
+        store_(loop, store, "the placement service", [] {}),
         options_(std::move(options)),
         server_(loop),
-        event_log_(loop, store) {
+        event_log_(loop, store_) {
     add_command(rpc::kCreateVolume, &VolumeCommands::create_volume);
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
     add_command(rpc::kResizeVolume, &VolumeCommands::update_volume);
@@ -90,6 +91,10 @@ class PlacementService::Instance {
     server_.add_handler(method, [this, method, command](const Request& request,
                                                         rpc::Responder responder) {
       if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
+      // The caches may be wrong. A prepared migration's switchover does not depend on them.
+      if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
+        return responder.fail(store_.get_status());
+      }
       std::optional<placement::CommandEvent> event;
       if (method.roles != rpc::kReaders && !is_repetition(request)) {
         event.emplace(event_log_.get_recorder(), responder.get_caller_name(), method.name, request);
@@ -109,6 +114,7 @@ class PlacementService::Instance {
   }
 
   absl::Status make_not_leader_error() const {
+    if (!store_.get_status().ok()) return store_.get_status();
     return absl::UnavailableError(
         fmt::format("the placement service at {} is not the leader", get_address()));
   }
@@ -131,7 +137,7 @@ class PlacementService::Instance {
 
   EventLoop& loop_;
   Network& network_;
-  KeyValueStore& store_;
+  metadata::GenerationGuard store_;
   PlacementOptions options_;
   rpc::Server server_;
   placement::EventLog event_log_;

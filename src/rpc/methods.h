@@ -28,6 +28,8 @@ class HostReport;
 class HostUpdateRequest;
 class InspectReplicaRequest;
 class InspectReplicaResponse;
+class Inventory;
+class InventoryRequest;
 class ListEventsRequest;
 class ListEventsResponse;
 class ListHostsRequest;
@@ -111,6 +113,8 @@ inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};
 inline constexpr Method<proto::CountConnectionsRequest, proto::CountConnectionsResponse> kCountConnections{{176, "count connections", kAdministrators}};
 inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};
+// From `remora metadata recover`.
+inline constexpr Method<proto::InventoryRequest, proto::Inventory> kGetInventory{{161, "get inventory", kAdministrators}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kAdministrators}};

@@ -24,6 +24,8 @@ std::string describe_host_divergence(Cluster& cluster, Host& host) {
   }
   for (const auto& device : host.get_devices()) {
     if (device->get_store() == nullptr) return "store is not open";
+    // A recovery drops the watermark, so a rollback may bring back a replica without a tombstone.
+    if (cluster.parameters.loses_metadata && host.is_storage_damaged()) continue;
     for (const Replica* replica : device->get_store()->get_replicas()) {
       const ReplicaInfo& info = replica->get_info();
       if (metadata::find_member(cluster.monitor.get_volume(info.volume_id).record, info.id) ==

@@ -156,6 +156,15 @@ Parameters draw_parameters(Random& random) {
     random.draw_element(
         {focus_on_stale_owners, focus_on_handovers, focus_on_spares, focus_on_boots})(parameters);
   }
+  parameters.loses_metadata = random.draw_boolean(0.1);
+  if (parameters.loses_metadata) {
+    // A recovery may undo these two for a detached volume, which the checkers do not model.
+    std::erase(parameters.commands, Command::kDelete);
+    std::erase(parameters.commands, Command::kResize);
+    // Without its watermark, a host takes a store that it cannot open for lost.
+    std::erase(parameters.faults, Fault::kMissingMount);
+    std::erase(parameters.faults, Fault::kFailingDisk);
+  }
   return parameters;
 }
 

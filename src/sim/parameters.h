@@ -85,6 +85,7 @@ struct Parameters {
   double targeted_fault_probability = 0;
   // Of forcing a host's volumes to another host just after a fault there.
   double failover_probability = 0;
+  bool loses_metadata = false;  // etcd is emptied or rolled back once, and then recovered.
 
   Workload workload;
   NetworkOptions network;

@@ -112,14 +112,15 @@ TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
   host.get_process().crash();
   host.get_device().restore_snapshot({});
 
-  // A boot reads and fences the old watermark. Its third request writes the new one, and is lost.
+  // A boot reads the generation, and reads and fences the old watermark. Its fourth request writes
+  // the new one, and is lost.
   const uint64_t initial_count = client.get_request_count();
   host.start_daemon();
   ASSERT_TRUE(
-      cluster->run_until([&] { return client.get_request_count() == initial_count + 2; }, 1s));
+      cluster->run_until([&] { return client.get_request_count() == initial_count + 3; }, 1s));
   client.get_options() = {.timeout = 1h, .lost_request_probability = 1};
   ASSERT_TRUE(
-      cluster->run_until([&] { return client.get_request_count() == initial_count + 3; }, 1s));
+      cluster->run_until([&] { return client.get_request_count() == initial_count + 4; }, 1s));
   client.get_options() = {};
   ASSERT_TRUE(simulation->run_for(5ms));
 
@@ -164,6 +165,27 @@ TEST_P(SafetyRuleTest, TakeoverFindsAReleaseThatAMemberReceivedByFill) {
   owner->get_process().crash();
   destination.get_process().crash();
   simulation->get_operator().send_command(Command::kForcedAttach, *volume, second_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(5s));
+  check_recovery_after_healing();
+}
+
+TEST_P(SafetyRuleTest, FillThatMissesAResizeCopiesTheNewChunks) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Host& target = *first_peer;
+  partition_hosts({&target}, {second_peer, spare});
+  ASSERT_NO_FATAL_FAILURE(start_blocked_fill(target));
+
+  // The source's coverage includes a write to a chunk that the target has not heard of.
+  partition_hosts({owner}, {&target});
+  const uint64_t chunk_count = get_chunk_count(volume->record.size_bytes());
+  while (get_chunk_count(volume->record.size_bytes()) == chunk_count) {
+    ASSERT_TRUE(run_command(Command::kResize, *owner));
+  }
+  const uint64_t sector_count = volume->record.size_bytes() / kSectorBytes;
+  owner->get_guests().begin()->second->schedule_request(RequestKind::kWrite,
+                                                        {sector_count - 1, sector_count});
+  ASSERT_TRUE(simulation->run_for(300ms));
+  reconnect_hosts(target, *second_peer);
   ASSERT_TRUE(simulation->run_for(5s));
   check_recovery_after_healing();
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "sim/fault_injector.h"
+#include "sim/metadata_loss.h"
 #include "sim/operator.h"
 #include "sim/trace_logger.h"
 
@@ -37,6 +38,7 @@ class Simulation {
 
   Cluster& get_cluster() { return cluster_; }
   Operator& get_operator() { return operator_; }
+  MetadataLoss& get_metadata_loss() { return metadata_loss_; }
   SimulationResult get_result() const;
 
  private:
@@ -54,6 +56,7 @@ class Simulation {
   Cluster cluster_;
   Operator operator_{cluster_};
   FaultInjector faults_{cluster_, operator_};
+  MetadataLoss metadata_loss_{cluster_};
   Duration blocked_duration_{};
 };
 

@@ -116,6 +116,22 @@ void KeyValueService::set_available(bool is_available) {
   for (auto& [id, lease] : leases_) extend_lease(id, lease);
 }
 
+KeyValueService::Backup KeyValueService::take_backup() const {
+  Backup backup{.revision = revision_};
+  for (const auto& [key, entry] : entries_) {
+    if (entry.lease == 0) backup.entries.push_back({key, entry.value, entry.revision});
+  }
+  return backup;
+}
+
+void KeyValueService::restore_backup(const Backup& backup) {
+  revision_ = backup.revision;
+  leases_.clear();
+  entries_.clear();
+  for (const KeyValue& entry : backup.entries) entries_[entry.key] = {entry.value, entry.revision};
+  for (auto& [id, observer] : observers_) observer({});
+}
+
 uint64_t KeyValueService::add_observer(Observer observer) {
   observers_.emplace(++last_observer_id_, std::move(observer));
   return last_observer_id_;

@@ -34,7 +34,17 @@ class KeyValueService {
   void set_available(bool is_available);
   bool is_available() const { return is_available_; }
 
+  // Models the restore of a backup: keys and the revision return to an earlier state, leases end,
+  // and watches start again. A default Backup is a new etcd.
+  struct Backup {
+    Revision revision = 1;
+    std::vector<KeyValue> entries;
+  };
+  Backup take_backup() const;
+  void restore_backup(const Backup& backup);
+
   // `observer` runs inside each later modification until it is removed, and must not modify keys.
+  // A restore calls it with no changes.
   uint64_t add_observer(Observer observer);
   void remove_observer(uint64_t id) { observers_.erase(id); }
 

@@ -26,6 +26,7 @@ class SimulatedKeyValueStore::PrefixWatch final : public Watch {
 
  private:
   void add_changes(const std::vector<KeyValue>& changes) {
+    next_update_.is_snapshot |= changes.empty();  // A backup was restored.
     for (const KeyValue& change : changes) {
       if (change.key.starts_with(prefix_)) next_update_.changes.push_back(change);
     }

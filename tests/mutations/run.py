@@ -21,7 +21,7 @@ VIOLATION_PATTERN = r"(.*?)(?:: \w+=.*)?$"  # Captures the message without its v
 class Mutation:
     name: str
     mutated_files: dict[str, str]  # The new text, by path relative to the repository.
-    scenario: str | None  # The SafetyRuleTest that runs instead of random seeds.
+    scenario: str | None  # The scripted test that runs instead of random seeds.
     is_detection_expected: bool
 
 
@@ -69,7 +69,7 @@ def build_target(directory: Path, target: str, job_count: int) -> None:
 def run_scenario(directory: Path, scenario: str, job_count: int) -> tuple[str, str] | None:
     """Returns `scenario` and its first violation. A failed assertion alone is not a detection."""
     build_target(directory, "sim_test", job_count)
-    command = ["build/release/sim_test", f"--gtest_filter=*SafetyRuleTest.{scenario}/*"]
+    command = ["build/release/sim_test", f"--gtest_filter=*Test.{scenario}/*"]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
     match = re.search(f"^violation: {VIOLATION_PATTERN}", result.stdout, re.MULTILINE)
     return (f"`{scenario}`", match[1]) if match else None

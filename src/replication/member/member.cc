@@ -144,7 +144,8 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
     const proto::VolumeRecord& record = request.record().record();
     if (get_last_writable_epoch(record) < Epoch(load_record(replica_).record().opened_epoch())) {
       return responder.fail(absl::FailedPreconditionError(
-          "the sender's record is older than an epoch that has been opened"));
+          "the sender's record is older than an opened epoch; if this persists, etcd has lost "
+          "data, so run `remora metadata recover`"));
     }
     store_record(replica_, record, request.record().revision());
   }

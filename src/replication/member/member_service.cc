@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/keys.h"
+#include "replication/protocol/stored_record.h"
 
 namespace remora {
 
@@ -132,8 +133,7 @@ void MemberService::handle_sync(const proto::SyncRequest& request, rpc::Responde
       creation.lifetime.guard([this, address](absl::StatusOr<metadata::VersionedVolume> volume) {
         std::vector<WaitingSync> syncs = std::move(creations_.at(address.replica_id).syncs);
         creations_.erase(address.replica_id);
-        const absl::Status status =
-            volume.ok() ? create_member(address, volume->record) : volume.status();
+        const absl::Status status = volume.ok() ? create_member(address, *volume) : volume.status();
         for (WaitingSync& sync : syncs) {
           status.ok() ? handle_sync(sync.request, std::move(sync.responder))
                       : sync.responder.fail(absl::UnavailableError(status.message()));
@@ -142,7 +142,8 @@ void MemberService::handle_sync(const proto::SyncRequest& request, rpc::Responde
 }
 
 absl::Status MemberService::create_member(const ReplicaAddress& address,
-                                          const proto::VolumeRecord& record) {
+                                          const metadata::VersionedVolume& volume) {
+  const proto::VolumeRecord& record = volume.record;
   const ReplicaId id = address.replica_id;
   const auto store = stores_.find(address.store_id);
   if (store == stores_.end()) return absl::NotFoundError("the store was lost meanwhile");
@@ -156,6 +157,7 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
   spdlog::info("volume {}: creating replica {:016x}", record.name(), id);
   Replica& replica = context.store.create_replica(
       {id, VolumeId(record.id()), get_chunk_count(record.size_bytes())}, Epoch(record.epoch()));
+  store_record(replica, record, volume.revision);
   store->second.members[id] =
       std::make_unique<Member>(context, replica, entry->boot_count() != host_.boot_count);
   return absl::OkStatus();

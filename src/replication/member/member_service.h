@@ -56,7 +56,8 @@ class MemberService {
   Member* admit_guest_request(const std::optional<RequestHeader>& header,
                               rpc::Responder& responder);
   void handle_sync(const proto::SyncRequest& request, rpc::Responder responder);
-  absl::Status create_member(const ReplicaAddress& address, const proto::VolumeRecord& record);
+  absl::Status create_member(const ReplicaAddress& address,
+                             const metadata::VersionedVolume& volume);
   void delete_member(ReplicaId id);
 
   HostContext& host_;

@@ -1,1 +1,1 @@
-remora_library(sim_checkers DEPENDS remora_metadata remora_sim_io remora_store)
+remora_library(sim_checkers DEPENDS remora_metadata remora_protocol remora_sim_io remora_store)

@@ -34,7 +34,8 @@ DurabilityChecker::Holdings DurabilityChecker::capture_holdings(const Replica& r
   return holdings;
 }
 
-void DurabilityChecker::handle_record_change() {
+void DurabilityChecker::handle_record_change(bool is_rebuilt) {
+  if (is_rebuilt) commit_point_ = observed_commit_point_;
   commit_point_ = std::max(commit_point_, Sequence(record_.last_end()));
   check_copy_count("a record change");
 }
@@ -66,6 +67,7 @@ void DurabilityChecker::observe_record(const RecordView& record) {
 }
 
 void DurabilityChecker::observe_commit_point(Sequence commit_point) {
+  observed_commit_point_ = std::max(observed_commit_point_, commit_point);
   if (commit_point <= commit_point_) return;
   commit_point_ = commit_point;
   check_copy_count("a commit");
@@ -106,6 +108,10 @@ Sequence DurabilityChecker::find_durable_record(const GuestRequest& request,
 }
 
 bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk) {
+  const auto knows_epoch = [&](const auto& entry) {
+    return entry.second.known_epoch >= header.epoch;
+  };
+  if (std::ranges::count_if(replicas_, knows_epoch) < kCopyCount) return false;
   std::set<std::string_view> hosts;
   for (const proto::Member& member : record_.members()) {
     Holdings& holdings = replicas_[ReplicaId(member.replica_id())].holdings;

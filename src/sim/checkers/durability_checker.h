@@ -33,10 +33,16 @@ class DurabilityChecker {
 
   static Holdings capture_holdings(const Replica& replica);
 
-  void handle_record_change();
+  // A record that a recovery has rebuilt may lack an end that nobody had learned.
+  void handle_record_change(bool is_rebuilt);
   // Called for each append. A sequence of an epoch always has the same record, and a new epoch
   // starts above every committed sequence.
   void observe_record(const RecordView& record);
+  // `replica` stores a volume record that knows of `epoch`. Three must, before a write of that
+  // epoch is acknowledged.
+  void observe_stored_record(ReplicaId replica, Epoch epoch) {
+    replicas_[replica].known_epoch = epoch;
+  }
   void observe_commit_point(Sequence commit_point);
   void acknowledge_write(const GuestRequest& request);
 
@@ -54,6 +60,7 @@ class DurabilityChecker {
  private:
   struct ReplicaState {
     Holdings holdings;
+    Epoch known_epoch;
     std::vector<Sequence> drops;  // The `through` of each drop_through().
   };
   struct ObservedRecord {
@@ -70,6 +77,7 @@ class DurabilityChecker {
   Environment& environment_;
   const proto::VolumeRecord& record_;
   Sequence commit_point_;
+  Sequence observed_commit_point_;  // Ignores the record.
   std::map<ReplicaId, ReplicaState> replicas_;
   std::map<Epoch, Sequence> first_sequences_;
   std::map<std::pair<Epoch, Sequence>, uint32_t> record_checksums_;

@@ -10,7 +10,7 @@ void OwnershipChecker::observe_command(OwnershipCommand command, const std::stri
   if (command == kAbort) min_writer_rank_ = min_reader_rank_;
 }
 
-void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous) {
+void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt) {
   const auto add_attachment = [this](const proto::Attachment& attachment) -> AttachmentState& {
     return attachments_
         .try_emplace(AttachmentId(attachment.id()), AttachmentState{attachments_.size()})
@@ -22,7 +22,13 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous)
     add_attachment(record_.attachment()).can_write = true;
   }
   if (record_.attachment().id() == previous.attachment().id()) return;
-  if (!is_change_allowed(previous)) {
+  if (is_rebuilt) {
+    const auto revived = attachments_.find(AttachmentId(record_.attachment().id()));
+    if (revived != attachments_.end()) {
+      revived->second.has_failed = false;
+      revived->second.is_claim_undone = true;
+    }
+  } else if (!is_change_allowed(previous)) {
     environment_.report_violation(
         "attachment changed without a command: volume={} from={:016x} to={:016x}", record_.name(),
         previous.attachment().id(), record_.attachment().id());
@@ -89,7 +95,7 @@ void OwnershipChecker::handle_end(AttachmentId id) {
   const auto entry = attachments_.find(id);
   if (entry == attachments_.end()) return;
   AttachmentState& attachment = entry->second;
-  if (attachment.was_superseded && has_command(kAbort)) return;
+  if (attachment.is_claim_undone || (attachment.was_superseded && has_command(kAbort))) return;
   const bool is_owner = id == AttachmentId(record_.attachment().id());
   const bool is_released =
       last_release_epoch_ >= Epoch(record_.opened_epoch()) && last_release_epoch_ != Epoch();

@@ -33,7 +33,8 @@ class OwnershipChecker {
       : environment_(environment), record_(record) {}
 
   void observe_command(OwnershipCommand command, const std::string& host = "");
-  void handle_record_change(const proto::VolumeRecord& previous);
+  // A record that a recovery has rebuilt may lack a change whose command had not finished.
+  void handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt);
   void observe_release(const RecordHeader& release);
   // An attach or migrate command has returned `id` as the owner.
   void confirm_owner(AttachmentId id);
@@ -59,6 +60,7 @@ class OwnershipChecker {
     bool is_running = false;  // It has written, or a command returned it as the owner.
     bool was_superseded = false;
     bool has_failed = false;
+    bool is_claim_undone = false;  // The claim that superseded it is lost with etcd's data.
   };
 
   bool has_command(OwnershipCommand command, const std::string& host = "") const {

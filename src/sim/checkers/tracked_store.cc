@@ -1,5 +1,7 @@
 #include "sim/checkers/tracked_store.h"
 
+#include "replication/protocol/stored_record.h"
+
 namespace remora::sim {
 
 class TrackedStore::TrackedReplica final : public Replica {
@@ -21,7 +23,11 @@ class TrackedStore::TrackedReplica final : public Replica {
   uint64_t estimate_live_bytes() const override { return replica_.estimate_live_bytes(); }
   const BlockSet& get_damaged_blocks() const override { return replica_.get_damaged_blocks(); }
   const std::string& get_label() const override { return replica_.get_label(); }
-  void set_label(std::string_view label) override { replica_.set_label(label); }
+  void set_label(std::string_view label) override {
+    replica_.set_label(label);
+    volume_.durability.observe_stored_record(
+        id_, get_last_writable_epoch(load_record(replica_).record()));
+  }
   void grow(uint64_t chunk_count) override { replica_.grow(chunk_count); }
   void raise_promised_epoch(Epoch epoch) override { replica_.raise_promised_epoch(epoch); }
   void merge_release(const Release& release) override { replica_.merge_release(release); }

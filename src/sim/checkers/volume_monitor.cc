@@ -1,6 +1,7 @@
 #include "sim/checkers/volume_monitor.h"
 
 #include "metadata/encoding.h"
+#include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 
 namespace remora::sim {
@@ -30,6 +31,7 @@ std::string describe_record(const proto::VolumeRecord& record) {
 VolumeMonitor::VolumeMonitor(Environment& environment)
     : environment_(environment),
       observer_id_(environment.etcd.add_observer([this](const std::vector<KeyValue>& changes) {
+        if (changes.empty()) handle_restore();
         for (const KeyValue& change : changes) {
           if (change.key.starts_with(metadata::kVolumePrefix)) handle_change(change);
         }
@@ -48,7 +50,33 @@ void VolumeMonitor::observe_release(MonitoredVolume& volume, const RecordHeader&
   if (on_change_ && volume.record.has_successor()) on_change_(volume);
 }
 
+void VolumeMonitor::handle_restore() {
+  for (MonitoredVolume* volume : list_live_volumes()) {
+    volume->is_rolled_back = read_key(*volume).value != metadata::encode_value(volume->record);
+  }
+}
+
+void VolumeMonitor::handle_recovery() {
+  for (MonitoredVolume* volume : list_live_volumes()) {
+    if (read_key(*volume).revision != 0) continue;
+    if (volume->durability.get_commit_point() != Sequence()) {
+      environment_.report_violation("volume not recovered: volume={}", volume->record.name());
+    }
+    volume->record.clear_attachment();
+    volume->record.clear_members();
+  }
+}
+
+KeyValue VolumeMonitor::read_key(const MonitoredVolume& volume) const {
+  return environment_.etcd.read(metadata::get_volume_key(VolumeId(volume.record.id())));
+}
+
 void VolumeMonitor::handle_change(const KeyValue& change) {
+  // Only a recovery writes while the metadata is frozen.
+  const bool is_rebuilt =
+      metadata::decode_generation(environment_.etcd.read(metadata::kGenerationKey))
+          .record.is_frozen();
+  if (is_rebuilt && change.revision == 0) return;
   std::unique_ptr<MonitoredVolume>& volume =
       volumes_[VolumeId(*metadata::parse_trailing_id(change.key))];
   proto::VolumeRecord next;
@@ -65,13 +93,19 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info("record of {}: {}", next.name(), describe_record(next));
   }
+  if (volume != nullptr && volume->is_rolled_back && !is_rebuilt) {
+    // A claim has no effect until members accept it.
+    if (next.opened_epoch() < next.epoch() && !next.is_forced()) return;
+    return environment_.stop_without_verdict("an outdated record changed before the freeze");
+  }
+  if (volume != nullptr) volume->is_rolled_back = false;
   if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
   const proto::VolumeRecord previous = std::exchange(volume->record, std::move(next));
   count_transition(previous, volume->record);
   volume->data.grow(volume->record.size_bytes());
-  volume->ownership.handle_record_change(previous);
-  volume->durability.handle_record_change();
+  volume->ownership.handle_record_change(previous, is_rebuilt);
+  volume->durability.handle_record_change(is_rebuilt);
   if (on_change_ && !volume->is_deleted()) on_change_(*volume);
 }
 

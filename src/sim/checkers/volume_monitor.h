@@ -21,7 +21,8 @@ struct MonitoredVolume {
   bool is_deleted() const { return record.members().empty(); }
   bool has_guest() const { return record.has_attachment() && !record.attachment().is_internal(); }
 
-  proto::VolumeRecord record;  // Keeps only its id, name and size after deletion.
+  proto::VolumeRecord record;   // Keeps only its id, name and size after deletion.
+  bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
   DataChecker data;
   DurabilityChecker durability;
   OwnershipChecker ownership;
@@ -43,6 +44,9 @@ class VolumeMonitor {
 
   void observe_release(MonitoredVolume& volume, const RecordHeader& release);
 
+  // A recovery has finished. A volume that it has not rebuilt must not have had data.
+  void handle_recovery();
+
   // The volume must have existed.
   MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }
   // Returns the newest volume of that name.
@@ -50,6 +54,8 @@ class VolumeMonitor {
   std::vector<MonitoredVolume*> list_live_volumes();
 
  private:
+  void handle_restore();
+  KeyValue read_key(const MonitoredVolume& volume) const;
   void handle_change(const KeyValue& change);
   void count_transition(const proto::VolumeRecord& previous, const proto::VolumeRecord& next);
 

@@ -52,6 +52,7 @@ class VolumeMonitorTest : public ::testing::Test {
                                           .block_count = 1,
                                           .kind = RecordKind::kZero}});
     for (const uint64_t id : replica_ids) {
+      durability.observe_stored_record(ReplicaId(id), epoch);
       durability.add_holdings(ReplicaId(id), 0, {.records = {{epoch, {Sequence(1), Sequence(2)}}}});
     }
   }

@@ -1,0 +1,172 @@
+#include "cli/metadata_commands.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/files.h"
+#include "cli/partial_file.h"
+#include "etcd/etcd_store.h"
+#include "metadata/keys.h"
+#include "reactor/tls_network.h"
+#include "recovery/metadata_recovery.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Ten times a backup of the most volumes that a cluster may have.
+constexpr uint64_t kMaxBackupBytes = kGiB;
+
+struct MetadataArguments {
+  std::string config_path;
+  std::string backup_path;
+  bool may_overwrite = false;
+  std::vector<std::string> lost_hosts;
+  bool skips_unrecoverable = false;
+  bool is_dry_run = false;
+};
+
+struct Connections {
+  std::unique_ptr<Reactor> reactor;
+  std::unique_ptr<Network> network;
+  std::unique_ptr<KeyValueStore> etcd;
+
+  // Runs `start(done)` and waits for `done`.
+  template <class Result, class Function>
+  absl::StatusOr<Result> wait_for_result(Function start) {
+    absl::StatusOr<Result> result;
+    start([&](absl::StatusOr<Result> value) {
+      result = std::move(value);
+      reactor->stop();
+    });
+    reactor->run();
+    return result;
+  }
+};
+
+fs::path find_config(const fs::path& directory, const MetadataArguments& arguments) {
+  if (!arguments.config_path.empty()) return arguments.config_path;
+  const fs::path dev_path = directory / "config" / "placement.toml";
+  return fs::exists(dev_path) ? dev_path : directory / "placement.toml";
+}
+
+absl::StatusOr<Connections> connect(const fs::path& directory, const MetadataArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const auto config,
+                          load_placement_config(find_config(directory, arguments)));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("remora"));
+  spdlog::set_pattern("%v");
+  Connections connections;
+  REMORA_ASSIGN_OR_RETURN(connections.reactor,
+                          Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(connections.network,
+                          create_network(*connections.reactor, config.daemon.tls));
+  connections.etcd =
+      connect_etcd(*connections.reactor, config.daemon.etcd_endpoints, config.daemon.etcd_tls);
+  return connections;
+}
+
+CommandResult back_up_metadata(const fs::path& directory, const MetadataArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(Connections connections, connect(directory, arguments));
+  recovery::SnapshotReader reader(*connections.reactor, *connections.etcd);
+  REMORA_ASSIGN_OR_RETURN(const auto snapshot, connections.wait_for_result<recovery::Snapshot>(
+                                                   [&](auto done) { reader.read_snapshot(done); }));
+  REMORA_ASSIGN_OR_RETURN(const std::string content, recovery::encode_backup(snapshot));
+  REMORA_ASSIGN_OR_RETURN(const auto file,
+                          PartialFile::create(arguments.backup_path, arguments.may_overwrite));
+  REMORA_RETURN_IF_ERROR(file->write(content));
+  REMORA_RETURN_IF_ERROR(file->publish());
+  const size_t volume_count = recovery::count_keys(snapshot, metadata::kVolumePrefix);
+  const size_t host_count = recovery::count_keys(snapshot, metadata::kHostPrefix);
+  return Output{
+      {{"path", arguments.backup_path}, {"volume_count", volume_count}, {"host_count", host_count}},
+      fmt::format("Saved the records of {} volumes and {} hosts in {}.\n", volume_count, host_count,
+                  arguments.backup_path)};
+}
+
+absl::StatusOr<recovery::Snapshot> load_backup(const std::string& path) {
+  const absl::Status invalid = absl::InvalidArgumentError(
+      fmt::format("{} is not an intact file of `remora metadata backup`", path));
+  if (fs::file_size(path) > kMaxBackupBytes) return invalid;
+  REMORA_ASSIGN_OR_RETURN(std::string content, read_file(path));
+  std::optional<recovery::Snapshot> backup = recovery::decode_backup(std::move(content));
+  if (!backup) return invalid;
+  return *std::move(backup);
+}
+
+Output describe_recovery(const proto::RecoveryReport& report, bool is_dry_run) {
+  Output output{{{"generation", report.generation()},
+                 {"is_dry_run", is_dry_run},
+                 {"host_count", report.host_count()},
+                 {"volume_count", report.volume_count()}},
+                fmt::format("{} {} volumes from {} hosts, as generation {}.\n",
+                            is_dry_run ? "Would recover" : "Recovered", report.volume_count(),
+                            report.host_count(), report.generation())};
+  const auto add_list = [&](const char* key, const auto& names, const char* title) {
+    output.json[key] = names;
+    if (!names.empty()) output.text += fmt::format("{}: {}\n", title, absl::StrJoin(names, ", "));
+  };
+  add_list("deleted_volumes", report.deleted_volumes(), "Deleted since the backup");
+  add_list("incomplete_volumes", report.incomplete_volumes(),
+           "Fewer than three replicas (their hosts are lost, or they were being deleted)");
+  add_list("renamed_volumes", report.renamed_volumes(), "Renamed, since a newer one has the name");
+  add_list("unrecoverable_volumes", report.unrecoverable_volumes(),
+           "Not recovered, for lack of a current record (their replicas are kept)");
+  return output;
+}
+
+CommandResult recover_metadata(const fs::path& directory, const MetadataArguments& arguments) {
+  recovery::RecoveryOptions options{
+      .lost_hosts = {arguments.lost_hosts.begin(), arguments.lost_hosts.end()},
+      .skips_unrecoverable = arguments.skips_unrecoverable,
+      .is_dry_run = arguments.is_dry_run};
+  for (const std::string& host : options.lost_hosts) {
+    REMORA_RETURN_IF_ERROR(metadata::validate_host_name(host));
+  }
+  if (!arguments.backup_path.empty()) {
+    REMORA_ASSIGN_OR_RETURN(options.backup, load_backup(arguments.backup_path));
+  }
+  REMORA_ASSIGN_OR_RETURN(Connections connections, connect(directory, arguments));
+  recovery::MetadataRecovery recovery(*connections.reactor, *connections.network, *connections.etcd,
+                                      std::move(options));
+  REMORA_ASSIGN_OR_RETURN(const auto report, connections.wait_for_result<proto::RecoveryReport>(
+                                                 [&](auto done) { recovery.start(done); }));
+  return describe_recovery(report, arguments.is_dry_run);
+}
+
+}  // namespace
+
+void add_metadata_commands(CLI::App& app, CommonArguments& common) {
+  const auto arguments = std::make_shared<MetadataArguments>();
+  CLI::App& group = *app.add_subcommand("metadata", "Back up etcd's records, or rebuild them");
+  const auto add_metadata_command = [&](const char* name, auto run,
+                                        const char* description) -> auto& {
+    CLI::App& command = add_command(group, common, name, description, [&common, arguments, run] {
+      return run(common.get_directory_or_default(), *arguments);
+    });
+    command
+        .add_option("--config", arguments->config_path,
+                    "The placement service's configuration (default: the cluster directory's)")
+        ->type_name("FILE");
+    return command;
+  };
+
+  auto& backup = add_metadata_command("backup", back_up_metadata, "Save the records in a file");
+  backup.add_option("FILE", arguments->backup_path, "The backup")->type_name("")->required();
+  backup.add_flag("--overwrite", arguments->may_overwrite,
+                  "Replace FILE once the new backup is complete");
+
+  auto& recover = add_metadata_command(
+      "recover", recover_metadata, "Rebuild the records from the hosts, after etcd has lost data");
+  recover.add_option("--backup", arguments->backup_path, "Adds what no host knows")
+      ->type_name("FILE");
+  recover.add_option("--lost", arguments->lost_hosts, "Hosts that cannot take part")
+      ->type_name("HOST")
+      ->delimiter(',');
+  recover.add_flag("--skip-unrecoverable", arguments->skips_unrecoverable,
+                   "Continue without the volumes that have no current record");
+  recover.add_flag("--dry-run", arguments->is_dry_run, "Report the result, and change nothing");
+}
+
+}  // namespace remora::cli

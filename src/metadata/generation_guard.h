@@ -1,0 +1,87 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metadata/encoding.h"
+#include "metadata/generation.h"
+#include "proto/recovery.pb.h"
+
+namespace remora::metadata {
+
+// Decodes kGenerationKey. A malformed value is frozen, so that a recovery replaces it.
+Versioned<proto::Generation> decode_generation(const KeyValue& entry);
+
+// A daemon's view of etcd, in which an etcd that has lost data is unavailable.
+//
+// Each read and commit also checks the generation key, atomically, and revisions include the
+// generation. etcd has lost data if its revision is below that of an earlier result, or if a
+// condition finds a key older than expected. The guard then freezes the generation, which also
+// stops the daemons that cannot tell. Until a recovery opens the next one, requests fail with
+// kUnavailable and watches are silent; afterwards each watch starts with a snapshot.
+class GenerationGuard final : public KeyValueStore {
+ public:
+  // `on_disruption` runs regularly while get_status() is an error, and when the generation changes.
+  // `store` and this object outlive the watches.
+  GenerationGuard(EventLoop& loop, KeyValueStore& store, std::string daemon_name,
+                  Callback<void()> on_disruption);
+
+  // Says why etcd must not be used. OK during a mere outage.
+  const absl::Status& get_status() const { return status_; }
+  // The last open generation that a request has found.
+  uint64_t get_generation() const { return generation_.record.number(); }
+  uint64_t get_required_generation() const { return required_generation_; }
+  // From now on a lower generation counts as a loss of data, also for requests in flight.
+  void require_generation(uint64_t generation);
+  // Treats it as a loss of data unless the first of `keys` that exists has at least `revision`.
+  // `source` names who knows of that revision.
+  void require_revision(const std::vector<std::string>& keys, Revision revision, std::string source,
+                        StatusCallback done);
+
+  void read(const std::string& key, ResultCallback<KeyValue> done) override;
+  void commit(Transaction transaction, ResultCallback<TransactionResult> done) override;
+  std::unique_ptr<Watch> watch(const std::string& prefix,
+                               Callback<void(const WatchUpdate&)> on_update) override;
+  void grant_lease(Duration time_to_live, ResultCallback<LeaseId> done) override {
+    store_.grant_lease(time_to_live, std::move(done));
+  }
+  void renew_lease(LeaseId lease, StatusCallback done) override {
+    store_.renew_lease(lease, std::move(done));
+  }
+
+ private:
+  class GuardedWatch;
+  struct Request {
+    Transaction transaction;
+    Revision min_key_revision = 0;  // These two are those of require_revision().
+    std::string source;
+    ResultCallback<TransactionResult> done;
+    Versioned<proto::Generation> assumed_generation;
+    Revision min_store_revision = 0;
+  };
+
+  void send_request(Request request);
+  void handle_result(Request request, TransactionResult result);
+  std::string describe_loss(const Request& request, const TransactionResult& result) const;
+  void freeze_generation(Versioned<proto::Generation>& generation, const std::string& cause);
+  void suspend_use(const std::string& cause);
+  void accept_generation(const Versioned<proto::Generation>& generation);
+  void poll_generation();
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  const std::string daemon_name_;
+  Callback<void()> on_disruption_;
+  Versioned<proto::Generation> generation_;  // With etcd's own revision.
+  uint64_t required_generation_ = 0;
+  Revision newest_revision_ = 0;  // Of the linearizable results.
+  absl::Status status_;
+  std::list<GuardedWatch*> watches_;
+  Timer poll_timer_;
+  Lifetime lifetime_;
+  std::unique_ptr<Watch> generation_watch_;
+};
+
+}  // namespace remora::metadata

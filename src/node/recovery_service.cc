@@ -1,0 +1,88 @@
+#include "node/recovery_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/keys.h"
+#include "replication/protocol/replica_report.h"
+#include "replication/protocol/stored_record.h"
+
+namespace remora {
+namespace {
+
+proto::Inventory::Replica describe_replica(const Replica& replica) {
+  proto::Inventory::Replica state;
+  state.set_id(replica.get_info().id.value());
+  state.set_volume_id(replica.get_info().volume_id.value());
+  if (!replica.get_label().empty()) *state.mutable_record() = load_record(replica);
+  state.set_promised_epoch(replica.get_promised_epoch().value());
+  Epoch last_written_epoch = replica.get_release().epoch;
+  for (const EpochTail& tail : replica.get_tails()) {
+    last_written_epoch = std::max(last_written_epoch, tail.epoch);
+  }
+  state.set_last_written_epoch(last_written_epoch.value());
+  state.set_commit_point(replica.get_commit_point().value());
+  *state.mutable_release() = encode_release(replica.get_release());
+  state.set_is_promoted(replica.is_promoted());
+  return state;
+}
+
+struct PendingReply {
+  rpc::Responder responder;
+  proto::Inventory inventory;
+  int flush_count = 1;
+
+  void finish_flush() {
+    if (--flush_count == 0) responder.reply(inventory);
+  }
+};
+
+}  // namespace
+
+void RecoveryService::add_handler(rpc::Server& server) {
+  server.add_handler(rpc::kGetInventory, [this](const auto& request, rpc::Responder responder) {
+    handle_request(request, std::move(responder));
+  });
+}
+
+void RecoveryService::publish_address() {
+  const proto::HostRecord host = make_host_record_();
+  etcd_.read(metadata::get_address_key(host.name()),
+             lifetime_.guard([this, value = metadata::encode_value(host)](const auto& entry) {
+               if (!entry.ok() || entry->value == value) return;
+               etcd_.commit(
+                   {.conditions = {{entry->key, entry->revision}}, .puts = {{entry->key, value}}},
+                   [](const absl::StatusOr<TransactionResult>& /*result*/) {});
+             }));
+}
+
+void RecoveryService::handle_request(const proto::InventoryRequest& request,
+                                     rpc::Responder responder) {
+  const auto stores = stores_.list_unchecked_stores();
+  if (!stores.ok()) return responder.fail(stores.status());
+  // A delayed request must not fence the volumes that its generation has created.
+  const bool is_seal = request.next_generation() > guard_.get_generation();
+  if (is_seal) {
+    spdlog::warn("fencing every epoch below generation {}", request.next_generation());
+    guard_.require_generation(request.next_generation());
+  }
+  const auto reply =
+      std::make_shared<PendingReply>(PendingReply{.responder = std::move(responder)});
+  proto::Inventory& inventory = reply->inventory;
+  *inventory.mutable_host() = make_host_record_();
+  inventory.set_generation(guard_.get_required_generation());
+  for (Store* store : *stores) {
+    const uint64_t store_id = store->get_watermark().store_id.value();
+    if (store->get_health().ok()) inventory.add_store_ids(store_id);
+    for (Replica* replica : store->get_replicas()) {
+      if (is_seal)
+        replica->raise_promised_epoch(metadata::get_first_epoch(request.next_generation()));
+      *inventory.add_replicas() = describe_replica(*replica);
+      // A replica that fails the flush serves nothing until a boot raises its promise again.
+      ++reply->flush_count;
+      replica->flush([reply](IoError /*error*/) { reply->finish_flush(); });
+    }
+  }
+  reply->finish_flush();
+}
+
+}  // namespace remora

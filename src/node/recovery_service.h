@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "metadata/generation_guard.h"
+#include "node/store_set.h"
+#include "rpc/server.h"
+
+namespace remora {
+
+// A host's part in a recovery of the metadata: it says where the host listens, reports the
+// replicas, and fences their epochs. None of this needs a store that has passed its boot check.
+class RecoveryService {
+ public:
+  // `etcd` is the store under `guard`. `make_host_record` describes the host. The arguments outlive
+  // this object.
+  RecoveryService(KeyValueStore& etcd, metadata::GenerationGuard& guard, const StoreSet& stores,
+                  Callback<proto::HostRecord()> make_host_record)
+      : etcd_(etcd),
+        guard_(guard),
+        stores_(stores),
+        make_host_record_(std::move(make_host_record)) {}
+
+  void add_handler(rpc::Server& server);
+  // One attempt to write the host's address key. Call it regularly while the metadata is frozen.
+  void publish_address();
+
+ private:
+  void handle_request(const proto::InventoryRequest& request, rpc::Responder responder);
+
+  KeyValueStore& etcd_;
+  metadata::GenerationGuard& guard_;
+  const StoreSet& stores_;
+  Callback<proto::HostRecord()> make_host_record_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora

@@ -1,0 +1,1 @@
+remora_library(recovery DEPENDS remora_owner TEST_DEPENDS remora_sim_io)

@@ -1,0 +1,214 @@
+#include "recovery/metadata_recovery.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include "metadata/generation_guard.h"
+#include "metadata/keys.h"
+
+namespace remora::recovery {
+namespace {
+
+// Hosts publish their addresses within about a second of etcd's return.
+constexpr Duration kRoundInterval = 1s;
+constexpr Duration kPhaseTimeout = 10s;
+constexpr Duration kInventoryTimeout = 5s;
+constexpr Duration kWriteTimeout = 120s;
+constexpr size_t kMaxOperationCount = 128;  // etcd's limit for one transaction.
+constexpr size_t kParallelTransactionCount = 8;
+
+absl::Status make_superseded_error() {
+  return absl::AbortedError("another recovery has started, or etcd has changed again");
+}
+
+// A host's record and its address key may be from different boots, so the later write wins.
+void add_addresses(const Snapshot& snapshot, std::map<std::string, std::string>& addresses) {
+  std::map<std::string, Revision> revisions;
+  for (const auto& [key, entry] : snapshot) {
+    if (!key.starts_with(metadata::kHostPrefix) && !metadata::is_address_key(key)) continue;
+    const auto host = metadata::decode_value<proto::HostRecord>(entry);
+    if (!host.ok() || entry.revision < revisions[host->name()]) continue;
+    revisions[host->name()] = entry.revision;
+    addresses[host->name()] = host->address();
+  }
+}
+
+}  // namespace
+
+MetadataRecovery::MetadataRecovery(EventLoop& loop, Network& network, KeyValueStore& store,
+                                   RecoveryOptions options)
+    : loop_(loop),
+      store_(store),
+      options_(std::move(options)),
+      reader_(loop, store),
+      channels_(loop, network, [this](const std::string& host) { return addresses_.at(host); }),
+      timer_(loop) {}
+
+void MetadataRecovery::start(ResultCallback<proto::RecoveryReport> done) {
+  done_ = std::move(done);
+  deadline_ = loop_.get_time() + kPhaseTimeout;
+  start_round();
+}
+
+void MetadataRecovery::start_round() {
+  reader_.read_snapshot([this](absl::StatusOr<Snapshot> snapshot) {
+    if (!snapshot.ok()) return retry_round(snapshot.status());
+    etcd_ = *std::move(snapshot);
+    if (is_sealing() && find_entry(etcd_, metadata::kGenerationKey).revision != lock_revision_) {
+      return finish(make_superseded_error());
+    }
+    add_addresses(options_.backup, addresses_);
+    add_addresses(etcd_, addresses_);
+    collect_inventories();
+  });
+}
+
+void MetadataRecovery::collect_inventories() {
+  proto::InventoryRequest request;
+  request.set_next_generation(generation_);
+  for (const auto& [host, address] : addresses_) {
+    if (options_.lost_hosts.contains(host) || inventories_.contains(host)) continue;
+    ++pending_count_;
+    channels_.get_channel(host).call(rpc::kGetInventory, request, kInventoryTimeout,
+                                     [this, host](absl::StatusOr<proto::Inventory> inventory) {
+                                       host_failures_[host] = inventory.status();
+                                       if (inventory.ok())
+                                         inventories_[host] = *std::move(inventory);
+                                       if (--pending_count_ == 0) finish_round();
+                                     });
+  }
+  if (pending_count_ == 0) finish_round();
+}
+
+void MetadataRecovery::finish_round() {
+  if (inventories_.empty() && host_failures_.empty()) {
+    return retry_round(absl::FailedPreconditionError("no host has published its address in etcd"));
+  }
+  rebuilt_ = rebuild_metadata(etcd_, options_.backup, inventories_, generation_);
+  if (const std::string missing = describe_missing_hosts(); !missing.empty()) {
+    return retry_round(absl::FailedPreconditionError(
+        "start these hosts, or pass --lost HOST for each that will not return:" + missing));
+  }
+  // Only a later round shows that no further host is about to publish its address.
+  if (std::exchange(previous_host_count_, inventories_.size()) != inventories_.size()) {
+    return timer_.start(kRoundInterval, [this] { start_round(); });
+  }
+  if (options_.is_dry_run) return finish(rebuilt_.report);
+  if (!rebuilt_.report.unrecoverable_volumes().empty() && !options_.skips_unrecoverable) {
+    return finish(absl::FailedPreconditionError(fmt::format(
+        "no current record was found for these volumes, which version 0.1.0 has changed: {}; pass "
+        "a newer --backup, or --skip-unrecoverable",
+        absl::StrJoin(rebuilt_.report.unrecoverable_volumes(), ", "))));
+  }
+  is_sealing() ? plan_transactions() : freeze_generation();
+}
+
+std::string MetadataRecovery::describe_missing_hosts() const {
+  std::map<std::string, absl::Status> failures = host_failures_;
+  for (const std::string& host : rebuilt_.named_hosts) {
+    failures.try_emplace(host, absl::NotFoundError("it has not published its address"));
+  }
+  std::string text;
+  for (const auto& [host, status] : failures) {
+    if (status.ok() || options_.lost_hosts.contains(host)) continue;
+    text += fmt::format("\n  {}: {}", host, std::string(status.message()));
+  }
+  return text;
+}
+
+void MetadataRecovery::retry_round(const absl::Status& cause) {
+  if (loop_.get_time() >= deadline_) return finish(cause);
+  timer_.start(kRoundInterval, [this] { start_round(); });
+}
+
+void MetadataRecovery::freeze_generation() {
+  auto generation = metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey));
+  generation.record.set_is_frozen(true);
+  generation.record.set_cause("a recovery has started");
+  store_.commit({.conditions = {{metadata::kGenerationKey, generation.revision}},
+                 .puts = {{metadata::kGenerationKey, metadata::encode_value(generation.record)}}},
+                lifetime_.guard([this](const absl::StatusOr<TransactionResult>& result) {
+                  if (!result.ok()) return retry_round(result.status());
+                  if (!result->is_applied) return retry_round(make_superseded_error());
+                  lock_revision_ = result->revision;
+                  generation_ = rebuilt_.report.generation();
+                  spdlog::info("sealing {} hosts for generation {}", inventories_.size(),
+                               generation_);
+                  deadline_ = loop_.get_time() + kPhaseTimeout;
+                  inventories_.clear();
+                  start_round();
+                }));
+}
+
+void MetadataRecovery::plan_transactions() {
+  const auto get_open_transaction = [this]() -> Transaction& {
+    if (transactions_.empty() ||
+        transactions_.back().puts.size() + transactions_.back().deletes.size() ==
+            kMaxOperationCount) {
+      transactions_.push_back({.conditions = {{metadata::kGenerationKey, lock_revision_}}});
+    }
+    return transactions_.back();
+  };
+  for (auto& [key, value] : rebuilt_.values) {
+    get_open_transaction().puts.push_back({key, std::move(value)});
+  }
+  for (const std::string& key : rebuilt_.obsolete_keys) {
+    get_open_transaction().deletes.push_back(key);
+  }
+  spdlog::info("writing {} volumes", rebuilt_.report.volume_count());
+  deadline_ = loop_.get_time() + kWriteTimeout;
+  pending_count_ = kParallelTransactionCount;
+  for (size_t index = 0; index < kParallelTransactionCount; ++index) write_next_transaction();
+}
+
+void MetadataRecovery::write_next_transaction() {
+  if (transactions_.empty()) {
+    if (--pending_count_ == 0) open_generation();
+    return;
+  }
+  Transaction transaction = std::move(transactions_.front());
+  transactions_.pop_front();
+  commit_with_retries(std::move(transaction), [this](const TransactionResult& result) {
+    result.is_applied ? write_next_transaction() : finish(make_superseded_error());
+  });
+}
+
+void MetadataRecovery::open_generation() {
+  proto::Generation generation;
+  generation.set_number(generation_);
+  const std::string value = metadata::encode_value(generation);
+  commit_with_retries({.conditions = {{metadata::kGenerationKey, lock_revision_}},
+                       .puts = {{metadata::kGenerationKey, value}}},
+                      [this, value](const TransactionResult& result) {
+                        // An attempt that timed out may have been applied.
+                        const bool is_open =
+                            result.is_applied || result.current.at(0).value == value;
+                        is_open ? finish(rebuilt_.report) : finish(make_superseded_error());
+                      });
+}
+
+void MetadataRecovery::commit_with_retries(Transaction transaction,
+                                           Callback<void(const TransactionResult&)> done) {
+  store_.commit(
+      transaction, lifetime_.guard([this, transaction, done = std::move(done)](
+                                       const absl::StatusOr<TransactionResult>& result) mutable {
+        if (result.ok()) return done(*result);
+        if (loop_.get_time() >= deadline_) return finish(result.status());
+        loop_.start_timer(loop_.get_time() + kRoundInterval,
+                          lifetime_.guard([this, transaction, done = std::move(done)]() mutable {
+                            commit_with_retries(std::move(transaction), std::move(done));
+                          }));
+      }));
+}
+
+void MetadataRecovery::finish(absl::StatusOr<proto::RecoveryReport> result) {
+  lifetime_.reset();
+  if (!result.ok() && is_sealing()) {
+    result = absl::Status(result.status().code(),
+                          fmt::format("{}\nGuests wait until a recovery finishes.",
+                                      std::string(result.status().message())));
+  }
+  done_(std::move(result));
+}
+
+}  // namespace remora::recovery

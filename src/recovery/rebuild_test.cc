@@ -1,0 +1,178 @@
+#include "recovery/rebuild.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/generation.h"
+#include "metadata/keys.h"
+#include "metadata/volume_records.h"
+
+namespace remora::recovery {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int kHostCount = 5;
+
+std::string get_host_name(int index) { return fmt::format("host{}", index); }
+uint64_t get_replica_id(uint64_t volume_id, int host_index) { return volume_id * 10 + host_index; }
+
+// An attached volume in epoch 1, with members on `host_indexes`.
+proto::VersionedRecord make_record(uint64_t id, Revision revision,
+                                   std::initializer_list<int> host_indexes = {0, 1, 2}) {
+  proto::VersionedRecord copy;
+  copy.set_revision(revision);
+  proto::VolumeRecord& record = *copy.mutable_record();
+  record.set_id(id);
+  record.set_name("db");
+  record.set_size_bytes(kMiB);
+  record.set_epoch(1);
+  record.set_opened_epoch(1);
+  record.mutable_attachment()->set_id(7);
+  record.mutable_attachment()->set_host("host0");
+  for (const int index : host_indexes) {
+    proto::Member& member = *record.add_members();
+    member.set_replica_id(get_replica_id(id, index));
+    member.set_host(get_host_name(index));
+    member.set_store_id(index + 1);
+    member.set_role(proto::ROLE_FULL);
+  }
+  return copy;
+}
+
+class RebuildTest : public testing::Test {
+ protected:
+  RebuildTest() {
+    for (int index = 0; index < kHostCount; ++index) {
+      inventories[get_host_name(index)].add_store_ids(index + 1);
+    }
+  }
+
+  proto::Inventory::Replica& add_replica(int host_index, const proto::VersionedRecord& copy) {
+    proto::Inventory::Replica& replica = *inventories[get_host_name(host_index)].add_replicas();
+    replica.set_id(get_replica_id(copy.record().id(), host_index));
+    replica.set_volume_id(copy.record().id());
+    replica.set_commit_point(5);
+    *replica.mutable_record() = copy;
+    return replica;
+  }
+  void add_replicas(const proto::VersionedRecord& copy) {
+    for (const proto::Member& member : copy.record().members()) {
+      add_replica(static_cast<int>(member.store_id()) - 1, copy);
+    }
+  }
+  static void add_keys(Snapshot& snapshot, const proto::VersionedRecord& copy) {
+    for (const auto& put : metadata::make_volume_transaction({}, &copy.record()).puts) {
+      snapshot[put.key] = {put.key, put.value, copy.revision()};
+    }
+  }
+  void rebuild() { result = rebuild_metadata(etcd, backup, inventories, 0); }
+  proto::VolumeRecord get_record(uint64_t id) const {
+    const std::string key = metadata::get_volume_key(VolumeId(id));
+    return *metadata::decode_value<proto::VolumeRecord>({key, result.values.at(key), 1});
+  }
+  bool has_tombstone(uint64_t id, int host_index) const {
+    return result.values.contains(metadata::get_tombstone_key(
+        get_host_name(host_index), ReplicaId(get_replica_id(id, host_index))));
+  }
+
+  Snapshot etcd;
+  Snapshot backup;
+  Inventories inventories;
+  RebuiltMetadata result;
+};
+
+TEST_F(RebuildTest, TakesTheNewestRecordAndDeletesOnlyTheReplicasThatItOmits) {
+  add_keys(etcd, make_record(1, 10));
+  add_replica(0, make_record(1, 10));
+  add_replicas(make_record(1, 20, {1, 2, 3}));
+  rebuild();
+  EXPECT_EQ(get_record(1).members(2).host(), "host3");
+  EXPECT_EQ(Epoch(get_record(1).epoch()), metadata::get_first_epoch(1));
+  EXPECT_EQ(get_record(1).opened_epoch(), 1);
+  EXPECT_TRUE(has_tombstone(1, 0));
+  EXPECT_FALSE(has_tombstone(1, 1));
+}
+
+TEST_F(RebuildTest, IgnoresAClaimOfAnOutdatedRecordWhateverItsRevision) {
+  proto::VersionedRecord claim = make_record(1, 1'000'000);
+  claim.mutable_record()->set_epoch(2);
+  add_keys(etcd, claim);
+  add_replicas(make_record(1, 20, {2, 3, 4}));
+  rebuild();
+  EXPECT_EQ(get_record(1).members(2).host(), "host4");
+}
+
+TEST_F(RebuildTest, AppliesOnlyACommittedDetach) {
+  for (const uint64_t release_sequence : {5, 6}) {
+    proto::Release& release = *add_replica(0, make_record(release_sequence, 10)).mutable_release();
+    release.set_epoch(1);
+    release.set_sequence(release_sequence);
+  }
+  rebuild();
+  EXPECT_FALSE(get_record(5).has_attachment());
+  EXPECT_EQ(get_record(5).last_end(), 5);
+  EXPECT_TRUE(get_record(6).has_attachment());
+}
+
+TEST_F(RebuildTest, KeepsADeletedVolumeDeletedUnlessItsHostsAreLost) {
+  add_keys(etcd, make_record(1, 10));
+  rebuild();
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
+  EXPECT_TRUE(result.obsolete_keys.contains(metadata::get_volume_name_key("db")));
+
+  for (const int index : {0, 1, 2}) inventories.erase(get_host_name(index));
+  rebuild();
+  EXPECT_THAT(result.report.incomplete_volumes(), ElementsAre("db"));
+  EXPECT_TRUE(result.values.contains(metadata::get_host_key("host1")));
+}
+
+TEST_F(RebuildTest, NewerVolumeKeepsTheNameAndTheOlderOneKeepsItsData) {
+  add_replica(0, make_record(2, 10));
+  add_replicas(make_record(1, 20));
+  rebuild();
+  EXPECT_EQ(get_record(1).name(), "db");
+  EXPECT_THAT(result.report.renamed_volumes(), ElementsAre("db.0000000000000002"));
+
+  const std::string key = metadata::get_tombstone_key("host0", ReplicaId(get_replica_id(2, 0)));
+  backup[key] = {key, "", 15};
+  rebuild();
+  EXPECT_EQ(result.report.volume_count(), 1);
+  EXPECT_TRUE(has_tombstone(2, 0));
+}
+
+TEST_F(RebuildTest, TakesUnattachedVolumesSizesAndPoliciesFromTheBackup) {
+  proto::VersionedRecord unattached = make_record(2, 30);
+  unattached.mutable_record()->set_name("new");
+  unattached.mutable_record()->clear_attachment();
+  unattached.mutable_record()->set_opened_epoch(0);
+  add_keys(backup, unattached);
+  proto::VersionedRecord resized = make_record(1, 25);
+  resized.mutable_record()->set_size_bytes(kGiB);
+  add_keys(backup, resized);
+  add_replicas(make_record(1, 20));
+  const std::string policy_key = metadata::get_host_policy_key("host4");
+  backup[policy_key] = {policy_key, "draining", 5};
+  rebuild();
+  EXPECT_EQ(get_record(1).size_bytes(), kGiB);
+  EXPECT_EQ(get_record(2).opened_epoch(), 0);
+  EXPECT_EQ(result.values.at(policy_key), "draining");
+}
+
+TEST_F(RebuildTest, LeavesAVolumeAloneIfItsReplicasKnowMoreThanItsRecord) {
+  add_replica(0, make_record(1, 10)).set_last_written_epoch(2);
+  add_replica(0, make_record(2, 10)).clear_record();
+  rebuild();
+  EXPECT_THAT(result.report.unrecoverable_volumes(), ElementsAre("db", "0000000000000002"));
+  EXPECT_EQ(result.report.volume_count(), 0);
+  EXPECT_FALSE(has_tombstone(2, 0));
+}
+
+TEST_F(RebuildTest, ChoosesAGenerationAboveAnUnfinishedSeal) {
+  add_replica(0, make_record(1, 10)).set_promised_epoch(metadata::get_first_epoch(3).value());
+  rebuild();
+  EXPECT_EQ(result.report.generation(), 4);
+}
+
+}  // namespace
+}  // namespace remora::recovery

@@ -1,0 +1,148 @@
+// Scripted losses of etcd's data. Random seeds cover them too, with other faults.
+#include "metadata/generation_guard.h"
+#include "metadata/keys.h"
+#include "sim/scenario_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class MetadataLossTest : public ScenarioFixture {
+ protected:
+  KeyValueService& get_etcd() { return cluster->environment.etcd; }
+  void restore_backup(const KeyValueService::Backup& backup) {
+    simulation->get_metadata_loss().restore_backup(backup);
+  }
+  bool is_frozen() {
+    return metadata::decode_generation(get_etcd().read(metadata::kGenerationKey))
+        .record.is_frozen();
+  }
+  bool do_writes_progress() {
+    const uint64_t write_count = get_write_count();
+    return simulation->run_for(3s) && get_write_count() > write_count;
+  }
+  void recover_metadata() {
+    simulation->get_metadata_loss().start_recovery();
+    ASSERT_TRUE(
+        cluster->run_until([&] { return !simulation->get_metadata_loss().is_pending(); }, 60s));
+  }
+  void force_attach(const Host& host) {
+    simulation->get_operator().send_command(Command::kForcedAttach, *volume, host.get_name());
+  }
+  // Faultless etcd requests keep the scripts' timing.
+  void start_quiet_cluster(size_t host_count) {
+    start_cluster(host_count, [](Parameters& parameters) { parameters.key_values = {}; });
+  }
+};
+
+TEST_P(MetadataLossTest, GuestKeepsRunningOnAnEmptyEtcdAndThroughTheRecovery) {
+  start_quiet_cluster(5);
+  const uint64_t attachment_id = volume->record.attachment().id();
+  restore_backup({});
+  EXPECT_TRUE(do_writes_progress());
+  EXPECT_TRUE(is_frozen());
+  recover_metadata();
+  EXPECT_TRUE(do_writes_progress());
+  EXPECT_EQ(volume->record.attachment().id(), attachment_id);
+  EXPECT_EQ(cluster->environment.counters["guest: failed request"], 0);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, RestartedHostsNoticeARollbackFromTheirStores) {
+  start_quiet_cluster(6);
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  const Host& destination = start_migration();
+  ASSERT_TRUE(simulation->run_for(10s));
+  restart_cluster();
+  restore_backup(backup);
+  ASSERT_TRUE(simulation->run_for(5s));
+  if (!is_frozen()) cluster->environment.report_violation("rollback of etcd not noticed");
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(do_writes_progress());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, MembersRefuseAnOwnerThatSleptThroughItsReplacement) {
+  start_quiet_cluster(5);
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  Host& former_owner = get_owner();
+  former_owner.get_process().crash();
+  const Host& owner = *list_hosts(proto::ROLE_FULL).at(0);
+  force_attach(owner);
+  ASSERT_TRUE(simulation->run_for(5s));
+
+  // Nobody who could notice the rollback reaches etcd.
+  for (const auto& placement : cluster->placements) placement->get_process().crash();
+  for (const auto& host : cluster->hosts) {
+    host->get_key_values().set_reachable(host.get() == &former_owner);
+  }
+  restore_backup(backup);
+  former_owner.start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_FALSE(is_frozen());
+
+  for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(true);
+  for (const auto& placement : cluster->placements) placement->start_service();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &owner);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, HandoverThatEtcdNeverRecordedSurvives) {
+  start_quiet_cluster(6);
+  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Operator& administrator = simulation->get_operator();
+  administrator.send_command(Command::kPrepareMigration, *volume, destination.get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 10s));
+  ASSERT_TRUE(simulation->run_for(100ms));
+  restore_backup({});
+  administrator.send_command(Command::kFirstWrite, *volume, "");
+  ASSERT_TRUE(simulation->run_for(2s));
+  EXPECT_TRUE(do_writes_progress());
+  restart_cluster();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, TakeoverServesOnlyOnceItsMembersKnowOfIt) {
+  start_quiet_cluster(5);
+  Host& claimant = *list_hosts(proto::ROLE_FULL).at(0);
+  const uint64_t epoch = volume->record.epoch();
+  simulation->get_operator().send_command(Command::kDetach, *volume, "");
+  ASSERT_TRUE(simulation->run_for(5s));
+  const uint64_t read_count = cluster->environment.counters["guest: read"];
+  force_attach(claimant);
+  ASSERT_TRUE(cluster->run_until(
+      [&] {
+        return volume->has_guest() && volume->record.opened_epoch() == volume->record.epoch();
+      },
+      10s));
+  ASSERT_GT(volume->record.epoch(), epoch);
+  // The seal's lease would allow reads for another second.
+  for (const auto& host : cluster->hosts) {
+    if (host.get() != &claimant) host->get_process().pause();
+  }
+  cluster->schedule_bursts(500ms);
+  ASSERT_TRUE(simulation->run_for(900ms));
+  if (cluster->environment.counters["guest: read"] != read_count) {
+    cluster->environment.report_violation("an epoch served that no member knows of");
+  }
+}
+
+TEST_P(MetadataLossTest, SecondLossIsRecoveredWithTwoHostsLost) {
+  start_quiet_cluster(7);
+  restore_backup({});
+  recover_metadata();
+  EXPECT_TRUE(do_writes_progress());
+  for (Host* host : list_hosts(proto::ROLE_FULL)) host->lose_host();
+  restore_backup({});
+  recover_metadata();
+  EXPECT_EQ(metadata::get_generation(Epoch(volume->record.epoch())), 2);
+  EXPECT_TRUE(do_writes_progress());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MetadataLossTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim

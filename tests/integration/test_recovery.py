@@ -1,0 +1,147 @@
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import Guest, assert_fenced, create_filled_guest, run_load, run_tool
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.sanitized
+PEER_URL = "unix://etcd-peer:0"  # That of a dev cluster.
+
+
+def erase_etcd(cluster):
+    cluster.kill("etcd")
+    shutil.rmtree(cluster.get_data_directory("etcd"))
+
+
+def save_etcd_snapshot(cluster, path):
+    certificates = cluster.directory / "certificates"
+    run_tool("etcdctl", "--endpoints", cluster.get_processes()["etcd"]["listen_address"],
+             "--cacert", certificates / "ca.crt", "--cert", certificates / "administrator.crt",
+             "--key", certificates / "administrator.key", "snapshot", "save", path)
+
+
+def restore_etcd_snapshot(cluster, path):
+    erase_etcd(cluster)
+    run_tool("etcdctl", "snapshot", "restore", path, "--data-dir",
+             cluster.get_data_directory("etcd"), "--name", "etcd", "--initial-cluster",
+             f"etcd={PEER_URL}", "--initial-advertise-peer-urls", PEER_URL)
+    cluster.restart("etcd")
+
+
+def wait_until_frozen(cluster):
+    wait_until(lambda: "the metadata is frozen" in cluster.read_log("placement"),
+               description="the freeze")
+
+
+def test_guest_keeps_its_connection_and_data_through_the_loss_of_etcd(cluster):
+    detached = create_filled_guest(cluster, name="detached")
+    detached.volume.run("resize", f"--size {20 * MIB}")
+    detached.volume.run("limit", "--iops 5000")
+    detached.volume.run("detach")
+    volume = Volume(cluster, "db", 8 * MIB)
+    with run_load(volume.attach("host1")) as load:
+        erase_etcd(cluster)
+        cluster.restart("etcd")
+        wait_until_frozen(cluster)
+        load.wait_for_writes()
+        with pytest.raises(CommandError, match="frozen until `remora metadata recover`.*found"):
+            cluster.run("volume create db --size 1G")
+        assert cluster.run("metadata recover --dry-run")["volume_count"] == 2
+        report = cluster.run("metadata recover")
+        assert (report["generation"], report["host_count"], report["volume_count"]) == (1, 5, 2)
+        load.wait_for_writes()
+        load.migrate(volume, volume.get_hosts_without_copy()[0])
+        load.wait_for_writes()
+    volume.wait_until_converged()
+
+    status = detached.volume.get_status()
+    assert (status["owner"], status["size_bytes"]) == (None, 20 * MIB)
+    assert status["limits"]["iops"] == 5000
+    detached.connect(detached.volume.attach("host2"))
+    detached.check_content()
+
+
+def test_restored_snapshot_brings_back_no_owner_replica_or_volume(cluster, tmp_path):
+    guest = create_filled_guest(cluster)
+    old_handle, old_uri = guest.handle, guest.uri
+    create_filled_guest(cluster, name="deleted").volume.run("detach")
+    create_filled_guest(cluster, name="reused").volume.run("detach")
+    save_etcd_snapshot(cluster, tmp_path / "etcd.db")
+
+    cluster.run("volume delete deleted")
+    cluster.run("volume delete reused")
+    reused = Guest(Volume(cluster, "reused", 4 * MIB), "host1")
+    reused.fill()
+    cluster.kill("host2")
+    cluster.run("dev wipe host2")
+    cluster.restart("host2")
+    guest.connect(guest.volume.migrate("host4"))
+    guest.write(0, 2 * MIB)
+    cluster.run("host drain host0 --wait")
+    for volume in (guest.volume, reused.volume):
+        volume.wait_until_converged()
+
+    restore_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    wait_until_frozen(cluster)
+    guest.write(MIB, 2 * MIB)
+    report = cluster.run("metadata recover")
+    assert sorted(report["deleted_volumes"]) == ["deleted", "reused"]
+    assert report["volume_count"] == 2
+    assert guest.volume.wait_until_converged()["owner"] == "host4"
+    assert_fenced(old_handle, old_uri)
+    for survivor in (guest, reused):
+        survivor.write()
+        survivor.check_content()
+
+
+def test_recovers_after_a_power_loss_with_a_lost_host_and_a_backup(cluster, tmp_path):
+    guest = create_filled_guest(cluster)
+    Volume(cluster, "unattached", MIB)
+    lost_host = guest.volume.get_remote_hosts()[0]
+    drained_host = guest.volume.get_hosts_without_copy()[0]
+    cluster.run(f"host drain {drained_host}")
+    backup = tmp_path / "backup"
+    assert cluster.run(f"metadata backup {backup}")["volume_count"] == 2
+    guest.write(0, MIB)
+    hosts = [host for host in cluster.get_host_names() if host != lost_host]
+    cluster.kill("placement", lost_host, *hosts)
+    erase_etcd(cluster)
+    cluster.restart("etcd", "placement")
+
+    # A host with replicas is not ready until the recovery has run.
+    with ThreadPoolExecutor(len(hosts)) as executor:
+        restarts = [executor.submit(cluster.restart, host) for host in hosts]
+        wait_until_frozen(cluster)
+        with pytest.raises(CommandError, match="frozen"):
+            cluster.run(f"metadata backup {backup} --overwrite")
+        with pytest.raises(CommandError, match=f"--lost HOST.*\n  {lost_host}:"):
+            cluster.run(f"metadata recover --backup {backup}")
+        report = cluster.run(f"metadata recover --backup {backup} --lost {lost_host}")
+        for restart in restarts:
+            restart.result()
+    assert (report["host_count"], report["volume_count"]) == (4, 2)
+    assert cluster.get_host(drained_host)["is_draining"]
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.write(MIB, MIB)
+
+    cluster.restart(lost_host)
+    guest.volume.wait_until_converged()
+    cluster.run("volume attach unattached --host host0")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_bad_backup_changes_nothing(cluster, tmp_path):
+    backup = tmp_path / "backup"
+    cluster.run(f"metadata backup {backup}")
+    with pytest.raises(CommandError, match="--overwrite"):
+        cluster.run(f"metadata backup {backup}")
+    for content in (backup.read_bytes()[:-1], b""):
+        backup.write_bytes(content)
+        with pytest.raises(CommandError, match="not an intact file"):
+            cluster.run(f"metadata recover --backup {backup}")
+    assert Volume(cluster, "db", MIB).run("attach", "--host host0")["epoch"] == 1
