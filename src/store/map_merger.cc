@@ -9,7 +9,7 @@ using BlockIterator = decltype(MapDelta::blocks)::const_iterator;
 using ChunkIterator = decltype(MapDelta::chunks)::const_iterator;
 
 // About this many pages are read together.
-constexpr size_t kMaxPendingPages = 512;
+constexpr size_t kMaxPendingPages = 4096;
 
 ChunkIndex find_changed_chunk(const MapDelta& delta, BlockIterator block, ChunkIterator change) {
   return std::min(block == delta.blocks.end() ? kNoChunk : get_chunk(block->first),

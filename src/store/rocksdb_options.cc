@@ -13,7 +13,7 @@ namespace remora {
 namespace {
 
 // With n sorted runs, m flushes cost w rewrites of each byte, where m = (n + w)! / (n! w!).
-constexpr int kSortedRunCount = 16;
+constexpr int kSortedRunCount = 24;
 
 template <class Slices>
 std::vector<std::string_view> view_slices(const Slices& slices) {
@@ -74,7 +74,7 @@ void set_compaction_options(rocksdb::Options& options) {
   options.level0_slowdown_writes_trigger = 3 * kSortedRunCount;
   options.level0_stop_writes_trigger = 4 * kSortedRunCount;
   // Bounds the patches per page, and so the reads per lookup.
-  options.compaction_options_universal.max_size_amplification_percent = 25;
+  options.compaction_options_universal.max_size_amplification_percent = 50;
   options.target_file_size_base = 512 * kMiB;
   options.max_background_jobs = 4;
 }

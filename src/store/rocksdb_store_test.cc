@@ -122,7 +122,7 @@ TEST_F(RocksDbStoreTest, KeepsPatchedPagesAcrossCompactions) {
   write_replica();
   Replica& replica = *store->find_replica(kReplicaId);
   std::map<BlockIndex, Sequence> versions;
-  for (uint64_t round = 0; round < 40; ++round) {
+  for (uint64_t round = 0; round < 60; ++round) {
     for (uint64_t index = 0; index < 10; ++index) {
       const RecordHeader header{
           .epoch = Epoch(1),
