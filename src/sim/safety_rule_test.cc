@@ -131,6 +131,27 @@ TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, OwnerThatReleasedItsLeaseServesNoRead) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(write_block(*owner));
+
+  // etcd applies the release, but the owner never hears of it, or of the takeover that follows.
+  owner->get_key_values().get_options() = {.timeout = 1h, .lost_reply_probability = 1};
+  owner->shut_down_daemon();
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.leaseless_epoch() != 0; }, 1s));
+  owner->get_key_values().set_reachable(false);
+  partition_hosts({owner}, {first_peer, second_peer, spare});
+  simulation->get_operator().send_command(Command::kForcedAttach, *volume, first_peer->get_name());
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return cluster->find_guest(*volume) != nullptr && &get_owner() == first_peer; },
+      400ms));
+  ASSERT_TRUE(write_block(*first_peer));
+  ASSERT_FALSE(owner->get_guests().empty());
+  EXPECT_FALSE(run_request(*owner, RequestKind::kRead, 1s));
+  owner->get_key_values().get_options() = {};
+  check_recovery_after_healing();
+}
+
 TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   StorageSnapshot snapshot = prepare_rollback(*spare);
