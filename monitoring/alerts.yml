@@ -108,6 +108,13 @@ groups:
         annotations:
           summary: The placement instance {{ $labels.instance }} cannot read etcd.
           runbook: docs/monitoring.md#remoraetcdunreachable
+      - alert: RemoraMetadataFrozen
+        expr: max(remora_placement_metadata_frozen) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has lost data, and the metadata is frozen until it is recovered.
+          runbook: docs/monitoring.md#remorametadatafrozen
       - alert: RemoraCertificateExpiring
         expr: remora_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 5m

@@ -255,3 +255,16 @@ tests:
             exp_annotations:
               summary: "Prometheus cannot scrape a."
               runbook: docs/monitoring.md#remorascrapefailing
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_placement_metadata_frozen{instance="a"}', values: 0 1 1}
+    alert_rule_test:
+      - {alertname: RemoraMetadataFrozen, eval_time: 1m}
+      - alertname: RemoraMetadataFrozen
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "etcd has lost data, and the metadata is frozen until it is recovered."
+              runbook: docs/monitoring.md#remorametadatafrozen

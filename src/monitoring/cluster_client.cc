@@ -1,5 +1,6 @@
 #include "monitoring/cluster_client.h"
 
+#include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
 
@@ -10,19 +11,17 @@ using metadata::kPlacementName;
 ClusterClient::ClusterClient(EventLoop& loop, Network& network, KeyValueStore& store)
     : loop_(loop),
       network_(network),
-      leader_record_(
-          store, metadata::kLeaderKey,
-          [this](const std::string& /*key*/, const auto* /*previous*/, const auto* current) {
-            set_leader_address(current != nullptr ? current->record.address() : "");
-          },
-          [] {}),
+      leader_watch_(store.watch(metadata::kLeaderKey,
+                                std::bind_front(&ClusterClient::handle_leader_update, this))),
       directory_(store, [] {}),
       host_channels_(loop, network,
                      [this](const std::string& host) { return directory_.get_address(host); }) {}
 
-void ClusterClient::set_leader_address(const std::string& address) {
-  if (std::exchange(leader_address_, address) == address) return;
-  leader_channel_.reset();
+// Ignores revisions, which fall when etcd is restored.
+void ClusterClient::handle_leader_update(const WatchUpdate& update) {
+  const KeyValue value = update.changes.empty() ? KeyValue() : update.changes.back();
+  const auto leader = metadata::decode_value<proto::Leader>(value).value_or(proto::Leader());
+  if (std::exchange(leader_address_, leader.address()) != leader.address()) leader_channel_.reset();
 }
 
 absl::StatusOr<rpc::Channel*> ClusterClient::get_leader_channel() {

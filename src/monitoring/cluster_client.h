@@ -4,7 +4,6 @@
 #include <string>
 
 #include "metadata/host_directory.h"
-#include "metadata/record_cache.h"
 #include "rpc/host_channels.h"
 
 namespace remora::monitoring {
@@ -21,13 +20,13 @@ class ClusterClient {
   absl::StatusOr<rpc::Channel*> get_host_channel(const std::string& host);
 
  private:
-  void set_leader_address(const std::string& address);
+  void handle_leader_update(const WatchUpdate& update);
 
   EventLoop& loop_;
   Network& network_;
   std::string leader_address_;
   std::optional<rpc::Channel> leader_channel_;
-  metadata::RecordCache<proto::Leader> leader_record_;
+  std::unique_ptr<KeyValueStore::Watch> leader_watch_;
   metadata::HostDirectory directory_;
   rpc::HostChannels host_channels_;
 };

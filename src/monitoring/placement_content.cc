@@ -3,6 +3,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include "base/status_macros.h"
+#include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "monitoring/cluster_client.h"
 #include "monitoring/cluster_metrics.h"
@@ -42,9 +43,14 @@ class PlacementContent final : public Content {
       : store_(store), address_(std::move(address)), client_(loop, network, store) {}
 
   absl::Status collect_metrics(ReactorBridge& bridge, MetricSet& metrics) override {
-    const auto leader_key = bridge.call<KeyValue>(
-        [this](auto done) { store_.read(metadata::kLeaderKey, std::move(done)); });
-    metrics.add_gauge("placement_etcd_up", "1 if this instance can read etcd.", leader_key.ok());
+    const auto generation_key = bridge.call<KeyValue>(
+        [this](auto done) { store_.read(metadata::kGenerationKey, std::move(done)); });
+    metrics.add_gauge("placement_etcd_up", "1 if this instance can read etcd.",
+                      generation_key.ok());
+    if (generation_key.ok()) {
+      metrics.add_gauge("placement_metadata_frozen", "1 while etcd's records await a recovery.",
+                        metadata::decode_generation(*generation_key).record.is_frozen());
+    }
     const auto status = bridge.call<proto::ClusterStatus>([this](auto done) {
       if (client_.get_leader_address() != address_) return done(absl::UnavailableError(""));
       send_request(rpc::kGetClusterStatus, proto::Empty(), std::move(done));

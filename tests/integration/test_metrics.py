@@ -1,6 +1,7 @@
 """The daemons' metrics, and the alert rules under a real Prometheus."""
 
 import re
+import shutil
 import socket
 import subprocess
 import time
@@ -91,6 +92,19 @@ def test_prometheus_fires_and_resolves_alerts(cluster, tmp_path):
         cluster.kill("placement")
         wait_for_alerts("RemoraNoLeader", "RemoraScrapeFailing")
     guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_metrics_report_a_loss_of_etcd_and_its_recovery(cluster):
+    create_filled_guest(cluster, 4 * MIB)
+    cluster.kill("etcd")
+    wait_for_values(cluster, "placement", "placement_etcd_up", [0])
+    shutil.rmtree(cluster.get_data_directory("etcd"))
+    cluster.restart("etcd")
+    wait_for_values(cluster, "placement", "placement_metadata_frozen", [1])
+    cluster.run("metadata recover")
+    metrics = wait_for_values(cluster, "placement", "cluster_volumes", [1])
+    assert metrics.get_values("placement_metadata_frozen") == [0]
 
 
 @pytest.mark.cluster(nodes=3)
