@@ -52,3 +52,12 @@ which needs no code in the programs and covers both.
 
 The package was tried under systemd in a minimal Debian 12 guest: installation, set-up, `restart`,
 `reload`, renewal and an upgrade under a checked load (no reconnection, no error), a reboot, and purge.
+
+It was also installed on four separate two-core machines, 2 ms apart, with three etcd members and three
+placement instances. They had no systemd, so each unit's command ran by hand as its user. A renewal under
+load, migrations and the destruction of the leader's machine lost no data. Unprepared migrations took
+37 to 97 ms there, so round trips matter more than the command's start. The trial found one gap in the
+manual: an import needs an administrator's directory on the host.
+
+With 600 hosts, on tmpfs and a busy machine: `cluster issue host` 0.1 s, `certificates` 0.3 s, `renew`
+1.9 s, and `grant-etcd-access` 5.6 s, which makes a dozen etcd calls per host.
