@@ -63,7 +63,7 @@ class SimulatedHost {
   SimulatedOwner* find_remote_owner(const std::string& host, VolumeId volume) const;
   proto::Attachment make_identity(bool is_internal) const;
 
-  void refresh_volume(VolumeId volume, bool is_boot);
+  void refresh_volume(VolumeId id, bool is_boot);
   void write_watermark();
 
   HostIo io_;
