@@ -79,10 +79,12 @@ const ModelledReplica* DataModel::find_replica(ReplicaId id) const {
 
 int DataModel::count_replicas(const proto::VolumeRecord& record,
                               bool (ModelledReplica::*predicate)() const) const {
-  return static_cast<int>(std::ranges::count_if(record.members(), [&](const auto& member) {
+  std::set<std::string_view> hosts;
+  for (const proto::Member& member : record.members()) {
     const ModelledReplica* replica = find_replica(ReplicaId(member.replica_id()));
-    return replica != nullptr && (replica->*predicate)();
-  }));
+    if (replica != nullptr && (replica->*predicate)()) hosts.insert(member.host());
+  }
+  return static_cast<int>(hosts.size());
 }
 
 void DataModel::apply_record(const proto::VolumeRecord* previous,

@@ -78,7 +78,7 @@ class DataModel {
   // These two return null for an unknown or deleted id. Results last until the next record change.
   const proto::VolumeRecord* find_record(VolumeId volume) const;
   const ModelledReplica* find_replica(ReplicaId id) const;
-  // Counts the members of `record` whose replica exists and satisfies `predicate`.
+  // Counts the hosts with a member of `record` whose replica exists and satisfies `predicate`.
   int count_replicas(const proto::VolumeRecord& record,
                      bool (ModelledReplica::*predicate)() const) const;
 

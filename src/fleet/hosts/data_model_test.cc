@@ -122,8 +122,8 @@ TEST_F(DataModelTest, RecordCheckDetectsUnsafeChanges) {
               HasSubstr("last three domains"));
   EXPECT_THAT(check_change(normal_members, {{0, ROLE_FULL}, {1, ROLE_FULL}}).ToString(),
               HasSubstr("last three copies"));
-  members.emplace_back(1, ROLE_SPARE);
-  EXPECT_THAT(check_change(normal_members, members).ToString(), HasSubstr("on one host"));
+  EXPECT_THAT(check_change(members, {{0, ROLE_FULL}, {1, ROLE_FULL}, {1, ROLE_FULL}}).ToString(),
+              HasSubstr("last three copies"));
 }
 
 TEST_F(DataModelTest, StoppedHostCheckCountsOnlineCopiesAndMembers) {

@@ -33,12 +33,12 @@ bool has_recent_host_change(const DataModel& data, const proto::VolumeRecord& re
   });
 }
 
-// Returns the domain of each full member that satisfies `predicate`.
-std::vector<std::string> list_copy_domains(const DataModel& data, const proto::VolumeRecord& record,
-                                           decltype(is_intact) predicate) {
+// Returns the domain of each online full member.
+std::vector<std::string> list_copy_domains(const DataModel& data,
+                                           const proto::VolumeRecord& record) {
   std::vector<std::string> domains;
   for (const proto::Member& member : record.members()) {
-    if (member.role() == proto::ROLE_FULL && predicate(data, member)) {
+    if (member.role() == proto::ROLE_FULL && is_online(data, member)) {
       domains.push_back(data.get_hosts().at(member.host()).domain);
     }
   }
@@ -57,7 +57,7 @@ absl::Status check_volume_convergence(const DataModel& data, const proto::Volume
     has_local_copy |=
         member.role() == proto::ROLE_FULL && member.host() == record.attachment().host();
   }
-  if (list_copy_domains(data, record, is_online).size() != kCopyCount ||
+  if (list_copy_domains(data, record).size() != kCopyCount ||
       data.count_replicas(record, &ModelledReplica::is_online_copy) != kCopyCount ||
       data.count_replicas(record, &ModelledReplica::is_online) != kCopyCount + 1 ||
       record.members_size() != kCopyCount + 1) {
@@ -72,18 +72,15 @@ absl::Status check_volume_convergence(const DataModel& data, const proto::Volume
 absl::Status check_record_change(const DataModel& data, const proto::VolumeRecord& previous,
                                  const proto::VolumeRecord& current) {
   if (current.epoch() < previous.epoch()) return make_violation(current, "has a lower epoch");
-  std::vector<std::string> hosts;
-  for (const proto::Member& member : current.members()) {
-    if (is_intact(data, member)) hosts.push_back(member.host());
-  }
-  if (count_distinct(hosts) != hosts.size()) {
-    return make_violation(current, "has two live members on one host");
-  }
   const auto count_copies = [&](const proto::VolumeRecord& record) {
-    return std::min<size_t>(list_copy_domains(data, record, is_intact).size(), kCopyCount);
+    std::set<std::string> hosts;
+    for (const proto::Member& member : record.members()) {
+      if (member.role() == proto::ROLE_FULL && is_intact(data, member)) hosts.insert(member.host());
+    }
+    return std::min<size_t>(hosts.size(), kCopyCount);
   };
   const auto count_domains = [&](const proto::VolumeRecord& record) {
-    return std::min<size_t>(count_distinct(list_copy_domains(data, record, is_online)), kCopyCount);
+    return std::min<size_t>(count_distinct(list_copy_domains(data, record)), kCopyCount);
   };
   if (count_copies(current) < count_copies(previous)) {
     return make_violation(current, "has lost one of its last three copies to a removal");

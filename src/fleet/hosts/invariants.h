@@ -5,9 +5,8 @@
 
 namespace remora::fleet {
 
-// For every change of a record: the epoch does not fall, a host has one live member at most, and
-// the change leaves three full members on intact stores, and online ones in three domains, or as
-// many as before.
+// For every change of a record: the epoch does not fall, and the change leaves intact full members
+// on three hosts and online ones in three domains, or as many as before.
 absl::Status check_record_change(const DataModel& data, const proto::VolumeRecord& previous,
                                  const proto::VolumeRecord& current);
 

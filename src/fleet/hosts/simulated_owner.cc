@@ -78,10 +78,12 @@ void SimulatedOwner::change_members(const proto::ChangeMembersRequest& request,
         for (const auto& member : request.additions()) status.Update(add_member(record, member));
         if (request.removed_replica_id() == 0) return status;
         remove_member(record, ReplicaId(request.removed_replica_id()));
-        const auto complete_count = std::ranges::count_if(record.members(), [&](auto& member) {
-          return member.role() == proto::ROLE_FULL && is_complete(member);
-        });
-        return complete_count >= kCopyCount
+        std::set<std::string> complete_hosts;
+        for (const proto::Member& member : record.members()) {
+          if (member.role() != proto::ROLE_FULL || !is_complete(member)) continue;
+          complete_hosts.insert(member.host());
+        }
+        return complete_hosts.size() >= kCopyCount
                    ? status
                    : absl::FailedPreconditionError("three other full members are not complete");
       },
@@ -155,8 +157,8 @@ bool SimulatedOwner::is_promotable(const proto::Member& member) const {
 
 bool SimulatedOwner::can_prune_ends() const {
   return !get_record().ends().empty() &&
-         data_.count_replicas(get_record(), &ModelledReplica::is_online) ==
-             get_record().members_size();
+         std::ranges::all_of(get_record().members(),
+                             std::bind_front(&SimulatedOwner::is_online, this));
 }
 
 }  // namespace remora::fleet
