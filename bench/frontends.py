@@ -99,7 +99,8 @@ def main() -> None:
                                  cpu_count=GUEST_CPU_COUNT)
         devices = {"vhost-user": "/dev/vdb", "nbd": "/dev/vdc", "file": "/dev/vdd"}
         for device in devices.values():
-            machine.run_command(f"fio --name=fill --filename={device} --direct=1 --rw=write --bs=1M")
+            machine.run_command(
+                f"fio --name=fill --filename={device} --direct=1 --rw=write --bs=1M")
         for load in GUEST_LOADS * options.repeats:
             print_result(load, measure_in_guest(machine, devices[load[0]], load, options.duration))
 

@@ -43,13 +43,15 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with run_cluster("--nodes 4") as cluster:
-        volumes = [Volume(cluster, f"db{index}", SIZE_MIB * MIB) for index in range(options.volumes)]
+        volumes = [Volume(cluster, f"db{index}", SIZE_MIB * MIB)
+                   for index in range(options.volumes)]
         attachments = [volume.run("attach", "--host host0") for volume in volumes]
         idle_handles = [connect_nbd(attachment["nbd_uri"]) for attachment in attachments]
         member_host = volumes[-1].get_remote_hosts()[0]
         for host, method in options.repeats * [
                 ("host0", "restart"), ("host0", "reload"), (member_host, "restart")]:
-            measure_restart(cluster, attachments[-1]["vhost_user_socket"], host, method, options.rate)
+            measure_restart(cluster, attachments[-1]["vhost_user_socket"], host, method,
+                            options.rate)
         for handle in idle_handles:
             handle.pread(512, 0)
 

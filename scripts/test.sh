@@ -44,7 +44,7 @@ run_unit_stage() {
 }
 
 run_integration_stage() {
-  build_preset release remora remora-bench remora-fleet
+  build_preset release remora remora-bench remora-fleet remora-vhost-load
   run_pytest release tests/integration
 }
 

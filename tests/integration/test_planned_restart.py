@@ -1,6 +1,8 @@
+import json
 import os
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,7 +13,7 @@ from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster
 from tests.support.guest import create_filled_guest, is_command_complete
 from tests.support.vhost_user import VhostUserClient
 from tests.support.volume import Volume
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.sanitized
 
@@ -101,3 +103,14 @@ def test_stop_closes_the_connections(cluster):
     cluster.stop()
     with pytest.raises(nbd.Error):
         guest.check_content()
+
+
+def test_full_ring_completes_each_request_once_across_restarts(cluster):
+    attachment = Volume(cluster, "db", 8 * MIB).run("attach", "--host host0")
+    arguments = "--size-mib 8 --depth 1024 --read-percent 50 --duration 2".split()
+    with subprocess.Popen([BUILD_DIRECTORY / "remora-vhost-load", attachment["vhost_user_socket"],
+                           *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
+        assert load.stderr.readline() == b"measuring\n"
+        for restart_host in RESTART_FUNCTIONS.values():
+            restart_host(cluster, "host0")
+        assert json.loads(load.communicate(timeout=TIMEOUT_S)[0])["error_count"] == 0

@@ -31,7 +31,7 @@ class VhostUserClient:
         self._memory_file = os.memfd_create("guest")
         os.ftruncate(self._memory_file, MEMORY_BYTES)
         self._memory = mmap.mmap(self._memory_file, MEMORY_BYTES)
-        self._kick, self._call = os.eventfd(0), os.eventfd(0)
+        self._kick, self._call = os.eventfd(0), os.eventfd(0)  # type: ignore[attr-defined]
         self._request_count = 0
 
     def start_ring(self) -> None:
@@ -72,7 +72,7 @@ class VhostUserClient:
         """Raises OSError if the request fails."""
         while struct.unpack_from("<H", self._memory, USED_ADDRESS + 2)[0] != self._request_count:
             assert select.select([self._call], [], [], TIMEOUT_S)[0], "no interrupt"
-            os.eventfd_read(self._call)
+            os.read(self._call, 8)
         if status := self._memory[STATUS_ADDRESS]:
             raise OSError(f"virtio-blk status={status}")
 
@@ -87,7 +87,7 @@ class VhostUserClient:
         self._request_count = (self._request_count + 1) % 2**16
         # struct.pack_into() would first zero the field, which the server may be polling.
         memoryview(self._memory).cast("H")[AVAILABLE_ADDRESS // 2 + 1] = self._request_count
-        os.eventfd_write(self._kick, 1)
+        os.write(self._kick, struct.pack("<Q", 1))
 
     def _send(self, request: int, payload: bytes = b"", *descriptors: int) -> None:
         message = struct.pack("<3I", request, 1, len(payload)) + payload

@@ -94,7 +94,7 @@ absl::StatusOr<Backend::Outcome> Session::apply_message(const Message& message, 
     REMORA_ASSIGN_OR_RETURN(region.descriptors.emplace_back(), InflightRegion::create_file());
     REMORA_RETURN_IF_ERROR(apply_message(region, reply).status());
   }
-  const absl::StatusOr<Backend::Outcome> outcome = backend_->handle_message(message, reply);
+  absl::StatusOr<Backend::Outcome> outcome = backend_->handle_message(message, reply);
   if (outcome.ok()) {
     if (*outcome != Backend::Outcome::kDeferred) configuration_.record_message(message);
     return outcome;

@@ -12,9 +12,9 @@
 namespace remora::vhost {
 namespace {
 
-// Dropping page-table entries costs about 0.1 microseconds for each page that was accessed, and
-// locks the process's memory map. A multiple of a 2 MiB huge page.
-constexpr size_t kSliceBytes = 4 * kMiB;
+// Dropping page-table entries costs about 0.5 microseconds for each page that was accessed, and
+// locks the process's memory map. A slice is one huge page.
+constexpr size_t kSliceBytes = 2 * kMiB;
 
 constinit thread_local SharedMemory* first_mapping = nullptr;
 struct sigaction previous_bus_action;
