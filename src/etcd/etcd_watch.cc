@@ -11,6 +11,8 @@ namespace remora {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
+// About 6 MB of volume records.
+constexpr int kMaxPageKeyCount = 16000;
 
 }  // namespace
 
@@ -38,7 +40,9 @@ void EtcdWatch::read_page(const std::string& first_key, Revision revision, Watch
   request.set_key(first_key);
   request.set_range_end(get_prefix_end(prefix_));
   request.set_revision(revision);
-  request.set_limit(kPageKeyCount);
+  // etcd visits every remaining key for each page, so the pages double in size.
+  request.set_limit(
+      std::clamp<int64_t>(std::ssize(snapshot.changes), kPageKeyCount, kMaxPageKeyCount));
   auto handle_result = [this, revision, snapshot = std::move(snapshot)](
                            const absl::StatusOr<etcdserverpb::RangeResponse>& page) mutable {
     if (page.ok()) {
