@@ -24,6 +24,7 @@ class ControlPlane {
 
   const TestCluster& get_etcd() const { return etcd_; }
   const bench::Cluster& get_cli() const { return cli_; }
+  std::string get_placement_config_path() const { return directory_.get_path("placement0.toml"); }
   // The client belongs to one thread.
   absl::StatusOr<cli::PlacementClient> connect_client() const;
 

@@ -15,7 +15,7 @@ namespace {
 using Step = std::function<absl::StatusOr<Json>(Testbed&)>;
 
 std::map<std::string, Step> make_steps() {
-  std::map<std::string, Step> steps = {{"quiet", run_quiet_step}};
+  std::map<std::string, Step> steps = {{"quiet", run_quiet_step}, {"commands", run_command_step}};
   for (const std::string& method : bench::kPatchMethods) {
     steps[method] = [method](Testbed& testbed) { return run_patch_step(testbed, method); };
   }

@@ -10,6 +10,9 @@ enum class Loss : uint8_t { kDevice, kHost, kDomain };
 
 // Observes the fleet, and then kills the placement leader the configured number of times.
 absl::StatusOr<Json> run_quiet_step(Testbed& testbed);
+// Times the commands that list, change, back up and recover volumes. It must be the last step,
+// because simulated hosts do not take their attachments back after a recovery.
+absl::StatusOr<Json> run_command_step(Testbed& testbed);
 // Patches every host with the example orchestrator. `method` is one of bench::kPatchMethods.
 absl::StatusOr<Json> run_patch_step(Testbed& testbed, const std::string& method);
 // Guests on lost hosts restart elsewhere at once. Lost hosts return after the repair.

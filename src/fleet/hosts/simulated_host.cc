@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "fleet/hosts/host_reports.h"
 #include "metadata/keys.h"
+#include "metadata/volume_settings.h"
 
 namespace remora::fleet {
 namespace {
@@ -45,6 +46,7 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
   listener_ =
       io.network.listen(record_.address(), std::bind_front(&rpc::Server::accept, &server_)).value();
   record_.set_address(listener_->get_address());
+  record_.set_protocol_version(metadata::kProtocolVersion);
   record_.set_domain(data.get_hosts().at(name).domain);
   for (const StoreId store : data.get_hosts().at(name).stores) record_.add_store_ids(store.value());
   REMORA_CHECK(peers_.emplace(name, this).second);
@@ -105,6 +107,16 @@ void SimulatedHost::add_handlers() {
     SimulatedOwner* owner = find_owner(volume);
     if (owner == nullptr) return responder.fail(make_not_owned_error(record_.name(), volume));
     owner->change_members(request, make_status_reply(std::move(responder)));
+  });
+  server_.add_handler(
+      rpc::kHostUpdateVolume, [this](const auto& request, rpc::Responder responder) {
+        const VolumeId volume(request.volume_id());
+        SimulatedOwner* owner = find_owner(volume);
+        if (owner == nullptr) return responder.fail(make_not_owned_error(record_.name(), volume));
+        owner->update_settings(request.update(), make_status_reply(std::move(responder)));
+      });
+  server_.add_handler(rpc::kGetInventory, [this](const auto&, rpc::Responder responder) {
+    responder.reply(make_inventory(data_, record_));
   });
   server_.add_handler(rpc::kAwaitSwitchover, [this](const auto& request, rpc::Responder responder) {
     SimulatedOwner* owner = find_owner(VolumeId(request.volume_id()));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "metadata/volume_settings.h"
+
 namespace remora::fleet {
 
 SimulatedOwner::SimulatedOwner(HostContext& host, const DataModel& data, proto::Attachment identity,
@@ -87,6 +89,12 @@ void SimulatedOwner::change_members(const proto::ChangeMembersRequest& request,
                    ? status
                    : absl::FailedPreconditionError("three other full members are not complete");
       },
+      std::move(done));
+}
+
+void SimulatedOwner::update_settings(const proto::VolumeUpdate& update, StatusCallback done) {
+  writer_.submit_change(
+      [update](proto::VolumeRecord& record) { return metadata::apply_update(record, update); },
       std::move(done));
 }
 

@@ -2,6 +2,7 @@
 
 #include "fleet/hosts/data_model.h"
 #include "proto/host_control.pb.h"
+#include "proto/volumes.pb.h"
 #include "replication/owner/record_changes.h"
 #include "replication/owner/record_writer.h"
 
@@ -26,6 +27,7 @@ class SimulatedOwner {
   void release(ResultCallback<metadata::VersionedVolume> done);
   void detach(StatusCallback done);
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
+  void update_settings(const proto::VolumeUpdate& update, StatusCallback done);
   // Promotes complete incoming members, and prunes the epoch ends that every member has applied.
   void advance();
   // `done` runs after the swaps that were submitted earlier.
