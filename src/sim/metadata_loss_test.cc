@@ -130,6 +130,17 @@ TEST_P(MetadataLossTest, TakeoverServesOnlyOnceItsMembersKnowOfIt) {
   }
 }
 
+TEST_P(MetadataLossTest, OwnerThatMissesTheNewGenerationCommitsNothing) {
+  start_quiet_cluster(5);
+  get_owner().get_key_values().set_reachable(false);
+  restore_backup(get_etcd().take_backup());
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(1s));
+  if (do_writes_progress()) cluster->environment.report_violation("write committed after the seal");
+  get_owner().get_key_values().set_reachable(true);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 TEST_P(MetadataLossTest, SecondLossIsRecoveredWithTwoHostsLost) {
   start_quiet_cluster(7);
   restore_backup({});

@@ -6,8 +6,6 @@
 namespace remora::sim {
 namespace {
 
-constexpr SectorRange kFirstBlock{0, kSectorsPerBlock};
-
 class SafetyRuleTest : public ScenarioFixture {
  protected:
   using Hosts = std::initializer_list<Host*>;
@@ -60,7 +58,10 @@ class SafetyRuleTest : public ScenarioFixture {
     if (host.get_guests().empty()) return false;
     const uint64_t& count =
         cluster->environment.counters[kind == RequestKind::kRead ? "guest: read" : "guest: write"];
-    host.get_guests().begin()->second->schedule_request(kind, kFirstBlock);
+    // A volume may be smaller than a block.
+    const SectorRange first_block{
+        0, std::min(kSectorsPerBlock, volume->record.size_bytes() / kSectorBytes)};
+    host.get_guests().begin()->second->schedule_request(kind, first_block);
     return cluster->run_until([&, initial_count = count] { return count > initial_count; },
                               timeout);
   }

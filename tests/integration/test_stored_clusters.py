@@ -83,3 +83,16 @@ def test_stored_cluster_opens_whole_and_stays_usable(stored_cluster):
         guest.connect(guest.uri)
         guest.check_content()
         guest.volume.wait_until_converged()
+
+
+def test_upgraded_cluster_survives_the_loss_of_etcd(stored_cluster):
+    stored_cluster.kill("etcd")
+    shutil.rmtree(stored_cluster.get_data_directory("etcd"))
+    stored_cluster.restart("etcd")
+    report = stored_cluster.run("metadata recover")
+    assert report["renamed_volumes"] == report["incomplete_volumes"] == []
+    (stored_cluster.directory / "expected/empty").unlink()  # Only a backup lists this volume.
+    for guest in open_guests(stored_cluster).values():
+        guest.check_content()
+        guest.volume.run("resize", "--size 1TiB")
+        guest.volume.wait_until_converged()
