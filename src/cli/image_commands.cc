@@ -146,7 +146,7 @@ CommandResult import_volume(PlacementClient& client, const ImageArguments& argum
   REMORA_RETURN_IF_ERROR(client.call_once(rpc::kCreateVolume, request).status());
 
   const uint64_t transfer_id = draw_transfer_id();
-  const absl::Status status = fill_volume(client, arguments, image, transfer_id);
+  absl::Status status = fill_volume(client, arguments, image, transfer_id);
   if (status.ok()) {
     return describe_transfer(arguments, image.format, image.size_bytes,
                              "Imported volume {} ({}) from the {} image {}.\n");

@@ -86,7 +86,7 @@ CommandResult back_up_metadata(const fs::path& directory, const MetadataArgument
 }
 
 absl::StatusOr<recovery::Snapshot> load_backup(const std::string& path) {
-  const absl::Status invalid = absl::InvalidArgumentError(
+  absl::Status invalid = absl::InvalidArgumentError(
       fmt::format("{} is not an intact file of `remora metadata backup`", path));
   if (fs::file_size(path) > kMaxBackupBytes) return invalid;
   REMORA_ASSIGN_OR_RETURN(std::string content, read_file(path));

@@ -133,8 +133,9 @@ absl::Status Node::start_listener() {
   auto listener = network_.listen(options_.listen_address, [this](std::unique_ptr<Stream> stream) {
     (services_ ? services_->server : *recovery_server_).accept(std::move(stream));
   });
-  if (listener.ok()) listener_ = *std::move(listener);
-  return listener.status();
+  if (!listener.ok()) return listener.status();
+  listener_ = *std::move(listener);
+  return absl::OkStatus();
 }
 
 void Node::handle_metadata_disruption() {

@@ -98,6 +98,11 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
   if (absl::Status status = check_maintenance(host, volume.record, false); !status.ok()) {
     return done(status);
   }
+  if (request.transfer_id() != 0 && context_.monitor.is_registered(request.host()) &&
+      context_.monitor.get_record(request.host()).protocol_version() == 0) {
+    return done(absl::FailedPreconditionError(fmt::format(
+        "host '{}' runs version 0.1.0, which cannot import or export", request.host())));
+  }
   if (volume.record.is_importing() && request.transfer_id() == 0) {
     return done(
         absl::FailedPreconditionError(fmt::format("the import of volume '{}' has not finished; if "

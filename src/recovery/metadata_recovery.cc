@@ -84,14 +84,14 @@ void MetadataRecovery::finish_round() {
   if (inventories_.empty() && host_failures_.empty()) {
     return retry_round(absl::FailedPreconditionError("no host has published its address in etcd"));
   }
+  // Only a later round shows that no further host is about to publish its address.
+  if (std::exchange(previous_host_count_, inventories_.size()) != inventories_.size()) {
+    return timer_.start(kRoundInterval, [this] { start_round(); });
+  }
   rebuilt_ = rebuild_metadata(etcd_, options_.backup, inventories_, generation_);
   if (const std::string missing = describe_missing_hosts(); !missing.empty()) {
     return retry_round(absl::FailedPreconditionError(
         "start these hosts, or pass --lost HOST for each that will not return:" + missing));
-  }
-  // Only a later round shows that no further host is about to publish its address.
-  if (std::exchange(previous_host_count_, inventories_.size()) != inventories_.size()) {
-    return timer_.start(kRoundInterval, [this] { start_round(); });
   }
   if (options_.is_dry_run) return finish(rebuilt_.report);
   if (!rebuilt_.report.unrecoverable_volumes().empty() && !options_.skips_unrecoverable) {

@@ -76,6 +76,7 @@ class Rebuild {
     result_.report.set_host_count(inventories_.size());
     // A name's volumes have existed one after the other, so the newest one keeps it.
     std::vector<std::pair<VolumeId, const Remains*>> volumes;
+    volumes.reserve(volumes_.size());
     for (const auto& [id, volume] : volumes_) volumes.emplace_back(id, &volume);
     std::ranges::sort(volumes, std::greater(), [](const auto& entry) {
       return std::pair(entry.second->newest.revision(), entry.first);
