@@ -202,7 +202,7 @@ void Node::finish_start(const absl::Status& status) {
 void Node::stop(Callback<void()> done) {
   is_stopping_ = true;
   on_stopped_ = std::move(done);
-  wait_for_stores([](Store& store, auto completion) { store.write_checkpoint(completion); },
+  wait_for_stores([](Store& store, auto done) { store.write_checkpoint(std::move(done)); },
                   kCheckpointTimeout, [this] { release_leases(); });
 }
 
@@ -216,7 +216,7 @@ void Node::release_leases() {
 void Node::stop_services() {
   listener_.reset();
   services_.reset();
-  wait_for_stores([](Store& store, auto completion) { store.attest_log(completion); },
+  wait_for_stores([](Store& store, auto done) { store.attest_log(std::move(done)); },
                   kAttestationTimeout, std::move(on_stopped_));
 }
 

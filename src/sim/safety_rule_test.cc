@@ -158,7 +158,13 @@ TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
   StorageSnapshot snapshot = prepare_rollback(*spare);
   owner->get_key_values().set_reachable(false);
   partition_hosts({owner, first_peer}, {second_peer, spare});
-  ASSERT_TRUE(run_command(Command::kForcedAttach, *second_peer));
+  // The takeover seals two members, and cannot record the epoch as opened.
+  simulation->get_operator().send_command(Command::kForcedAttach, *volume, second_peer->get_name());
+  const Replica& replica = *spare->get_device().get_store()->get_replicas().at(0);
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return replica.get_promised_epoch() > Epoch(volume->record.opened_epoch()); }, 10s));
+  second_peer->get_key_values().set_reachable(false);
+  ASSERT_TRUE(simulation->run_for(1s));
 
   // The spare forgets the seal. With it, the old owner reaches three members that were not sealed.
   partition_hosts({second_peer}, {spare});

@@ -144,7 +144,9 @@ uint64_t ResidentRows::get_replica_blocks(ReplicaKey replica_key) const {
 void ResidentRows::add_replica_blocks(ReplicaKey replica_key, int64_t difference) {
   if (difference == 0) return;
   has_replica_change_ = true;
-  if ((replica_blocks_[replica_key] += difference) == 0) replica_blocks_.erase(replica_key);
+  uint64_t& live_blocks = replica_blocks_[replica_key];
+  live_blocks += difference;
+  if (live_blocks == 0) replica_blocks_.erase(replica_key);
 }
 
 void ResidentRows::mark_dirty(Table table, uint32_t owner, uint32_t index) {

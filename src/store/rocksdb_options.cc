@@ -38,8 +38,9 @@ class PatchOperator final : public rocksdb::MergeOperator {
   bool PartialMergeMulti(const rocksdb::Slice& /*key*/, const std::deque<rocksdb::Slice>& operands,
                          std::string* value, rocksdb::Logger* /*logger*/) const override {
     std::optional<std::string> patch = store::combine_patches(view_slices(operands));
-    if (patch) *value = *std::move(patch);
-    return patch.has_value();
+    if (!patch) return false;
+    *value = *std::move(patch);
+    return true;
   }
 };
 
