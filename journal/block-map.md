@@ -31,7 +31,7 @@ replica for 3 to 10 s, on a machine with other load. CPU is that of all threads 
 That keeps up with the peak rate on about one core, so RocksDB stays. The last row is high because
 a small store checkpoints often, and each checkpoint rewrites most pages of the replica. Its profile
 is flat: no function has more than 6% of the update thread. The largest map measured had 89 MiB;
-compaction of a map larger than memory has not been measured.
+[larger ones](map-at-scale.md) led to patches instead of whole pages.
 
 ## Jobs instead of an asynchronous key-value interface
 

@@ -52,8 +52,8 @@ the last commit of the log, and recovery took it for a torn write. The third was
 takeover. That is two undetected rollbacks, one more than the protocol allows, but the guarantees had
 not said that such rot is one; they do now. No rule can tell the two apart without a later write.
 Distrusting every restarted member would block the takeover after a site's power loss with one dead
-host. An empty commit after each burst would shorten the exposure from 10 s to milliseconds; it is not
-built. The simulator still injects this combination, about once in four million seeds.
+host. [An attestation](attestation.md) has since shortened the exposure from 10 s to 50 ms, and the simulator
+counts rot in what is not attested as the seed's one rollback.
 
 It also showed three states that need an operator. The simulated operator resolves them, and the
 first is counted (235 times in 12,000 seeds):

@@ -1,0 +1,33 @@
+# Several devices in a host
+
+## Problem
+
+A host had one store, opened before anything else. A bad device stopped the daemon, and with it the
+guests, which need no local copy. An absent mount looked like a new device: the daemon formatted the
+root file system and declared the real store lost.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Watermarks | One etcd value for all of a host's stores | A key for each: four times the writes, and new access rules |
+| An empty directory | New, unless the mount point recorded for its path is absent | A marker file or a format command: `dev wipe` and 0.1.0 promise that an empty host returns by itself |
+| When a store is lost | When a new store has its path, or all directories are in service | When it is not found: loss is final, so a late mount would be erased |
+| Start-up | Stores join a running node, which waits 50 ms for them | Waiting for all: a full store opens in 2 to 6 s, and writing out a new one takes an hour |
+| A corrupt map | Format once two other copies answer an RPC | Rebuilding it: cleaning and fills write no headers, so the log does not describe old data. Trusting watermarks: three corrupt stores would each count the other two. |
+| Erasing | Format | Deleting replicas under a new id, as before, which reads the corrupt pages |
+
+Mount points are recorded by path, not by store. With two mounts swapped and one absent, a record by
+store forgets the absent path after one boot.
+
+## What failed
+
+- **Seeds 2208 and 5854.** A replica on a failed device was replaced on the same host. That host and
+  another were then lost, three members were missing, and the seal waited forever. Every other quorum
+  already counted hosts; now the seal and the durability checker do.
+- The first mount rule refused any change of mount point, including a new disk mounted on a directory
+  that had been on the root file system. The first test with a real mount found it.
+- The corrupt store's probe used the placement service's inspection method, which hosts may not call,
+  so it never found a copy. Widening that method failed the test of roles; hosts have their own.
+- With three hosts, a device that could not be opened stopped writes for good: its member kept its host
+  occupied. It now frees the host after the replacement delay.
