@@ -106,13 +106,16 @@ absl::Status ResidentRows::load_replicas(MapReader& reader) {
   return absl::OkStatus();
 }
 
-// Format version 1 has no such counts.
+// Format version 1 has no such counts. A corrupt page only leaves them too low: failing here would
+// format a store whose other pages are readable.
 absl::Status ResidentRows::count_replica_blocks(MapReader& reader) {
   proto::MapPage page;
-  return scan_table(reader, Table::kPage, std::nullopt, page, [&](const RowKey& key) {
-    add_replica_blocks(key.owner, page.checksums_size());
-    return absl::OkStatus();
-  });
+  const absl::Status status =
+      scan_table(reader, Table::kPage, std::nullopt, page, [&](const RowKey& key) {
+        add_replica_blocks(key.owner, page.checksums_size());
+        return absl::OkStatus();
+      });
+  return absl::IsDataLoss(status) ? absl::OkStatus() : status;
 }
 
 ChunkSummary ResidentRows::get_summary(ReplicaKey replica_key, ChunkIndex chunk) const {
@@ -145,7 +148,7 @@ void ResidentRows::add_replica_blocks(ReplicaKey replica_key, int64_t difference
   if (difference == 0) return;
   has_replica_change_ = true;
   uint64_t& live_blocks = replica_blocks_[replica_key];
-  live_blocks += difference;
+  live_blocks = std::max<int64_t>(static_cast<int64_t>(live_blocks) + difference, 0);
   if (live_blocks == 0) replica_blocks_.erase(replica_key);
 }
 

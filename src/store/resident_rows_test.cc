@@ -97,7 +97,7 @@ TEST_F(ResidentRowsTest, ScatteredChangesCostAFractionOfTheirRows) {
   }
 }
 
-TEST_F(ResidentRowsTest, ConvertsTheRowsOfFormatVersionOne) {
+TEST_F(ResidentRowsTest, ConvertsTheRowsOfFormatVersionOneDespiteACorruptPage) {
   run_update([](MapReader&, MapBatch& batch) {
     proto::SegmentUsage usage;
     usage.set_live_blocks(kBlocksPerPage);
@@ -105,6 +105,7 @@ TEST_F(ResidentRowsTest, ConvertsTheRowsOfFormatVersionOne) {
     Page page;
     page.fill({Sequence(1), Address(1000), 0});
     write_page(batch, {2, 0}, page, ~uint64_t{0});
+    batch.changes.push_back({MapBatch::Kind::kPut, encode_key({Table::kPage, 2, 1}), "corrupt"});
     return absl::OkStatus();
   });
   for (int boot = 0; boot < 2; ++boot) {
