@@ -41,6 +41,7 @@ void DataModel::add_host(const std::string& name, const std::string& domain, int
 void DataModel::set_host_online(const std::string& name, bool is_online) {
   ModelledHost& host = hosts_.at(name);
   if (std::exchange(host.is_online, is_online) == is_online) return;
+  for (auto& [other_name, other] : hosts_) ++other.version;
   const Instant now = loop_.get_time();
   const Duration downtime = now - std::exchange(host.change_time, now);
   if (!is_online) return;
@@ -55,8 +56,13 @@ void DataModel::set_host_online(const std::string& name, bool is_online) {
       replica.missing_bytes = std::min(replica.missing_bytes + changed_bytes, record->size_bytes());
       add_fill(id);
     }
-    events_.on_member_progress(*record);
+    notify_owner(*record);
   }
+}
+
+void DataModel::fail_store(StoreId store) {
+  stores_.at(store).is_failed = true;
+  for (auto& [name, host] : hosts_) ++host.version;
 }
 
 void DataModel::delete_replica(ReplicaId id) {
@@ -65,6 +71,7 @@ void DataModel::delete_replica(ReplicaId id) {
   const ModelledReplica replica = replicas_.extract(id).mapped();
   replica.store->live_bytes -= replica.stored_bytes;
   replica.store->host->replicas.erase(id);
+  ++replica.store->host->version;
 }
 
 const proto::VolumeRecord* DataModel::find_record(VolumeId volume) const {
@@ -98,7 +105,7 @@ void DataModel::apply_record(const proto::VolumeRecord* previous,
     if (member.role() == proto::ROLE_INCOMING) add_fill(id);
   }
   events_.on_record_change(previous, record);
-  events_.on_member_progress(record);
+  notify_owner(record);
 }
 
 // Only a volume's initial members are full before their replicas exist.
@@ -111,6 +118,13 @@ void DataModel::create_replica(const proto::VolumeRecord& record, const proto::M
                                                .missing_bytes = record.size_bytes() - stored_bytes};
   store.live_bytes += stored_bytes;
   store.host->replicas.emplace(member.replica_id());
+  ++store.host->version;
+}
+
+void DataModel::notify_owner(const proto::VolumeRecord& record) {
+  if (!record.has_attachment()) return;
+  ++hosts_.at(record.attachment().host()).version;
+  events_.on_member_progress(record);
 }
 
 void DataModel::add_fill(ReplicaId id) {
@@ -181,10 +195,11 @@ void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
   target.filled_bytes += byte_count;
   target.stored_bytes += added_bytes;
   store.live_bytes += added_bytes;
+  ++store.host->version;
   copied_bytes_ += byte_count;
   if (target.missing_bytes != 0) return;
   target.is_unconfirmed = false;
-  events_.on_member_progress(*fill.record);
+  notify_owner(*fill.record);
 }
 
 }  // namespace remora::fleet

@@ -25,6 +25,8 @@ struct ModelledHost {
   Instant change_time;  // Of `is_online`.
   std::vector<StoreId> stores;
   std::set<ReplicaId> replicas;
+  // Rises with each change of its stores, its replicas, or the members of the volumes that it owns.
+  uint64_t version = 0;
 };
 
 struct ModelledStore {
@@ -57,7 +59,7 @@ class DataModel {
     // Runs for each change, after the model has applied it. `previous` is null for a new volume.
     Callback<void(const proto::VolumeRecord* previous, const proto::VolumeRecord& current)>
         on_record_change;
-    // A member of this volume has become complete or online.
+    // A member of this attached volume has become complete or online.
     Callback<void(const proto::VolumeRecord&)> on_member_progress;
   };
 
@@ -68,7 +70,7 @@ class DataModel {
                 uint64_t store_capacity_bytes);
   // A host that returns misses what the guests have changed meanwhile.
   void set_host_online(const std::string& name, bool is_online);
-  void fail_store(StoreId store) { stores_.at(store).is_failed = true; }
+  void fail_store(StoreId store);
   void delete_replica(ReplicaId id);
   void set_rates(DataRates rates) { rates_ = rates; }
 
@@ -95,6 +97,7 @@ class DataModel {
 
   void apply_record(const proto::VolumeRecord* previous, const proto::VolumeRecord& record);
   void create_replica(const proto::VolumeRecord& record, const proto::Member& member);
+  void notify_owner(const proto::VolumeRecord& record);
   void add_fill(ReplicaId id);
   std::vector<const ModelledHost*> list_sources(const proto::VolumeRecord& record) const;
   std::vector<Fill> list_running_fills();

@@ -92,11 +92,7 @@ std::vector<std::string> SimulatedHost::list_guests() const {
 
 void SimulatedHost::add_handlers() {
   server_.add_handler(rpc::kGetHostReport, [this](const auto&, rpc::Responder responder) {
-    proto::HostReport report = make_host_report(data_, record_.name());
-    for (const auto& [volume, owner] : owners_) {
-      if (owner->get_epoch() != Epoch()) *report.add_owned_volumes() = owner->make_report();
-    }
-    responder.reply(report);
+    responder.reply({.body = rpc::view_text(encode_report())});
   });
   server_.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
     const auto response = inspect_replica(data_, ReplicaId(request.replica().replica_id()));
@@ -170,7 +166,7 @@ void SimulatedHost::detach_volume(const proto::HostDetachRequest& request,
     return responder.fail(make_not_owned_error(record_.name(), id));
   }
   owner->detach([this, id, responder = std::move(responder)](const absl::Status& status) mutable {
-    owners_.erase(id);
+    close_owner(id);
     responder.finish(status);
   });
 }
@@ -230,7 +226,7 @@ void SimulatedHost::commit_handover(VolumeId volume, const std::string& source_h
                                       const absl::StatusOr<VersionedVolume>& released) mutable {
     if (!released.ok()) return responder.fail(released.status());
     open_owner(released->record.successor().attachment(), *released).start_handover();
-    peers_.at(source_host)->owners_.erase(volume);
+    peers_.at(source_host)->close_owner(volume);
     reply_with_epoch(volume, responder);
   }));
 }
@@ -246,15 +242,32 @@ void SimulatedHost::start_takeover(const proto::Attachment& identity, const Vers
   open_owner(identity, volume)
       .start_takeover(kind, [this, id, responder = std::move(responder)](auto status) mutable {
         if (status.ok()) return reply_with_epoch(id, responder);
-        owners_.erase(id);
+        close_owner(id);
         responder.fail(status);
       });
 }
 
 SimulatedOwner& SimulatedHost::open_owner(const proto::Attachment& identity,
                                           const VersionedVolume& volume) {
-  return *(owners_[VolumeId(volume.record.id())] =
-               std::make_unique<SimulatedOwner>(context_, data_, identity, volume));
+  report_version_.reset();
+  return *(owners_[VolumeId(volume.record.id())] = std::make_unique<SimulatedOwner>(
+               context_, data_, identity, volume, [this] { report_version_.reset(); }));
+}
+
+void SimulatedHost::close_owner(VolumeId volume) {
+  owners_.erase(volume);
+  report_version_.reset();
+}
+
+// Without the cache, a fleet's polls would occupy most of its thread.
+const std::string& SimulatedHost::encode_report() {
+  const uint64_t version = data_.get_hosts().at(record_.name()).version;
+  if (std::exchange(report_version_, version) == version) return report_;
+  proto::HostReport report = make_host_report(data_, record_.name());
+  for (const auto& [volume, owner] : owners_) {
+    if (owner->get_epoch() != Epoch()) *report.add_owned_volumes() = owner->make_report();
+  }
+  return report_ = report.SerializeAsString();
 }
 
 void SimulatedHost::reply_with_epoch(VolumeId volume, rpc::Responder& responder) const {
@@ -279,7 +292,7 @@ proto::Attachment SimulatedHost::make_identity(bool is_internal) const {
 void SimulatedHost::refresh_volume(VolumeId id, bool is_boot) {
   metadata::read_volume(io_.key_values, id,
                         lifetime_.guard([=, this](const absl::StatusOr<VersionedVolume>& volume) {
-                          if (absl::IsNotFound(volume.status())) return void(owners_.erase(id));
+                          if (absl::IsNotFound(volume.status())) return close_owner(id);
                           if (!volume.ok()) return refresh_volume(id, is_boot);
                           const proto::Attachment& attachment = volume->record.attachment();
                           const SimulatedOwner* owner = find_owner(id);
@@ -287,7 +300,7 @@ void SimulatedHost::refresh_volume(VolumeId id, bool is_boot) {
                             start_takeover(attachment, *volume, ClaimKind::kRecovery, {});
                           } else if (owner != nullptr && owner->get_epoch() != Epoch() &&
                                      owner->get_epoch() < Epoch(volume->record.epoch())) {
-                            owners_.erase(id);
+                            close_owner(id);
                           }
                         }));
 }

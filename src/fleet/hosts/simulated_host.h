@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -59,6 +60,8 @@ class SimulatedHost {
   void start_takeover(const proto::Attachment& identity, const VersionedVolume& volume,
                       ClaimKind kind, rpc::Responder responder);
   SimulatedOwner& open_owner(const proto::Attachment& identity, const VersionedVolume& volume);
+  void close_owner(VolumeId volume);
+  const std::string& encode_report();
   void reply_with_epoch(VolumeId volume, rpc::Responder& responder) const;
   SimulatedOwner* find_remote_owner(const std::string& host, VolumeId volume) const;
   proto::Attachment make_identity(bool is_internal) const;
@@ -80,6 +83,8 @@ class SimulatedHost {
   std::map<VolumeId, std::unique_ptr<SimulatedOwner>> owners_;
   std::map<VolumeId, std::string> prepared_sources_;
   std::set<ReplicaId> obsolete_tombstones_;
+  std::string report_;
+  std::optional<uint64_t> report_version_;  // Of the ModelledHost, while `report_` is valid.
   bool is_registered_ = false;
   bool has_loaded_attachments_ = false;
   Timer watermark_timer_;  // Not running during a write.

@@ -8,10 +8,13 @@
 namespace remora::fleet {
 
 SimulatedOwner::SimulatedOwner(HostContext& host, const DataModel& data, proto::Attachment identity,
-                               metadata::VersionedVolume volume)
+                               metadata::VersionedVolume volume, Callback<void()> on_change)
     : data_(data),
       identity_(std::move(identity)),
-      writer_(host, std::move(volume), [this] { advance(); }) {}
+      writer_(host, std::move(volume), [this, on_change = std::move(on_change)]() mutable {
+        on_change();
+        advance();
+      }) {}
 
 void SimulatedOwner::start_takeover(ClaimKind kind, StatusCallback done) {
   writer_.submit_change(

@@ -13,8 +13,9 @@ namespace remora::fleet {
 // Thread ownership: the event loop's thread. Its callbacks may destroy it.
 class SimulatedOwner {
  public:
+  // `on_change` runs when the report may have changed for another reason than the DataModel.
   SimulatedOwner(HostContext& host, const DataModel& data, proto::Attachment identity,
-                 metadata::VersionedVolume volume);
+                 metadata::VersionedVolume volume, Callback<void()> on_change);
 
   // One of these two starts the epoch. A handover serves before its swap has succeeded.
   void start_takeover(ClaimKind kind, StatusCallback done);
