@@ -59,8 +59,9 @@ With a loss in every seed, the first version failed 9 of 2,000.
 | A store that could not be opened at the first boot without a watermark was later treated as replaced. | Not changed: the erase check still requires two other copies. Documented, and those seeds inject no failing disk. |
 | An unfinished forced attach is forgotten, and the attachment that it had ended serves again. | Not changed. Ranking claims above opened records would fix it, but a claim made in a restored etcd with a raised revision would then win with an outdated member list, and the real replicas would get tombstones. |
 | A rollback by one revision went unnoticed, because the leader key raised the revision again first. | Not changed. Such seeds end without a verdict: 17 of 20,000. |
+| A release reached a replica before the record that names its successor, so the takeover after the recovery detached the volume. | Not changed. No write is lost, and ordering the two would add a round trip to the pause of an unprepared migration. Documented, and the checker allows it. |
 
-After these, 20,000 seeds with a loss each passed.
+Before the last of these was found, 20,000 seeds with a loss each had passed.
 
 Wrong guess: that every holder of an epoch's write has that epoch's record. A checker for it failed in
 10 of 1,200 seeds: a fourth member can get writes before its sync once three others have answered. What
