@@ -66,3 +66,11 @@ Before the last of these was found, 20,000 seeds with a loss each had passed.
 Wrong guess: that every holder of an epoch's write has that epoch's record. A checker for it failed in
 10 of 1,200 seeds: a fourth member can get writes before its sync once three others have answered. What
 holds, and is enough, is that three replicas have the record before a write is acknowledged.
+
+## At 48,000 volumes
+
+The first `recover --dry-run` did not finish within 60 s. A snapshot of the root prefix includes the
+event log, and etcd 3.4 visits all remaining keys for each page of 1,000. With pages that double up to
+16,000 keys, and one rebuild per survey instead of one per round, it takes 14 s. The two changes were
+measured only together. Reading the prefixes separately would not avoid the events, which lie between
+the hosts' tombstones.
