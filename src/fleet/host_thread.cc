@@ -56,12 +56,11 @@ void HostThread::stop_host(const std::string& name) {
   });
 }
 
-absl::StatusOr<Revision> HostThread::read_etcd_revision(const std::string& host) {
+absl::StatusOr<Revision> HostThread::read_etcd_revision() {
   std::promise<absl::StatusOr<TransactionResult>> promise;
   auto future = promise.get_future();
   call([&](SimulatedFleet& /*fleet*/) {
-    const auto& key_values = host.empty() ? key_values_ : hosts_.at(host).key_values;
-    key_values->commit({}, [promise = std::move(promise)](auto result) mutable {
+    key_values_->commit({}, [promise = std::move(promise)](auto result) mutable {
       promise.set_value(std::move(result));
     });
   });

@@ -25,8 +25,7 @@ class HostThread {
 
   void start_host(const std::string& name);
   void stop_host(const std::string& name);
-  // Uses the connection of `host`, which is running, or else that of the DataModel.
-  absl::StatusOr<Revision> read_etcd_revision(const std::string& host = "");
+  absl::StatusOr<Revision> read_etcd_revision();
 
   // Returns function(SimulatedFleet&), which runs on the reactor thread and delays every host.
   template <class Function>

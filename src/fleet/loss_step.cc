@@ -71,7 +71,7 @@ absl::StatusOr<Json> run_loss_step(Testbed& testbed, Loss loss) {
   report.update({{"repaired_hours", options.convert_to_modelled_hours(Clock::now() - loss_time)},
                  {"repaired_tib", convert_to_tib(testbed.get_copied_bytes() - initial_bytes)}});
 
-  for (const std::string& host : lost_hosts) hosts.start_host(host);
+  for (const std::string& host : lost_hosts) REMORA_RETURN_IF_ERROR(testbed.boot_host(host));
   REMORA_ASSIGN_OR_RETURN(const Clock::time_point end_time, testbed.wait_until_converged());
   report.update({{"converged_hours", options.convert_to_modelled_hours(end_time - loss_time)},
                  {"converged_tib", convert_to_tib(testbed.get_copied_bytes() - initial_bytes)}});

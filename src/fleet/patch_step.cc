@@ -76,7 +76,7 @@ class PatchCycle final : public bench::Hypervisor {
       return check_stopped_host(fleet.get_data(), host, min_copy_count);
     });
     status.Update(testbed_.sleep_for(options_.convert_to_real_time(kRebootTime)));
-    hosts.start_host(host);
+    status.Update(testbed_.boot_host(host));
     status.Update(record_patch(host));
     return status;
   }

@@ -10,7 +10,7 @@ namespace remora::fleet {
 namespace {
 
 constexpr int kClientCount = 32;
-constexpr Seconds kCheckInterval = 50ms;
+constexpr Seconds kBootCheckInterval = 2ms;
 // Covers a poll's timeout and the longest backoff of a step.
 constexpr Seconds kSettleMargin = 4s;
 
@@ -21,13 +21,20 @@ absl::Status Testbed::start() {
   REMORA_RETURN_IF_ERROR(control_plane_.start(names));
   hosts_.emplace(options_, control_plane_.get_etcd());
   // In one process, the handshakes of all hosts with etcd would exceed their timeout.
-  for (const std::string& name : names) {
-    hosts_->start_host(name);
-    REMORA_RETURN_IF_ERROR(hosts_->read_etcd_revision(name).status());
-  }
+  for (const std::string& name : names) REMORA_RETURN_IF_ERROR(boot_host(name));
   REMORA_RETURN_IF_ERROR(wait_until(
       [&] { return control_plane_.get_cli().list_usable_hosts(names.size()).status(); }));
   return create_volumes();
+}
+
+absl::Status Testbed::boot_host(const std::string& name) {
+  hosts_->start_host(name);
+  const auto check_registration = [&](SimulatedFleet& fleet) {
+    return fleet.get_data().get_hosts().at(name).is_online
+               ? absl::OkStatus()
+               : absl::UnavailableError(name + " has not registered");
+  };
+  return wait_until([&] { return hosts_->call(check_registration); }, kBootCheckInterval);
 }
 
 uint64_t Testbed::get_copied_bytes() {
@@ -49,14 +56,14 @@ absl::Status Testbed::sleep_for(Seconds duration) {
   return absl::OkStatus();
 }
 
-absl::Status Testbed::wait_until(absl::FunctionRef<absl::Status()> check) {
+absl::Status Testbed::wait_until(absl::FunctionRef<absl::Status()> check, Seconds interval) {
   const Clock::time_point deadline = bench::add_seconds(Clock::now(), Seconds(options_.timeout_s));
   for (absl::Status status = check(); !status.ok(); status = check()) {
     if (Clock::now() >= deadline) {
       return absl::DeadlineExceededError(fmt::format("timeout={} s expired: {}", options_.timeout_s,
                                                      std::string(status.message())));
     }
-    REMORA_RETURN_IF_ERROR(sleep_for(kCheckInterval));
+    REMORA_RETURN_IF_ERROR(sleep_for(interval));
   }
   return check_health();
 }

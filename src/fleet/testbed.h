@@ -12,10 +12,14 @@ namespace remora::fleet {
 // The control plane with a fleet of simulated hosts and their attached volumes. Thread-safe.
 class Testbed {
  public:
+  static constexpr Seconds kCheckInterval = 50ms;
+
   explicit Testbed(const FleetOptions& options) : options_(options), control_plane_(options) {}
 
   // Starts everything, and creates and attaches the volumes through the placement service.
   absl::Status start();
+  // Returns once the host, which is stopped, has registered.
+  absl::Status boot_host(const std::string& name);
 
   const FleetOptions& get_options() const { return options_; }
   ControlPlane& get_control_plane() { return control_plane_; }
@@ -28,7 +32,8 @@ class Testbed {
   absl::Status check_health();
   absl::Status sleep_for(Seconds duration);
   // Repeats `check` until it succeeds. After the timeout, returns its last error.
-  absl::Status wait_until(absl::FunctionRef<absl::Status()> check);
+  absl::Status wait_until(absl::FunctionRef<absl::Status()> check,
+                          Seconds interval = kCheckInterval);
   // Waits until check_convergence() holds and nothing has been copied for longer than the planner
   // delays any step. Returns when the last byte was copied.
   absl::StatusOr<Clock::time_point> wait_until_converged();

@@ -69,7 +69,6 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
         if (watermark_timer_.is_running() && !obsolete_tombstones_.empty()) write_watermark();
       });
   write_watermark();
-  data_.set_host_online(name, true);
 }
 
 SimulatedHost::~SimulatedHost() {
@@ -328,7 +327,7 @@ void SimulatedHost::write_watermark() {
   }
   io_.key_values.commit(std::move(transaction), lifetime_.guard([=, this](const auto& result) {
     if (result.ok()) {
-      is_registered_ = true;
+      if (!std::exchange(is_registered_, true)) data_.set_host_online(record_.name(), true);
       for (const ReplicaId id : tombstones) obsolete_tombstones_.erase(id);
     }
     const bool is_urgent = !is_registered_ || !obsolete_tombstones_.empty();

@@ -26,7 +26,8 @@ struct HostIo {
 // One boot of a host that stores no data. Toward the placement service and etcd it acts as a Node:
 // it registers, answers the host-control RPCs, keeps a Node's three watches, deletes tombstones and
 // writes watermarks. It cannot abort a migration or serve `volume verify`.
-// Destruction is a crash. Thread ownership: the event loop's thread.
+// It is online from its registration, and destruction is a crash.
+// Thread ownership: the event loop's thread.
 class SimulatedHost {
  public:
   // `record` has the name, the address to listen on and the boot count. The rest is from `data`.

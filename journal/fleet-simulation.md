@@ -1,0 +1,60 @@
+# Simulating a fleet around the real control plane
+
+## Problem
+
+The placement service and etcd must carry 600 to 1,000 hosts with 28.8 TiB each, through patch cycles
+that last days. No machine holds that data, and no test can take days. All timings below are from a
+32-core VM with a load average of 30 to 120.
+
+## How the hours pass
+
+| Option | Outcome |
+|---|---|
+| Virtual time in the simulator | Rejected without building it. It needs the simulated etcd, and the orchestrator's CLI cannot drive it. A leader also spends 0.25 s of processor time on each second of polls, so a virtual day would take hours. |
+| Real `Node`s on a store without data | Rejected without building it. 28,800 idle owners send 57,600 syncs a second, and a fill cannot be shortened. |
+| **Real time, accelerated copies** | Chosen. Everything that the control plane does is real. Its delays are multiplied by the acceleration, so hours are upper bounds, and bytes are nearly independent of it. |
+
+The simulated hosts use the owner's `RecordWriter` and transitions, and run on any `io`. They replaced
+the placement tests' fake hosts, which had their own record logic; all 136 tests passed unchanged.
+
+## What the first runs found
+
+| Observation at 600 hosts | Cause | Change, and its effect |
+|---|---|---|
+| A new leader saw 319 hosts as down, added 11,000 spares, and lost its lease 7 s later. Its memory rose from 135 to 326 MiB. | 600 TLS handshakes on one thread outlasted the 1 s timeout of the first polls. An owner that was up with two members "down" counts as stalled. | A standby keeps its caches and connections. Failover went from 4.0 s with that collapse to 3.2 to 3.8 s without it, and memory stayed under 185 MiB. |
+| After the hosts' thread stalled for some seconds, a running leader added 13,800 spares and had 49 hosts up. | The same rule, while polls failed and recovered in arbitrary order. | Planning pauses while 16 or more hosts are silent and that number changes. In the unit tests with 200 hosts, 308 record changes became 0 for a cold start, and 594 became fewer than 20 for a 4 s partition. |
+| One etcd member used 451 MiB and most of the processor time. | Every client began with the first endpoint. | Clients start at a random one. The members now use 380 to 490 MiB each, so this evened the load and saved no memory on the busiest. |
+| Report comparison was 30% of the leader's profile. | Both the old and the new report of each volume were serialized, and the old one was out of the cache. | The old encoding is kept. The leader's quiet share of a core did not change measurably on this machine (0.25 to 0.29 before and after). |
+| A volume never got a local copy. | Its spare was on the guest's host, on a store above 80%. | The planner lets such a spare make way. |
+| An internally attached volume lost its admission. | Its step lost a race with the owner's swap, and the backoff dropped the turn. | The turn is kept through the retry. |
+
+My first fix for the cold start made planning wait until first reports stopped arriving. The second
+row showed that this was one case of a general problem, and the pause replaced it. With a threshold of
+32 hosts the partition test still made 26 changes.
+
+Not changed: snapshots are read in pages of 1,000 keys, and a transaction has at most 102 operations,
+below etcd's 128. Slicing the first snapshot's decoding was planned, and became pointless: a standby
+does it before it serves, and a repeated snapshot now skips the revisions that it knows.
+
+## Wrong invariants
+
+- "No removal leaves fewer than three domains" first counted a dead host's copy, then a copy on a
+  host that had returned or died milliseconds earlier. It now ignores volumes whose hosts changed
+  within 3 s.
+- "A host has at most one live member" failed once in three drain batches. A destination chooses its
+  store from the record that it read, and a spare was added on another of its stores before the
+  preparation's swap. Owners and the planner count hosts, so the check does too.
+
+## The harness as the bottleneck
+
+- Booting 600 hosts at once timed out their 1,800 handshakes with etcd. They now boot in turn.
+- Building every report anew took 60% of the hosts' thread, nearly all in cache misses, and held a
+  plan cycle to 100 to 200 migrations a second. Reports are now cached until something changes.
+- Granting etcd access to 600 hosts takes about 25 s on three members.
+
+## Separate machines
+
+A guest's socket is local, so a checked VM cannot simply reconnect to another machine. Forwarding the
+socket over TCP would have measured the forwarder. Each VM instead suspends its expected content to
+the end of its own volume, and the destination resumes it. That checks every read across the move, but
+measures no pause.
