@@ -27,7 +27,6 @@ constexpr Duration kAttestationTimeout = 100ms;
 struct Node::Services {
   explicit Services(Node& node)
       : directory(node.key_values_, [&node] { node.notify_if_ready(); }),
-        server(node.loop_),
         channels(node.loop_, node.network_,
                  [this](const std::string& name) { return directory.get_address(name); }),
         host{node.loop_,
@@ -144,7 +143,7 @@ void Node::handle_metadata_disruption() {
     if (services_) register_host();
     return;
   }
-  if (!services_ && !recovery_server_) recovery_.add_handler(recovery_server_.emplace(loop_));
+  if (!services_ && !recovery_server_) recovery_.add_handler(recovery_server_.emplace());
   const absl::Status status = start_listener();
   status.ok() ? recovery_.publish_address() : finish_start(status);
 }

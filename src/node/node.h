@@ -72,8 +72,8 @@ class Node {
   StoreSet stores_;
   RecoveryService recovery_;
   std::unique_ptr<Services> services_;
-  std::optional<rpc::Server>
-      recovery_server_;  // Instead of the services, which wait for a recovery.
+  // Answers instead of the services while they wait for a recovery.
+  std::optional<rpc::Server> recovery_server_;
   std::unique_ptr<Listener> listener_;
   Timer store_timer_;  // Runs while a step of start() or stop() waits for the stores.
   Lifetime store_wait_;

@@ -37,7 +37,6 @@ class PlacementService::Instance {
         network_(network),
         store_(loop, store, "the placement service", [] {}),
         options_(std::move(options)),
-        server_(loop),
         event_log_(loop, store_) {
     add_command(rpc::kCreateVolume, &VolumeCommands::create_volume);
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);

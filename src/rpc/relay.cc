@@ -3,10 +3,7 @@
 namespace remora::rpc {
 
 Relay::Relay(EventLoop& loop, std::vector<std::unique_ptr<Channel>> servers)
-    : server_(loop),
-      channels_(std::move(servers)),
-      leader_(channels_.at(0).get()),
-      check_timer_(loop) {
+    : channels_(std::move(servers)), leader_(channels_.at(0).get()), check_timer_(loop) {
   server_.set_default_handler([this](uint16_t method_id, Payload request, Responder responder) {
     forward_call(method_id, request, std::move(responder));
   });

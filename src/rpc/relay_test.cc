@@ -36,7 +36,7 @@ class RelayTest : public RpcFixture {
     channel.emplace(client_process, "relay", [this] { return connect_to(*relay); });
   }
 
-  Server follower{client_process};
+  Server follower;
   std::optional<Relay> relay;
 };
 

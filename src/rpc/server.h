@@ -9,7 +9,6 @@
 #include <memory>
 #include <utility>
 
-#include "io/event_loop.h"
 #include "io/network.h"
 #include "rpc/frame.h"
 #include "rpc/methods.h"
@@ -65,7 +64,7 @@ class Server {
   // A connection's input is paused from this many bytes of unsent replies until all are sent.
   static constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 
-  explicit Server(EventLoop& /*loop*/) {}
+  Server() = default;
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server();

@@ -39,7 +39,6 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
                .directory = directory_,
                .host_name = record_.name(),
                .stores = stores_},
-      server_(io.loop),
       watermark_timer_(io.loop) {
   const std::string& name = record_.name();
   add_handlers();

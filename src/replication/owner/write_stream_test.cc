@@ -20,7 +20,6 @@ class ScriptedMember {
   ScriptedMember(sim::NetworkFabric& fabric, const std::string& name)
       : process_(fabric.get_scheduler(), name),
         network_(fabric, process_, PeerRole::kHost),
-        server_(process_),
         listener_(*network_.listen(name + ":1", [this](std::unique_ptr<Stream> stream) {
           server_.accept(std::move(stream));
         })) {
