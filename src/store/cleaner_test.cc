@@ -77,7 +77,7 @@ TEST_F(CleanerTest, SlowsWriterDownInsteadOfRefusingIt) {
 
 TEST_F(CleanerTest, MakesProgressNearlyFullAcrossPowerLosses) {
   uint64_t block_count = 0;
-  for (; !store->get_usage().is_nearly_full; block_count += 8) write_with_retries(block_count, 8);
+  for (; !store->get_usage().is_nearly_full(); block_count += 8) write_with_retries(block_count, 8);
   for (int round = 0; round < 40 && !HasFailure(); ++round) {
     for (uint64_t count = draw_block(40); count > 0; --count) {
       write_with_retries(draw_block(block_count / 8) * 8, 7);
@@ -123,7 +123,7 @@ TEST_F(CleanerTest, FillStopsWhileAppendsStillHaveSpace) {
   for (; fill(get_replica(), run) == IoError::kNone; run.first_block = run.first_block + 16) {
   }
   scheduler.run_for(1s);
-  EXPECT_TRUE(store->get_usage().is_nearly_full);
+  EXPECT_TRUE(store->get_usage().is_nearly_full());
   EXPECT_EQ(fill(get_replica(), run), IoError::kNoSpace);
   run.is_zero = true;
   EXPECT_EQ(fill(get_replica(), run), IoError::kNone);
@@ -135,7 +135,7 @@ TEST_F(CleanerTest, FillStopsWhileAppendsStillHaveSpace) {
 TEST_F(CleanerTest, FullStoreServesReadsAndMetadataAndRecoversByDiscard) {
   const uint64_t block_count = write_until_refused_permanently();
   EXPECT_GT(block_count, kCapacityBlocks * 85 / 100);
-  EXPECT_TRUE(store->get_usage().is_nearly_full);
+  EXPECT_TRUE(store->get_usage().is_nearly_full());
   // More commits than the whole reserve holds, and slow checkpoints.
   map_state.max_latency = 500ms;
   for (uint64_t epoch = 2; epoch < 2000; ++epoch) {
@@ -150,7 +150,7 @@ TEST_F(CleanerTest, FullStoreServesReadsAndMetadataAndRecoversByDiscard) {
     ASSERT_EQ(write(block, 3, RecordKind::kZero), IoError::kNone);
   }
   scheduler.run_for(1s);
-  EXPECT_FALSE(store->get_usage().is_nearly_full);
+  EXPECT_FALSE(store->get_usage().is_nearly_full());
   EXPECT_EQ(write(0, 8), IoError::kNone);
   expect_all_blocks_readable();
 }

@@ -35,7 +35,6 @@ class LogStore final : public Store {
   StoreUsage get_usage() const override {
     return {.capacity_bytes = parts_->geometry.get_block_count() * kBlockBytes,
             .live_bytes = parts_->segments.get_live_blocks() * kBlockBytes,
-            .is_nearly_full = parts_->segments.is_nearly_full(),
             .available_bytes = parts_->segments.get_available_blocks() * kBlockBytes};
   }
 

@@ -149,11 +149,11 @@ struct StoreWatermark {
 
 struct StoreUsage {
   uint64_t capacity_bytes = 0;
-  uint64_t live_bytes = 0;  // May count overwritten blocks until the next checkpoint.
-  // Appends with data will soon be refused. Owners stop sequencing them, and fills stop.
-  bool is_nearly_full = false;
-  uint64_t available_bytes = 0;  // The live data that may be added before that.
+  uint64_t live_bytes = 0;       // May count overwritten blocks until the next checkpoint.
+  uint64_t available_bytes = 0;  // The live data that may be added before it is nearly full.
 
+  // Appends with data will soon be refused. Owners stop sequencing them, and fills stop.
+  bool is_nearly_full() const { return available_bytes == 0; }
   // A new replica leaves a margin, so that it never stops the writes of the store's other volumes.
   bool has_space_for_copies() const { return available_bytes > capacity_bytes / 32; }
 };

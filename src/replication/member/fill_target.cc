@@ -78,7 +78,7 @@ void FillTarget::prioritize_chunk(ChunkIndex chunk) {
 
 bool FillTarget::has_space() const {
   const StoreUsage usage = store_.get_usage();
-  return role_ == proto::ROLE_INCOMING ? usage.has_space_for_copies() : usage.available_bytes > 0;
+  return role_ == proto::ROLE_INCOMING ? usage.has_space_for_copies() : !usage.is_nearly_full();
 }
 
 ChunkSet FillTarget::find_pending_chunks() const {

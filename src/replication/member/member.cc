@@ -71,7 +71,7 @@ void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error) {
   }
   if (error != IoError::kNone) return responder.fail(convert_to_status(error));
   responder.reply(
-      {view_struct(AppendReply{context_.store.get_usage().is_nearly_full, record_activity()})});
+      {view_struct(AppendReply{context_.store.get_usage().is_nearly_full(), record_activity()})});
 }
 
 bool Member::record_activity() {
@@ -216,7 +216,7 @@ ReplicaReport Member::make_report() const {
           .release = replica_.get_release(),
           .damaged_chunks = get_chunks(replica_.get_damaged_blocks()),
           .is_unconfirmed = is_unconfirmed_,
-          .is_nearly_full = context_.store.get_usage().is_nearly_full,
+          .is_nearly_full = context_.store.get_usage().is_nearly_full(),
           .boot_count = context_.host.boot_count};
 }
 

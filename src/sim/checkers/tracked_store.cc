@@ -119,8 +119,10 @@ TrackedStore::~TrackedStore() = default;
 
 StoreUsage TrackedStore::get_usage() const {
   StoreUsage usage = store_.get_usage();
-  if (is_full_) usage.live_bytes = usage.capacity_bytes;
-  usage.is_nearly_full |= is_full_;
+  if (is_full_) {
+    usage.live_bytes = usage.capacity_bytes;
+    usage.available_bytes = 0;
+  }
   return usage;
 }
 
