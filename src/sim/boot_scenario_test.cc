@@ -57,11 +57,6 @@ class BootScenarioTest : public ScenarioFixture {
     return store != nullptr && absl::IsDataLoss(store->get_health());
   }
 
-  bool wait_for_write(Duration timeout) {
-    return cluster->run_until([&, count = get_write_count()] { return get_write_count() > count; },
-                              timeout);
-  }
-
   std::vector<Host*> peers;
 };
 

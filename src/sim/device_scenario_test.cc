@@ -43,8 +43,7 @@ TEST_P(DeviceScenarioTest, CopyOnAFailedDeviceIsReplacedOnAnotherOfTheSameHost) 
         return list_member_stores(host).size() == 1 && list_member_stores(host) != old_stores;
       },
       60s));
-  const uint64_t write_count = get_write_count();
-  EXPECT_TRUE(cluster->run_until([&] { return get_write_count() > write_count; }, 5s));
+  EXPECT_TRUE(wait_for_write(5s));
 
   // The tombstone has waited for the failed store.
   host.get_process().crash();

@@ -21,11 +21,6 @@ class MaintenanceScenarioTest : public ScenarioFixture {
     }
     return false;
   }
-
-  bool wait_for_write(Duration timeout) {
-    return cluster->run_until([&, count = get_write_count()] { return get_write_count() > count; },
-                              timeout);
-  }
 };
 
 TEST_P(MaintenanceScenarioTest, RebootKeepsTheCopyAndTheNextHostWaitsForIt) {

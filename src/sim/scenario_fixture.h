@@ -33,6 +33,10 @@ class ScenarioFixture : public ::testing::TestWithParam<uint64_t> {
   }
 
   uint64_t get_write_count() { return cluster->environment.counters["guest: write"]; }
+  bool wait_for_write(Duration timeout) {
+    return cluster->run_until([&, count = get_write_count()] { return get_write_count() > count; },
+                              timeout);
+  }
   Host& get_owner() { return cluster->get_host(volume->record.attachment().host()); }
   proto::Role get_role(const Host& host) const {
     const auto& members = volume->record.members();

@@ -60,8 +60,7 @@ TEST_P(ScenarioTest, HostWithAFailedDiskIsReplacedAndNotChosenAgain) {
   simulation->get_operator().send_command(Command::kMigrate, *volume, failed_host.get_name());
   EXPECT_FALSE(cluster->run_until(is_member, 20s));
   ASSERT_EQ(&get_owner(), &failed_host);
-  const uint64_t write_count = get_write_count();
-  EXPECT_TRUE(cluster->run_until([&] { return get_write_count() > write_count; }, 5s));
+  EXPECT_TRUE(wait_for_write(5s));
 
   failed_host.get_process().crash();
   failed_host.get_device().set_failure_probability(0);
