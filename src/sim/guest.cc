@@ -41,6 +41,10 @@ size_t Guest::get_connection_count() const {
   return environment_.scheduler.get_time() >= reconnect_time_ || !is_idle() ? 1 : 0;
 }
 
+void Guest::schedule_event(GuestEvent event) {
+  exporter_.process_.post(0s, lifetime_.guard([=, this] { device_.handle_guest_event(event); }));
+}
+
 void Guest::schedule_burst(Duration delay) {
   exporter_.process_.post(delay, lifetime_.guard([this] { start_burst(); }));
 }

@@ -36,7 +36,8 @@ class Guest final : public Export {
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
 
-  // These three start their requests in the host's process.
+  // These four call the device in the host's process.
+  void schedule_event(GuestEvent event);
   void schedule_burst(Duration delay);
   void schedule_request(RequestKind kind, SectorRange sectors);
   // Writes one sector and reads every window.
