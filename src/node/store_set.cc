@@ -120,8 +120,11 @@ void StoreSet::record_store(Slot& slot) {
 }
 
 void StoreSet::remove_lost_stores() {
-  // Mounts may have changed places, so any directory that is being opened may hold any store.
-  if (std::ranges::any_of(slots_, &Slot::is_opening)) return;
+  // Mounts may have been exchanged, so a directory that is still to be opened may hold any store.
+  const auto is_pending = [](const Slot& slot) {
+    return slot.is_opening || absl::IsNotFound(slot.failure);
+  };
+  if (std::ranges::any_of(slots_, is_pending)) return;
   const bool are_all_open = std::ranges::all_of(slots_, &Slot::store);
   erase_messages(*watermark_.mutable_stores(), [&](const proto::StoreWatermark& store) {
     const Slot* slot = find_slot(store.path());

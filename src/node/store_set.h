@@ -15,8 +15,8 @@ namespace remora {
 //
 // A store is identified by its id, never by its path. It enters service when it has passed its boot
 // check and is in the host's watermark, independently of the others. A store that is not found is
-// missing, and may return. It is declared lost, for good, only when a new store has taken its path
-// or when every data directory is in service without it.
+// missing, and may return. It is declared lost, for good, only when every data directory is in
+// service without it, or when a new store has taken its path and no directory waits for its mount.
 class StoreSet {
  public:
   // `on_change` runs when get_stores() or is_settled() may have changed. The arguments outlive this

@@ -1,4 +1,6 @@
 // Hosts with three devices each, of which single ones fail.
+#include "metadata/keys.h"
+#include "metadata/watermarks.h"
 #include "sim/scenario_fixture.h"
 
 namespace remora::sim {
@@ -22,6 +24,12 @@ class DeviceScenarioTest : public ScenarioFixture {
   }
   Device& get_member_device(Host& host) {
     return *host.find_device(list_member_stores(host).at(0));
+  }
+
+  bool is_in_watermark(const Host& host, StoreId id) {
+    const KeyValue entry =
+        cluster->environment.etcd.read(metadata::get_watermark_key(host.get_name()));
+    return metadata::find_store(metadata::decode_watermark(entry).value(), id.value()) != nullptr;
   }
 
   static std::vector<StoreId> list_store_ids(const Host& host) {
@@ -98,6 +106,30 @@ TEST_P(DeviceScenarioTest, MissingStoreSurvivesAnotherStoreTakingItsPath) {
   device.set_mounted(true);
   ASSERT_TRUE(simulation->check_recovery());
   EXPECT_EQ(list_store_ids(host), old_ids);
+  EXPECT_EQ(list_member_stores(host), member_stores);
+}
+
+TEST_P(DeviceScenarioTest, StoreIsNotLostWhileAnAbsentMountMayHoldIt) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(4));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const std::vector<StoreId> member_stores = list_member_stores(host);
+  Device& device = get_member_device(host);
+  // An empty device takes the store's path, and the store's own device is mounted late at another.
+  Device& empty_device = host.get_device(&device == &host.get_device(0) ? 1 : 0);
+  host.get_process().crash();
+  empty_device.mark_damaged();
+  empty_device.restore_snapshot({});
+  device.swap_paths(empty_device);
+  device.set_mounted(false);
+  host.start_daemon();
+  ASSERT_TRUE(simulation->run_for(20s));
+  const bool was_lost = !is_in_watermark(host, member_stores.at(0));
+  device.set_mounted(true);
+  ASSERT_TRUE(simulation->run_for(5s));
+  if (was_lost && is_in_watermark(host, member_stores.at(0))) {
+    cluster->environment.report_violation("lost store returned to service");
+  }
+  ASSERT_TRUE(simulation->check_recovery());
   EXPECT_EQ(list_member_stores(host), member_stores);
 }
 
