@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "base/check.h"
 #include "fleet/hosts/simulated_fleet.h"
@@ -114,14 +115,16 @@ class FakeCluster {
   fleet::DataRates rates{.copy_bytes_per_second = 1024.0 * kGiB};
   fleet::SimulatedFleet fleet{client.process, client.store, rates};
   bool finishes_copies = true;
+  std::set<std::string> isolated_hosts;  // They answer the placement service, but no owner.
   int internal_attachment_count = 0;
 
  private:
   // Applies the test's pauses and rates.
   void update_model() {
     for (const auto& [name, host] : hosts) {
-      fleet.get_data().set_host_online(name,
-                                       !host.process.is_paused() && !host.process.is_crashed());
+      fleet.get_data().set_host_online(name, !host.process.is_paused() &&
+                                                 !host.process.is_crashed() &&
+                                                 !isolated_hosts.contains(name));
     }
     fleet.get_data().set_rates(
         {finishes_copies ? rates.copy_bytes_per_second : 0, rates.change_bytes_per_second});

@@ -71,6 +71,20 @@ TEST_F(PlacementServiceTest, CreationAndDeletionSurviveALostReply) {
   EXPECT_TRUE(create_volume("db").ok());
 }
 
+TEST_F(PlacementServiceTest, DelayedCreationDoesNotRestoreADeletedVolume) {
+  add_hosts(4);
+  scheduler.run_for(1s);
+  // The first attempt times out, and reaches etcd after the deletion.
+  get_store().get_options().latency = {20s, 20s};
+  scheduler.schedule(100ms, [this] { get_store().get_options() = {}; });
+  const auto start_time = scheduler.get_time();
+  ASSERT_TRUE(create_volume("db").ok());
+  ASSERT_GE(scheduler.get_time() - start_time, get_store().get_options().timeout);
+  ASSERT_TRUE(call_on_volume(rpc::kDeleteVolume, "db").ok());
+  scheduler.run_for(30s);
+  EXPECT_THAT(etcd.read_prefix(metadata::kVolumePrefix), SizeIs(0));
+}
+
 TEST_F(PlacementServiceTest, MigrationNeedsNoEtcdAndDataFollowsTheGuest) {
   add_hosts(6);
   ASSERT_TRUE(create_volume("db", "host0").ok());
@@ -116,6 +130,24 @@ TEST_F(PlacementServiceTest, RepairThatCannotFinishIsRepeatedOnlyWhenAHostReturn
   EXPECT_FALSE(get_record("db").needs_repair());
   expect_no_change();
   EXPECT_EQ(internal_attachment_count, 2);
+}
+
+TEST_F(PlacementServiceTest, RepairBackoffRestartsWhenAHostChanges) {
+  add_hosts(4);
+  ASSERT_TRUE(create_volume("db").ok());
+  isolated_hosts = {"host2"};
+  change_volume(get_record("db").id(), [](auto& record) { record.set_needs_repair(true); });
+  const auto count_attachments = [this](Duration duration) {
+    internal_attachment_count = 0;
+    scheduler.run_for(duration);
+    return internal_attachment_count;
+  };
+  const int initial_count = count_attachments(100s);
+  ASSERT_GE(initial_count, 5);
+  ASSERT_LE(count_attachments(100s), 1);
+  stop_host("host1");
+  start_host("host1");
+  EXPECT_GE(count_attachments(100s), initial_count);
 }
 
 TEST_F(PlacementServiceTest, InternalAttachmentLeavesADeadHostAndBlocksNoCommand) {
