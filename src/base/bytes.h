@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <type_traits>
 
 namespace remora {
@@ -30,6 +31,8 @@ template <PackedStruct T>
 MutableBytes view_mutable_struct(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
 }
+
+inline Bytes view_text(std::string_view text) { return std::as_bytes(std::span(text)); }
 
 // Removes a T from the front of `bytes`. Returns nothing if `bytes` is too short.
 template <PackedStruct T>

@@ -22,7 +22,7 @@ absl::Status make_malformed_error(const KeyValue& entry, std::string_view cause)
 
 std::string encode_value(const google::protobuf::MessageLite& message) {
   const std::string body = message.SerializeAsString();
-  const ValueHeader header{kFormatVersion, compute_checksum(std::as_bytes(std::span(body)))};
+  const ValueHeader header{kFormatVersion, compute_checksum(view_text(body))};
   std::string value(sizeof(header), '\0');
   std::memcpy(value.data(), &header, sizeof(header));
   return value + body;
@@ -32,7 +32,7 @@ absl::Status decode_value_into(const KeyValue& entry, google::protobuf::MessageL
   if (entry.revision == 0) {
     return absl::NotFoundError(fmt::format("etcd key {} does not exist", entry.key));
   }
-  Bytes bytes = std::as_bytes(std::span(entry.value));
+  Bytes bytes = view_text(entry.value);
   const auto header = consume_struct<ValueHeader>(bytes);
   if (!header) return make_malformed_error(entry, "the value is shorter than its header");
   if (header->format_version != kFormatVersion) {

@@ -46,7 +46,7 @@ void forward_read(Owner& owner, const proto::ForwardedReadRequest& request,
   if (owner.get_record().successor().attachment().id() != request.successor_id()) {
     return responder.fail(absl::CancelledError("the migration is no longer prepared"));
   }
-  const auto query = ReadQuery::decode(rpc::view_text(request.query()), owner.get_chunk_count());
+  const auto query = ReadQuery::decode(view_text(request.query()), owner.get_chunk_count());
   if (!query.ok()) return responder.fail(query.status());
   owner.read(*query, [responder = std::move(responder)](IoError error, Bytes result) mutable {
     if (error != IoError::kNone) return responder.fail(convert_to_status(error));

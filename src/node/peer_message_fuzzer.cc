@@ -100,7 +100,7 @@ class FuzzedNode {
     REMORA_CHECK(scheduler_.run_until([&] { return status_.has_value(); }));
   }
   void send_request(const rpc::RawMethod& method, const std::string& body, Bytes data) {
-    channel_.call_raw(method, {rpc::view_text(body), data}, rpc::kNoTimeout,
+    channel_.call_raw(method, {view_text(body), data}, rpc::kNoTimeout,
                       [done = make_completion()](const absl::Status& status, rpc::Payload) mutable {
                         done(status);
                       });

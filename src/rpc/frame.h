@@ -52,8 +52,6 @@ struct Frame {
   Payload payload;
 };
 
-inline Bytes view_text(std::string_view text) { return std::as_bytes(std::span(text)); }
-
 // Fails with kResourceExhausted if a frame with `payload` would exceed kMaxFrameBytes.
 absl::Status check_frame_size(Payload payload);
 

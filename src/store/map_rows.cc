@@ -17,20 +17,12 @@ constexpr size_t kOwnerPrefixBytes = kTablePrefixBytes + sizeof(RowKey::owner);
 // A patch of more entries is about as large as the row of a sequentially written page.
 constexpr int kMaxPatchEntries = 24;
 
-Bytes view_string(std::string_view text) { return std::as_bytes(std::span(text)); }
-
-template <class T>
-void append_struct(std::string& text, const T& value) {
-  text.resize(text.size() + sizeof(value));
-  std::memcpy(&text[text.size() - sizeof(value)], &value, sizeof(value));
-}
-
 uint32_t compute_row_checksum(std::string_view key, Bytes versioned_message) {
-  return compute_checksum(versioned_message, compute_checksum(view_string(key)));
+  return compute_checksum(versioned_message, compute_checksum(view_text(key)));
 }
 
 std::optional<RowKey> decode_key(std::string_view text) {
-  Bytes bytes = view_string(text);
+  Bytes bytes = view_text(text);
   const auto table = consume_struct<Table>(bytes);
   const auto owner = consume_struct<uint32_t>(bytes);
   const auto index = consume_struct<uint64_t>(bytes);
@@ -40,7 +32,7 @@ std::optional<RowKey> decode_key(std::string_view text) {
 
 absl::Status decode_value(const RowKey& key, std::string_view value,
                           google::protobuf::MessageLite& message) {
-  Bytes bytes = view_string(value);
+  Bytes bytes = view_text(value);
   const auto checksum = consume_struct<uint32_t>(bytes);
   if (checksum != compute_row_checksum(encode_key(key), bytes))
     return make_malformed_row_error(key);
@@ -58,9 +50,9 @@ absl::Status decode_value(const RowKey& key, std::string_view value,
 
 std::string encode_value(std::string_view key, const google::protobuf::MessageLite& message) {
   std::string value(sizeof(uint32_t), '\0');
-  append_struct(value, kMapFormatVersion);
+  append_bytes(view_struct(kMapFormatVersion), value);
   message.AppendToString(&value);
-  const uint32_t checksum = compute_row_checksum(key, view_string(value).subspan(sizeof(uint32_t)));
+  const uint32_t checksum = compute_row_checksum(key, view_text(value).subspan(sizeof(uint32_t)));
   std::memcpy(value.data(), &checksum, sizeof(checksum));
   return value;
 }
@@ -109,9 +101,9 @@ RowKey get_page_key(const PageId& id) { return {Table::kPage, id.replica_key, id
 
 std::string encode_key(const RowKey& key) {
   std::string text;
-  append_struct(text, key.table);
-  append_struct(text, htobe32(key.owner));
-  append_struct(text, htobe64(key.index));
+  append_bytes(view_struct(key.table), text);
+  append_bytes(view_struct(htobe32(key.owner)), text);
+  append_bytes(view_struct(htobe64(key.index)), text);
   return text;
 }
 

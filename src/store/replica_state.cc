@@ -316,7 +316,7 @@ bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
   is_deleted_ = message.is_deleted();
   label_ = message.label();
   for (const proto::ReplicaCheckpoint::TailRecord& record : message.tail()) {
-    Bytes header_bytes = std::as_bytes(std::span(record.header()));
+    Bytes header_bytes = view_text(record.header());
     const auto header = consume_struct<RecordHeader>(header_bytes);
     const std::span<const uint32_t> checksums(record.checksums().data(), record.checksums_size());
     const Address address(checksums.empty() ? 0 : record.address());

@@ -90,7 +90,7 @@ std::vector<std::string> SimulatedHost::list_guests() const {
 
 void SimulatedHost::add_handlers() {
   server_.add_handler(rpc::kGetHostReport, [this](const auto&, rpc::Responder responder) {
-    responder.reply({.body = rpc::view_text(encode_report())});
+    responder.reply({.body = view_text(encode_report())});
   });
   server_.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
     const auto response = inspect_replica(data_, ReplicaId(request.replica().replica_id()));

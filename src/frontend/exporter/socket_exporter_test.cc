@@ -52,7 +52,7 @@ class SocketExporterTest : public testing::Test {
                         const std::string& data = "") const {
     send_nbd(view_struct(nbd::RequestHeader{
         .command = command, .offset_bytes = offset_bytes, .length_bytes = length_bytes}));
-    if (!data.empty()) send_nbd(std::as_bytes(std::span(data)));
+    if (!data.empty()) send_nbd(view_text(data));
   }
   // Returns less if the connection is closed.
   std::string receive_nbd(size_t size_bytes) {
@@ -110,7 +110,7 @@ TEST_F(SocketExporterTest, RestartRepeatsUnansweredAndPartialNbdWrites) {
   restart_daemon();
   restart_daemon();
   const std::string rest(412, 'c');
-  send_nbd(std::as_bytes(std::span(rest)));
+  send_nbd(view_text(rest));
   receive_nbd_reply();
   receive_nbd_reply();
   send_nbd_request(nbd::Command::kRead, 0, 1024);

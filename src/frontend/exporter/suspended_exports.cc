@@ -41,7 +41,7 @@ void encode_message(const vhost::Message& message, MessageState& state, Descript
 absl::StatusOr<vhost::Message> decode_message(const MessageState& state,
                                               const DescriptorList& list) {
   vhost::Message message{.header = {vhost::RequestType{state.type()}, state.flags()}};
-  message.append(std::as_bytes(std::span(state.payload())));
+  message.append(view_text(state.payload()));
   for (const uint32_t index : state.descriptor_indexes()) {
     REMORA_ASSIGN_OR_RETURN(message.descriptors.emplace_back(), list.get_descriptor(index));
   }

@@ -122,7 +122,7 @@ absl::StatusOr<Handshake::Progress> Handshake::answer_export_name(Bytes data) {
 void Handshake::answer_list(Bytes data) {
   if (!require_no_data(data)) return;
   send_reply(OptionReply::kServer, view_struct(BigEndian<uint32_t>(export_name_.size())),
-             std::as_bytes(std::span(export_name_)));
+             view_text(export_name_));
   send_reply(OptionReply::kAck);
 }
 
@@ -146,7 +146,7 @@ bool Handshake::answer_info(Bytes data) {
     send_reply(OptionReply::kInfo, view_struct(type), info);
   };
   send_info(InfoType::kExport, view_struct(get_export_info()));
-  send_info(InfoType::kName, std::as_bytes(std::span(export_name_)));
+  send_info(InfoType::kName, view_text(export_name_));
   send_info(InfoType::kBlockSize, view_struct(BlockSizeInfo()));
   send_reply(OptionReply::kAck);
   return true;
@@ -170,8 +170,7 @@ void Handshake::answer_meta_context(Bytes data) {
   const bool has_wildcard = queries->empty() || std::ranges::count(*queries, "base:") > 0;
   if (std::ranges::count(*queries, kAllocationContext) > 0 || (has_wildcard && !is_selection)) {
     const BigEndian<uint32_t> context_id = is_selection ? kAllocationContextId : 0;
-    send_reply(OptionReply::kMetaContext, view_struct(context_id),
-               std::as_bytes(std::span(kAllocationContext)));
+    send_reply(OptionReply::kMetaContext, view_struct(context_id), view_text(kAllocationContext));
     if (is_selection) features_.has_allocation_context = true;
   }
   send_reply(OptionReply::kAck);
@@ -213,7 +212,7 @@ void Handshake::send_reply(OptionReply type, Bytes prefix, Bytes suffix) {
 }
 
 void Handshake::send_error(OptionReply type, std::string_view message) {
-  send_reply(type, std::as_bytes(std::span(message)));
+  send_reply(type, view_text(message));
 }
 
 }  // namespace remora::nbd

@@ -37,7 +37,7 @@ void send_error(Stream& stream, const Features& features, const RequestHeader& r
   }
   const ErrorPrefix prefix{error.code, static_cast<uint16_t>(error.message.size())};
   begin_chunk(stream, request, ChunkType::kError, prefix, error.message.size());
-  stream.write(std::as_bytes(std::span(error.message)));
+  stream.write(view_text(error.message));
 }
 
 void send_extents(Stream& stream, const RequestHeader& request,

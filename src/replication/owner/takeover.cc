@@ -113,7 +113,7 @@ void Takeover::fetch_record(size_t index) {
 
 absl::Status Takeover::store_record(size_t index, const proto::ReadTailResponse& response,
                                     Bytes data) {
-  const auto descriptor = RecordDescriptor::decode(rpc::view_text(response.record()), data,
+  const auto descriptor = RecordDescriptor::decode(view_text(response.record()), data,
                                                    get_chunk_count(record_.size_bytes()));
   if (!descriptor.ok()) return descriptor.status();
   if (descriptor->header.epoch != end_->adopted[index].epoch ||
