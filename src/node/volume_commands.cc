@@ -12,6 +12,11 @@ StatusCallback make_status_reply(rpc::Responder responder) {
   };
 }
 
+absl::Status make_released_error(const HostContext& host, const proto::VolumeRecord& record) {
+  return absl::AbortedError(
+      fmt::format("host {} has already released volume {}", host.host_name, record.name()));
+}
+
 }  // namespace
 
 VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, rpc::Server& server)
@@ -147,10 +152,7 @@ void VolumeCommands::cancel_migration(const proto::VolumeRequest& /*request*/,
                                       const metadata::VersionedVolume& volume,
                                       rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
-  if (attachment == nullptr) {
-    return responder.fail(absl::AbortedError(fmt::format("host {} has already released volume {}",
-                                                         host_.host_name, volume.record.name())));
-  }
+  if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
   attachment->await_serving([attachment, done = make_status_reply(std::move(responder))](
                                 const absl::Status& status) mutable {
     if (!status.ok()) return done(absl::AbortedError(status.message()));
@@ -170,10 +172,7 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
                                    const metadata::VersionedVolume& volume,
                                    rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
-  if (attachment == nullptr) {
-    return responder.fail(absl::AbortedError(fmt::format("host {} has already released volume {}",
-                                                         host_.host_name, volume.record.name())));
-  }
+  if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
   auto reload_record = [this, id = attachment->get_volume_id(),
                         responder = std::move(responder)](const absl::Status& status) mutable {
     if (!status.ok()) return responder.fail(status);
