@@ -12,7 +12,7 @@ root file system and declared the real store lost.
 |---|---|---|
 | Watermarks | One etcd value for all of a host's stores | A key for each: four times the writes, and new access rules |
 | An empty directory | New, unless the mount point recorded for its path is absent | A marker file or a format command: `dev wipe` and 0.1.0 promise that an empty host returns by itself |
-| When a store is lost | When a new store has its path, or all directories are in service | When it is not found: loss is final, so a late mount would be erased |
+| When a store is lost | When all directories are in service, or a new store has its path and no directory waits for its mount | When it is not found: loss is final, so a late mount would be erased. Whenever a new store has its path: a late mount at another path brought the lost store back into service |
 | Start-up | Stores join a running node, which waits 50 ms for them | Waiting for all: a full store opens in 2 to 6 s, and writing out a new one takes an hour |
 | A corrupt map | Format once two other copies answer an RPC | Rebuilding it: cleaning and fills write no headers, so the log does not describe old data. Trusting watermarks: three corrupt stores would each count the other two. |
 | Erasing | Format | Deleting replicas under a new id, as before, which reads the corrupt pages |
