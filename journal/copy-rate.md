@@ -55,3 +55,19 @@ differences count.
 
 A scheduler trace shows io_uring's workers waiting up to a 4 ms tick for a core. The same load on a
 busy 32-core VM had a p99 of 408 µs on tmpfs, and on an idle one 2.5 ms. That is not explained yet.
+
+That tail was two polling threads on one core: see [tail-latency.md](tail-latency.md).
+
+## The network
+
+On separate 8-core VMs, whose tunnels saturate near the main job's traffic, the controller let copies run
+at 66 to 125 MiB/s while the write p99 was 40 to 140 ms in 7 of 12 drains, against a floor of about 9 ms.
+It saw only the latency of its own device. It now also compares the commit latency of the host's guests,
+which includes the network. That has a unit test, but those drains were not repeated, and some of them
+were already near the minimum rate.
+
+## Priority
+
+A store's throttle serves repair and catch-up first, then locality, then drains and balance. Strict
+priority would starve `volume verify`, which reads through the same throttle, so a lower purpose gets one
+slice per 100 ms.
