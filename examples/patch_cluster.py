@@ -7,8 +7,8 @@ Moving VMs and rebooting hosts is left to a hook, which is run as
     HOOK patch HOST                           returns when the host has been patched and rebooted
 
 and must exit with 0 on success. After a failure, the rest of the batch finishes and no other batch
-starts. The failed host keeps its drain or maintenance, and the command can be repeated with the
-hosts that remain. See docs/maintenance.md.
+starts. The failed host keeps its drain or maintenance, which may make others of the batch wait
+until it is ended. The command can be repeated with the hosts that remain. See docs/maintenance.md.
 """
 
 import argparse
@@ -19,7 +19,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any
 
 # A command that fails during an election of the placement leader succeeds when it is repeated.
@@ -49,9 +49,12 @@ def run_program(command: Sequence[str]) -> str:
 
 
 def run_concurrently(function: Callable[[str], object], hosts: Iterable[str]) -> None:
-    """Raises the first failure, after all calls have returned."""
+    """Prints each failure at once, and raises the first after all calls have returned."""
     with ThreadPoolExecutor(MAX_CONCURRENT_HOSTS) as executor:
-        futures = [executor.submit(function, host) for host in hosts]
+        futures = {executor.submit(function, host): host for host in hosts}
+        for future in as_completed(futures):
+            if error := future.exception():
+                print(f"{futures[future]} failed: {error}", file=sys.stderr)
     for future in futures:
         future.result()
 

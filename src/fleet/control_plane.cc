@@ -1,6 +1,7 @@
 #include "fleet/control_plane.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <fstream>
 
@@ -72,8 +73,7 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
         fmt::format(
             "listen_address = {:?}\netcd_endpoints = {}\nreplacement_delay_seconds = {}\n{}",
             addresses.emplace_back(get_instance_address(etcd_, index)), etcd_.get_endpoints(),
-            options_.convert_to_real_time(kReplacementDelay).count(),
-            format_tls_settings(placement_files_))));
+            options_.get_replacement_delay().count(), format_tls_settings(placement_files_))));
   }
   REMORA_RETURN_IF_ERROR(cli::create_file(
       directory_.get_path(cli::kClientConfigName),
@@ -81,6 +81,7 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
   REMORA_RETURN_IF_ERROR(launch_instance(0));
   REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
   REMORA_RETURN_IF_ERROR(client.find_leader());
+  spdlog::info("the cluster directory is {}", directory_.get_path(""));
   return launch_instance(1);
 }
 

@@ -20,7 +20,7 @@ std::vector<proto::AttachVolumeRequest> plan_restarts(SimulatedFleet& fleet,
                                                       const std::vector<std::string>& lost_hosts) {
   std::vector<std::string> other_hosts;
   for (const auto& [name, host] : fleet.get_data().get_hosts()) {
-    if (std::ranges::count(lost_hosts, name) == 0) other_hosts.push_back(name);
+    if (host.is_online && std::ranges::count(lost_hosts, name) == 0) other_hosts.push_back(name);
   }
   std::vector<proto::AttachVolumeRequest> requests;
   for (const std::string& host : lost_hosts) {
@@ -71,7 +71,6 @@ absl::StatusOr<Json> run_loss_step(Testbed& testbed, Loss loss) {
   report.update({{"repaired_hours", options.convert_to_modelled_hours(Clock::now() - loss_time)},
                  {"repaired_tib", convert_to_tib(testbed.get_copied_bytes() - initial_bytes)}});
 
-  for (const std::string& host : lost_hosts) REMORA_RETURN_IF_ERROR(testbed.boot_host(host));
   REMORA_ASSIGN_OR_RETURN(const Clock::time_point end_time, testbed.wait_until_converged());
   report.update({{"converged_hours", options.convert_to_modelled_hours(end_time - loss_time)},
                  {"converged_tib", convert_to_tib(testbed.get_copied_bytes() - initial_bytes)}});

@@ -76,6 +76,8 @@ void add_options(CLI::App& app, FleetOptions& options) {
       ->check(CLI::Range(1, 128));
   app.add_option("--acceleration", options.acceleration, "Modelled seconds per second")
       ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--min-replacement-delay", options.min_replacement_delay_s, "In real seconds")
+      ->check(CLI::Range(0, 3600));
   app.add_option("--failovers", options.failover_count, "Leaders killed in each step but a loss")
       ->check(CLI::Range(0, 100));
   app.add_option("--seed", options.seed, "Of the volume sizes");

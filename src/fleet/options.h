@@ -31,6 +31,7 @@ struct FleetOptions {
   int domain_count = 15;
   int volumes_per_host = 48;
   double acceleration = 100;  // Modelled seconds per second.
+  double min_replacement_delay_s = 0;
   int failover_count = 0;
   uint64_t seed = 1;
   double timeout_s = 3600;
@@ -38,6 +39,9 @@ struct FleetOptions {
   bench::OrchestratorOptions orchestrator{.batch_size = 36};
 
   Seconds convert_to_real_time(Seconds modelled_time) const { return modelled_time / acceleration; }
+  Seconds get_replacement_delay() const {
+    return std::max(convert_to_real_time(kReplacementDelay), Seconds(min_replacement_delay_s));
+  }
   double convert_to_modelled_hours(Seconds real_time) const {
     return bench::round_to_thousandths(real_time * acceleration / 1h);
   }

@@ -78,6 +78,7 @@ class PatchCycle final : public bench::Hypervisor {
     status.Update(testbed_.sleep_for(options_.convert_to_real_time(kRebootTime)));
     status.Update(testbed_.boot_host(host));
     status.Update(record_patch(host));
+    if (!status.ok()) spdlog::error("patch of {}: {}", host, status.ToString());
     return status;
   }
 

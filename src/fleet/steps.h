@@ -15,7 +15,7 @@ absl::StatusOr<Json> run_quiet_step(Testbed& testbed);
 absl::StatusOr<Json> run_command_step(Testbed& testbed);
 // Patches every host with the example orchestrator. `method` is one of bench::kPatchMethods.
 absl::StatusOr<Json> run_patch_step(Testbed& testbed, const std::string& method);
-// Guests on lost hosts restart elsewhere at once. Lost hosts return after the repair.
+// Guests on lost hosts restart elsewhere at once. What is lost does not return.
 absl::StatusOr<Json> run_loss_step(Testbed& testbed, Loss loss);
 
 }  // namespace remora::fleet

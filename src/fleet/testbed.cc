@@ -69,7 +69,7 @@ absl::Status Testbed::wait_until(absl::FunctionRef<absl::Status()> check, Second
 }
 
 absl::StatusOr<Clock::time_point> Testbed::wait_until_converged() {
-  const Seconds settle_time = options_.convert_to_real_time(kReplacementDelay) + kSettleMargin;
+  const Seconds settle_time = options_.get_replacement_delay() + kSettleMargin;
   uint64_t copied_bytes = get_copied_bytes();
   Clock::time_point copy_time = Clock::now();
   REMORA_RETURN_IF_ERROR(wait_until([&] {

@@ -50,6 +50,7 @@ def test_failed_hook_stops_the_cycle_and_names_the_remaining_hosts(cluster):
     result = run_orchestrator(cluster, "--method maintenance --batch-size 1 host1 host2 host3",
                               "sh -c 'test $1 != host2'")
     assert (result.returncode, result.stdout) == (1, "")
+    assert "host2 failed: " in result.stderr
     assert "hosts of this and later batches: host2 host3" in result.stderr
     assert [host["maintenance"] for host in cluster.run("host list")["hosts"]] == [
         None, None, "granted", None, None]
@@ -61,7 +62,7 @@ def test_failed_hook_stops_the_cycle_and_names_the_remaining_hosts(cluster):
 
 
 def test_plan_copies_less_than_maintenance_on_a_simulated_fleet():
-    reports = run_fleet("--acceleration 10000 plan maintenance")
+    reports = run_fleet("--acceleration 10000 --min-replacement-delay 3 plan maintenance")
     assert reports["plan"]["move_count"] >= reports["start"]["volume_count"]
     assert 0 < reports["plan"]["patched_tib"] < reports["maintenance"]["patched_tib"]
 

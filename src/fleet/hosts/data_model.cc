@@ -8,6 +8,8 @@ namespace remora::fleet {
 namespace {
 
 constexpr Duration kStepInterval = 10ms;
+// Keeps the steps of thousands of fills from occupying the thread.
+constexpr Duration kStepIntervalPerFill = 50us;
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -182,7 +184,9 @@ void DataModel::advance_fills() {
     const double share = std::min(source_share, 1.0 / target_counts[fill.target->store->host]);
     copy_bytes(fill, static_cast<uint64_t>(share * host_bytes));
   }
-  if (!unfinished_fills_.empty()) step_timer_.start(kStepInterval, [this] { advance_fills(); });
+  if (unfinished_fills_.empty()) return;
+  step_timer_.start(std::max(kStepInterval, kStepIntervalPerFill * std::ssize(fills)),
+                    [this] { advance_fills(); });
 }
 
 void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
