@@ -50,6 +50,15 @@ does it before it serves, and a repeated snapshot now skips the revisions that i
 - Booting 600 hosts at once timed out their 1,800 handshakes with etcd. They now boot in turn.
 - Building every report anew took 60% of the hosts' thread, nearly all in cache misses, and held a
   plan cycle to 100 to 200 migrations a second. Reports are now cached until something changes.
+- Even so, on 8 cores that thread was 97% busy with 900 fills in steps of 10 ms, in real time. The
+  step now grows by 50 µs for each fill. The latencies in docs/scale.md predate this change, whose
+  effect is unmeasured.
+- Lost hosts first returned after their repair, and refilling them at 200 MiB/s took 40 to 100
+  modelled hours before the step reported. They now stay lost.
+- The acceleration also shortens the replacement delay, to 1.2 s at 500. Twice a restarted host took
+  longer to be seen, and the planner dropped its copy although that left two domains: it protects the
+  domains only against the removal of live copies. Keeping a dead but intact copy until a third domain
+  has another would be safer, but needs a rule for clusters that have no third domain left.
 - Granting etcd access to 600 hosts takes about 25 s on three members.
 
 ## Separate machines
