@@ -21,6 +21,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The command may be suspended while its volume is deleted and the name reused, so its requests
+// carry these ids.
+struct Transfer {
+  uint64_t id;
+  uint64_t volume_id;
+};
+
 std::atomic<bool> is_interrupted;
 
 // The first signal lets the command clean up. A second one of the same kind ends the process.
@@ -65,11 +72,13 @@ absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
 }
 
 absl::StatusOr<std::string> attach_for_transfer(PlacementClient& client,
-                                                const ImageArguments& arguments, uint64_t id) {
+                                                const ImageArguments& arguments,
+                                                const Transfer& transfer) {
   proto::AttachVolumeRequest request;
   request.set_name(arguments.name);
   request.set_host(arguments.host);
-  request.set_transfer_id(id);
+  request.set_volume_id(transfer.volume_id);
+  request.set_transfer_id(transfer.id);
   REMORA_ASSIGN_OR_RETURN(const auto info, client.call_idempotent(rpc::kAttachVolume, request));
   return info.nbd_uri();
 }
@@ -97,25 +106,35 @@ absl::Status copy_image(const std::string& title, const ImageArguments& argument
 }
 
 absl::Status fill_volume(PlacementClient& client, const ImageArguments& arguments,
-                         const ImageInfo& image, uint64_t transfer_id) {
-  REMORA_ASSIGN_OR_RETURN(const std::string uri,
-                          attach_for_transfer(client, arguments, transfer_id));
+                         const ImageInfo& image, const Transfer& transfer) {
+  REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
   REMORA_RETURN_IF_ERROR(copy_image("Importing", arguments,
                                     {"-f", image.format, "-O", "raw", "-n", "--target-is-zero",
                                      "-W", fs::absolute(arguments.path), uri}));
   proto::VolumeUpdate update;
   update.set_name(arguments.name);
+  update.set_volume_id(transfer.volume_id);
   update.set_finishes_import(true);
-  REMORA_RETURN_IF_ERROR(client.call_idempotent(rpc::kFinishImport, update).status());
-  return detach_transfer(client, arguments.name, transfer_id);
+  return client.call_idempotent(rpc::kFinishImport, update).status();
 }
 
 absl::Status discard_volume(PlacementClient& client, const std::string& name,
-                            uint64_t transfer_id) {
-  REMORA_RETURN_IF_ERROR(detach_transfer(client, name, transfer_id));
+                            const Transfer& transfer) {
+  REMORA_RETURN_IF_ERROR(detach_transfer(client, name, transfer.id));
   proto::NamedVolumeRequest request;
   request.set_name(name);
+  request.set_volume_id(transfer.volume_id);
   return client.call_once(rpc::kDeleteVolume, request).status();
+}
+
+// Its error assumes that the copy has succeeded.
+absl::Status finish_transfer(PlacementClient& client, const std::string& name,
+                             const Transfer& transfer) {
+  const absl::Status status = detach_transfer(client, name, transfer.id);
+  if (status.ok()) return absl::OkStatus();
+  return absl::UnknownError(
+      fmt::format("the copy is complete, but volume '{}' is still attached: {}", name,
+                  std::string(status.message())));
 }
 
 Output describe_transfer(const ImageArguments& arguments, const std::string& format,
@@ -128,9 +147,9 @@ Output describe_transfer(const ImageArguments& arguments, const std::string& for
                       arguments.path)};
 }
 
-uint64_t draw_transfer_id() {
+Transfer make_transfer(const proto::VolumeStatus& volume) {
   std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
+  return {std::uniform_int_distribution<uint64_t>(1)(device), volume.volume_id()};
 }
 
 }  // namespace
@@ -143,16 +162,17 @@ CommandResult import_volume(PlacementClient& client, const ImageArguments& argum
   request.set_size_bytes(image.size_bytes);
   request.set_host(arguments.host);
   request.set_is_importing(true);
-  REMORA_RETURN_IF_ERROR(client.call_once(rpc::kCreateVolume, request).status());
+  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_once(rpc::kCreateVolume, request));
 
-  const uint64_t transfer_id = draw_transfer_id();
-  absl::Status status = fill_volume(client, arguments, image, transfer_id);
+  const Transfer transfer = make_transfer(volume);
+  absl::Status status = fill_volume(client, arguments, image, transfer);
   if (status.ok()) {
+    REMORA_RETURN_IF_ERROR(finish_transfer(client, arguments.name, transfer));
     return describe_transfer(arguments, image.format, image.size_bytes,
                              "Imported volume {} ({}) from the {} image {}.\n");
   }
-  if (const absl::Status cleanup = discard_volume(client, arguments.name, transfer_id);
-      !cleanup.ok()) {
+  if (const absl::Status cleanup = discard_volume(client, arguments.name, transfer);
+      !cleanup.ok() && !absl::IsNotFound(cleanup)) {
     print_diagnostic(fmt::format("remora: detach and delete volume {}, which remains: {}",
                                  arguments.name, std::string(cleanup.message())));
   }
@@ -177,19 +197,14 @@ CommandResult export_volume(PlacementClient& client, const ImageArguments& argum
                           arguments.name, volume.owner()));
   }
 
-  const uint64_t transfer_id = draw_transfer_id();
-  const absl::StatusOr<std::string> uri = attach_for_transfer(client, arguments, transfer_id);
+  const Transfer transfer = make_transfer(volume);
+  const absl::StatusOr<std::string> uri = attach_for_transfer(client, arguments, transfer);
   absl::Status status =
       uri.ok() ? copy_image("Exporting", arguments,
                             {"-f", "raw", "-O", format, *uri, file->get_temporary_path()})
                : uri.status();
   if (status.ok()) status = file->publish();
-  if (const absl::Status cleanup = detach_transfer(client, arguments.name, transfer_id);
-      !cleanup.ok()) {
-    status.Update(absl::UnknownError(
-        fmt::format("{} is complete, but volume '{}' is still attached: {}", arguments.path,
-                    arguments.name, std::string(cleanup.message()))));
-  }
+  status.Update(finish_transfer(client, arguments.name, transfer));
   REMORA_RETURN_IF_ERROR(status);
   return describe_transfer(arguments, format, volume.size_bytes(),
                            "Exported volume {} ({}) to the {} image {}.\n");

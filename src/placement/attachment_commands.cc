@@ -62,6 +62,12 @@ void read_settled_volume(Context context, const std::string& name,
   context.catalog.read_volume(name, on_success(std::move(done), await_switchover));
 }
 
+absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id) {
+  if (expected_id == 0 || expected_id == record.id()) return absl::OkStatus();
+  return absl::NotFoundError(
+      fmt::format("volume '{}' was deleted, and another volume has its name", record.name()));
+}
+
 void end_internal_attachment(Context context, const proto::VolumeRecord& record,
                              Callback<void()> done) {
   const proto::Attachment& attachment = record.attachment();
@@ -95,9 +101,9 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
                                         const proto::AttachVolumeRequest& request,
                                         AttachmentCallback done) {
   const HostView& host = context_.hosts.get_host(request.host());
-  if (absl::Status status = check_maintenance(host, volume.record, false); !status.ok()) {
-    return done(status);
-  }
+  absl::Status status = check_volume_id(volume.record, request.volume_id());
+  status.Update(check_maintenance(host, volume.record, false));
+  if (!status.ok()) return done(status);
   if (request.transfer_id() != 0 && context_.monitor.is_registered(request.host()) &&
       context_.monitor.get_record(request.host()).protocol_version() == 0) {
     return done(absl::FailedPreconditionError(fmt::format(

@@ -14,6 +14,9 @@ namespace remora::placement {
 void read_settled_volume(Context context, const std::string& name,
                          ResultCallback<VersionedVolume> done);
 
+// Fails with kNotFound unless `expected_id` is zero or the id in `record`.
+absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id);
+
 // Asks the host of an internal attachment to end it, and calls `done` whatever the outcome. Does
 // nothing unless `record` has an internal attachment on a host that is up.
 void end_internal_attachment(Context context, const proto::VolumeRecord& record,

@@ -15,6 +15,13 @@ using google::protobuf::Message;
 // More would exceed the size of an event's detail.
 constexpr int kMaxListedValues = 64;
 
+// A fixed64 is an internal id.
+bool is_printable(const FieldDescriptor& field) {
+  return field.type() != FieldDescriptor::TYPE_MESSAGE &&
+         field.type() != FieldDescriptor::TYPE_BYTES &&
+         field.type() != FieldDescriptor::TYPE_FIXED64;
+}
+
 std::string format_field(const Message& message, const FieldDescriptor& field) {
   const int value_count =
       field.is_repeated() ? message.GetReflection()->FieldSize(message, &field) : 1;
@@ -41,8 +48,7 @@ CommandEvent::CommandEvent(metadata::EventRecorder& recorder, std::string actor,
       event_.set_volume(reflection.GetString(request, field));
     } else if (field->name() == "host") {
       event_.set_host(reflection.GetString(request, field));
-    } else if (field->type() != FieldDescriptor::TYPE_MESSAGE &&
-               field->type() != FieldDescriptor::TYPE_BYTES) {
+    } else if (is_printable(*field)) {
       arguments.push_back(format_field(request, *field));
     }
   }

@@ -56,6 +56,26 @@ TEST_F(PlacementServiceTest, ErrorsNameTheCause) {
               HasSubstr("detach it first"));
 }
 
+TEST_F(PlacementServiceTest, RequestsWithAVolumeIdRefuseALaterVolumeOfTheSameName) {
+  add_hosts(4);
+  ASSERT_TRUE(create_volume("db").ok());
+  const uint64_t deleted_id = call_on_volume(rpc::kShowVolume, "db")->volume_id();
+  ASSERT_TRUE(call_on_volume(rpc::kDeleteVolume, "db").ok());
+  ASSERT_TRUE(create_volume("db").ok());
+  const auto call_with_id = [&](const auto& method, auto request) {
+    request.set_name("db");
+    request.set_volume_id(deleted_id);
+    return call(method, request).status().ToString();
+  };
+  proto::AttachVolumeRequest attach;
+  attach.set_host("host0");
+  EXPECT_THAT(call_with_id(rpc::kAttachVolume, attach), HasSubstr("was deleted"));
+  EXPECT_THAT(call_with_id(rpc::kFinishImport, proto::VolumeUpdate()), HasSubstr("was deleted"));
+  EXPECT_THAT(call_with_id(rpc::kDeleteVolume, proto::NamedVolumeRequest()),
+              HasSubstr("was deleted"));
+  EXPECT_FALSE(get_record("db").has_attachment());
+}
+
 TEST_F(PlacementServiceTest, CreationAndDeletionSurviveALostReply) {
   add_hosts(4);
   scheduler.run_for(1s);

@@ -117,7 +117,10 @@ void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusRepl
 }
 
 void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done) {
-  auto start_deletion = [this](const VersionedVolume& volume, EmptyCallback done) {
+  auto start_deletion = [this, request](const VersionedVolume& volume, EmptyCallback done) {
+    if (absl::Status status = check_volume_id(volume.record, request.volume_id()); !status.ok()) {
+      return done(status);
+    }
     const VolumeId id(volume.record.id());
     end_internal_attachment(
         context_, volume.record,

@@ -122,6 +122,7 @@ double compute_completeness(const Holding& holding, const ChunkSet& allocated_ch
 proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   proto::VolumeStatus status;
   status.set_name(record.name());
+  status.set_volume_id(record.id());
   status.set_size_bytes(record.size_bytes());
   status.set_epoch(record.epoch());
   *status.mutable_limits() = record.limits();

@@ -46,7 +46,8 @@ class Update : public std::enable_shared_from_this<Update> {
  private:
   void handle_record(const VersionedVolume& volume) {
     proto::VolumeRecord next = volume.record;
-    absl::Status status = metadata::apply_update(next, update_);
+    absl::Status status = check_volume_id(next, update_.volume_id());
+    if (status.ok()) status = metadata::apply_update(next, update_);
     if (next.size_bytes() != volume.record.size_bytes()) status = check_hosts_can_grow(context_);
     if (!status.ok()) return done_(status);
     if (next.SerializeAsString() == volume.record.SerializeAsString()) {

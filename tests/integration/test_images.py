@@ -118,6 +118,24 @@ def test_interrupted_import_leaves_no_usable_volume(cluster, tmp_path, signal_nu
     wait_until(lambda: list_volumes(cluster) == [], description="the deletion")
 
 
+@pytest.mark.cluster(nodes=3)
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_suspended_import_keeps_a_later_volume_of_the_same_name(cluster, tmp_path, is_interrupted):
+    source = create_sparse_image(tmp_path / "source.raw")
+    cluster.run("dev pause host2")  # Writes wait, so the import cannot finish.
+    with start_transfer(cluster, "import", "db", source) as process:
+        process.send_signal(signal.SIGSTOP)
+        cluster.run("dev resume host2")
+        cluster.run("volume detach db")
+        cluster.run("volume delete db")
+        cluster.run("volume create db --size 4MiB")
+        if is_interrupted:
+            process.terminate()
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(TIMEOUT_S) == 1
+    assert cluster.run("volume show db")["size_bytes"] == 4 * MIB
+
+
 def test_export_disturbs_no_guest_and_replaces_no_file_silently(cluster, tmp_path):
     guest = create_filled_guest(cluster)
     target = tmp_path / "db.raw"
