@@ -25,6 +25,24 @@ TEST_F(ClusterStatusTest, HealthFollowsTheOnlineCopies) {
   EXPECT_EQ(get_status().volume_count(), 1);
 }
 
+TEST_F(ClusterStatusTest, TwoMembersOnOneHostAreOneOnlineCopy) {
+  add_hosts(3, kMaxVolumeBytes, 2);
+  ASSERT_TRUE(create_volume("db", "host0").ok());
+  hosts.at("host1").process.pause();
+  scheduler.run_for(3s);
+  const auto host =
+      metadata::decode_value<proto::HostRecord>(etcd.read(metadata::get_host_key("host0")));
+  change_volume(get_record("db").id(), [&](proto::VolumeRecord& record) {
+    proto::Member member = record.members(0);
+    member.set_replica_id(member.replica_id() + 1);
+    member.set_store_id(host->store_ids(host->store_ids(0) == member.store_id() ? 1 : 0));
+    *record.add_members() = member;
+  });
+  scheduler.run_for(1s);
+  EXPECT_EQ(get_status().degraded_volume_count(), 1);
+  EXPECT_EQ(call(rpc::kListVolumes, {})->volumes(0).online_copies(), 2);
+}
+
 TEST_F(ClusterStatusTest, DrainReportsBytesRateAndTheStuckVolume) {
   add_hosts(5);
   add_guest("db", "host0", 100 * kMiB);

@@ -41,8 +41,8 @@ const char* describe_removal(const MemberView& member) {
 
 VolumeCondition assess_condition(const VolumeLayout& layout) {
   using Risk = VolumeCondition::Risk;
-  const int online_count = layout.count_members(&MemberView::is_online_full);
-  const int expected_count = layout.count_members([](const MemberView& member) {
+  const int online_count = layout.count_hosts(&MemberView::is_online_full);
+  const int expected_count = layout.count_hosts([](const MemberView& member) {
     return member.is_online_full() || (member.is_live_full() && member.host->has_grant());
   });
   const Risk risk = layout.is_stalled() || online_count < kCopyCount - 1 ? Risk::kCritical

@@ -68,6 +68,19 @@ class VolumeLayout {
     return static_cast<int>(std::ranges::count_if(members_, predicate));
   }
 
+  // Two members in the stores of one host count once.
+  template <class Predicate>
+  int count_hosts(Predicate predicate) const {
+    int count = 0;
+    for (auto member = members_.begin(); member != members_.end(); ++member) {
+      const auto matches = [&](const MemberView& other) {
+        return other.host == member->host && std::invoke(predicate, other);
+      };
+      count += std::ranges::find_if(members_, matches) == member ? 1 : 0;
+    }
+    return count;
+  }
+
   template <class Predicate>
   DomainSet collect_domains(Predicate predicate) const {
     DomainSet domains;

@@ -44,7 +44,7 @@ proto::VolumeSummary summarize_volume(Context context, const proto::VolumeRecord
     }
   }
   const VolumeLayout layout = context.make_layout(record);
-  summary.set_online_copies(layout.count_members(&MemberView::is_online_full));
+  summary.set_online_copies(layout.count_hosts(&MemberView::is_online_full));
   summary.set_is_local(layout.count_members([](const MemberView& member) {
     return member.is_online_full() && member.is_local;
   }) > 0);
