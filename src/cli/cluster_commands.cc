@@ -220,9 +220,9 @@ CommandResult restore_etcd_access(const fs::path& path, const ClusterArguments& 
   REMORA_ASSIGN_OR_RETURN(const std::vector<std::string> hosts,
                           authority.directory.list_certificates_with_role(PeerRole::kHost));
   REMORA_RETURN_IF_ERROR(grant_access(authority, hosts));
-  return Output{
-      {{"hosts", hosts}},
-      fmt::format("The placement service and {} hosts have access to etcd.\n", hosts.size())};
+  return Output{{{"hosts", hosts}},
+                fmt::format("The placement service and {} have access to etcd.\n",
+                            format_count(hosts.size(), "host"))};
 }
 
 CommandResult list_certificates(const fs::path& path) {

@@ -9,6 +9,7 @@
 #include <functional>
 #include <string>
 
+#include "cli/config_file.h"
 #include "cli/output.h"
 #include "cli/placement_client.h"
 #include "metadata/names.h"
@@ -62,6 +63,12 @@ inline absl::StatusOr<int> parse_count(const std::string& text) {
   int count = 0;
   if (absl::SimpleAtoi(text, &count)) return count;
   return absl::InvalidArgumentError("expected a whole number, found '" + text + "'");
+}
+
+inline absl::StatusOr<Duration> parse_seconds(const std::string& text) {
+  double seconds = 0;
+  if (absl::SimpleAtod(text, &seconds)) return convert_seconds(seconds);
+  return absl::InvalidArgumentError("expected a number of seconds, found '" + text + "'");
 }
 
 inline absl::StatusOr<std::string> parse_volume_name(const std::string& text) {

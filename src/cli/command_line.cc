@@ -1,6 +1,5 @@
 #include "cli/command_line.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
@@ -10,16 +9,13 @@
 #include "base/status_macros.h"
 #include "cli/command_definition.h"
 #include "cli/config_check.h"
-#include "cli/config_file.h"
 #include "cli/daemons.h"
-#include "cli/dev_commands.h"
+#include "cli/dev_command_line.h"
 #include "cli/event_commands.h"
-#include "cli/host_commands.h"
+#include "cli/host_command_line.h"
 #include "cli/libvirt_hook.h"
-#include "cli/maintenance_commands.h"
 #include "cli/metadata_commands.h"
 #include "cli/setup_command_line.h"
-#include "cli/sizes.h"
 #include "cli/status_command.h"
 #include "cli/volume_command_line.h"
 
@@ -37,76 +33,6 @@ struct Arguments : CommonArguments {
   DevArguments dev;
   LibvirtHookArguments libvirt_hook;
 };
-
-absl::StatusOr<Duration> parse_seconds(const std::string& text) {
-  double seconds = 0;
-  if (absl::SimpleAtod(text, &seconds)) return convert_seconds(seconds);
-  return absl::InvalidArgumentError("expected a number of seconds, found '" + text + "'");
-}
-
-absl::StatusOr<int> parse_positive_count(const std::string& text) {
-  REMORA_ASSIGN_OR_RETURN(const int count, parse_count(text));
-  if (count > 0) return count;
-  return absl::InvalidArgumentError("expected at least 1, found '" + text + "'");
-}
-
-void add_host_commands(CLI::App& app, Arguments& arguments) {
-  CLI::App& group = *app.add_subcommand("host", "List, drain, maintain and remove hosts");
-  const auto add_host_command = [&](const char* name, auto run, const char* description) -> auto& {
-    return add_command(group, arguments, name, description, [&arguments, run] {
-      return run_client_command(run, arguments, arguments.host);
-    });
-  };
-  const auto add_name_option = [&](CLI::App& command, const char* description) {
-    return add_parsed_option(command, "HOST", "", arguments.host.name, parse_host_name,
-                             description);
-  };
-  HostArguments& host = arguments.host;
-  const auto add_timeout_option = [&](CLI::App& command) {
-    return add_parsed_option(command, "--timeout", "SECONDS", host.timeout, parse_seconds,
-                             "Stop waiting and fail after this time; the request stays in effect");
-  };
-
-  add_name_option(add_host_command("list", list_hosts, "Show each host's state and use"),
-                  "List only this host");
-  auto& drain = add_host_command("drain", drain_host,
-                                 "Place nothing new on a host, and move its replicas away");
-  add_name_option(drain, "The host")->required();
-  CLI::Option* wait = drain.add_flag(
-      "--wait", host.waits, "Return when no replica remains; the hypervisor must move the VMs");
-  add_timeout_option(drain)->needs(wait);
-  add_name_option(add_host_command("undrain", undrain_host, "Return a host to service"), "The host")
-      ->required();
-
-  auto& maintenance = add_host_command("maintenance", change_maintenance,
-                                       "Wait until a host can reboot with its replicas in place");
-  add_name_option(maintenance, "The host")->required();
-  CLI::Option* end =
-      maintenance.add_flag("--end", host.ends_maintenance, "End the maintenance, or its request");
-  maintenance.add_flag("--wait", host.waits, "With --end: return when the host has caught up");
-  add_parsed_option(maintenance, "--max-downtime", "SECONDS", host.max_downtime, parse_seconds,
-                    "Replace the host's replicas if it is down this long (default 3600)")
-      ->excludes(end);
-  maintenance
-      .add_flag("--allow-attached", host.allows_attached_volumes,
-                "Do not wait for guests to leave, because only the daemon restarts")
-      ->excludes(end);
-  add_timeout_option(maintenance);
-
-  auto& plan = add_host_command("plan", plan_maintenance,
-                                "Propose batches of hosts, and a destination for each volume");
-  plan.add_option("HOST", host.planned_hosts, "The hosts to patch (default: all)")->type_name("");
-  add_parsed_option(plan, "--batch-size", "N", host.max_batch_size, parse_positive_count,
-                    "At most this many hosts in a batch (default: the largest domain's)");
-  add_parsed_option(plan, "--max-volumes-per-host", "N", host.max_volumes_per_host,
-                    parse_positive_count,
-                    "Attached volumes on a destination (default: 25% above the mean)");
-
-  auto& remove =
-      add_host_command("remove", remove_host, "Replace a host's replicas, and retire it for good");
-  add_name_option(remove, "The host")->required();
-  add_timeout_option(remove);
-}
 
 void add_status_command(CLI::App& app, Arguments& arguments) {
   add_command(app, arguments, "status", "Show the cluster's health, copies and drains",
@@ -149,60 +75,6 @@ void add_libvirt_hook_command(CLI::App& app, Arguments& arguments) {
       .add_option("--link-directory", hook.link_directory,
                   "Where the disks' socket paths start (default " + hook.link_directory + ")")
       ->type_name("DIR");
-}
-
-void add_dev_options(CLI::App& command, DevOptions& options) {
-  add_parsed_option(command, "--nodes", "N", options.node_count, parse_count,
-                    "Number of hosts, at least 3; required for a new cluster");
-  add_parsed_option(command, "--devices", "N", options.device_count, parse_count,
-                    "Number of devices in each host (default 1)");
-  add_parsed_option(command, "--capacity", "SIZE", options.capacity_bytes, parse_size,
-                    "Each device's capacity, allocated on use (default 64GiB)");
-  command.add_flag("--preallocate", options.is_preallocated,
-                   "Write out each host's whole capacity, as on a production host");
-  add_parsed_option(command, "--copy-rate", "SIZE", options.copy_bytes_per_second, parse_size,
-                    "A fixed rate for each host's background copies, per second");
-  add_parsed_option(command, "--replacement-delay", "SECONDS", options.replacement_delay,
-                    parse_seconds,
-                    "Replace the replicas of a host that is down this long (default 5)");
-  add_parsed_option(command, "--scrub-period", "SECONDS", options.scrub_period, parse_seconds,
-                    "Verify each host's stored data once per period");
-}
-
-void add_dev_commands(CLI::App& app, Arguments& arguments) {
-  CLI::App& group =
-      *app.add_subcommand("dev", "Run a cluster of local processes, and inject faults");
-  const auto add_dev_command = [&](const char* name, auto run, const char* description) -> auto& {
-    return add_command(group, arguments, name, description, [&arguments, run]() -> CommandResult {
-      REMORA_ASSIGN_OR_RETURN(const fs::path directory, arguments.get_required_directory());
-      return run(directory, arguments.dev);
-    });
-  };
-  const auto add_process_command = [&](const char* name, auto run, const char* description) {
-    add_dev_command(name, run, description)
-        .add_option("NAME", arguments.dev.names, "host0, host1, ..., placement or etcd")
-        ->type_name("")
-        ->required();
-  };
-
-  add_dev_options(add_dev_command("up", start_cluster,
-                                  "Start a new or stopped cluster, and wait until it is ready"),
-                  arguments.dev.options);
-  add_dev_command("down", stop_cluster, "Stop every process, and keep the data");
-  add_dev_command("status", show_cluster, "List the processes");
-  add_process_command("kill", kill_processes, "Send SIGKILL, and wait for the exit");
-  add_process_command("pause", pause_processes, "Send SIGSTOP");
-  add_process_command("resume", resume_processes, "Send SIGCONT");
-  add_process_command("restart", restart_processes,
-                      "Stop a process if it runs, start it, and wait until it is ready");
-  add_process_command("wipe", wipe_hosts, "Delete a stopped host's data");
-
-  auto& init = add_dev_command("init", initialize_cluster,
-                               "Create certificates and configuration files, and start nothing");
-  add_dev_options(init, arguments.dev.options);
-  init.add_option("--address", arguments.dev.options.addresses,
-                  "A process's listen address; repeat for each that is not on loopback")
-      ->type_name("NAME=IP:PORT");
 }
 
 void add_daemon_commands(CLI::App& app, Arguments& arguments) {
@@ -283,10 +155,10 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   // Defining the other commands would lengthen a migration's pause.
   const bool is_volume_command = argument_count > 1 && std::string_view(arguments[1]) == "volume";
   if (!is_volume_command) {
-    add_host_commands(app, *values);
+    add_host_commands(app, *values, values->host);
     add_events_command(app, *values);
     add_status_command(app, *values);
-    add_dev_commands(app, *values);
+    add_dev_commands(app, *values, values->dev);
     add_setup_commands(app, *values);
     add_metadata_commands(app, *values);
     add_daemon_commands(app, *values);

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "base/status_macros.h"
+#include "cli/addresses.h"
 
 namespace remora::cli {
 namespace {
@@ -22,9 +23,7 @@ void add_etcd_settings(ConfigWriter& writer, const ClusterConfig& cluster) {
 }
 
 std::string get_peer_url(const std::string& address) {
-  const size_t port_index = address.rfind(':') + 1;
-  return fmt::format("https://{}{}", address.substr(0, port_index),
-                     std::stoi(address.substr(port_index)) + 1);
+  return "https://" + replace_address_port(address, get_address_port(address) + 1);
 }
 
 }  // namespace

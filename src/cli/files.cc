@@ -35,14 +35,20 @@ absl::StatusOr<std::string> read_file(const std::filesystem::path& path, uint64_
   }
 }
 
+absl::Status write_content(const FileDescriptor& file, const std::filesystem::path& path,
+                           std::string_view content) {
+  while (!content.empty()) {
+    const ssize_t size_bytes = write(file.get(), content.data(), content.size());
+    if (size_bytes < 0) return make_errno_status("cannot write {}", path.string());
+    content.remove_prefix(size_bytes);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status create_file(const std::filesystem::path& path, const std::string& content) {
   std::filesystem::create_directories(path.parent_path());
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
-  for (std::string_view remaining = content; !remaining.empty();) {
-    const ssize_t size_bytes = write(file.get(), remaining.data(), remaining.size());
-    if (size_bytes < 0) return make_errno_status("cannot write {}", path.string());
-    remaining.remove_prefix(size_bytes);
-  }
+  REMORA_RETURN_IF_ERROR(write_content(file, path, content));
   return sync_file_and_directory(file, path);
 }
 

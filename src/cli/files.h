@@ -17,6 +17,10 @@ absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int 
 // Returns the content from `offset_bytes` to the end.
 absl::StatusOr<std::string> read_file(const std::filesystem::path& path, uint64_t offset_bytes = 0);
 
+// Writes all of `content` at the file's offset. `path` is only for the error.
+absl::Status write_content(const FileDescriptor& file, const std::filesystem::path& path,
+                           std::string_view content);
+
 // Creates the file, and its directory if needed. The content is durable on return.
 absl::Status create_file(const std::filesystem::path& path, const std::string& content);
 

@@ -81,8 +81,8 @@ CommandResult back_up_metadata(const fs::path& directory, const MetadataArgument
   const size_t host_count = recovery::count_keys(snapshot, metadata::kHostPrefix);
   return Output{
       {{"path", arguments.backup_path}, {"volume_count", volume_count}, {"host_count", host_count}},
-      fmt::format("Saved the records of {} volumes and {} hosts in {}.\n", volume_count, host_count,
-                  arguments.backup_path)};
+      fmt::format("Saved the records of {} and {} in {}.\n", format_count(volume_count, "volume"),
+                  format_count(host_count, "host"), arguments.backup_path)};
 }
 
 absl::StatusOr<recovery::Snapshot> load_backup(const std::string& path) {
@@ -96,13 +96,14 @@ absl::StatusOr<recovery::Snapshot> load_backup(const std::string& path) {
 }
 
 Output describe_recovery(const proto::RecoveryReport& report, bool is_dry_run) {
-  Output output{{{"generation", report.generation()},
-                 {"is_dry_run", is_dry_run},
-                 {"host_count", report.host_count()},
-                 {"volume_count", report.volume_count()}},
-                fmt::format("{} {} volumes from {} hosts, as generation {}.\n",
-                            is_dry_run ? "Would recover" : "Recovered", report.volume_count(),
-                            report.host_count(), report.generation())};
+  Output output{
+      {{"generation", report.generation()},
+       {"is_dry_run", is_dry_run},
+       {"host_count", report.host_count()},
+       {"volume_count", report.volume_count()}},
+      fmt::format("{} {} from {}, as generation {}.\n", is_dry_run ? "Would recover" : "Recovered",
+                  format_count(report.volume_count(), "volume"),
+                  format_count(report.host_count(), "host"), report.generation())};
   const auto add_list = [&](const char* key, const auto& names, const char* title) {
     output.json[key] = names;
     if (!names.empty()) output.text += fmt::format("{}: {}\n", title, absl::StrJoin(names, ", "));

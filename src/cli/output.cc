@@ -27,6 +27,10 @@ absl::Status print_output(const Output& output, bool is_json) {
 
 Json make_string_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
+std::string format_count(uint64_t count, const char* noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string format_table(const Table& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {

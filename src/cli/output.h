@@ -24,6 +24,9 @@ using Table = std::vector<std::vector<std::string>>;
 // Returns null for an empty string.
 Json make_string_or_null(const std::string& text);
 
+// As in "1 volume" and "2 volumes".
+std::string format_count(uint64_t count, const char* noun);
+
 // Aligns the columns on the left, two spaces apart. No line has trailing spaces.
 std::string format_table(const Table& rows);
 

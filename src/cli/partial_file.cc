@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include "base/status_macros.h"
+#include "cli/files.h"
 #include "reactor/durable_file.h"
 #include "reactor/system_error.h"
 
@@ -35,12 +35,7 @@ PartialFile::~PartialFile() {
 }
 
 absl::Status PartialFile::write(std::string_view content) {
-  while (!content.empty()) {
-    const ssize_t count = ::write(file_.get(), content.data(), content.size());
-    if (count < 0) return make_errno_status("cannot write {}", path_);
-    content.remove_prefix(count);
-  }
-  return absl::OkStatus();
+  return write_content(file_, path_, content);
 }
 
 // link() refuses an existing name atomically, also on NFS, which lacks RENAME_NOREPLACE.

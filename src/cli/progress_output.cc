@@ -32,10 +32,6 @@ std::string format_drain(const proto::DrainStatus& drain) {
                      format_volume_reasons(drain.stuck_volumes(), drain.stuck_volume_count()));
 }
 
-std::string format_count(uint64_t count, const char* noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
 Json make_progress_json(const proto::Progress& progress) {
   return {{"remaining_volume_count", progress.remaining_volume_count()},
           {"remaining_bytes", progress.remaining_bytes()},

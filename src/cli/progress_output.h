@@ -10,8 +10,6 @@ namespace remora::cli {
 
 using VolumeReasons = google::protobuf::RepeatedPtrField<proto::VolumeReason>;
 
-// As in "1 volume" and "2 volumes".
-std::string format_count(uint64_t count, const char* noun);
 // As in "12 volumes and 1.5 TiB left, 800 MiB/s, about 32m46s".
 std::string format_progress(const proto::Progress& progress);
 // Starts each entry with a newline. `total_count` may exceed the entries.

@@ -15,6 +15,7 @@
 #include "base/status_macros.h"
 #include "cli/files.h"
 #include "cli/output.h"
+#include "cli/supervision.h"
 #include "reactor/system_error.h"
 
 namespace remora::cli {
@@ -65,9 +66,7 @@ absl::Status describe_failure(int wait_status, const FileDescriptor& errors) {
 absl::StatusOr<std::string> run_qemu_img(std::vector<std::string> arguments,
                                          OutputHandler on_output) {
   arguments.insert(arguments.begin(), "qemu-img");
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(),
-                         [](std::string& text) { return text.data(); });
+  const std::vector<char*> pointers = make_pointer_array(arguments);
   const FileDescriptor errors(memfd_create("qemu-img-stderr", MFD_CLOEXEC));
   std::array<int, 2> pipe_ends{};
   if (errors.get() < 0 || pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {

@@ -73,9 +73,8 @@ void HostCommands::unregister_if_empty(const HostView& host, ReadinessReply done
   proto::HostReadiness readiness;
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     const std::string reason = progress_.get_drain_wait_reason(*record, host);
-    readiness.set_blocking_volume_count(readiness.blocking_volume_count() + 1);
-    add_volume_reason(*readiness.mutable_blocking_volumes(), record->name(),
-                      reason.empty() ? "its replica is being replaced" : reason);
+    add_blocking_volume(readiness, record->name(),
+                        reason.empty() ? "its replica is being replaced" : reason);
   }
   if (readiness.blocking_volume_count() != 0 || progress_.count_replicas(host) != 0) {
     return done(readiness);

@@ -75,9 +75,7 @@ proto::HostReadiness check_volumes(Context context, const HostView& host, Functi
   proto::HostReadiness readiness;
   for (const auto& [volume, record] : context.catalog.get_volumes_on(host.name)) {
     const std::string reason = get_reason(*record);
-    if (reason.empty()) continue;
-    readiness.set_blocking_volume_count(readiness.blocking_volume_count() + 1);
-    add_volume_reason(*readiness.mutable_blocking_volumes(), record->name(), reason);
+    if (!reason.empty()) add_blocking_volume(readiness, record->name(), reason);
   }
   readiness.set_is_ready(readiness.blocking_volume_count() == 0);
   return readiness;

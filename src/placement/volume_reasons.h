@@ -18,6 +18,12 @@ inline void add_volume_reason(google::protobuf::RepeatedPtrField<proto::VolumeRe
   entry.set_reason(reason);
 }
 
+inline void add_blocking_volume(proto::HostReadiness& readiness, const std::string& volume,
+                                const std::string& reason) {
+  readiness.set_blocking_volume_count(readiness.blocking_volume_count() + 1);
+  add_volume_reason(*readiness.mutable_blocking_volumes(), volume, reason);
+}
+
 // Returns why a guest of the volume keeps `host` busy, or an empty string.
 inline std::string describe_guest_on_host(const proto::VolumeRecord& record,
                                           const std::string& host) {

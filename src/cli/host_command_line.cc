@@ -1,0 +1,71 @@
+#include "cli/host_command_line.h"
+
+#include "cli/maintenance_commands.h"
+
+namespace remora::cli {
+namespace {
+
+absl::StatusOr<int> parse_positive_count(const std::string& text) {
+  REMORA_ASSIGN_OR_RETURN(const int count, parse_count(text));
+  if (count > 0) return count;
+  return absl::InvalidArgumentError("expected at least 1, found '" + text + "'");
+}
+
+}  // namespace
+
+void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& host) {
+  CLI::App& group = *app.add_subcommand("host", "List, drain, maintain and remove hosts");
+  const auto add_host_command = [&](const char* name, auto run, const char* description) -> auto& {
+    return add_command(group, common, name, description,
+                       [&, run] { return run_client_command(run, common, host); });
+  };
+  const auto add_name_option = [&](CLI::App& command, const char* description) {
+    return add_parsed_option(command, "HOST", "", host.name, parse_host_name, description);
+  };
+  const auto add_timeout_option = [&](CLI::App& command) {
+    return add_parsed_option(command, "--timeout", "SECONDS", host.timeout, parse_seconds,
+                             "Stop waiting and fail after this time; the request stays in effect");
+  };
+
+  add_name_option(add_host_command("list", list_hosts, "Show each host's state and use"),
+                  "List only this host");
+  auto& drain = add_host_command("drain", drain_host,
+                                 "Place nothing new on a host, and move its replicas away");
+  add_name_option(drain, "The host")->required();
+  CLI::Option* wait = drain.add_flag(
+      "--wait", host.waits, "Return when no replica remains; the hypervisor must move the VMs");
+  add_timeout_option(drain)->needs(wait);
+  add_name_option(add_host_command("undrain", undrain_host, "Return a host to service"), "The host")
+      ->required();
+
+  auto& maintenance = add_host_command("maintenance", change_maintenance,
+                                       "Wait until a host can reboot with its replicas in place");
+  add_name_option(maintenance, "The host")->required();
+  CLI::Option* end =
+      maintenance.add_flag("--end", host.ends_maintenance, "End the maintenance, or its request");
+  maintenance.add_flag("--wait", host.waits, "With --end: return when the host has caught up");
+  add_parsed_option(maintenance, "--max-downtime", "SECONDS", host.max_downtime, parse_seconds,
+                    "Replace the host's replicas if it is down this long (default 3600)")
+      ->excludes(end);
+  maintenance
+      .add_flag("--allow-attached", host.allows_attached_volumes,
+                "Do not wait for guests to leave, because only the daemon restarts")
+      ->excludes(end);
+  add_timeout_option(maintenance);
+
+  auto& plan = add_host_command("plan", plan_maintenance,
+                                "Propose batches of hosts, and a destination for each volume");
+  plan.add_option("HOST", host.planned_hosts, "The hosts to patch (default: all)")->type_name("");
+  add_parsed_option(plan, "--batch-size", "N", host.max_batch_size, parse_positive_count,
+                    "At most this many hosts in a batch (default: the largest domain's)");
+  add_parsed_option(plan, "--max-volumes-per-host", "N", host.max_volumes_per_host,
+                    parse_positive_count,
+                    "Attached volumes on a destination (default: 25% above the mean)");
+
+  auto& remove =
+      add_host_command("remove", remove_host, "Replace a host's replicas, and retire it for good");
+  add_name_option(remove, "The host")->required();
+  add_timeout_option(remove);
+}
+
+}  // namespace remora::cli
