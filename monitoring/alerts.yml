@@ -44,12 +44,21 @@ groups:
   - name: remora-hosts
     rules:
       - alert: RemoraHostDown
-        expr: max by (host, domain) (remora_cluster_host_up + remora_cluster_host_in_maintenance) == 0
+        expr: >-
+          max by (host, domain) (remora_cluster_host_up + remora_cluster_host_in_maintenance) == 0
+          unless on (host) remora_cluster_drain_remaining_volumes == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: Host {{ $labels.host }} is down, and not in maintenance.
           runbook: docs/monitoring.md#remorahostdown
+      - alert: RemoraMaintenanceNotEnded
+        expr: max by (host) (remora_cluster_host_in_maintenance) == 1
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} has been in maintenance for four hours.
+          runbook: docs/monitoring.md#remoramaintenancenotended
       - alert: RemoraStoreFailed
         expr: remora_store_failed == 1
         for: 1m

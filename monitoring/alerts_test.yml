@@ -88,6 +88,10 @@ tests:
       - {series: 'remora_cluster_host_in_maintenance{host="failed",domain="d"}', values: 0x5}
       - {series: 'remora_cluster_host_up{host="patched",domain="d"}', values: 0x5}
       - {series: 'remora_cluster_host_in_maintenance{host="patched",domain="d"}', values: 1x5}
+      - {series: 'remora_cluster_drain_remaining_volumes{host="failed"}', values: 3x5}
+      - {series: 'remora_cluster_host_up{host="drained",domain="d"}', values: 0x5}
+      - {series: 'remora_cluster_host_in_maintenance{host="drained",domain="d"}', values: 0x5}
+      - {series: 'remora_cluster_drain_remaining_volumes{host="drained"}', values: 0x5}
       - {series: 'remora_cluster_host_up{host="healthy",domain="d"}', values: 1x5}
       - {series: 'remora_cluster_host_in_maintenance{host="healthy",domain="d"}', values: 0x5}
     alert_rule_test:
@@ -99,6 +103,20 @@ tests:
             exp_annotations:
               summary: "Host failed is down, and not in maintenance."
               runbook: docs/monitoring.md#remorahostdown
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_host_in_maintenance{host="overdue",domain="d"}', values: 1x240}
+      - {series: 'remora_cluster_host_in_maintenance{host="patched",domain="d"}', values: 1x59 0x180}
+    alert_rule_test:
+      - {alertname: RemoraMaintenanceNotEnded, eval_time: 239m}
+      - alertname: RemoraMaintenanceNotEnded
+        eval_time: 4h
+        exp_alerts:
+          - exp_labels: {severity: warning, host: overdue}
+            exp_annotations:
+              summary: "Host overdue has been in maintenance for four hours."
+              runbook: docs/monitoring.md#remoramaintenancenotended
 
   - interval: 1m
     input_series:
