@@ -62,6 +62,11 @@ absl::Status validate_cluster_config(const ClusterConfig& config) {
   // The members of the cluster's own etcd listen on these addresses, so names do not suffice.
   for (const std::string& address : config.etcd_endpoints) {
     REMORA_RETURN_IF_ERROR(validate_endpoint(address));
+    const std::string peer_address = get_etcd_peer_address(address);
+    if (addresses.contains(peer_address) || !validate_endpoint(peer_address).ok()) {
+      return absl::InvalidArgumentError(
+          fmt::format("the etcd member at {} also needs the next port for its peers", address));
+    }
   }
   return absl::OkStatus();
 }

@@ -23,10 +23,14 @@ void add_etcd_settings(ConfigWriter& writer, const ClusterConfig& cluster) {
 }
 
 std::string get_peer_url(const std::string& address) {
-  return "https://" + replace_address_port(address, get_address_port(address) + 1);
+  return "https://" + get_etcd_peer_address(address);
 }
 
 }  // namespace
+
+std::string get_etcd_peer_address(const std::string& client_address) {
+  return replace_address_port(client_address, get_address_port(client_address) + 1);
+}
 
 ConfigWriter make_cluster_config(const ClusterDirectory& directory, const ClusterConfig& cluster) {
   ConfigWriter writer(directory.get_directory() / kClusterConfigName, directory.get_directory());

@@ -35,6 +35,9 @@ ConfigWriter make_placement_config(const ClusterDirectory& directory,
 // The content of cluster.toml in `directory`.
 ConfigWriter make_cluster_config(const ClusterDirectory& directory, const ClusterConfig& cluster);
 
+// Returns `client_address` with the next port.
+std::string get_etcd_peer_address(const std::string& client_address);
+
 // The environment of the etcd member that serves clients on `address`, and its peers on the next
 // port. Both systemd and a shell can read it.
 absl::StatusOr<std::string> format_etcd_environment(const ClusterDirectory& directory,

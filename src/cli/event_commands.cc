@@ -1,6 +1,7 @@
 #include "cli/event_commands.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/time/clock.h>
 #include <fmt/core.h>
 
@@ -94,9 +95,15 @@ absl::StatusOr<absl::Time> parse_event_time(const std::string& text) {
   if (absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return time;
   absl::Duration age;
   if (absl::ParseDuration(text, &age) && age >= absl::ZeroDuration()) return absl::Now() - age;
-  return absl::InvalidArgumentError(fmt::format(
-      "expected an age such as 90s, 15m or 48h, or a time such as 2027-01-07T13:00:00Z, found '{}'",
-      text));
+  // ParseDuration() has no unit for days.
+  uint32_t day_count = 0;
+  if (text.ends_with('d') && absl::SimpleAtoi(text.substr(0, text.size() - 1), &day_count)) {
+    return absl::Now() - absl::Hours(24) * day_count;
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("expected an age such as 90s, 15m, 48h or 7d, or a time such as "
+                  "2027-01-07T13:00:00Z, found '{}'",
+                  text));
 }
 
 CommandResult list_events(PlacementClient& client, const EventArguments& arguments) {

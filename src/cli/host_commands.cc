@@ -81,7 +81,7 @@ CommandResult drain_host(PlacementClient& client, const HostArguments& arguments
 CommandResult undrain_host(PlacementClient& client, const HostArguments& arguments) {
   REMORA_RETURN_IF_ERROR(set_host_draining(client, arguments.name, false));
   return Output{{{"name", arguments.name}, {"is_draining", false}},
-                fmt::format("Host {} is in service.\n", arguments.name)};
+                fmt::format("Host {} is not draining.\n", arguments.name)};
 }
 
 CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments) {

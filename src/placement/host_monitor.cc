@@ -100,7 +100,7 @@ void HostMonitor::refresh_host(const std::string& name, ResultCallback<const Hos
   records_.read(
       metadata::get_host_key(name), [this, name, done = std::move(done)](auto entry) mutable {
         if (absl::IsNotFound(entry.status())) {
-          return done(absl::NotFoundError(fmt::format("unknown host '{}'", name)));
+          return done(make_unknown_host_error(name));
         }
         if (!entry.ok()) return done(entry.status());
         poll_host_if_down(

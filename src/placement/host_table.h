@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
 
 #include <map>
 #include <set>
@@ -45,5 +46,9 @@ class HostTable {
   std::map<std::pair<double, std::string_view>, const HostView*> hosts_by_load_;
   std::map<std::string, int> host_count_by_domain_;
 };
+
+inline absl::Status make_unknown_host_error(const std::string& name) {
+  return absl::NotFoundError("unknown host '" + name + "'");
+}
 
 }  // namespace remora::placement

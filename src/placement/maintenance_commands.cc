@@ -131,8 +131,7 @@ void MaintenanceCommands::end_maintenance(const proto::NamedHostRequest& request
 void MaintenanceCommands::plan_maintenance(const proto::PlanMaintenanceRequest& request,
                                            ResultCallback<proto::MaintenancePlan> done) {
   for (const std::string& name : request.hosts()) {
-    if (context_.monitor.is_registered(name)) continue;
-    return done(absl::NotFoundError(fmt::format("unknown host '{}'", name)));
+    if (!context_.monitor.is_registered(name)) return done(make_unknown_host_error(name));
   }
   reconciler_.call_when_planned([this, request, done = std::move(done)]() mutable {
     std::vector<const HostView*> hosts;

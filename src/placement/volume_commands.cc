@@ -166,6 +166,11 @@ void VolumeCommands::update_volume(const proto::VolumeUpdate& update,
 
 void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
                                   ResultCallback<proto::ListVolumesResponse> done) {
+  // An empty list for a mistyped name would suggest that the host has no volumes.
+  for (const std::string& host : {request.owner(), request.member_host()}) {
+    if (host.empty() || context_.monitor.is_registered(host)) continue;
+    return done(make_unknown_host_error(host));
+  }
   done(placement::list_volumes(context_, request));
 }
 

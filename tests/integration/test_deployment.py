@@ -196,6 +196,8 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
     etcd, placement = deployment.reserve_address(), deployment.reserve_address()
     for options, cause in [(f"--etcd {etcd} --placement {etcd}", "given twice"),
                            (f"--etcd localhost:1 --placement {placement}", "expected IP:PORT"),
+                           ("--etcd 127.0.0.1:2379 --placement 127.0.0.1:2380", "next port"),
+                           (f"--etcd 127.0.0.1:65535 --placement {placement}", "next port"),
                            (f"--etcd {etcd} --placement 0.0.0.0:1", "other machines"),
                            (f"--etcd {etcd} --placement {placement} --etcd-ca /none", "/none")]:
         with pytest.raises(CommandError, match=cause):

@@ -90,7 +90,7 @@ def test_filters_and_refused_commands(cluster):
     for options, expected in [("--limit 1", events[3:]), ("--volume second", events[2:3]),
                               ("--host host1", events[3:]), (f"--since {middle_time}", events[2:]),
                               (f"--until {middle_time}", events[:2]), ("--since 1h", events),
-                              ("--until 1h", [])]:
+                              ("--until 1h", []), ("--since 2d", events), ("--until 2d", [])]:
         assert list_events(reader, f"--actor administrator {options}") == expected, options
     assert "failed: " in reader.run_as_text("events").splitlines()[-1]
     for options in ["--since yesterday", "--limit 0", "--volume a/b"]:

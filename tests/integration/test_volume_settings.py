@@ -40,6 +40,9 @@ def test_list_applies_every_filter(cluster):
     wait_until(lambda: list_names("--state migrating") == ["web"], description="the migration")
     assert list_names("") == list_names("--member host0 --prefix d") + ["web"]
     assert list_names("--prefix db") == ["db-1", "db-2"]
+    for option in ("--owner", "--member"):
+        with pytest.raises(CommandError, match="unknown host 'host9'"):
+            list_names(f"{option} host9")
     assert list_names("--owner host0") == list_names("--state attached") == ["db-1"]
     assert list_names("--state detached --prefix db") == ["db-2"]
     wait_until(lambda: list_names("--degraded") == [], description="three copies")
