@@ -96,12 +96,13 @@ void add_daemon_commands(CLI::App& app, Arguments& arguments) {
                      "Run the placement service in the foreground");
 }
 
-// Commands use the throwing overloads of std::filesystem, whose errors name the path and the cause.
+// Commands use the throwing overloads of std::filesystem.
 CommandResult run_given_command(const Arguments& arguments) {
   try {
     return arguments.run_command();
   } catch (const fs::filesystem_error& error) {
-    return absl::UnknownError(error.what());
+    return absl::UnknownError(
+        fmt::format("cannot access '{}': {}", error.path1().string(), error.code().message()));
   }
 }
 

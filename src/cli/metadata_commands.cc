@@ -46,15 +46,20 @@ struct Connections {
   }
 };
 
-fs::path find_config(const fs::path& directory, const MetadataArguments& arguments) {
+absl::StatusOr<fs::path> find_config(const fs::path& directory,
+                                     const MetadataArguments& arguments) {
   if (!arguments.config_path.empty()) return arguments.config_path;
-  const fs::path dev_path = directory / "config" / "placement.toml";
-  return fs::exists(dev_path) ? dev_path : directory / "placement.toml";
+  for (const char* name : {"config/placement.toml", "placement.toml"}) {
+    if (fs::exists(directory / name)) return directory / name;
+  }
+  return absl::NotFoundError(fmt::format(
+      "{} has no placement.toml; run this on a machine of the placement service, or pass --config",
+      directory.string()));
 }
 
 absl::StatusOr<Connections> connect(const fs::path& directory, const MetadataArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(const auto config,
-                          load_placement_config(find_config(directory, arguments)));
+  REMORA_ASSIGN_OR_RETURN(const fs::path config_path, find_config(directory, arguments));
+  REMORA_ASSIGN_OR_RETURN(const auto config, load_placement_config(config_path));
   spdlog::set_default_logger(spdlog::stderr_logger_mt("remora"));
   spdlog::set_pattern("%v");
   Connections connections;

@@ -219,6 +219,8 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
             (f"cluster issue client a --role host {output}", "expected administrator"),
             (f"cluster issue host host1 --output {credentials}", "not empty"),
             ("cluster renew host0 host9", "no certificate named 'host9'"),
+            (f"metadata backup {deployment.directory}/backup", "machine of the placement service"),
+            (f"metadata recover --backup {deployment.directory}/none", "cannot access '.*/none'"),
             ("cluster renew --days 0", "number of days"),
             (f"join placement {credentials} --address {placement}", "certificate authority")]:
         with pytest.raises(CommandError, match=cause):

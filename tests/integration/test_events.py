@@ -96,3 +96,10 @@ def test_filters_and_refused_commands(cluster):
     for options in ["--since yesterday", "--limit 0", "--volume a/b"]:
         with pytest.raises(CommandError, match=options.split()[0]):
             list_events(reader, options)
+
+
+def test_undrain_is_distinguished_from_drain(cluster):
+    cluster.run("host drain host0")
+    cluster.run("host undrain host0")
+    events = list_events(cluster, "--actor administrator --host host0")
+    assert [event["action"] for event in events] == ["host drain", "host undrain"]
