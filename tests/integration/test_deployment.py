@@ -15,7 +15,7 @@ from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
 from tests.support.deployment import create_deployment, run_etcdctl, start_cluster
 from tests.support.guest import create_filled_guest, run_load, run_tool
 from tests.support.volume import Volume
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 
 @pytest.fixture
@@ -99,6 +99,9 @@ def test_expired_certificate_is_refused_with_its_cause(deployment):
     assert result.returncode == 1 and "host0.crt has expired" in result.stderr
 
     deployment.administrator.run("cluster renew")
+    # Until its next poll, the placement service reports the killed process as up.
+    wait_until(lambda: not deployment.administrator.get_host("host0")["is_up"],
+               description="host0 to be down")
     distribute_certificates(deployment)
     deployment.start("host0")
     deployment.wait_until_up("host0")
