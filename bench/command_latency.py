@@ -59,7 +59,7 @@ def main() -> None:
     parser.add_argument("--volumes", type=int, default=20, help="migrated from each host")
     options = parser.parse_args()
     cli = TimedCli(options.remora, options.cluster)
-    hosts = sorted(cli.run("host list")["hosts"], key=lambda host: host["domain"])
+    hosts = sorted(cli.run("host list")["hosts"], key=lambda host: str(host["domain"]))
     destinations = [host["name"] for host in hosts[options.drains:]]
     with ThreadPoolExecutor(options.drains) as executor:
         evacuations = [executor.submit(evacuate_host, cli, host, destinations, options.volumes)
