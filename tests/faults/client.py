@@ -1,20 +1,21 @@
-"""An NBD client that records its requests for tests.faults.checker.
+"""An NBD or vhost-user client that records its requests for tests.faults.checker.
 
-It reconnects whenever its connection closes, and may be stopped with any signal.
+It reconnects whenever its connection closes, and may be killed at any time. SIGUSR1 pauses it, as a
+live migration pauses a guest, and SIGUSR2 resumes it.
 """
 
 import argparse
-import errno
 import hashlib
 import random
+import signal
 import struct
 import time
 from pathlib import Path
-from typing import Any
+from urllib.parse import urlparse
 
-import nbd
-
-from tests.faults.history import CORRUPT_VALUE, ZERO_VALUE, HistoryWriter, Outcome
+from tests.faults.connection import Completion, Connection, NbdConnection, Request
+from tests.faults.history import CORRUPT_VALUE, ZERO_VALUE, HistoryWriter
+from tests.faults.vhost_user_connection import VhostUserConnection
 
 SECTOR_BYTES = 512
 SECTORS_PER_CHUNK = 8192
@@ -38,8 +39,12 @@ def decode_sector(export_name: str, sector: int, data: bytes) -> int:
 
 
 class Client:
-    def __init__(self, uri: str, history_path: Path, seed: int) -> None:
-        self._uri = uri
+    def __init__(self, connection: Connection, uri: str, size_bytes: int, history_path: Path,
+                 seed: int) -> None:
+        self.is_pause_requested = False
+        self._connection = connection
+        self._export_name = urlparse(uri).path.lstrip("/")
+        self._sector_count = size_bytes // SECTOR_BYTES
         self._name = history_path.stem
         self._history = HistoryWriter(history_path)
         self._history.record_uri(self._name, uri)
@@ -47,13 +52,15 @@ class Client:
         self._request_count = 0
         self._success_count = 0
         self._connection_index = 0
-        self._handle = self._connect()
-        self._export_name: str = self._handle.get_export_name()
-        self._sector_count: int = self._handle.get_size() // SECTOR_BYTES
+        # By request id: the sectors and the written value.
+        self._pending_requests: dict[int, tuple[range, int | None]] = {}
+        self._connect()
 
     def run_load(self, duration_s: float, rate: float, write_fraction: float) -> None:
         deadline = time.monotonic() + duration_s
         while time.monotonic() < deadline:
+            if self.is_pause_requested:
+                self._pause_until_resumed()
             self._wait_for_slot(QUEUE_DEPTH)
             if self._random.random() >= write_fraction:
                 self._send_request(self._choose_sectors(), None)
@@ -63,7 +70,7 @@ class Client:
                 self._send_request(self._choose_sectors(), self._random.randrange(1, 2**63))
             arrival_time = time.monotonic() + self._random.expovariate(rate)
             while (remaining_s := arrival_time - time.monotonic()) > 0:
-                self._poll_connection(round(remaining_s * 1000))
+                self._poll_connection(remaining_s)
 
     def scan_volume(self) -> None:
         """Reads every sector, and repeats a read until it succeeds."""
@@ -73,6 +80,16 @@ class Client:
             while self._success_count == previous_success_count:
                 self._send_request(range(first_sector, end_sector), None)
                 self._wait_for_slot(1)
+
+    def _pause_until_resumed(self) -> None:
+        self._wait_for_slot(1)
+        try:
+            self._connection.set_paused(True)
+            while self.is_pause_requested:
+                time.sleep(RECONNECT_INTERVAL_S)
+            self._connection.set_paused(False)
+        except OSError:
+            self._reconnect()
 
     def _choose_sectors(self) -> range:
         """Half of the requests collide at chunk boundaries. The others leave long-lived data."""
@@ -87,74 +104,87 @@ class Client:
 
     def _send_request(self, sectors: range, written_value: int | None) -> None:
         self._request_count += 1
-        request_id = self._request_count
-        offset, length = sectors.start * SECTOR_BYTES, len(sectors) * SECTOR_BYTES
-        buffer = nbd.Buffer(length)
-
-        def record_completion(error: Any) -> int:
-            outcome: Outcome = ("ok" if error.value == 0 else
-                                "disconnected" if error.value == errno.ENOTCONN else "error")
-            has_data = outcome == "ok" and written_value is None
-            read_values = self._decode_sectors(sectors, buffer.to_bytearray()) if has_data else []
-            self._history.record_completion(self._name, request_id, outcome, read_values)
-            self._success_count += outcome == "ok"
-            return 1  # Retires the command.
-
-        self._history.record_request(self._name, request_id, self._connection_index, sectors,
-                                     written_value)
+        data = b"".join(encode_sector(self._export_name, sector, written_value)
+                        for sector in sectors) if written_value else None
+        self._pending_requests[self._request_count] = (sectors, written_value)
+        self._record_request(self._request_count)
         try:
-            if written_value is None:
-                self._handle.aio_pread(buffer, offset, record_completion)
-            elif written_value == ZERO_VALUE:
-                self._handle.aio_zero(length, offset, record_completion)
-            else:
-                data = bytearray().join(
-                    encode_sector(self._export_name, sector, written_value) for sector in sectors)
-                self._handle.aio_pwrite(nbd.Buffer.from_bytearray(data), offset, record_completion)
-        except nbd.Error:
+            self._connection.submit_request(
+                Request(self._request_count, sectors.start * SECTOR_BYTES,
+                        len(sectors) * SECTOR_BYTES, written_value is not None, data))
+        except OSError:
             self._reconnect()
 
-    def _decode_sectors(self, sectors: range, data: bytes) -> list[int]:
-        return [decode_sector(self._export_name, sector, data[offset:offset + SECTOR_BYTES])
-                for sector, offset in zip(sectors, range(0, len(data), SECTOR_BYTES))]
+    def _record_request(self, request_id: int) -> None:
+        self._history.record_request(self._name, request_id, self._connection_index,
+                                     *self._pending_requests[request_id])
+
+    def _record_completion(self, completion: Completion) -> None:
+        sectors, _ = self._pending_requests.pop(completion.id)
+        read_values = [
+            decode_sector(self._export_name, sector, completion.data[offset:offset + SECTOR_BYTES])
+            for sector, offset in zip(sectors, range(0, len(completion.data), SECTOR_BYTES))]
+        self._history.record_completion(self._name, completion.id,
+                                        "ok" if completion.is_successful else "error", read_values)
+        self._success_count += completion.is_successful
 
     def _wait_for_slot(self, queue_depth: int) -> None:
-        while self._handle.aio_in_flight() >= queue_depth:
-            self._poll_connection(-1)
+        while len(self._pending_requests) >= queue_depth:
+            self._poll_connection(1)
 
-    def _poll_connection(self, timeout_ms: int) -> None:
+    def _poll_connection(self, timeout_s: float) -> None:
         try:
-            self._handle.poll(timeout_ms)
-        except nbd.Error:
+            completions = self._connection.poll_completions(timeout_s)
+        except OSError:
             self._reconnect()
+            return
+        for completion in completions:
+            self._record_completion(completion)
 
     def _reconnect(self) -> None:
-        del self._handle  # Closes the connection before the next one opens.
+        """A request that runs again may take effect twice, so it is recorded twice."""
+        for request_id in self._pending_requests:
+            self._history.record_completion(self._name, request_id, "disconnected", [])
         self._connection_index += 1
-        self._handle = self._connect()
+        if not self._connection.repeats_requests:
+            self._pending_requests.clear()
+        for request_id in self._pending_requests:
+            self._record_request(request_id)
+        self._connect()
 
-    def _connect(self) -> Any:
+    def _connect(self) -> None:
         while True:
-            handle = nbd.NBD()
             try:
-                handle.connect_uri(self._uri)
-                return handle
-            except nbd.Error:
+                self._connection.connect()
+                return
+            except OSError:
                 time.sleep(RECONNECT_INTERVAL_S)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("uri")
+    parser.add_argument("uri", help="the attachment's nbd_uri")
+    parser.add_argument("size_bytes", type=int, help="the volume's size")
     parser.add_argument("history", type=Path,
                         help="file to create; its stem names the client and must be unique")
+    parser.add_argument("--vhost-user-socket", help="connect to this socket instead of the URI")
     parser.add_argument("--scan", action="store_true", help="read the whole volume and exit")
     parser.add_argument("--duration", type=float, default=600, help="seconds")
     parser.add_argument("--rate", type=float, default=300, help="requests per second")
     parser.add_argument("--write-fraction", type=float, default=0.5)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
-    client = Client(arguments.uri, arguments.history, arguments.seed)
+    connection: Connection = NbdConnection(arguments.uri)
+    if arguments.vhost_user_socket:
+        connection = VhostUserConnection(arguments.vhost_user_socket)
+    client = Client(connection, arguments.uri, arguments.size_bytes, arguments.history,
+                    arguments.seed)
+
+    def request_pause(signal_number: int, _: object) -> None:
+        client.is_pause_requested = signal_number == signal.SIGUSR1
+
+    signal.signal(signal.SIGUSR1, request_pause)
+    signal.signal(signal.SIGUSR2, request_pause)
     if arguments.scan:
         client.scan_volume()
     else:

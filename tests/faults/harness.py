@@ -30,18 +30,20 @@ from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 # Small stores keep the cleaner running, and slow copies overlap with faults.
-CLUSTER_OPTIONS = "--nodes 6 --capacity 256MiB --copy-rate 8MiB --replacement-delay 3"
-VOLUME_COUNT = 4
+CLUSTER_OPTIONS = "--nodes 6 --devices 2 --capacity 256MiB --copy-rate 8MiB --replacement-delay 3"
+# The first volumes never change their owner, so none of their requests may ever fail.
+FIXED_VOLUME_VHOST_USER_FRACTIONS = [0.0, 1.0]
+MOVING_VOLUME_COUNT = 3
 VOLUME_BYTES = 24 * MIB
 CONCURRENT_FAULT_COUNT = 2
 ROUND_DURATION_S = 20
 REPORTED_VIOLATION_COUNT = 5
 
 
-def inject_faults(cluster: Cluster, firewall: Firewall | None, hypervisors: list[Hypervisor],
-                  generator: random.Random) -> Counter[str]:
+def inject_faults(cluster: Cluster, firewall: Firewall | None, protected_host: str | None,
+                  hypervisors: list[Hypervisor], generator: random.Random) -> Counter[str]:
     is_finished = threading.Event()
-    injector = Injector(cluster, firewall, is_finished)
+    injector = Injector(cluster, firewall, protected_host, is_finished)
     with ThreadPoolExecutor(len(hypervisors) + CONCURRENT_FAULT_COUNT) as executor:
         futures = [executor.submit(hypervisor.run, is_finished) for hypervisor in hypervisors]
         futures += [executor.submit(injector.run, generator.getrandbits(32))
@@ -55,7 +57,7 @@ def inject_faults(cluster: Cluster, firewall: Firewall | None, hypervisors: list
     return injector.fault_counts
 
 
-def check_volume(hypervisor: Hypervisor) -> Counter[str]:
+def check_volume(hypervisor: Hypervisor, may_reconnect: bool) -> Counter[str]:
     """Returns the number of requests by outcome."""
     hypervisor.scan_volume()
     hypervisor.volume.wait_until_converged()
@@ -65,6 +67,9 @@ def check_volume(hypervisor: Hypervisor) -> Counter[str]:
     violations = check_history(history)
     assert not violations, "\n".join([f"{len(violations)} violations in {hypervisor.volume.name}",
                                       *violations[:REPORTED_VIOLATION_COUNT]])
+    assert may_reconnect or not any(
+        operation.connection_index for operation in history.operations), (
+        f"a connection to {hypervisor.volume.name} was closed, but its host was not killed")
     assert any(operation.written_value and operation.outcome == "ok"
                for operation in history.operations), "no write succeeded"
     return Counter(f"{operation.outcome or 'unanswered'} requests"
@@ -75,20 +80,24 @@ def run_round(cluster: Cluster, firewall: Firewall | None, seed: int,
               history_directory: Path) -> Counter[str]:
     generator = random.Random(seed)
     hosts = cluster.get_host_names()
+    fixed_host, fixed_count = generator.choice(hosts), len(FIXED_VOLUME_VHOST_USER_FRACTIONS)
+    protected_host = generator.choice([fixed_host, None])
     with ExitStack() as stack:
         hypervisors = []
-        for index in range(VOLUME_COUNT):
+        for index, fraction in enumerate(FIXED_VOLUME_VHOST_USER_FRACTIONS
+                                         + [0.5] * MOVING_VOLUME_COUNT):
             volume = Volume(cluster, f"s{seed}-v{index}", VOLUME_BYTES, generator.choice(hosts))
-            hypervisors.append(
-                Hypervisor(volume, history_directory / volume.name, generator.getrandbits(32)))
+            hypervisors.append(Hypervisor(volume, history_directory / volume.name,
+                                          generator.getrandbits(32), fraction))
             stack.callback(hypervisors[-1].stop_clients)
-            hypervisors[-1].wait_for_attachment()
-        # The first volume never changes its owner, so none of its requests may ever fail.
-        counts = inject_faults(cluster, firewall, hypervisors[1:], generator)
+            hypervisors[-1].wait_for_attachment(fixed_host if index < fixed_count else None)
+        counts = inject_faults(cluster, firewall, protected_host, hypervisors[fixed_count:],
+                               generator)
         logging.info("all faults have ended")
-        wait_until(lambda: undrain_hosts(cluster), lambda cause: not cause, "all hosts to be up")
-        for hypervisor in hypervisors:
-            counts += check_volume(hypervisor)
+        wait_until(lambda: return_hosts_to_service(cluster), lambda cause: not cause,
+                   "all hosts to be up")
+        for index, hypervisor in enumerate(hypervisors):
+            counts += check_volume(hypervisor, protected_host is None or index >= fixed_count)
             hypervisor.volume.run("detach")
             hypervisor.volume.run("delete")
     for host in hosts:
@@ -97,11 +106,12 @@ def run_round(cluster: Cluster, firewall: Firewall | None, seed: int,
     return counts
 
 
-def undrain_hosts(cluster: Cluster) -> str:
+def return_hosts_to_service(cluster: Cluster) -> str:
     """Returns why not every host is up and in service yet, or an empty string."""
     try:
         for host in cluster.get_host_names():
             cluster.run(f"host undrain {host}")
+            cluster.run(f"host maintenance {host} --end")
         return ", ".join(f"{host['name']} is down" for host in cluster.run("host list")["hosts"]
                          if not host["is_up"])
     except CommandError as error:

@@ -17,15 +17,7 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.sanitized
 
-
-def reload_host(cluster, name):
-    ready_count = cluster.read_log(name).count(": ready")
-    os.kill(cluster.get_processes()[name]["pid"], signal.SIGHUP)
-    wait_until(lambda: cluster.read_log(name).count(": ready") > ready_count,
-               description=f"{name} to be ready again")
-
-
-RESTART_FUNCTIONS = {"restart": Cluster.restart, "reload": reload_host}
+RESTART_FUNCTIONS = {"restart": Cluster.restart, "reload": Cluster.reload}
 
 
 def start_vhost_user_client(cluster):
@@ -80,7 +72,7 @@ def test_reload_runs_the_replaced_program(cluster, tmp_path):
     program.unlink()
     shutil.copy(BUILD_DIRECTORY / "remora", program)
     assert not Path(f"/proc/{pid}/exe").samefile(program)
-    reload_host(cluster, "host0")
+    cluster.reload("host0")
     assert Path(f"/proc/{pid}/exe").samefile(program)
     guest.check_content()
 

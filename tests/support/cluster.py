@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -85,6 +86,12 @@ class Cluster:
             self._record_crashes([name])
             self.run(f"dev restart {name}", self.group_ids.get(name))
             self._stopped_names.discard(name)
+
+    def reload(self, name: str) -> None:
+        ready_count = self.read_log(name).count(": ready")
+        os.kill(self.get_processes()[name]["pid"], signal.SIGHUP)
+        wait_until(lambda: self.read_log(name).count(": ready") > ready_count,
+                   description=f"{name} to be ready again")
 
     def start(self, options: str = "") -> None:
         self.run(f"dev up {options}")
