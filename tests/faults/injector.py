@@ -7,6 +7,7 @@ import subprocess
 import threading
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 from tests.faults.maintenance import find_unsafe_grants
@@ -88,7 +89,11 @@ class Injector:
                 stack.enter_context(self._process_locks[name])
             self._cluster.kill(*names)
             self._hold_fault("mass kill", ",".join(names), generator)
-            self._cluster.restart(*names)
+            if names[0] == "etcd":
+                self._cluster.restart(names.pop(0))
+            # After a loss of etcd, no host is ready until all have answered the recovery.
+            with ThreadPoolExecutor(len(names)) as executor:
+                list(executor.map(self._cluster.restart, names))
 
     def _restart_host(self, host: str, _: random.Random) -> None:
         self._record_fault("planned restart", host)
