@@ -1,7 +1,8 @@
 """Checks the history of a volume that began as zeros.
 
 1. Each sector is linearizable. A write without a successful reply may have taken effect or not.
-2. Nothing that a client sent takes effect, and none of its reads is served, after its fence.
+2. Nothing that a client sent takes effect, and none of its reads is served, after its fence. Only a
+   write that has no reply may take effect once an abort has returned the volume to its attachment.
 3. A write that was cut off by a disconnection does not take effect after a request on a later
    connection of that client has succeeded.
 4. A request gets an error reply only once a change of ownership has begun.
@@ -32,26 +33,36 @@ def check_history(history: History, clock_skew_ns: int = 0) -> list[str]:
             violations.append(f"the owner failed a request: {operation}")
 
         is_successful = operation.outcome == "ok"
-        deadline_ns = clock_skew_ns + min(
-            operation.end_ns if is_successful else math.inf,
-            history.fenced_from_ns.get(operation.client, math.inf),
-            reconnection_times.get((operation.client, operation.connection_index), math.inf))
-        if deadline_ns < operation.start_ns:
-            if is_successful:
-                violations.append(f"a request succeeded after the fence: {operation}")
-            continue
+        intervals = _find_effect_intervals(history, operation, reconnection_times, clock_skew_ns)
+        if is_successful and not intervals:
+            violations.append(f"a request succeeded after the fence: {operation}")
 
         is_write = operation.written_value is not None
         values = (operation.read_values if operation.written_value is None
                   else [operation.written_value] * operation.sector_count)
         for sector, value in enumerate(values, operation.first_sector):
-            accesses_by_sector[sector].append(
-                Access(operation.start_ns, deadline_ns, is_write, value, not is_successful))
+            accesses_by_sector[sector] += [
+                Access(start_ns, end_ns, is_write, value, not is_successful)
+                for start_ns, end_ns in intervals]
 
     for sector, accesses in sorted(accesses_by_sector.items()):
         if read := find_violation(accesses, ZERO_VALUE):
             violations.append(_describe_violation(sector, read, accesses))
     return violations
+
+
+def _find_effect_intervals(history: History, operation: Operation,
+                           reconnection_times: dict[tuple[str, int], float],
+                           clock_skew_ns: int) -> list[tuple[float, float]]:
+    """Returns the start and end of each interval in which `operation` may have taken effect."""
+    end_ns = min(operation.end_ns if operation.outcome == "ok" else math.inf,
+                 reconnection_times.get((operation.client, operation.connection_index), math.inf))
+    fenced_from_ns = history.fenced_from_ns.get(operation.client, math.inf)
+    intervals = [(operation.start_ns, min(end_ns, fenced_from_ns) + clock_skew_ns)]
+    if operation.outcome is None and operation.client in history.restored_from_ns:
+        intervals.append((history.restored_from_ns[operation.client] - clock_skew_ns,
+                          end_ns + clock_skew_ns))
+    return [(start_ns, end_ns) for start_ns, end_ns in intervals if start_ns <= end_ns]
 
 
 def _find_second_owners(history: History, clock_skew_ns: int) -> list[str]:

@@ -43,6 +43,8 @@ class History:
     owned_until_ns: dict[str, float] = field(default_factory=dict)
     # By client: the time from which its attachment certainly no longer owned the volume.
     fenced_from_ns: dict[str, float] = field(default_factory=dict)
+    # By client: the time from which an abort may have returned the volume to its attachment.
+    restored_from_ns: dict[str, float] = field(default_factory=dict)
 
 
 class HistoryWriter:
@@ -72,6 +74,10 @@ class HistoryWriter:
         """Called after a command has taken the volume from the client's attachment."""
         self._append_event("fence", client)
 
+    def record_abort(self, client: str) -> None:
+        """Called before a command that may return the volume to a fenced client's attachment."""
+        self._append_event("abort", client)
+
     def _append_event(self, kind: str, client: str, **fields: Any) -> None:
         event = {"event": kind, "client": client, "time_ns": time.time_ns(), **fields}
         with self._path.open("a") as file:
@@ -99,6 +105,8 @@ def load_history(paths: Iterable[Path]) -> History:
                 history.uris[client] = event["uri"]
             elif event["event"] == "ownership_change":
                 history.owned_until_ns.setdefault(client, time_ns)
+            elif event["event"] == "abort":
+                history.restored_from_ns.setdefault(client, time_ns)
             else:
                 history.fenced_from_ns.setdefault(client, time_ns)
     return history

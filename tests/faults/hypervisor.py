@@ -108,14 +108,15 @@ class Hypervisor:
         self._destination = None
 
     def _abort_switchover(self, host: str) -> None:
-        source = self._get_owner().attachment
+        source = self._get_owner()
         self._begin_ownership_change()
         self._replace_owner(self._request_attachment("migrate --to", host), "--write-fraction=0")
         time.sleep(self._random.uniform(0, 1))
-        self._stop_fenced_clients(source.host)
+        self._stop_fenced_clients(source.attachment.host)
+        self._history.record_abort(source.name)
         self._begin_ownership_change()
         self.volume.run("abort-migration")
-        self._replace_owner(source)
+        self._replace_owner(source.attachment)
 
     def _resume_source(self, host: str) -> None:
         """A live migration that fails after the destination's ring has started."""

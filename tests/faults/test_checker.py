@@ -1,4 +1,5 @@
 import itertools
+import math
 import random
 
 import pytest
@@ -22,7 +23,8 @@ def make_history(operations, **fields):
 
 
 def make_fenced_history(*operations):
-    return make_history(list(operations), owned_until_ns={"a": 10}, fenced_from_ns={"a": 20})
+    return make_history(list(operations), owned_until_ns={"a": 10}, fenced_from_ns={"a": 20},
+                        restored_from_ns={"a": 40})
 
 
 VALID_HISTORIES = {
@@ -39,6 +41,8 @@ VALID_HISTORIES = {
         make_write(1, 11, 12, "error"), make_read(1, 21, 22, "b")),
     "reply delayed past the fence": make_fenced_history(
         make_write(1, 5, 30), make_read(1, 21, 22, "b")),
+    "unanswered write applied after an abort": make_fenced_history(
+        make_write(1, 21, math.inf, None), make_read(1, 41, 42, "b")),
 }
 
 INVALID_HISTORIES = {
@@ -58,6 +62,10 @@ INVALID_HISTORIES = {
     "read served after the fence": make_fenced_history(make_read(0, 21, 22)),
     "rejected write applied": make_fenced_history(
         make_write(1, 21, 22, "error"), make_read(1, 23, 24, "b")),
+    "unanswered write applied before an abort": make_fenced_history(
+        make_write(1, 21, math.inf, None), make_read(1, 23, 24, "b")),
+    "rejected write applied after an abort": make_fenced_history(
+        make_write(1, 21, 22, "error"), make_read(1, 41, 42, "b")),
     "pending write applied after the fence": make_fenced_history(
         make_write(1, 5, 30), make_read(0, 21, 22, "b"), make_read(1, 31, 32, "b")),
 }
