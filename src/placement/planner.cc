@@ -262,10 +262,18 @@ class Planner {
       return &member != &removed && member.is_complete &&
              (member.is_kept || !member.is_destination);
     };
+    if (layout_.count_members(remains) < kCopyCount) return false;
     const DomainSet domains = layout_.collect_domains(remains);
-    return layout_.count_members(remains) >= kCopyCount &&
-           (!removed.is_live_full() || std::ssize(domains) >= kCopyCount ||
-            domains.contains(removed.host->domain));
+    if (std::ssize(domains) >= kCopyCount || domains.contains(removed.host->domain)) return true;
+    return !removed.is_live_full() && !(removed.may_return_intact() && expects_copy(domains));
+  }
+
+  // True if a copy waits for admission, or a kept one outside `complete_domains` is incomplete.
+  bool expects_copy(const DomainSet& complete_domains) const {
+    const int kept_count = layout_.count_members([&](const MemberView& member) {
+      return member.is_kept_copy() && !complete_domains.contains(member.host->domain);
+    });
+    return has_room() && (plan_.copy || kept_count != 0);
   }
 
   // A spare is promoted in its own store. If that is too full while another store of its host is

@@ -169,6 +169,13 @@ const std::vector<Scenario> kScenarios = {
     {"RemovesLostMemberOfReusedHost", "A B C:wiped", "A B C C:new-store", "A", "-C"},
     {"RepairsInUsedDomainAsLastResort", "A B C:absent D=B", "A B C", "", "+D"},
     {"RestoresDomainsAfterwards", "A B C D=B", "A B D", "A", "+C"},
+    {"KeepsAbsentCopyUntilItsDomainIsReplaced", "A B C:absent D=B E", "A B C D E+", "A", ""},
+    {"KeepsAbsentCopyWhileItsReplacementWaits", "A B C:absent D=B E:saturated", "A B C D E?", "A", "", "", "other copies"},
+    {"KeepsAbsentCopyUntilASecondDomainIsComplete", "A B=A C:absent D=A E", "A B C D E+", "A", ""},
+    {"RemovesAbsentCopyOnceItsDomainIsReplaced", "A B C:absent D=B E", "A B C D E", "A", "-C"},
+    {"RemovesAbsentCopyIfNoOtherDomainIsEligible", "A B C:absent D=B E:full", "A B C D", "A", "-C"},
+    {"RemovesLostCopyBeforeItsDomainIsReplaced", "A B C:failed D=B E", "A B C D E+", "A", "-C"},
+    {"RemovesRetiringCopyBeforeItsDomainIsReplaced", "A B C:retiring:down D=B E", "A B C D E+", "A", "-C"},
     {"RepairStopsAtAdmissionLimit", "A B C:absent D:full", "A B C D?", "A", "", "", "no eligible host"},
     {"RemovesSpareOnlyIfThreeAreComplete", "A B C:down D E", "A B C D? E?", "A", "", "", "three other copies"},
 

@@ -40,6 +40,7 @@ struct MemberView {
   bool is_live_copy() const { return !is_dead && !is_spare(); }
   bool is_live_full() const { return !is_dead && is_full(); }
   bool is_online_full() const { return is_reachable && is_full(); }
+  bool may_return_intact() const { return is_full() && !is_lost && !host->is_retiring; }
   bool is_kept_copy() const { return is_kept && !is_spare(); }
   bool is_kept_spare() const { return is_kept && is_spare(); }
   // Returns why a member is not reachable or not accepting, as in "is down".
