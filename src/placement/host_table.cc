@@ -15,6 +15,7 @@ void HostTable::update_host(const std::string& name, absl::FunctionRef<void(Host
   remove_from_indexes(host);
   host.name = name;
   update(host);
+  host.load = host.compute_load();
   add_to_indexes(host);
 }
 
@@ -49,13 +50,13 @@ bool HostTable::has_other_domain(const DomainSet& excluded_domains) const {
 
 void HostTable::add_to_indexes(const HostView& host) {
   if (!host.is_in_service()) return;
-  hosts_by_load_[{host.get_load(), host.name}] = &host;
+  hosts_by_load_[{host.load, host.name}] = &host;
   ++host_count_by_domain_[host.domain];
 }
 
 void HostTable::remove_from_indexes(const HostView& host) {
   if (!host.is_in_service()) return;
-  hosts_by_load_.erase({host.get_load(), host.name});
+  hosts_by_load_.erase({host.load, host.name});
   if (--host_count_by_domain_[host.domain] == 0) host_count_by_domain_.erase(host.domain);
 }
 

@@ -18,7 +18,7 @@ uint64_t get_weighted_bytes(const HostView& host, const StoreView& store) {
          allocation.member_count * kMemberWeightBytes;
 }
 
-double compute_load(uint64_t weighted_bytes, uint64_t capacity_bytes) {
+double divide_by_capacity(uint64_t weighted_bytes, uint64_t capacity_bytes) {
   return static_cast<double>(weighted_bytes) /
          static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
 }
@@ -26,7 +26,7 @@ double compute_load(uint64_t weighted_bytes, uint64_t capacity_bytes) {
 template <class Predicate>
 const StoreView* find_least_loaded_store(const HostView& host, Predicate predicate) {
   const auto get_load = [&](const StoreView& store) {
-    return compute_load(get_weighted_bytes(host, store), store.capacity_bytes);
+    return divide_by_capacity(get_weighted_bytes(host, store), store.capacity_bytes);
   };
   const StoreView* best = nullptr;
   for (const StoreView& store : host.stores) {
@@ -183,10 +183,10 @@ uint64_t HostView::get_committed_bytes() const {
       *this, [this](const StoreView& store) { return get_committed_bytes(store); });
 }
 
-double HostView::get_load() const {
+double HostView::compute_load() const {
   const uint64_t weighted_bytes = sum_stores_in_service(
       *this, [this](const StoreView& store) { return get_weighted_bytes(*this, store); });
-  return compute_load(weighted_bytes, get_capacity_bytes());
+  return divide_by_capacity(weighted_bytes, get_capacity_bytes());
 }
 
 }  // namespace remora::placement

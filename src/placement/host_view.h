@@ -65,6 +65,8 @@ struct HostView {
   std::vector<ReplicaView> replicas;  // By ascending id.
   std::map<StoreId, StoreAllocation> allocations;
   std::map<VolumeId, Reservation> reservations;
+  // Orders hosts for new members: the lowest receives the next. HostTable keeps it current.
+  double load = 0;
 
   // The host is down until its next report.
   void apply_record(const proto::HostRecord& record);
@@ -113,7 +115,7 @@ struct HostView {
   uint64_t get_capacity_bytes() const;
   uint64_t get_live_bytes() const;
   uint64_t get_committed_bytes() const;
-  double get_load() const;  // Orders hosts for new members: the lowest receives the next.
+  double compute_load() const;
 };
 
 }  // namespace remora::placement

@@ -77,7 +77,7 @@ class Planner {
   // space for spares.
   const HostView* find_emergency_host() const {
     const auto get_rank = [](const HostView& host) {
-      return std::tuple(host.has_grant(), host.is_retiring, host.is_draining, host.get_load());
+      return std::tuple(host.has_grant(), host.is_retiring, host.is_draining, host.load);
     };
     const HostView* best = nullptr;
     for (const auto& [name, host] : hosts_.get_hosts()) {

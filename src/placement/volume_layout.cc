@@ -59,7 +59,7 @@ void VolumeLayout::select_kept_members() {
   std::ranges::sort(members_, {}, [](const MemberView& member) {
     return std::tuple(member.is_spare(), !member.is_local, member.is_destination,
                       member.is_replaced, !member.is_full(), !member.is_complete,
-                      !member.is_reachable, member.host->get_load(), member.id);
+                      !member.is_reachable, member.host->load, member.id);
   });
   int copy_count = 0;
   bool has_spare = false;
