@@ -18,6 +18,7 @@ class ProgressMeter {
   static constexpr Duration kWindow = 30s;
 
   void add_sample(Instant time, RemainingBytes remaining);
+  const RemainingBytes& get_last_sample() const { return last_remaining_; }
   // `remaining` may be newer than the last sample.
   proto::Progress make_progress(const RemainingBytes& remaining) const;
 

@@ -31,13 +31,13 @@ ProgressTracker::ProgressTracker(Context context, const Reconciler& reconciler)
 }
 
 proto::DrainStatus ProgressTracker::describe_drain(const HostView& host) const {
-  const RemainingBytes remaining = measure_drain(host);
-  const auto meter = drain_meters_.find(host.name);
+  const ProgressMeter empty_meter;
+  const auto found = drain_meters_.find(host.name);
+  const ProgressMeter& meter = found == drain_meters_.end() ? empty_meter : found->second;
+  const RemainingBytes remaining = measure_drain(host, meter.get_last_sample());
   proto::DrainStatus status;
   status.set_host(host.name);
-  *status.mutable_progress() = meter == drain_meters_.end()
-                                   ? ProgressMeter().make_progress(remaining)
-                                   : meter->second.make_progress(remaining);
+  *status.mutable_progress() = meter.make_progress(remaining);
   status.set_is_complete(remaining.empty() && count_replicas(host) == 0);
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     if (!remaining.contains(volume)) continue;
@@ -96,16 +96,19 @@ void ProgressTracker::take_samples() {
   visit_in_slices(
       context_.loop, lifetime_, std::move(draining_hosts), 1,
       [this](const HostView* host) {
-        drain_meters_[host->name].add_sample(context_.loop.get_time(), measure_drain(*host));
+        drain_meters_[host->name].add_sample(context_.loop.get_time(), measure_drain(*host, {}));
       },
       [this] { timer_.start(kSampleInterval, [this] { take_samples(); }); });
 }
 
-RemainingBytes ProgressTracker::measure_drain(const HostView& host) const {
+RemainingBytes ProgressTracker::measure_drain(const HostView& host,
+                                              const RemainingBytes& known) const {
   RemainingBytes remaining;
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     if (std::ranges::count(record->members(), host.name, &proto::Member::host) == 0) continue;
-    remaining[volume] = get_drain_bytes(context_.make_layout(*record), host);
+    const auto found = known.find(volume);
+    remaining[volume] =
+        found != known.end() ? found->second : get_drain_bytes(context_.make_layout(*record), host);
   }
   return remaining;
 }

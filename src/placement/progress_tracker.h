@@ -10,8 +10,9 @@
 
 namespace remora::placement {
 
-// Describes drains and copies. What remains is derived at each call from the records and reports.
-// Only the rates have a history, which a new leader rebuilds within seconds.
+// Describes drains and copies. What remains is derived at each call from the records and reports,
+// except that a drain's bytes come from the last sample, which is about a second old at most. A new
+// leader rebuilds the rates within seconds.
 class ProgressTracker {
  public:
   ProgressTracker(Context context, const Reconciler& reconciler);
@@ -34,7 +35,8 @@ class ProgressTracker {
   using ByPurpose = std::array<Value, proto::CopyPurpose_ARRAYSIZE>;
 
   void take_samples();
-  RemainingBytes measure_drain(const HostView& host) const;
+  // Lists the volumes with a member on `host`, and computes the bytes of those not in `known`.
+  RemainingBytes measure_drain(const HostView& host, const RemainingBytes& known) const;
   ByPurpose<CopySet> measure_copies() const;
 
   Context context_;
