@@ -5,6 +5,7 @@ namespace {
 
 // Bounds the time for which a command, such as a migration, waits for the event loop.
 constexpr int kMaxVolumesPerBatch = 64;
+constexpr int kMaxAdmissionChecksPerBatch = 512;
 constexpr Duration kPostponedBatchDelay = 100ms;
 
 }  // namespace
@@ -128,12 +129,15 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
 void Reconciler::admit_copies() {
   if (!admission_cursor_ && !std::exchange(needs_admission_, false)) return;
   auto next = admission_cursor_ ? copy_queue_.upper_bound(*admission_cursor_) : copy_queue_.begin();
-  for (int count = 0; count < kMaxVolumesPerBatch && next != copy_queue_.end();) {
+  int run_count = 0;
+  for (int check_count = 0; check_count < kMaxAdmissionChecksPerBatch &&
+                            run_count < kMaxVolumesPerBatch && next != copy_queue_.end();
+       ++check_count) {
     admission_cursor_ = next->first;
     if (admission_.admits_copy(next->second)) {
       run_volume(admission_cursor_->second, true);
       next = copy_queue_.upper_bound(*admission_cursor_);
-      ++count;
+      ++run_count;
     } else {
       ++next;
     }
