@@ -167,7 +167,8 @@ absl::Status HostMonitor::annotate_error(const std::string& name, const absl::St
 
 void HostMonitor::handle_record(const std::string& name, const proto::HostRecord* record) {
   if (record == nullptr) {
-    replace_report(hosts_.at(name), {});
+    parsed_report_.Clear();
+    replace_report(hosts_.at(name));
     set_silent(hosts_.at(name), false);
     hosts_.erase(name);
     update_view(name, [](HostView& view) {
@@ -195,14 +196,14 @@ void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<
   host.poll_timer.cancel();
   host.is_report_requested = false;
   host.last_poll_id = ++poll_count_;
-  channels_.get_channel(name).call(
-      rpc::kGetHostReport, proto::Empty(), timeout,
-      [this, name, poll_id = poll_count_, send_time = loop_.get_time(),
-       done = std::move(done)](absl::StatusOr<proto::HostReport> result) mutable {
+  channels_.get_channel(name).call_raw(
+      rpc::kGetHostReport, {}, timeout,
+      [this, name, poll_id = poll_count_, send_time = loop_.get_time(), done = std::move(done)](
+          const absl::Status& status, rpc::Payload reply) mutable {
         if (is_registered(name) && poll_id > hosts_.at(name).applied_poll_id) {
           Host& polled = hosts_.at(name);
           polled.applied_poll_id = poll_id;
-          apply_poll_result(name, send_time, std::move(result));
+          apply_poll_result(name, send_time, status, reply.body);
           // A silent host always has a poll pending, so that it is up as soon as it resumes.
           const bool is_urgent = polled.is_report_requested || polled.is_silent;
           if (poll_id == polled.last_poll_id) {
@@ -229,23 +230,31 @@ Duration HostMonitor::draw_poll_delay() {
   return poll_interval_ * 3 / 4 + Duration(loop_.draw_random() % (poll_interval_.count() / 2));
 }
 
-void HostMonitor::apply_poll_result(const std::string& name, Instant send_time,
-                                    absl::StatusOr<proto::HostReport> result) {
-  Host& host = hosts_.at(name);
-  if (result.ok()) metadata::upgrade_host_report(*result);
-  if (result.ok() && !table_.get_host(name).matches_report(*result)) {
-    result = absl::FailedPreconditionError("its stores are not those in its record");
+absl::Status HostMonitor::parse_report(const std::string& name, Bytes encoding) {
+  if (!parsed_report_.ParseFromArray(encoding.data(), static_cast<int>(encoding.size()))) {
+    return absl::InternalError("its report is malformed");
   }
-  const bool is_up = result.ok();
-  set_silent(host, absl::IsDeadlineExceeded(result.status()));
+  metadata::upgrade_host_report(parsed_report_);
+  return table_.get_host(name).matches_report(parsed_report_)
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError("its stores are not those in its record");
+}
+
+void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, absl::Status status,
+                                    Bytes encoding) {
+  Host& host = hosts_.at(name);
+  if (status.ok()) status = parse_report(name, encoding);
+  const bool is_up = status.ok();
+  if (!is_up) parsed_report_.Clear();
+  set_silent(host, absl::IsDeadlineExceeded(status));
   if (is_up && host.down_since) {
     spdlog::info("host {} is up", name);
     host.down_since.reset();
   } else if (!is_up && !host.down_since) {
-    spdlog::warn("host {} is down: {}", name, result.status().ToString());
+    spdlog::warn("host {} is down: {}", name, status.ToString());
     host.down_since = loop_.get_time();
   }
-  replace_report(host, std::move(result).value_or(proto::HostReport()));
+  replace_report(host);
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;
     view.is_absent =
@@ -254,29 +263,29 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time,
   });
 }
 
-void HostMonitor::replace_report(Host& host, proto::HostReport report) {
+void HostMonitor::replace_report(Host& host) {
   auto previous_owned = std::exchange(host.owned_volumes, {});
-  for (proto::OwnedVolumeReport& owned : *report.mutable_owned_volumes()) {
+  std::string encoding;
+  for (proto::OwnedVolumeReport& owned : *parsed_report_.mutable_owned_volumes()) {
     const VolumeId volume(owned.volume_id());
     owned.clear_read_counts();  // Otherwise each poll of a busy volume would count as a change.
     host.owned_volumes.insert(previous_owned.extract(volume));
     OwnedVolume& known = host.owned_volumes[volume];
-    std::string encoding = owned.SerializeAsString();
+    owned.SerializeToString(&encoding);
     if (known.encoding == encoding) continue;
-    known = {std::move(owned), std::move(encoding)};
+    known = {owned, encoding};
     events_.on_volume_report(volume, false);
   }
   for (const auto& [volume, owned] : previous_owned) events_.on_volume_report(volume, false);
 
   const auto previous_unsettled = std::exchange(host.unsettled_volumes, {});
-  for (const uint64_t id : report.unsettled_volume_ids()) {
+  for (const uint64_t id : parsed_report_.unsettled_volume_ids()) {
     host.unsettled_volumes.emplace(id);
     if (!previous_unsettled.contains(VolumeId(id))) events_.on_volume_report(VolumeId(id), true);
   }
-  // Unlike clear(), this frees the messages, and does so while they are in the processor's cache.
-  report.mutable_owned_volumes()->DeleteSubrange(0, report.owned_volumes_size());
-  report.clear_unsettled_volume_ids();
-  host.report = std::move(report);
+  parsed_report_.clear_owned_volumes();  // Keeps the messages for the next poll.
+  parsed_report_.clear_unsettled_volume_ids();
+  host.report = parsed_report_;
 }
 
 }  // namespace remora::placement

@@ -114,9 +114,12 @@ class HostMonitor {
   void poll_host_if_down(const std::string& name, Callback<void()> done);
   void schedule_poll(const std::string& name, Duration delay);
   Duration draw_poll_delay();
-  void apply_poll_result(const std::string& name, Instant send_time,
-                         absl::StatusOr<proto::HostReport> result);
-  void replace_report(Host& host, proto::HostReport report);
+  // Fills `parsed_report_`, and fails unless it matches the host's record.
+  absl::Status parse_report(const std::string& name, Bytes encoding);
+  void apply_poll_result(const std::string& name, Instant send_time, absl::Status status,
+                         Bytes encoding);
+  // Makes `parsed_report_` the host's report.
+  void replace_report(Host& host);
 
   EventLoop& loop_;
   KeyValueStore& store_;
@@ -124,6 +127,8 @@ class HostMonitor {
   Duration replacement_delay_;
   Events events_;
   std::map<std::string, Host> hosts_;
+  // Reused by every poll, which otherwise allocates and frees several messages for each volume.
+  proto::HostReport parsed_report_;
   uint64_t poll_count_ = 0;
   Duration poll_interval_;
   int silent_host_count_ = 0;
