@@ -19,7 +19,7 @@ void BackgroundQueue::start_requests() {
   while (!waiting_.empty()) {
     const uint64_t window_bytes =
         kWindowBytes * (1 + ((now - waiting_.front().submit_time) / kGrowthInterval));
-    if (now < idle_time_ && cost_in_flight_bytes_ >= window_bytes) return;
+    if (now < idle_time_ && cost_in_flight_bytes_ >= window_bytes + extra_window_bytes_) return;
     Request request = std::move(waiting_.front());
     waiting_.pop_front();
     cost_in_flight_bytes_ += std::max(request.size_bytes, kMinCostBytes);

@@ -25,6 +25,8 @@ class BackgroundQueue {
   explicit BackgroundQueue(EventLoop& loop) : loop_(loop) {}
 
   void record_guest_request() { idle_time_ = loop_.get_time() + kIdleDelay; }
+  // For cleaning, which must not yield while space runs out.
+  void set_extra_window(uint64_t size_bytes) { extra_window_bytes_ = size_bytes; }
   // Runs `start`, possibly at once and in order of submission. finish_request() must follow it.
   void submit_request(uint64_t size_bytes, Callback<void()> start);
   void finish_request(uint64_t size_bytes);
@@ -41,6 +43,7 @@ class BackgroundQueue {
   EventLoop& loop_;
   std::deque<Request> waiting_;
   uint64_t cost_in_flight_bytes_ = 0;
+  uint64_t extra_window_bytes_ = 0;
   Instant idle_time_ = Instant::min();
 };
 

@@ -36,6 +36,13 @@ TEST_F(BackgroundQueueTest, StartsOneLargeRequestAtATimeBesideGuests) {
   EXPECT_EQ(started_count, 2);
 }
 
+TEST_F(BackgroundQueueTest, ExtraWindowAdmitsMoreRequests) {
+  queue.record_guest_request();
+  queue.set_extra_window(256 * kKiB);
+  submit_requests(8, 128 * kKiB);
+  EXPECT_EQ(started_count, 3);
+}
+
 TEST_F(BackgroundQueueTest, WindowGrowsWithTheWaitOfTheOldestRequest) {
   queue.record_guest_request();
   submit_requests(32, kBlockBytes);

@@ -102,7 +102,7 @@ void BlockReader::read_extent(ReadIterator read, uint32_t first_index, uint32_t 
   if (read->priority == ReadPriority::kBackground) {
     device_.read_in_background(address, std::move(buffer), done);
   } else {
-    device_.record_guest_request();
+    device_.get_background_queue().record_guest_request();
     device_.read(address, std::move(buffer), done);
   }
 }

@@ -6,7 +6,7 @@
 namespace remora::store {
 namespace {
 
-constexpr uint64_t kUrgentRelocatorCount = 4;
+constexpr uint64_t kMaxRelocatorCount = 4;
 // Between a relocator's reads and writes, at the lowest pressure and at the highest.
 constexpr Duration kLongestPause = 2ms;
 constexpr Duration kShortestPause = 20us;
@@ -20,7 +20,7 @@ Cleaner::Cleaner(Device& device, const Geometry& geometry, SegmentTable& segment
       segments_(segments),
       trigger_(trigger),
       writer_(writer) {
-  for (uint64_t index = 0; index < kUrgentRelocatorCount; ++index) {
+  for (uint64_t index = 0; index < kMaxRelocatorCount; ++index) {
     relocators_.emplace_back(device, geometry, segments, writer, replicas);
   }
 }
@@ -61,19 +61,23 @@ void Cleaner::start_relocators() {
     if (relocator.is_busy()) continue;
     const double pressure = std::min(get_pressure(), 1.0);
     const std::optional<SegmentIndex> victim = segments_.find_victim();
-    if (!victim || !has_space_for_relocator() || pressure <= 0 ||
-        (pressure < 1 && busy_count_ > 0)) {
+    // Pauses alone cannot make one relocator faster than the device's latency allows.
+    if (!victim || !has_space_for_relocator() || pressure * kMaxRelocatorCount <= busy_count_)
       return;
-    }
-    ++busy_count_;
+    set_busy_count(busy_count_ + 1);
     const auto pause = kLongestPause * std::pow(1.0 * kShortestPause / kLongestPause, pressure);
     relocator.start(*victim, std::chrono::round<Duration>(pause),
                     [this] { handle_cleaned_segment(); });
   }
 }
 
+void Cleaner::set_busy_count(uint64_t busy_count) {
+  busy_count_ = busy_count;
+  device_.get_background_queue().set_extra_window(busy_count * kMaxTransferBlocks * kBlockBytes);
+}
+
 void Cleaner::handle_cleaned_segment() {
-  --busy_count_;
+  set_busy_count(busy_count_ - 1);
   device_.get_activity().cleaned_bytes += geometry_.segment_blocks * kBlockBytes;
   cleaned_generations_.push_back(segments_.get_generation());
   // Otherwise the space is not needed before the checkpoint that the copies lead to.

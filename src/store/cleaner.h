@@ -22,6 +22,7 @@ class Cleaner {
  private:
   bool has_space_for_relocator() const;
   void start_relocators();
+  void set_busy_count(uint64_t busy_count);
   void handle_cleaned_segment();
 
   Device& device_;

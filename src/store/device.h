@@ -31,7 +31,7 @@ class Device {
     loop_.defer(lifetime_.guard(std::move(function)));
   }
 
-  void record_guest_request() { background_.record_guest_request(); }
+  BackgroundQueue& get_background_queue() { return background_; }
 
   // A failed read may be one bad sector. Only many in a row take the device out of service.
   template <class Function>

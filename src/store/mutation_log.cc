@@ -36,7 +36,7 @@ void MutationLog::set_label(ReplicaState& state, std::string_view label) {
 
 IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica::Completion done) {
   if (device_.is_failed()) return IoError::kDeviceFailed;
-  device_.record_guest_request();
+  device_.get_background_queue().record_guest_request();
   if (state.find_tail_record(view.header.epoch, view.header.sequence) == nullptr) {
     const IoError error = admit_record(view.checksums, view.data);
     if (error != IoError::kNone) return error;
