@@ -167,16 +167,30 @@ void WriteStream::discard_entries() {
 
 void WriteStream::schedule_hedge_check() {
   hedge_check_sequence_ = get_last_sequence();
+  start_hedge_timer();
+}
+
+void WriteStream::start_hedge_timer() {
   hedge_timer_.start(
       std::clamp(kHedgeDelayFactor * mean_commit_latency_, kMinHedgeDelay, kMaxHedgeDelay),
       [this] { check_for_late_members(); });
 }
 
 void WriteStream::check_for_late_members() {
-  is_member_late_ = !links_.has_quorum([&](const MemberLink& link) {
+  const MemberMask answered = links_.select([&](const MemberLink& link) {
     return link.is_streaming() && !link.is_spare() &&
            link.session.acknowledged_sequence >= hedge_check_sequence_;
   });
+  const MemberMask spares =
+      links_.select([](const MemberLink& link) { return link.is_streaming() && link.is_spare(); });
+  const bool is_late = !links_.has_quorum(answered);
+  // If most members are slow, the cause is overload, to which hedging would add. A member is then
+  // late only once it has stayed behind the others for a further delay.
+  const bool were_most_slow = std::exchange(are_most_slow_, !links_.has_quorum(answered | spares));
+  if (is_late && !is_member_missing_ && (are_most_slow_ || were_most_slow)) {
+    return start_hedge_timer();
+  }
+  is_member_late_ = is_late;
   for (const auto& link : links_) send_records(*link);
   if (hedge_check_sequence_ < get_last_sequence()) schedule_hedge_check();
 }

@@ -66,6 +66,7 @@ class WriteStream {
   void advance_commit_point();
   void discard_entries();
   void schedule_hedge_check();
+  void start_hedge_timer();
   void check_for_late_members();
 
   EventLoop& loop_;
@@ -84,6 +85,7 @@ class WriteStream {
 
   bool is_member_missing_ = false;
   bool is_member_late_ = false;
+  bool are_most_slow_ = false;  // At the last check, the spares could not have completed a quorum.
   Sequence hedge_check_sequence_;  // Members that have not acknowledged it at the check are late.
   Duration mean_commit_latency_ = 1ms;
   Timer hedge_timer_;

@@ -119,6 +119,20 @@ TEST_F(WriteStreamTest, UsesTheSpareOnlyWhileAMemberIsLate) {
   EXPECT_THAT(members[3].get_sequences(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(WriteStreamTest, DoesNotUseTheSpareWhileEveryMemberIsSlow) {
+  start_stream();
+  for (int round = 1; round <= 3; ++round) {
+    for (int index = 0; index < 3; ++index) members[index].set_stalled(true);
+    EXPECT_EQ(append_records(1), round - 1);
+    for (int index = 0; index < 3; ++index) {
+      members[index].set_stalled(false);
+      scheduler.run_for(1ms);
+    }
+    EXPECT_EQ(append_records(0), round);
+  }
+  EXPECT_THAT(members[3].get_sequences(), IsEmpty());
+}
+
 TEST_F(WriteStreamTest, DoesNotCommitOnTwoHosts) {
   start_stream();
   members[0].set_stalled(true);
