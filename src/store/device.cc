@@ -11,13 +11,13 @@ void Device::record_status(const absl::Status& status) {
   if (failure_listener_) defer([this] { failure_listener_(); });
 }
 
-void Device::read_in_background(Address address, Buffer buffer, Disk::Completion done) {
+void Device::read_in_background(Address address, const Buffer& buffer, Disk::Completion done) {
   background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
     read(address, buffer, wrap_background_completion(buffer.size(), std::move(done)));
   });
 }
 
-void Device::write_in_background(Address address, Buffer buffer, Disk::Completion done) {
+void Device::write_in_background(Address address, const Buffer& buffer, Disk::Completion done) {
   background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
     write(address, buffer, Disk::Durability::kVolatile,
           wrap_background_completion(buffer.size(), std::move(done)));

@@ -54,8 +54,8 @@ class Device {
   }
 
   // As read() and an unsynced write(), but through the BackgroundQueue.
-  void read_in_background(Address address, Buffer buffer, Disk::Completion done);
-  void write_in_background(Address address, Buffer buffer, Disk::Completion done);
+  void read_in_background(Address address, const Buffer& buffer, Disk::Completion done);
+  void write_in_background(Address address, const Buffer& buffer, Disk::Completion done);
 
   void sync(Disk::Completion done);
   void deallocate(Address address, uint64_t block_count, Disk::Completion done);
