@@ -143,7 +143,7 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
   if (request.has_record()) {
     const proto::VolumeRecord& record = request.record().record();
     if (get_last_writable_epoch(record) < Epoch(load_record(replica_).record().opened_epoch())) {
-      return responder.fail(absl::FailedPreconditionError(
+      return responder.fail(absl::UnavailableError(
           "the sender's record is older than an opened epoch; if this persists, etcd has lost "
           "data, so run `remora metadata recover`"));
     }

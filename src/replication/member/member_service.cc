@@ -76,9 +76,11 @@ void MemberService::add_handlers(rpc::Server& server) {
 MemberService::StoreMembers* MemberService::find_store(StoreId id, rpc::Responder& responder) {
   const auto store = stores_.find(id);
   if (store != stores_.end()) return &store->second;
-  responder.fail(absl::FailedPreconditionError(
-      fmt::format("store {:016x} of host {} is {}", id, host_.host_name,
-                  host_.stores.contains(id) ? "not open" : "lost")));
+  // A takeover takes kFailedPrecondition as proof of the loss.
+  const bool is_lost = !host_.stores.contains(id);
+  responder.fail({is_lost ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kUnavailable,
+                  fmt::format("store {:016x} of host {} is {}", id, host_.host_name,
+                              is_lost ? "lost" : "not open")});
   return nullptr;
 }
 

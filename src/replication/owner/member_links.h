@@ -56,6 +56,7 @@ struct MemberLink {
   bool is_local = false;
   bool is_counted = true;  // False while the member is being removed.
   bool is_nearly_full = false;
+  bool is_reported_lost = false;  // Its host has answered that it has lost the store.
   State state = State::kNew;
   Instant lease_start = Instant::min();  // When the last sync that it accepted was sent.
   Session session;

@@ -209,6 +209,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   }
   link.state = MemberLink::State::kFailed;
   link.is_nearly_full |= is_full;
+  link.is_reported_lost |= absl::IsFailedPrecondition(status);
   link.session = {};
   link.session_lifetime.reset();
   idle_round_count_ = std::min(idle_round_count_, kIdleRoundCount - 1);

@@ -28,7 +28,10 @@ bool Takeover::has_replied(const MemberLink& link) const {
   return link.session.report && !ignored_members_.contains(link.address.replica_id);
 }
 
-bool Takeover::is_store_lost(const proto::Member& member) const {
+bool Takeover::is_store_lost(const MemberLink& link) const {
+  // The host's record alone cannot show a loss within the boot in which the member was chosen.
+  if (link.is_reported_lost) return true;
+  const proto::Member& member = link.member;
   const proto::HostRecord* host = host_.directory.find_host(member.host());
   return host != nullptr && host->boot_count() > member.boot_count() &&
          !metadata::has_store(*host, member.store_id());
@@ -46,7 +49,7 @@ bool Takeover::has_enough_replies() const {
     } else {
       missing_hosts.insert(link->member.host());
       can_missing_member_reply |=
-          !is_store_lost(link->member) && !ignored_members_.contains(link->address.replica_id);
+          !is_store_lost(*link) && !ignored_members_.contains(link->address.replica_id);
     }
   }
   const auto missing_count = std::ssize(missing_hosts);

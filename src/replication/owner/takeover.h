@@ -33,7 +33,7 @@ class Takeover {
   };
 
   bool has_replied(const MemberLink& link) const;
-  bool is_store_lost(const proto::Member& member) const;
+  bool is_store_lost(const MemberLink& link) const;
   bool has_enough_replies() const;
   void fetch_records();
   void fetch_record(size_t index);

@@ -90,6 +90,7 @@ struct BlockExtent {
 
 // A member's errors have no message on the data path, so that they allocate nothing:
 //   kAborted             the sender's epoch is below the promised one
+//   kFailedPrecondition  the store is lost, for good
 //   kNotFound            the replica does not exist
 //   kOutOfRange          the replica does not cover the read
 //   kDataLoss            a block is damaged
