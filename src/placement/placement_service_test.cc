@@ -184,6 +184,25 @@ TEST_F(PlacementServiceTest, InternalAttachmentLeavesADeadHostAndBlocksNoCommand
   EXPECT_TRUE(call_on_volume(rpc::kDeleteVolume, "db").ok());
 }
 
+TEST_F(PlacementServiceTest, DrainsAVolumeThatAnOldSnapshotRemovedDuringACommand) {
+  add_hosts(6);
+  scheduler.run_for(10s);
+  get_store().get_options() = {.watch_lag = {50ms, 50ms}, .compaction_probability = 1};
+  ASSERT_TRUE(create_volume("other").ok());
+  // The snapshot after that change lacks "db", and arrives during the attach.
+  get_store().get_options().latency = {300ms, 300ms};
+  scheduler.run_for(60ms);
+  get_store().get_options() = {};
+  ASSERT_TRUE(create_volume("db", "host0").ok());
+  hosts.at("host0").store.get_options().latency = {200ms, 200ms};
+  ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, "db", "host0").ok());
+  hosts.at("host0").store.get_options() = {};
+  ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, "db").ok());
+  drain_host("host0");
+  scheduler.run_for(60s);
+  EXPECT_THAT(list_hosts("db"), Not(Contains("host0")));
+}
+
 TEST_F(PlacementServiceTest, ForcedDetachFencesAnUnreachableOwner) {
   add_hosts(4);
   ASSERT_TRUE(create_volume("db").ok());

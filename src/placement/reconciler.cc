@@ -110,6 +110,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   const uint64_t previous_change_count = admission_.get_change_count();
 
   if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
+    entry.controller.set_suspended(suspended_volumes_.contains(volume));
     const Plan plan = entry.controller.run(*current, may_start_copy);
     entry.queued_purpose = plan.copy ? std::optional(plan.copy->purpose) : std::nullopt;
     if (plan.copy) copy_queue_.emplace(std::pair(plan.copy->purpose, volume), *plan.copy);

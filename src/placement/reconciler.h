@@ -35,9 +35,9 @@ class Reconciler {
   // callback runs. That callback calls `done`.
   template <class Response>
   ResultCallback<Response> suspend_until_done(VolumeId volume, ResultCallback<Response> done) {
-    get_entry(volume).controller.suspend();
+    suspended_volumes_.insert(volume);
     return [this, volume, done = std::move(done)](absl::StatusOr<Response> result) mutable {
-      if (entries_.contains(volume)) entries_.at(volume).controller.resume();
+      suspended_volumes_.erase(suspended_volumes_.find(volume));
       request_run(volume);
       done(std::move(result));
     };
@@ -73,6 +73,8 @@ class Reconciler {
   Duration replacement_delay_;
   CopyAdmission admission_;
   std::map<VolumeId, Entry> entries_;
+  // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
+  std::multiset<VolumeId> suspended_volumes_;
   std::set<VolumeId> runnable_volumes_;
   std::set<VolumeId> volumes_needing_host_;
   std::set<VolumeId> volumes_needing_domain_;

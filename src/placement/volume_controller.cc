@@ -93,7 +93,7 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   const std::string& owner = record.attachment().host();
   if (has_guest(record)) allow_internal_attachment();
   const bool may_change_attachment =
-      !has_guest(record) && suspension_count_ == 0 && attachment_call_.is_ready(volume.revision);
+      !has_guest(record) && !is_suspended_ && attachment_call_.is_ready(volume.revision);
 
   if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
     wait_reason_ = fmt::format("the owner, host {}, is down", owner);

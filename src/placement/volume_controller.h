@@ -41,9 +41,8 @@ class VolumeController {
 
   // Reports that an internal attachment may achieve more than the last one did.
   void allow_internal_attachment();
-  // While suspended, internal attachments are neither started nor ended. Calls nest.
-  void suspend() { ++suspension_count_; }
-  void resume() { --suspension_count_; }
+  // While suspended, internal attachments are neither started nor ended.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   // Why writes, repair or a drain cannot progress, or empty.
   std::string get_wait_reason() const;
@@ -96,7 +95,7 @@ class VolumeController {
   bool has_attempted_repair_ = false;  // Since the members' hosts last changed.
   int internal_attachment_count_ = 0;  // Since the volume last needed none.
   Timer reattach_timer_;
-  int suspension_count_ = 0;
+  bool is_suspended_ = false;
   std::string wait_reason_;
   VolumeCondition condition_;
   Lifetime lifetime_;
