@@ -73,12 +73,16 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
 
 }  // namespace
 
-CopyProbe make_watermark_probe(KeyValueStore& key_values) {
-  return [&key_values](VolumeId, const proto::Member& member, ResultCallback<bool> done) {
+CopyProbe make_watermark_probe(KeyValueStore& key_values, bool is_watermark_required) {
+  return [&key_values, is_watermark_required](VolumeId, const proto::Member& member,
+                                              ResultCallback<bool> done) {
     key_values.read(metadata::get_watermark_key(member.host()),
-                    [store_id = member.store_id(),
+                    [is_watermark_required, store_id = member.store_id(),
                      done = std::move(done)](const absl::StatusOr<KeyValue>& entry) mutable {
                       if (!entry.ok()) return done(entry.status());
+                      if (is_watermark_required && entry->revision == 0) {
+                        return done(absl::NotFoundError(entry->key + " does not exist"));
+                      }
                       const auto watermark = metadata::decode_watermark(*entry);
                       done(watermark.ok() && metadata::find_store(*watermark, store_id) != nullptr);
                     });

@@ -14,7 +14,8 @@ namespace remora {
 using CopyProbe = Callback<void(VolumeId, const proto::Member&, ResultCallback<bool>)>;
 
 // Counts a member unless its store is lost, so also while its host is down.
-CopyProbe make_watermark_probe(KeyValueStore& key_values);
+// With `is_watermark_required`, a host that has none fails the probe with kNotFound.
+CopyProbe make_watermark_probe(KeyValueStore& key_values, bool is_watermark_required);
 // Counts a member only if it answers now, from a store in service, and knows of no damaged block.
 CopyProbe make_inspection_probe(rpc::HostChannels& channels);
 

@@ -12,6 +12,13 @@
 #include "replication/protocol/stored_record.h"
 
 namespace remora {
+namespace {
+
+// A recovery of the metadata deletes the watermarks, without which no other copy counts. An erase
+// check gives the hosts this long to write them again.
+constexpr Duration kWatermarkRewriteTimeout = 15s;
+
+}  // namespace
 
 using enum DataDirectory::OpenMode;
 
@@ -108,8 +115,11 @@ void StoreBoot::check_watermark() {
 }
 
 void StoreBoot::erase_store(int required_copy_count) {
+  const bool waits_for_watermarks =
+      absent_watermark_count_ * kRetryDelay < kWatermarkRewriteTimeout;
   check_replicas_are_redundant(
-      key_values_, host_name_, *store_, required_copy_count, make_watermark_probe(key_values_),
+      key_values_, host_name_, *store_, required_copy_count,
+      make_watermark_probe(key_values_, waits_for_watermarks),
       lifetime_.guard([=, this](const absl::Status& check) {
         if (check.ok()) {
           spdlog::warn("{}: the store starts empty, and its replicas will be replaced",
@@ -124,6 +134,7 @@ void StoreBoot::erase_store(int required_copy_count) {
         } else if (absl::IsDataLoss(check)) {
           finish_boot(check);
         } else {
+          if (absl::IsNotFound(check)) ++absent_watermark_count_;
           timer_.start(kRetryDelay, [=, this] { erase_store(required_copy_count); });
         }
       }));

@@ -60,6 +60,7 @@ class StoreBoot {
   size_t unchecked_count_ = 0;
   absl::Status check_status_;
   size_t unraised_count_ = 0;
+  int absent_watermark_count_ = 0;  // Erase checks that found another host without a watermark.
   std::vector<ReplicaId> retried_replicas_;
   Timer timer_;
   Lifetime lifetime_;

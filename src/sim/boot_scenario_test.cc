@@ -110,6 +110,41 @@ TEST_P(BootScenarioTest, RolledBackStoreIsErasedOnlyIfAnotherCopyRemains) {
   EXPECT_FALSE(owner.is_in_service());
 }
 
+TEST_P(BootScenarioTest, EraseCheckOutlastsTheWatermarksThatARecoveryDeletes) {
+  constexpr Duration kEtcdLatency = 10ms;  // One way.
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  Host& host = *peers[0];
+  host.get_key_values().get_options() = {.latency = {kEtcdLatency, kEtcdLatency}};
+  const StoreId old_id = get_store_id(host);
+  StorageSnapshot snapshot = host.get_device().take_snapshot();
+  ASSERT_TRUE(simulation->run_for(15s));
+  host.get_process().crash();
+  host.get_device().mark_damaged();
+  host.get_device().restore_snapshot(std::move(snapshot));
+  host.start_daemon();
+
+  // One round trip after the store has opened, its erase check starts. That waits for the recovery.
+  ASSERT_TRUE(cluster->run_until([&] { return get_store_id(host) == old_id; }, 5s));
+  ASSERT_TRUE(simulation->run_for(4 * kEtcdLatency - 1ms));
+  const auto set_etcd_reachable = [&](bool is_reachable) {
+    for (const auto& each : cluster->hosts) each->get_key_values().set_reachable(is_reachable);
+  };
+  set_etcd_reachable(false);
+  MetadataLoss& metadata_loss = simulation->get_metadata_loss();
+  metadata_loss.restore_backup(cluster->environment.etcd.take_backup());
+  metadata_loss.start_recovery();
+  ASSERT_TRUE(cluster->run_until([&] { return !metadata_loss.is_pending(); }, 60s));
+  host.get_key_values().set_reachable(true);
+  ASSERT_TRUE(simulation->run_for(5s));
+  set_etcd_reachable(true);
+
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_EQ(count_failed_starts(), 0);
+  EXPECT_TRUE(host.is_in_service());
+  EXPECT_NE(get_store_id(host), old_id);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 TEST_P(BootScenarioTest, StoreOfAVersionOneWatermarkIsCheckedAgainstIt) {
   ASSERT_NO_FATAL_FAILURE(start_three_hosts());
   Host& host = *peers[0];
