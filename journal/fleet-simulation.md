@@ -51,15 +51,54 @@ does it before it serves, and a repeated snapshot now skips the revisions that i
 - Building every report anew took 60% of the hosts' thread, nearly all in cache misses, and held a
   plan cycle to 100 to 200 migrations a second. Reports are now cached until something changes.
 - Even so, on 8 cores that thread was 97% busy with 900 fills in steps of 10 ms, in real time. The
-  step now grows by 50 µs for each fill. The latencies in docs/scale.md predate this change, whose
-  effect is unmeasured.
+  step now grows by 50 µs for each fill. On 32 cores the thread was then 50 to 64% busy.
 - Lost hosts first returned after their repair, and refilling them at 200 MiB/s took 40 to 100
   modelled hours before the step reported. They now stay lost.
 - The acceleration also shortens the replacement delay, to 1.2 s at 500. Twice a restarted host took
-  longer to be seen, and the planner dropped its copy although that left two domains: it protects the
-  domains only against the removal of live copies. Keeping a dead but intact copy until a third domain
-  has another would be safer, but needs a rule for clusters that have no third domain left.
+  longer to be seen, and the planner dropped its copy although that left two domains: it protected the
+  domains only against the removal of live copies. A dead but intact copy now stays while a copy in
+  another domain is running or waiting. With no eligible host there is neither, so it is removed. Three
+  planner scenarios fail without the rule; the cycle was not repeated.
 - Granting etcd access to 600 hosts takes about 25 s on three members.
+
+## The leader during many drains
+
+On an 8-core VM with 36 drains at 600 hosts, a preparation took 148 ms at p50 and 1,636 ms at p99, and
+`status` took 1,413 ms at p99 with 1,000 hosts. The leader was 83% busy. I expected that less work on its
+thread would remove the tail of the preparations. It did not.
+
+The four changes were measured only together. These shares of a core are from one `perf` profile of the
+leader's thread before them (59% busy) and one after (30% busy), at different moments of the drains
+and on a machine whose load varied.
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| Parsing reports, mostly in `malloc` | Every poll parses into one reused message. | 10% | 2.3% |
+| `status` building each draining volume's layout | It takes the bytes from the last sample. | 8% | 1.5% |
+| A host's load, computed in each comparison of two members | `HostTable` stores it. | 3% | 0.5% |
+| A batch checking the whole queue of waiting copies | It stops after 512 checks. This bounds a slice and saves no work. | 2.7% | 2% |
+
+Caching a drain's whole status would save the last 1.5%, but makes completion and wait reasons stale.
+Comparing each volume's report as unparsed bytes was rejected: a busy volume's read counts change in
+every report, so mostly simulated hosts would gain.
+
+Latency of the CLI in ms as p50 / p99, before → after. Run 1 was sequential and profiled; in the
+others both versions ran at once. The load average was 12 to 63.
+
+| Run | Leader busy | `status` | `volume show` | Prepare |
+|---|---|---|---|---|
+| 600 hosts, 1 | Not recorded → 31% | 151 / 244 → 65 / 172 | 60 / 178 → 41 / 347 | 55 / 644 → 44 / 1,607 |
+| 600 hosts, 2 | 34 → 26% | 85 / 166 → 48 / 90 | 32 / 79 → 31 / 72 | 33 / 708 → 32 / 438 |
+| 600 hosts, 3 | 44 → 33% | 155 / 328 → 75 / 137 | 84 / 405 → 83 / 622 | 72 / 317 → 73 / 715 |
+| 1,000 hosts | 64 → 48% | 231 / 846 → 116 / 233 | 53 / 160 → 41 / 102 | 47 / 766 → 40 / 893 |
+
+The leader does a quarter less work and `status` takes half the time. The other two tails did not
+improve, and the preparations' p99 was higher in three of the four runs. In run 2 and at 1,000 hosts,
+every preparation above 120 ms began in the first 3 s. At 600 hosts the leader logs about 4,000 lines
+of steps in that time, as the drains replace their spares. A preparation's swap presumably queues
+behind those, in etcd or on the simulated hosts' one thread; I did not separate the two. Pacing the
+steps should help, but needs priorities, because the same queue adds the spares that resume stalled
+writes.
 
 ## Separate machines
 
