@@ -100,14 +100,14 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
   if (min_version != Sequence()) fill_target_.prioritize_chunk(chunk);
   replica_.read_blocks(
       blocks, min_version, ReadPriority::kGuest,
-      [&copy_rate = context_.copy_rate, start_time = context_.host.loop.get_time(),
-       is_shared = record_activity(),
-       responder = std::move(responder)](IoError error, const BlockData& result) mutable {
-        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-        if (result.stored_mask != 0) copy_rate.record_guest_request(start_time);
-        responder.reply(
-            {view_struct(ReadReply{std::ranges::max(result.versions), is_shared}), result.data});
-      });
+      lifetime_.guard(
+          [this, start_time = context_.host.loop.get_time(), is_shared = record_activity(),
+           responder = std::move(responder)](IoError error, const BlockData& result) mutable {
+            if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+            if (result.stored_mask != 0) context_.copy_rate.record_guest_request(start_time);
+            responder.reply({view_struct(ReadReply{std::ranges::max(result.versions), is_shared}),
+                             result.data});
+          }));
 }
 
 void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder) {
