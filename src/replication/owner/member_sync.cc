@@ -143,8 +143,13 @@ void MemberSync::handle_reply(MemberLink& link, const proto::SyncRequest& reques
     stream_.handle_link_change();
   }
   if (is_first_report) {
-    // The member now has a fill order to receive, and the others have another source.
-    start_round();
+    // The member now has a fill order to receive, and the others have another source. Failed
+    // members wait for the periodic round: two that accept syncs but no appends would restart each
+    // other.
+    ++round_;
+    for (const auto& each : links_) {
+      if (each.get() == &link || each->state != MemberLink::State::kFailed) request_sync(*each);
+    }
   } else if (session.is_sync_requested) {
     request_sync(link);
   }
