@@ -1,12 +1,132 @@
 # Audit of the promises
 
+Each release was audited by a model that wrote none of its code. The result for operators is
+[docs/guarantees.md](../docs/guarantees.md).
+
+## Release 0.2.0
+
+The last commit checked is **103a73e**. Recorded histories on separate machines had 4.37 million
+successful requests, and **one violation that is not fixed**: a delayed duplicate of a `migrate` took a
+volume from its owner. 1,144,000 simulator seeds found five more defects, which are fixed, and one
+undocumented limit. No acknowledged write was lost in either.
+
+### New promises
+
+Promises 1 to 4 and 6 to 12 [of 0.1.0](#the-promises) were checked again, and these in addition:
+
+| # | Promise | Check |
+|---|---|---|
+| 14 | vhost-user-blk has NBD's guarantees, and repeats exactly the requests in flight after a crash. | Half of the clients drive a ring with an in-flight region. Each request must complete once. |
+| 15 | A ring's start completes a migration. A source that resumes takes the volume back only from a destination that has not written. | Both are ownership changes in the histories. |
+| 16 | A planned restart keeps connections, fails no request, and skips the lease wait safely. | Runs without host kills, in which no fixed volume's client may reconnect; linearizability of reads |
+| 17 | A device that is wiped, swapped, failing or corrupt costs only its own replicas. | Two devices in each host |
+| 18 | Two grants that are unsafe together are never both given. | After each grant, every volume has two full members on hosts without one. |
+| 19 | An acknowledged resize lasts, and its range reads as zeros. | Later clients use the acknowledged size without asking the server. |
+| 20 | After etcd is emptied or restored, guests keep running. A recovery loses no write, brings back no owner, and can be killed and repeated. | Histories across all of these, also with two hosts declared `--lost` |
+| 21 | Hosts upgrade from 0.1.0 one at a time, and keep their stores. | A build of 8220fb1 is upgraded under load. Most hosts are killed four times, 30 to 250 ms into a start. |
+
+### Method
+
+Eleven virtual machines: six hosts of 8 cores, one for etcd and the placement service, and four for
+clients. Four clusters shared the hosts, each with its own client machine and faults, so a round is
+four runs of 60 s. Each machine followed its own seeded schedule of `tests/faults/injector.py`'s
+faults. Partitions and power losses hit all four clusters. Relays carried the guests' I/O, as for 0.1.0.
+
+A cluster had four fixed and five moving volumes of 24 MiB or more, on devices of 640 MiB, and random
+drains. Two of the clusters had a map cache of 1 MiB. `remora-bench` loaded two more volumes and checked
+every read: 256 MiB through a relay, with its state kept across the faults, and 128 MiB on a host, at
+20,000 offered writes/s. A run lost at most two disks, one of them by a rollback.
+
+### Runs
+
+"Mixed" is every fault of hosts, devices and etcd. "Planned" restarts each host about every 4 s, and loses etcd.
+
+| Commit | The four runs | On all of them | Successful requests | Requests after a fence | Violations |
+|---|---|---|---|---|---|
+| 80b6b68 | Mixed; etcd losses; planned; upgrade | 3 partitions | 391,433 | 424,428 | 0 |
+| 80b6b68 | Mixed; etcd losses twice; upgrade | Power loss of all hosts 3, of one 1 | 397,642 | 421,840 | 0 |
+| 80b6b68 | No fault; four hosts stopped; maintenance; planned | | 430,644 | 488,384 | 0; one false alarm |
+| 531896b | Planned twice; etcd losses; mixed | | 396,399 | 395,680 | 0 |
+| 531896b | etcd and two hosts lost together, twice; etcd snapshots twice | | 406,950 | 534,095 | 0 |
+| 531896b | Mixed twice; etcd losses; upgrade | Power loss of all hosts 6, at 6,000 IOPS | 329,287 | 351,766 | 0 |
+| 4075424, with drafts of two fixes | Planned; etcd snapshots; etcd and two hosts lost; maintenance | 2 partitions | 380,099 | 382,778 | 0 |
+| 26fb751 | Mixed twice; etcd losses; upgrade | Power loss of all hosts 3; 1 partition | 397,404 | 461,739 | 0 |
+| 26fb751 | Planned; four hosts stopped; no fault; etcd and two hosts lost | | 451,392 | 541,384 | 0 |
+| **103a73e** | Planned; mixed; etcd snapshots; upgrade | 2 partitions | 414,116 | 472,028 | **1** |
+| **103a73e** | Mixed twice; etcd losses; upgrade | Power loss of all hosts 3 | 374,285 | 440,284 | 0 |
+
+Together they had 554 planned restarts and reloads, 49 reboots under a grant, 68 recoveries of the
+metadata, and 40 disks that were wiped, rolled back or corrupted. Every run ended with three equal copies.
+No daemon exited by itself, and `remora-bench` saw no wrong read.
+
+| Promise, on 26fb751 | Result |
+|---|---|
+| 1: writes with three logs synced before the reply, [by ftrace](#sync-before-acknowledgement) | 1,000 of 1,000 |
+| 2: writes acknowledged while four of six hosts were stopped; writes that waited and then succeeded | 0; 12 |
+| 6: samples of `min_durable_copies` below 3, without faults | 0 of 677 |
+
+**The violation**, of promise 7, was in an upgrade run whose hosts still ran 0.1.0:
+
+| Second | Event |
+|---|---|
+| 0 | `volume migrate --to host1`, while host1 is cut off |
+| 2.2 | The placement service restarts, so the CLI retries. |
+| 5.6 | The partition has healed, and the command succeeds. |
+| 5.8 | `abort-migration` returns the volume to its source. |
+| 7.0 | host1 takes the volume again, without a command. 21 requests of the owner fail. |
+
+The history stayed linearizable. The inferred cause is that TCP retransmitted the stopped leader's request.
+On 103a73e, too, neither `HostMigrationRequest` nor `HostAttachRequest` names the epoch that the leader
+saw, so a host cannot refuse an old one. The fix is to add it. No test reproduces this yet.
+
+**The false alarm.** A source's write was sent after its fence, and waited in its connection during a
+planned restart. `abort-migration` then returned the volume to that attachment, and the write ran. That
+is correct, but the checker took a fence as final. Since 57ba036 it allows this only for a write
+without a reply, and only after the abort. A second reviewer checked that change.
+
+### Findings of the simulator
+
+| Commit | Seeds | Failed | Without a verdict |
+|---|---|---|---|
+| 80b6b68 | 320,000 | 4 | 34 |
+| 531896b | 320,000 | 10 | 28 |
+| 4075424, with drafts of two fixes | 240,000 | 3 | 25 |
+| 26fb751 | 144,000 | 1 | 8 |
+| **103a73e** | 120,000 | 1 | 5 |
+
+| Finding | Seeds | Resolution |
+|---|---|---|
+| **Use after free in a planned stop.** A disk read that completed after the services were destroyed wrote to their copy rate controller. | 21217603 | 1c871d0, without a scripted test |
+| **Livelock of the daemon.** Two full members on the owner's host refused appends, and each one's next sync restarted the other at once. | 11366690 and four more | 103a73e, without a scripted test |
+| **A takeover waited forever** for a store that was lost within the boot that its member recorded. | 11128573, 11615668; two more with that symptom | f1e69b9 |
+| **A detached volume was never repaired or drained again**, after an old snapshot had removed it from the leader's cache during a command. | 11836691 | 05ac29b |
+| **A rolled-back store stayed out of service** until a restart, because a recovery had just deleted the watermarks that its erase check reads. | 11604874, 21102936 | a4eb568 |
+| **A former owner returned after a recovery.** A takeover had reached one host and written nothing; that host was wiped, and etcd rolled back. In the second seed it crashed before any host had stored its record. | 21707249, 41614330 | Not fixed; recovery.md lists it. The fix would make reads wait for three hosts. |
+| A store that was unreadable at the first boot after a recovery counted as lost, and its daemon refused to erase it. | 11846055 | As recovery.md states |
+| A migration was released just before etcd and the owner were lost, and the recovered volume was detached. | 31514536 | As recovery.md states |
+| One host had a wipe, swapped mounts and a failing disk at once. Its intact store counted as lost, and was erased after the check for two other copies. | 11763605 | As devices.md states |
+
+The simulator still reports the last four, at about one seed in 230,000.
+
+Wrong guesses: the first fix of the erase check waited only if it had seen etcd fail, and seed 21102936
+needed no outage. Both regression tests at first passed without their fixes, and missed their windows.
+
+### Not covered
+
+The 50 ms pause and other timings, which [performance.md](../docs/performance.md) measures. QEMU,
+libvirt and systemd's descriptor store under these faults. Missing mounts and full disks outside the
+simulator. I/O limits, imports and exports. An etcd of several members. Volumes above 256 MiB, and so
+a map of production size, under power loss.
+
+## Release 0.1.0
+
 A model that wrote none of the product or its tests listed what remora promises, read the code
 against that list, and checked recorded histories on separate machines. The result for operators is
 [docs/guarantees.md](../docs/guarantees.md). All runs together had 5.24 million successful requests
 and no violation. Every check was repeated on 77bd4ba. After two more fixes to the placement service,
 the histories were checked once more, on dbb1f94.
 
-## The promises
+### The promises
 
 | # | Promise | Check in this audit |
 |---|---|---|
@@ -26,7 +146,7 @@ the histories were checked once more, on dbb1f94.
 
 The targets for latency and recovery time are measurements, which `remora-bench` checks.
 
-## Checking the checker
+### Checking the checker
 
 A valid recorded history was altered 100 times in each of six ways: a stale read, a lost write, a
 corrupt read, a read of a later write, a fenced owner's write acknowledged, and such a write visible.
@@ -40,7 +160,7 @@ corrupt read, a read of a later write, a fenced owner's write acknowledged, and 
 
 The harness has had both additions since d745e8a.
 
-## Method
+### Method
 
 Seven virtual machines: five hosts with 2 cores, one for etcd and the placement service, and one for
 all clients. A byte relay on each host connected the clients to the guest sockets. So each history
@@ -58,7 +178,7 @@ prepared migration, 660 times, because 676f2c2 had fixed such a race.
 A power loss killed a machine's processes without closing their connections, and dropped unsynced
 writes from the page cache. "All" includes etcd.
 
-## Runs
+### Runs
 
 | Commit | Faults | Ownership commands, drains | Successful requests (writes) | Requests after a fence | Bench writes | Violations |
 |---|---|---|---|---|---|---|
@@ -90,7 +210,7 @@ on dbb1f94, the writes of one fixed volume with a surviving owner waited for 9.4
 The pause runs from the source's last reply to the destination's first. It includes the relay and a
 tunnelled network, on noisy virtual machines. The volume had no other load.
 
-## Sync before acknowledgement
+### Sync before acknowledgement
 
 That power loss keeps `O_DIRECT` writes, so it cannot show that the log is synced. ftrace can. A client
 sent 1,000 writes one at a time to four hosts on one machine, the second half with a full member
@@ -106,7 +226,7 @@ stopped, and marked each request and reply in the trace. A log counted if, betwe
 A wrong guess: the first version expected `iomap_dio_complete` before the sync, and counted 2 of
 1,000. The kernel emits that event after the sync of an `RWF_DSYNC` write.
 
-## Findings
+### Findings
 
 The review covered replication, the node, the placement service's commands, NBD sessions, and the
 store's log and checkpoints. It found two defects that no history could, because no fault test brought back a disk after its
@@ -121,7 +241,7 @@ The review and the histories both missed a bug that the simulator found: a sourc
 claim's record to its successor, which undid the `--force` (fixed in 676f2c2). The racing volumes were
 added afterwards and never ran on a commit with the bug, so they are not known to detect it.
 
-## Not covered
+### Not covered
 
 Devices with a volatile cache that reorders or tears writes, and clock drift: only the simulator and
 the store's tests have them. An etcd of several members. Volumes above 96 MiB under power loss.
