@@ -100,7 +100,7 @@ void BlockReader::read_extent(ReadIterator read, uint32_t first_index, uint32_t 
     if (--read->pending_extent_count == 0) verify_entries(read);
   };
   if (read->priority == ReadPriority::kBackground) {
-    device_.read_in_background(address, std::move(buffer), done);
+    device_.read_in_background(address, buffer, done);
   } else {
     device_.get_background_queue().record_guest_request();
     device_.read(address, std::move(buffer), done);
