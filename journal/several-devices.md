@@ -31,3 +31,10 @@ store forgets the absent path after one boot.
   so it never found a copy. Widening that method failed the test of roles; hosts have their own.
 - With three hosts, a device that could not be opened stopped writes for good: its member kept its host
   occupied. It now frees the host after the replacement delay.
+
+## Loss by path was dropped
+
+Seed 73840 exchanged two mounts, damaged one device, and failed a write of the other while it opened. The
+damaged one was formatted at the intact store's old path, so that store was declared lost and later erased.
+A store is now lost only when every directory is in service without it. The cost: while one directory of a
+host cannot be opened, the replicas of another that was replaced wait for the replacement delay.

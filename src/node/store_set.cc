@@ -103,11 +103,10 @@ void StoreSet::record_store(Slot& slot) {
   const StoreWatermark stored = slot.store->get_watermark();
   const uint64_t id = stored.store_id.value();
   spdlog::info("{} has store {:016x}", slot.path, id);
-  slot.has_new_store = metadata::find_store(watermark_, id) == nullptr;
+  const bool is_new = metadata::find_store(watermark_, id) == nullptr;
   auto& stores = *watermark_.mutable_stores();
   proto::StoreWatermark& entry =
-      slot.has_new_store ? *stores.Add()
-                         : *std::ranges::find(stores, id, &proto::StoreWatermark::store_id);
+      is_new ? *stores.Add() : *std::ranges::find(stores, id, &proto::StoreWatermark::store_id);
   entry.set_store_id(id);
   entry.set_path(slot.path);
   watermark_.set_boot_count(std::max(watermark_.boot_count(), stored.boot_count));
@@ -120,16 +119,10 @@ void StoreSet::record_store(Slot& slot) {
 }
 
 void StoreSet::remove_lost_stores() {
-  // Mounts may have been exchanged, so a directory that is still to be opened may hold any store.
-  const auto is_pending = [](const Slot& slot) {
-    return slot.is_opening || absl::IsNotFound(slot.failure);
-  };
-  if (std::ranges::any_of(slots_, is_pending)) return;
-  const bool are_all_open = std::ranges::all_of(slots_, &Slot::store);
+  // Mounts may have been exchanged, so a directory that is not in service may hold any store.
+  if (!std::ranges::all_of(slots_, &Slot::store)) return;
   erase_messages(*watermark_.mutable_stores(), [&](const proto::StoreWatermark& store) {
-    const Slot* slot = find_slot(store.path());
-    const bool is_lost = find_slot(store.store_id()) == nullptr &&
-                         (are_all_open || (slot != nullptr && slot->has_new_store));
+    const bool is_lost = find_slot(store.store_id()) == nullptr;
     if (is_lost) spdlog::warn("store {:016x} is lost", store.store_id());
     return is_lost;
   });

@@ -16,7 +16,7 @@ namespace remora {
 // A store is identified by its id, never by its path. It enters service when it has passed its boot
 // check and is in the host's watermark, independently of the others. A store that is not found is
 // missing, and may return. It is declared lost, for good, only when every data directory is in
-// service without it, or when a new store has taken its path and no directory waits for its mount.
+// service without it.
 class StoreSet {
  public:
   // `on_change` runs when get_stores() or is_settled() may have changed. The arguments outlive this
@@ -51,7 +51,6 @@ class StoreSet {
     StoreBoot boot;
     Store* store = nullptr;  // Once it has passed its boot check.
     bool is_opening = true;
-    bool has_new_store = false;
     absl::Status failure;  // Why it has no store.
     Timer retry_timer;
   };
