@@ -75,8 +75,27 @@ evidence.
 
 I guessed that the hypervisor throttles dirty pages, and that the probe escapes because it rewrites
 1.5 GiB while the stores sweep 20. A probe with 12 GiB of files had a p99 of 1.3, 1.5 and 1.9 ms, against
-1.3, 1.5 and 1.1 with small files. So that is not it. The phases often follow the preallocation of the
-stores.
+1.3, 1.5 and 1.1 with small files. So the working set is not it.
+
+My second guess was cleaning, which begins about eleven seconds into the demo's drain, just when the
+backlog does. I made the cleaner's concurrency and its share of the background window follow its
+pressure. Then I counted, each second, cleaned segments, delayed acknowledgements and the disk's traffic.
+In six of six runs, on stores of 4 and of 6 GiB, the backlog began with no segment cleaned and no
+acknowledgement delayed. Instead the disk's writes fell from about 490 MiB/s to a flat 350, and its flushes
+rose from 90 µs to 500 or more. It is a limit on sustained bandwidth, which the probe's 300 MiB/s stay
+under. The cleaner's change stays, since the window could otherwise starve it; its gain was not measured.
+
+The same counts showed a real defect. After the drain, three logs need under 300 MiB/s, yet the disk stayed
+at 350 and the backlog did not shrink: every member was late, so every write also went to the spare. The
+owner now hedges only when the spare can complete a quorum. Four alternating runs each, p99 in ms:
+
+| Hedging | During the drain | After it | MiB/s after it, while the disk is slow |
+|---|---|---|---|
+| Whenever a member is late | 5.1, 102, 1,510, 1,015 | 6.6, 186, 1,292, 1,091 | 347 to 445 |
+| Only if that can help | 810, 156, 405, 3.0 | 776, 186, 315, 10.5 | 250 to 359 |
+
+During the drain, four logs and a copy still exceed the limit. Waiting a minute after the preallocation
+changed nothing in three runs: the limit still came about 12 GiB after the load began.
 
 The fair share turned such a phase into a backlog. Its credit was 5 ms of 128 MiB/s, so a database
 that needs 78 MiB/s caught up at 50 MiB/s at best. The credit is now 100 ms. On the 8-core VMs above,
