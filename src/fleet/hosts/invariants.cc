@@ -49,6 +49,16 @@ size_t count_distinct(const std::vector<std::string>& values) {
   return std::set(values.begin(), values.end()).size();
 }
 
+// The placement service admits a copy only to a store that stays within 80% of its capacity.
+bool has_space_for_local_copy(const DataModel& data, const proto::VolumeRecord& record) {
+  return std::ranges::any_of(
+      data.get_hosts().at(record.attachment().host()).stores, [&](StoreId id) {
+        const ModelledStore& store = data.get_store(id);
+        return !store.is_failed &&
+               5 * (store.live_bytes + record.size_bytes()) <= 4 * store.capacity_bytes;
+      });
+}
+
 absl::Status check_volume_convergence(const DataModel& data, const proto::VolumeRecord& record) {
   std::vector<std::string> domains;
   bool has_local_copy = false;
@@ -64,7 +74,9 @@ absl::Status check_volume_convergence(const DataModel& data, const proto::Volume
     return make_violation(record, "does not have exactly three online copies and a spare");
   }
   if (count_distinct(domains) != domains.size()) return make_violation(record, "shares a domain");
-  return has_local_copy ? absl::OkStatus() : make_violation(record, "has no local copy");
+  return has_local_copy || !has_space_for_local_copy(data, record)
+             ? absl::OkStatus()
+             : make_violation(record, "has no local copy");
 }
 
 }  // namespace

@@ -14,8 +14,9 @@ absl::Status check_record_change(const DataModel& data, const proto::VolumeRecor
 // on it still has `min_copy_count` online complete copies and three online members.
 absl::Status check_stopped_host(const DataModel& data, const std::string& host, int min_copy_count);
 
-// Every volume has exactly three online complete copies in three domains, one on its guest's host,
-// and an online spare in a fourth. No online store holds another replica or exceeds its capacity.
+// Every volume has exactly three online complete copies in three domains, one on its guest's host
+// if that has the space, and an online spare in a fourth. No online store holds another replica or
+// exceeds its capacity.
 absl::Status check_convergence(const DataModel& data);
 
 }  // namespace remora::fleet
