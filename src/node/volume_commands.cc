@@ -1,5 +1,6 @@
 #include "node/volume_commands.h"
 
+#include "base/status_macros.h"
 #include "metadata/volume_settings.h"
 #include "proto/attachments.pb.h"
 
@@ -15,6 +16,19 @@ StatusCallback make_status_reply(rpc::Responder responder) {
 absl::Status make_released_error(const HostContext& host, const proto::VolumeRecord& record) {
   return absl::AbortedError(
       fmt::format("host {} has already released volume {}", host.host_name, record.name()));
+}
+
+template <class Request>
+absl::Status check_observed_ownership(const Request& request, const proto::VolumeRecord& record) {
+  const proto::Ownership& observed = request.observed_ownership();
+  if (!request.has_observed_ownership() ||
+      (observed.epoch() == record.epoch() &&
+       observed.successor_id() == record.successor().attachment().id())) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(
+      fmt::format("the owner or the prepared migration of volume {} changed during the command",
+                  record.name()));
 }
 
 }  // namespace
@@ -37,7 +51,8 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
     // A prepared migration's pause does not include etcd.
     Attachment* prepared = attachments_.find_attachment(
         VolumeId(request.volume_id()), [](const Attachment& other) { return other.is_prepared(); });
-    if (prepared != nullptr && !request.is_abort()) {
+    if (prepared != nullptr && !request.is_abort() &&
+        prepared->get_identity().id() == request.observed_ownership().successor_id()) {
       return commit_handover(*prepared, std::move(responder));
     }
     run_with_record(request, std::move(responder), &VolumeCommands::commit_migration);
@@ -70,6 +85,8 @@ void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   if (attachment == nullptr || attachment->get_identity().is_internal() != request.is_internal() ||
       attachment->get_identity().transfer_id() != request.transfer_id()) {
+    const absl::Status status = check_observed_ownership(request, volume.record);
+    if (!status.ok()) return responder.fail(status);
     proto::Attachment identity = make_identity(request.is_internal());
     identity.set_transfer_id(request.transfer_id());
     const auto opened = attachments_.open_attachment(identity, volume.record);
@@ -123,6 +140,7 @@ void VolumeCommands::commit_handover(Attachment& attachment, rpc::Responder resp
 
 absl::StatusOr<Attachment*> VolumeCommands::open_destination(
     const proto::HostMigrationRequest& request, const proto::VolumeRecord& record) {
+  REMORA_RETURN_IF_ERROR(check_observed_ownership(request, record));
   if (!record.has_attachment() || record.attachment().is_internal()) {
     return absl::FailedPreconditionError(fmt::format("volume {} is not attached", record.name()));
   }

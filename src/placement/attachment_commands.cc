@@ -29,6 +29,23 @@ proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
   return request;
 }
 
+// The client repeats an unavailable command, which is then decided from the new record.
+template <class Request>
+void request_ownership(Context context, const std::string& host,
+                       const rpc::Method<Request, proto::AttachmentInfo>& method, Request request,
+                       const proto::VolumeRecord& observed_record, Duration timeout,
+                       ResultCallback<proto::AttachmentInfo> done) {
+  request.set_volume_id(observed_record.id());
+  request.mutable_observed_ownership()->set_epoch(observed_record.epoch());
+  request.mutable_observed_ownership()->set_successor_id(
+      observed_record.successor().attachment().id());
+  context.monitor.call_host(host, method, request, timeout,
+                            [done = std::move(done)](auto result) mutable {
+                              if (!absl::IsAborted(result.status())) return done(std::move(result));
+                              done(absl::UnavailableError(result.status().message()));
+                            });
+}
+
 absl::Status make_not_attached_error(const proto::VolumeRecord& record) {
   return absl::FailedPreconditionError(fmt::format("volume '{}' is not attached", record.name()));
 }
@@ -118,13 +135,13 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
   const VolumeId id(volume.record.id());
   proto::HostAttachRequest attach;
   attach.set_transfer_id(request.transfer_id());
-  attach.set_volume_id(id.value());
   attach.set_is_forced(request.is_forced());
   done = reread_before(id, reconciler_.suspend_until_done(id, std::move(done)));
   end_internal_attachment(context_, volume.record,
-                          [this, attach, host = request.host(), done = std::move(done)]() mutable {
-                            context_.monitor.call_host(host, rpc::kHostAttach, attach,
-                                                       kAttachTimeout, std::move(done));
+                          [this, attach, host = request.host(), record = volume.record,
+                           done = std::move(done)]() mutable {
+                            request_ownership(context_, host, rpc::kHostAttach, attach, record,
+                                              kAttachTimeout, std::move(done));
                           });
 }
 
@@ -173,12 +190,10 @@ void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, EmptyCal
     context_.catalog.read_volume(id, on_success(std::move(done), detach));
   };
   proto::HostAttachRequest request;
-  request.set_volume_id(id.value());
   request.set_is_forced(true);
   request.set_is_internal(true);
-  context_.monitor.call_host(
-      host->name, rpc::kHostAttach, request, kAttachTimeout,
-      on_success(reconciler_.suspend_until_done(id, std::move(done)), read_volume));
+  request_ownership(context_, host->name, rpc::kHostAttach, request, record, kAttachTimeout,
+                    on_success(reconciler_.suspend_until_done(id, std::move(done)), read_volume));
 }
 
 void AttachmentCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
@@ -227,11 +242,10 @@ void AttachmentCommands::call_destination(const MigrationMethod& method,
     return done(status);
   }
   proto::HostMigrationRequest request;
-  request.set_volume_id(record.id());
   request.set_adds_replica(
       choose_copy_store(context_.make_layout(record), view, kAdmissionPercent) != nullptr);
   request.set_is_abort(is_abort);
-  context_.monitor.call_host(host, method, request, kHandoverTimeout, std::move(done));
+  request_ownership(context_, host, method, request, record, kHandoverTimeout, std::move(done));
 }
 
 void AttachmentCommands::abort_migration(const proto::NamedVolumeRequest& request,

@@ -38,7 +38,10 @@ void Owner::start_takeover(ClaimKind kind) {
   writer_.submit_change(
       [this, kind](proto::VolumeRecord& record) {
         can_earlier_epoch_hold_lease_ = can_epoch_hold_lease(record);
-        return claim_epoch(record, attachment_, kind);
+        // A claim that was delayed must not force out an owner that came after the command.
+        const bool is_outdated =
+            kind == ClaimKind::kForcedAttach && record.epoch() != record_.epoch();
+        return claim_epoch(record, attachment_, is_outdated ? ClaimKind::kAttach : kind);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
 }
