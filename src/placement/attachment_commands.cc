@@ -198,7 +198,12 @@ void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, EmptyCal
 
 void AttachmentCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
                                            AttachmentCallback done) {
-  read_and_migrate(rpc::kHostPrepareMigration, request, std::move(done));
+  // migrate_volume() names the preparation from the cache.
+  auto reread = [this, name = request.name()](proto::AttachmentInfo info, AttachmentCallback done) {
+    context_.catalog.read_volume(name, [info = std::move(info), done = std::move(done)](
+                                           const auto&) mutable { done(std::move(info)); });
+  };
+  read_and_migrate(rpc::kHostPrepareMigration, request, on_success(std::move(done), reread));
 }
 
 void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& request,
