@@ -1,11 +1,10 @@
 // Composition of the callbacks of a multi-step command.
 #pragma once
 
-#include <iterator>
-#include <memory>
 #include <utility>
 #include <vector>
 
+#include "base/parallel.h"
 #include "io/event_loop.h"
 
 namespace remora::placement {
@@ -18,21 +17,6 @@ auto on_success(Done done, Function function) {
     if (!result.ok()) return done(result.status());
     function(*std::move(result), std::move(done));
   };
-}
-
-// Calls start(item, finish) for every item, and `done` once every `finish` has been called. If
-// `items` is empty, `done` runs inside this call.
-template <class Range, class Function>
-void run_in_parallel(Range&& items, const Function& start, Callback<void()> done) {
-  struct State {
-    std::ptrdiff_t remaining_count;
-    Callback<void()> done;
-  };
-  auto finish = [state = std::make_shared<State>(State{std::ssize(items) + 1, std::move(done)})] {
-    if (--state->remaining_count == 0) state->done();
-  };
-  for (auto& item : items) start(item, finish);
-  finish();
 }
 
 // Calls visit(item) for each item, and then `done`. Each `slice_size` items have their own
