@@ -32,11 +32,6 @@ class BootScenarioTest : public ScenarioFixture {
     return previous;
   }
 
-  // Keeps the members as they are.
-  void stop_placement() {
-    for (const auto& placement : cluster->placements) placement->get_process().crash();
-  }
-
   uint64_t count_failed_starts() { return cluster->environment.counters["host: start failed"]; }
 
   // Reads on the host find the corruption, at the latest after a restart has emptied its cache.

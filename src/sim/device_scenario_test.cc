@@ -1,10 +1,14 @@
 // Hosts with three devices each, of which single ones fail.
+#include <gmock/gmock.h>
+
 #include "metadata/keys.h"
 #include "metadata/watermarks.h"
 #include "sim/scenario_fixture.h"
 
 namespace remora::sim {
 namespace {
+
+using testing::ElementsAre;
 
 class DeviceScenarioTest : public ScenarioFixture {
  protected:
@@ -30,6 +34,14 @@ class DeviceScenarioTest : public ScenarioFixture {
     const KeyValue entry =
         cluster->environment.etcd.read(metadata::get_watermark_key(host.get_name()));
     return metadata::find_store(metadata::decode_watermark(entry).value(), id.value()) != nullptr;
+  }
+
+  // Wipes another device of `host`, and exchanges its path with that of `device`.
+  static void replace_path_with_empty_device(Host& host, Device& device) {
+    Device& empty_device = host.get_device(&device == &host.get_device(0) ? 1 : 0);
+    empty_device.mark_damaged();
+    empty_device.restore_snapshot({});
+    device.swap_paths(empty_device);
   }
 
   static std::vector<StoreId> list_store_ids(const Host& host) {
@@ -114,12 +126,8 @@ TEST_P(DeviceScenarioTest, StoreIsNotLostWhileAnAbsentMountMayHoldIt) {
   Host& host = *list_hosts(proto::ROLE_FULL).at(0);
   const std::vector<StoreId> member_stores = list_member_stores(host);
   Device& device = get_member_device(host);
-  // An empty device takes the store's path, and the store's own device is mounted late at another.
-  Device& empty_device = host.get_device(&device == &host.get_device(0) ? 1 : 0);
   host.get_process().crash();
-  empty_device.mark_damaged();
-  empty_device.restore_snapshot({});
-  device.swap_paths(empty_device);
+  replace_path_with_empty_device(host, device);
   device.set_mounted(false);
   host.start_daemon();
   ASSERT_TRUE(simulation->run_for(20s));
@@ -131,6 +139,66 @@ TEST_P(DeviceScenarioTest, StoreIsNotLostWhileAnAbsentMountMayHoldIt) {
   }
   ASSERT_TRUE(simulation->check_recovery());
   EXPECT_EQ(list_member_stores(host), member_stores);
+}
+
+TEST_P(DeviceScenarioTest, StoreIsNotLostWhileItFailsToOpenAtAnotherPath) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(4));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const std::vector<StoreId> member_stores = list_member_stores(host);
+  Device& device = get_member_device(host);
+  host.get_process().crash();
+  replace_path_with_empty_device(host, device);
+  device.set_failure_probability(1);
+  host.start_daemon();
+  ASSERT_TRUE(simulation->run_for(20s));
+  host.get_process().crash();
+  device.set_failure_probability(0);
+  host.start_daemon();
+  ASSERT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(list_member_stores(host), member_stores);
+}
+
+TEST_P(DeviceScenarioTest, TwoLocalMembersWithoutSpaceDoNotRestartEachOther) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(3));
+  Host& owner = get_owner();
+  Device& device = get_member_device(owner);
+  device.set_failure_probability(1);
+  ASSERT_TRUE(cluster->run_until([&] { return list_member_stores(owner).size() == 2; }, 60s));
+  stop_placement();  // Both members stay listed.
+  owner.get_process().crash();
+  device.set_failure_probability(0);
+  owner.start_daemon();
+  ASSERT_TRUE(wait_for_write(10s));
+  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_EQ(list_member_stores(owner).size(), 2);
+
+  // Both accept syncs, and refuse the uncommitted write that each sync makes the owner resend.
+  for (const auto& each : owner.get_devices()) each->set_full(true);
+  owner.get_guests().begin()->second->schedule_request(RequestKind::kWrite, {0, 1});
+  ASSERT_TRUE(simulation->run_for(3s));
+  for (const auto& each : owner.get_devices()) each->set_full(false);
+  start_placement();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+// A store without a replica sees no request, so only the commits can show it the guest's load.
+TEST_P(DeviceScenarioTest, CommitsOfAGuestLimitTheCopyRateOfEveryStoreOnItsHost) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {
+    parameters.min_device_count = parameters.max_device_count = 3;
+    parameters.workload.kinds = {RequestKind::kWrite};
+    parameters.workload.max_sector_count = kSectorsPerBlock;
+  }));
+  const auto list_copy_rates = [](const Host& host) {
+    std::vector<uint64_t> rates;
+    for (const auto stores = host.get_statistics()->stores(); const auto& store : stores) {
+      if (store.replica_count() == 0) rates.push_back(store.copy_limit_bytes_per_second());
+    }
+    return rates;
+  };
+  const auto [min_rate, max_rate] = cluster->parameters.node.copy_rates;
+  EXPECT_THAT(list_copy_rates(get_owner()), ElementsAre(min_rate, min_rate));
+  EXPECT_THAT(list_copy_rates(*list_hosts(proto::ROLE_FULL).at(0)),
+              ElementsAre(max_rate, max_rate));
 }
 
 TEST_P(DeviceScenarioTest, TakeoverSurvivesTheLossOfTwoHostsWithThreeMembers) {

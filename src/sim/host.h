@@ -28,6 +28,8 @@ class Host {
   bool is_lost() const { return is_lost_; }
   // True if the daemon answers requests, and has a store in service on every device and no other.
   bool is_in_service() const;
+  // The daemon runs.
+  absl::StatusOr<proto::HostStatistics> get_statistics() const { return node_->get_statistics(); }
   // Null unless that store is open.
   Device* find_device(StoreId store_id);
 

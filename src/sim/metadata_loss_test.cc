@@ -72,7 +72,7 @@ TEST_P(MetadataLossTest, MembersRefuseAnOwnerThatSleptThroughItsReplacement) {
   ASSERT_TRUE(simulation->run_for(5s));
 
   // Nobody who could notice the rollback reaches etcd.
-  for (const auto& placement : cluster->placements) placement->get_process().crash();
+  stop_placement();
   for (const auto& host : cluster->hosts) {
     host->get_key_values().set_reachable(host.get() == &former_owner);
   }
@@ -82,7 +82,7 @@ TEST_P(MetadataLossTest, MembersRefuseAnOwnerThatSleptThroughItsReplacement) {
   EXPECT_FALSE(is_frozen());
 
   for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(true);
-  for (const auto& placement : cluster->placements) placement->start_service();
+  start_placement();
   recover_metadata();
   EXPECT_EQ(&get_owner(), &owner);
   EXPECT_TRUE(simulation->check_recovery());

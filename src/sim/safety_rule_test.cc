@@ -144,6 +144,25 @@ TEST_P(SafetyRuleTest, TakeoverKeepsAWriteThatSurvivesOnlyInAFill) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, TakeoverDoesNotWaitForAStoreThatItsHostReportsAsLost) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  // The claimant's host records show no loss, as after one within the boot that a member records.
+  Host& claimant = *spare;
+  claimant.get_key_values().get_options().watch_lag = {1h, 1h};
+  partition_hosts({owner}, {second_peer});  // The old owner confirms no member.
+  second_peer->get_process().crash();
+  second_peer->start_daemon();
+  restart_from_snapshot(*owner, {});
+  restart_from_snapshot(*first_peer, {});
+  ASSERT_TRUE(simulation->run_for(2s));
+  if (!run_command(Command::kForcedAttach, claimant)) {
+    cluster->environment.report_violation("takeover waits for a lost store");
+  }
+  claimant.get_key_values().get_options() = {};
+  claimant.get_process().crash();
+  check_recovery_after_healing();
+}
+
 TEST_P(SafetyRuleTest, OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   // With a fifth member, a takeover commits on three and leaves two unsealed.

@@ -57,11 +57,17 @@ class ScenarioFixture : public ::testing::TestWithParam<uint64_t> {
     simulation->get_operator().send_command(Command::kMigrate, *volume, destination.get_name());
     return destination;
   }
+  void stop_placement() {
+    for (const auto& placement : cluster->placements) placement->get_process().crash();
+  }
+  void start_placement() {
+    for (const auto& placement : cluster->placements) placement->start_service();
+  }
   void restart_cluster() {
     for (const auto& host : cluster->hosts) host->get_process().crash(CrashKind::kPowerLoss);
-    for (const auto& placement : cluster->placements) placement->get_process().crash();
+    stop_placement();
     for (const auto& host : cluster->hosts) host->start_daemon();
-    for (const auto& placement : cluster->placements) placement->start_service();
+    start_placement();
   }
 
   std::optional<Simulation> simulation;

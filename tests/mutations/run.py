@@ -67,11 +67,15 @@ def build_target(directory: Path, target: str, job_count: int) -> None:
 
 
 def run_scenario(directory: Path, scenario: str, job_count: int) -> tuple[str, str] | None:
-    """Returns `scenario` and its first violation. A failed assertion alone is not a detection."""
+    """Returns `scenario` and its first violation or failed REMORA_CHECK.
+
+    A failed assertion of the test is not a detection: it may only show that the schedule changed.
+    """
     build_target(directory, "sim_test", job_count)
     command = ["build/release/sim_test", f"--gtest_filter=*Test.{scenario}/*"]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
-    match = re.search(f"^violation: {VIOLATION_PATTERN}", result.stdout, re.MULTILINE)
+    pattern = f"(?:^violation|: check failed): {VIOLATION_PATTERN}"
+    match = re.search(pattern, result.stdout + result.stderr, re.MULTILINE)
     return (f"`{scenario}`", match[1]) if match else None
 
 

@@ -133,6 +133,17 @@ TEST_F(WriteStreamTest, DoesNotUseTheSpareWhileEveryMemberIsSlow) {
   EXPECT_THAT(members[3].get_sequences(), IsEmpty());
 }
 
+TEST_F(WriteStreamTest, UsesTheSpareOnlyOnceItCanCompleteAQuorum) {
+  start_stream();
+  members[0].set_stalled(true);
+  members[1].set_stalled(true);
+  EXPECT_EQ(append_records(1, 1s), 0);
+  EXPECT_THAT(members[3].get_sequences(), IsEmpty());
+  members[0].set_stalled(false);
+  EXPECT_EQ(append_records(0), 1);
+  EXPECT_THAT(members[3].get_sequences(), ElementsAre(1));
+}
+
 TEST_F(WriteStreamTest, DoesNotCommitOnTwoHosts) {
   start_stream();
   members[0].set_stalled(true);
