@@ -16,6 +16,7 @@ add_subdirectory(src/base)
 add_subdirectory(src/io)
 
 add_subdirectory(src/reactor)
+add_subdirectory(src/os)
 
 add_subdirectory(src/sim_io)
 

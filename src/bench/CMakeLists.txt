@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(nbd REQUIRED IMPORTED_TARGET libnbd)
 
-remora_library(bench DEPENDS remora_base absl::cleanup absl::random_distributions CLI11::CLI11
+remora_library(bench DEPENDS remora_os absl::random_distributions CLI11::CLI11
                              nlohmann_json::nlohmann_json PkgConfig::nbd Threads::Threads)
 
 add_executable(remora-bench main.cc)

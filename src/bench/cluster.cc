@@ -6,7 +6,7 @@
 
 #include "base/status_macros.h"
 #include "bench/json.h"
-#include "bench/subprocess.h"
+#include "os/subprocess.h"
 
 namespace remora::bench {
 namespace {
@@ -101,7 +101,7 @@ absl::StatusOr<std::string> Cluster::run_cli(std::vector<std::string> arguments)
   arguments.insert(arguments.begin(), cli_path_);
   arguments.emplace_back("--json");
   if (!directory_.empty()) arguments.insert(arguments.end(), {"--cluster", directory_});
-  return run_subprocess(std::move(arguments), timeout_);
+  return run_subprocess(arguments, timeout_);
 }
 
 }  // namespace remora::bench

@@ -11,7 +11,7 @@
 #include "bench/load_scenario.h"
 #include "bench/maintenance_scenario.h"
 #include "bench/migrate_scenario.h"
-#include "bench/subprocess.h"
+#include "os/subprocess.h"
 
 namespace remora::bench {
 namespace {

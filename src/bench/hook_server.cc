@@ -1,6 +1,5 @@
 #include "bench/hook_server.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <sys/socket.h>
@@ -19,9 +18,9 @@ namespace {
 constexpr std::string_view kSuccessReply = "ok";
 constexpr size_t kMaxPacketBytes = 128 * 1024;
 
-int open_socket() {
-  const int descriptor = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
-  REMORA_CHECK(descriptor >= 0);
+FileDescriptor open_socket() {
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  REMORA_CHECK(descriptor.is_open());
   return descriptor;
 }
 
@@ -50,21 +49,20 @@ HookServer::HookServer(Handler handler) : handler_(std::move(handler)), listener
   std::string directory = "/tmp/remora-hook-XXXXXX";  // $TMPDIR may be too long for a socket.
   REMORA_CHECK(mkdtemp(directory.data()) != nullptr);
   directory_ = directory;
-  REMORA_CHECK(use_address(bind, listener_, get_socket_path()));
-  REMORA_CHECK(listen(listener_, SOMAXCONN) == 0);
+  REMORA_CHECK(use_address(bind, listener_.get(), get_socket_path()));
+  REMORA_CHECK(listen(listener_.get(), SOMAXCONN) == 0);
   thread_ = std::thread([this] { accept_calls(); });
 }
 
 HookServer::~HookServer() {
-  shutdown(listener_, SHUT_RDWR);
+  shutdown(listener_.get(), SHUT_RDWR);
   thread_.join();
-  close(listener_);
   std::filesystem::remove_all(directory_);
 }
 
 void HookServer::accept_calls() {
   std::list<std::future<void>> calls;
-  for (int socket = 0; (socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
+  for (int socket = 0; (socket = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
     calls.remove_if([](const std::future<void>& call) {
       return call.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
     });
@@ -79,13 +77,12 @@ void HookServer::serve_call(int socket) {
 }
 
 absl::Status call_hook(const std::string& socket_path, const std::vector<std::string>& arguments) {
-  const int socket = open_socket();
-  const absl::Cleanup close_socket = [socket] { close(socket); };
-  if (!use_address(connect, socket, socket_path)) {
+  const FileDescriptor socket = open_socket();
+  if (!use_address(connect, socket.get(), socket_path)) {
     return absl::ErrnoToStatus(errno, "cannot connect to " + socket_path);
   }
-  send_packet(socket, absl::StrJoin(arguments, "\n"));
-  const std::string reply = receive_packet(socket);
+  send_packet(socket.get(), absl::StrJoin(arguments, "\n"));
+  const std::string reply = receive_packet(socket.get());
   if (reply == kSuccessReply) return absl::OkStatus();
   return absl::UnknownError(reply.empty() ? "no reply from " + socket_path : reply);
 }

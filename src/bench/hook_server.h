@@ -10,6 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "reactor/file_descriptor.h"
+
 namespace remora::bench {
 
 inline constexpr std::string_view kHookCommand = "hook";
@@ -33,7 +35,7 @@ class HookServer {
 
   Handler handler_;
   std::filesystem::path directory_;
-  int listener_;
+  FileDescriptor listener_;
   std::thread thread_;
 };
 

@@ -7,9 +7,9 @@
 #include <iostream>
 
 #include "base/status_macros.h"
-#include "bench/interrupt.h"
 #include "bench/state_file.h"
 #include "bench/text_report.h"
+#include "os/interrupt.h"
 
 namespace remora::bench {
 namespace {

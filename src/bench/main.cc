@@ -2,8 +2,8 @@
 
 #include "bench/command_line.h"
 #include "bench/hook_server.h"
-#include "bench/interrupt.h"
 #include "bench/text_report.h"
+#include "os/interrupt.h"
 
 namespace remora::bench {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/status_macros.h"
 #include "bench/hook_server.h"
-#include "bench/subprocess.h"
+#include "os/subprocess.h"
 
 namespace remora::bench {
 namespace {
@@ -53,7 +53,7 @@ absl::StatusOr<Json> run_orchestrator(const Cluster& cluster, const Orchestrator
                     std::to_string(options.batch_size), "--hook", make_hook_command(server),
                     "--timeout", fmt::format("{:.0f}", std::ceil(timeout.count()))});
     command.insert(command.end(), options.hosts.begin(), options.hosts.end());
-    output = run_subprocess(std::move(command), timeout);
+    output = run_subprocess(command, timeout);
   }
   REMORA_RETURN_IF_ERROR(hook_status);
   REMORA_RETURN_IF_ERROR(output.status());

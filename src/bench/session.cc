@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/status_macros.h"
-#include "bench/interrupt.h"
+#include "os/interrupt.h"
 
 namespace remora::bench {
 namespace {

@@ -9,9 +9,9 @@
 #include "base/status_macros.h"
 #include "cli/addresses.h"
 #include "cli/config_templates.h"
-#include "cli/files.h"
 #include "etcd/access_control.h"
 #include "metadata/names.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

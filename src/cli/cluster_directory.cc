@@ -4,7 +4,7 @@
 
 #include "base/status_macros.h"
 #include "cli/addresses.h"
-#include "cli/files.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

@@ -6,10 +6,10 @@
 #include "base/status_macros.h"
 #include "cli/addresses.h"
 #include "cli/config_file.h"
-#include "cli/files.h"
 #include "cli/sizes.h"
 #include "metadata/names.h"
 #include "monitoring/monitoring_server.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

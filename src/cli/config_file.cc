@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "base/status_macros.h"
-#include "cli/files.h"
 #include "cli/sizes.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <sstream>
 
-#include "cli/files.h"
 #include "cli/sizes.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {
@@ -56,7 +56,7 @@ void ConfigWriter::add_boolean(std::string_view key, bool value) {
   text_ += fmt::format("{} = {}\n", key, value);
 }
 
-absl::Status ConfigWriter::create_file() const { return cli::create_file(path_, text_); }
+absl::Status ConfigWriter::create_file() const { return remora::create_file(path_, text_); }
 
 std::string ConfigWriter::format_path(const fs::path& value) const {
   const bool is_inside = std::ranges::mismatch(root_directory_, value).in1 == root_directory_.end();

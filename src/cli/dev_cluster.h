@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cli/cluster_directory.h"
-#include "cli/process.h"
+#include "cli/launched_process.h"
 
 namespace remora::cli {
 

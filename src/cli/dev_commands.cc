@@ -11,7 +11,7 @@
 #include "cli/config.h"
 #include "cli/dev_supervisor.h"
 #include "cli/file_data_directory.h"
-#include "cli/files.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

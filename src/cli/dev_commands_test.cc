@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/files.h"
 #include "cli/test_directory.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

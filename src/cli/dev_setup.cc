@@ -11,7 +11,7 @@
 #include "cli/addresses.h"
 #include "cli/config.h"
 #include "cli/config_templates.h"
-#include "cli/files.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

@@ -5,10 +5,10 @@
 
 #include "base/status_macros.h"
 #include "cli/config.h"
-#include "cli/files.h"
 #include "cli/placement_client.h"
 #include "cli/supervision.h"
 #include "etcd/access_control.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/status_macros.h"
-#include "cli/files.h"
+#include "os/files.h"
 #include "reactor/file_disk.h"
 #include "reactor/ring_disk.h"
 #include "store/rocksdb_store.h"

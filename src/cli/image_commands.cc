@@ -4,15 +4,15 @@
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
-#include <atomic>
 #include <csignal>
 #include <random>
 
 #include "base/status_macros.h"
-#include "cli/partial_file.h"
 #include "cli/progress_bar.h"
 #include "cli/qemu_img.h"
 #include "cli/sizes.h"
+#include "os/interrupt.h"
+#include "os/partial_file.h"
 #include "proto/host_control.pb.h"
 #include "proto/volumes.pb.h"
 
@@ -28,17 +28,7 @@ struct Transfer {
   uint64_t volume_id;
 };
 
-std::atomic<bool> is_interrupted;
-
-// The first signal lets the command clean up. A second one of the same kind ends the process.
-void defer_termination_signals() {
-  struct sigaction action{};
-  action.sa_handler = [](int /*signal_number*/) { is_interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
-    sigaction(signal_number, &action, nullptr);
-  }
-}
+void defer_termination_signals() { install_interrupt_handler({SIGINT, SIGTERM, SIGHUP, SIGPIPE}); }
 
 // Returns an empty string if neither the option nor the extension names a format.
 std::string get_stated_format(const ImageArguments& arguments) {
@@ -96,7 +86,7 @@ absl::Status copy_image(const std::string& title, const ImageArguments& argument
   ProgressBar bar(title);
   absl::Status status = convert_image(conversion, [&](double fraction) {
     bar.set_fraction(fraction);
-    return is_interrupted ? absl::CancelledError("interrupted") : absl::OkStatus();
+    return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
   });
   if (status.ok()) bar.set_fraction(1);
   if (!absl::StrContains(status.message(), "Failed to connect")) return status;

@@ -10,8 +10,8 @@
 #include <set>
 
 #include "base/status_macros.h"
-#include "cli/files.h"
 #include "cli/sizes.h"
+#include "os/files.h"
 #include "reactor/sockets.h"
 #include "reactor/system_error.h"
 

@@ -8,10 +8,10 @@
 #include <iterator>
 
 #include "cli/config.h"
-#include "cli/files.h"
 #include "cli/guest_exit.h"
 #include "cli/libvirt_links.h"
 #include "cli/libvirt_xml.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
-#include "cli/files.h"
 #include "cli/libvirt_xml.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

@@ -1,9 +1,9 @@
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <span>
 
 #include "cli/command_line.h"
+#include "os/process.h"
 
 // Defined by deferred_initializers.ld.
 using Initializer = void (*)();
@@ -11,14 +11,6 @@ extern "C" Initializer deferred_initializers_begin[], deferred_initializers_end[
 
 namespace remora::cli {
 namespace {
-
-// The default soft limit of 1024 is below a host's connection count in a large cluster.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 void run_deferred_initializers() {
   for (const Initializer run : std::span(deferred_initializers_begin, deferred_initializers_end))

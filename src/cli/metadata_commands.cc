@@ -4,10 +4,10 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/files.h"
-#include "cli/partial_file.h"
 #include "etcd/etcd_store.h"
 #include "metadata/keys.h"
+#include "os/files.h"
+#include "os/partial_file.h"
 #include "reactor/tls_network.h"
 #include "recovery/metadata_recovery.h"
 

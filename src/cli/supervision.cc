@@ -9,7 +9,8 @@
 #include <cstdlib>
 
 #include "base/status_macros.h"
-#include "cli/files.h"
+#include "os/files.h"
+#include "os/subprocess.h"
 #include "reactor/system_error.h"
 
 namespace remora::cli {
@@ -93,14 +94,6 @@ absl::Status execute_program(const std::vector<std::string>& arguments,
   execve(arguments.front().c_str(), make_pointer_array(arguments).data(),
          make_pointer_array(environment).data());
   return make_errno_status("cannot run {}", arguments.front());
-}
-
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 }  // namespace remora::cli

@@ -51,7 +51,4 @@ FileDescriptor take_inherited_descriptor();
 absl::Status execute_program(const std::vector<std::string>& arguments,
                              const SharedDescriptor& descriptor);
 
-// Returns a null-terminated array, as exec() takes it.
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings);
-
 }  // namespace remora::cli

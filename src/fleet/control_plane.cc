@@ -3,12 +3,10 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <fstream>
-
-#include "bench/subprocess.h"
 #include "cli/config.h"
-#include "cli/files.h"
 #include "etcd/access_control.h"
+#include "os/files.h"
+#include "os/subprocess.h"
 
 namespace remora::fleet {
 namespace {
@@ -24,16 +22,6 @@ constexpr const char* kCompactionOption = "--auto-compaction-retention=10s";
 std::string format_tls_settings(const TlsFiles& files) {
   return fmt::format("ca_file = {:?}\ncertificate_file = {:?}\nkey_file = {:?}\n", files.ca_path,
                      files.certificate_path, files.key_path);
-}
-
-// Returns the number after `label` in a file of /proc/PID, or its first number if `label` is empty.
-uint64_t read_process_counter(pid_t pid, const std::string& file_name, const std::string& label) {
-  std::ifstream file(fmt::format("/proc/{}/{}", pid, file_name));
-  for (std::string word; word != label && file >> word;) {
-  }
-  uint64_t value = 0;
-  file >> value;
-  return value;
 }
 
 uint64_t get_peak_memory_bytes(pid_t pid) {
@@ -53,7 +41,7 @@ ControlPlane::ControlPlane(const FleetOptions& options)
             {kCompactionOption, "--heartbeat-interval=100", "--election-timeout=1000"}),
       placement_files_(
           etcd_.get_authority().issue({cli::kPlacementName, PeerRole::kAdministrator, {}})),
-      cli_(bench::get_sibling_program("remora"), directory_.get_path(""), kCommandTimeout) {}
+      cli_(get_sibling_program("remora"), directory_.get_path(""), kCommandTimeout) {}
 
 ControlPlane::~ControlPlane() {
   for (size_t index = 0; index < kInstanceCount; ++index) {
@@ -68,14 +56,14 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
       enable_etcd_access_control(etcd_.get_endpoints(), administrator, host_names));
   std::vector<std::string> addresses;
   for (size_t index = 0; index < kInstanceCount; ++index) {
-    REMORA_RETURN_IF_ERROR(cli::create_file(
+    REMORA_RETURN_IF_ERROR(create_file(
         directory_.get_path(fmt::format("placement{}.toml", index)),
         fmt::format(
             "listen_address = {:?}\netcd_endpoints = {}\nreplacement_delay_seconds = {}\n{}",
             addresses.emplace_back(get_instance_address(etcd_, index)), etcd_.get_endpoints(),
             options_.get_replacement_delay().count(), format_tls_settings(placement_files_))));
   }
-  REMORA_RETURN_IF_ERROR(cli::create_file(
+  REMORA_RETURN_IF_ERROR(create_file(
       directory_.get_path(cli::kClientConfigName),
       fmt::format("placement_endpoints = {}\n{}", addresses, format_tls_settings(administrator))));
   REMORA_RETURN_IF_ERROR(launch_instance(0));
@@ -92,7 +80,7 @@ absl::StatusOr<cli::PlacementClient> ControlPlane::connect_client() const {
 absl::StatusOr<Seconds> ControlPlane::measure_failover(const std::string& volume_name) {
   const std::scoped_lock lock(mutex_);
   REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
-  REMORA_ASSIGN_OR_RETURN(const cli::Process leader, find_instance(leader_index_));
+  REMORA_ASSIGN_OR_RETURN(const Process leader, find_instance(leader_index_));
   record_placement_memory();
   const Clock::time_point kill_time = Clock::now();
   REMORA_RETURN_IF_ERROR(leader.kill());
@@ -132,7 +120,7 @@ absl::Status ControlPlane::launch_instance(size_t index) {
       options_.log_directory.empty() ? directory_.get_path("") : options_.log_directory;
   REMORA_ASSIGN_OR_RETURN(
       const auto process,
-      cli::LaunchedProcess::launch({.arguments = {bench::get_sibling_program("remora"), "placement",
+      cli::LaunchedProcess::launch({.arguments = {get_sibling_program("remora"), "placement",
                                                   "--config", directory_.get_path(name + ".toml")},
                                     .working_directory = directory_.get_path(""),
                                     .lock_path = directory_.get_path(name + ".lock"),
@@ -140,10 +128,9 @@ absl::Status ControlPlane::launch_instance(size_t index) {
   return process.wait_until_ready(kCommandTimeout);
 }
 
-absl::StatusOr<cli::Process> ControlPlane::find_instance(size_t index) const {
+absl::StatusOr<Process> ControlPlane::find_instance(size_t index) const {
   REMORA_ASSIGN_OR_RETURN(
-      auto process,
-      cli::Process::find(directory_.get_path(fmt::format("placement{}.lock", index))));
+      auto process, Process::find(directory_.get_path(fmt::format("placement{}.lock", index))));
   if (!process) return absl::InternalError(fmt::format("placement{} has exited", index));
   return *std::move(process);
 }

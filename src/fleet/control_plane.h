@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "bench/cluster.h"
+#include "cli/launched_process.h"
 #include "cli/placement_client.h"
-#include "cli/process.h"
 #include "etcd/test_cluster.h"
 #include "fleet/options.h"
 
@@ -37,7 +37,7 @@ class ControlPlane {
 
  private:
   absl::Status launch_instance(size_t index);
-  absl::StatusOr<cli::Process> find_instance(size_t index) const;
+  absl::StatusOr<Process> find_instance(size_t index) const;
   void record_placement_memory();
 
   const FleetOptions& options_;

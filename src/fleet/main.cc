@@ -1,13 +1,13 @@
 // remora-fleet: the real placement service and etcd, with simulated hosts. See docs/scale.md.
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "bench/interrupt.h"
 #include "fleet/steps.h"
+#include "os/interrupt.h"
+#include "os/process.h"
 
 namespace remora::fleet {
 namespace {
@@ -88,14 +88,6 @@ void add_options(CLI::App& app, FleetOptions& options) {
       ->check(CLI::ExistingDirectory);
 }
 
-// Each host needs about ten descriptors.
-void raise_descriptor_limit() {
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 int run_main(int argument_count, char** arguments) {
   FleetOptions options;
   std::vector<std::string> step_names;
@@ -106,7 +98,7 @@ int run_main(int argument_count, char** arguments) {
 
   spdlog::set_default_logger(spdlog::stderr_logger_mt("fleet"));
   std::signal(SIGPIPE, SIG_IGN);
-  bench::install_interrupt_handler();
+  install_interrupt_handler();
   raise_descriptor_limit();
   const absl::Status status = run_steps(options, step_names);
   if (!status.ok()) std::cerr << "remora-fleet: " << status.message() << '\n';

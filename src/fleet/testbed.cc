@@ -3,8 +3,8 @@
 #include <atomic>
 #include <random>
 
-#include "bench/interrupt.h"
 #include "fleet/hosts/invariants.h"
+#include "os/interrupt.h"
 
 namespace remora::fleet {
 namespace {
@@ -42,7 +42,7 @@ uint64_t Testbed::get_copied_bytes() {
 }
 
 absl::Status Testbed::check_health() {
-  if (bench::is_interrupted()) return absl::CancelledError("interrupted");
+  if (is_interrupted()) return absl::CancelledError("interrupted");
   return hosts_->call([](SimulatedFleet& fleet) { return fleet.get_violation(); });
 }
 
@@ -114,7 +114,7 @@ absl::Status Testbed::call_concurrently(
   const auto run_client = [&]() -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, control_plane_.connect_client());
     for (size_t index = next_index++; index < call_count; index = next_index++) {
-      if (bench::is_interrupted()) return absl::CancelledError("interrupted");
+      if (is_interrupted()) return absl::CancelledError("interrupted");
       REMORA_RETURN_IF_ERROR(call(client, index));
     }
     return absl::OkStatus();

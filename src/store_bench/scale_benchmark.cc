@@ -4,10 +4,10 @@
 #include <fmt/core.h>
 
 #include <filesystem>
-#include <fstream>
 #include <random>
 
 #include "base/check.h"
+#include "os/process.h"
 #include "reactor/reactor.h"
 #include "store/rocksdb_store.h"
 #include "store_bench/discarding_disk.h"
@@ -21,16 +21,6 @@ constexpr Epoch kEpoch(1);
 // Per commit. With more, the loop would not finish a checkpoint's slices before the next is due.
 constexpr uint64_t kBatchBlocks = 16;
 
-// Returns the number that follows `label` in a file of /proc.
-double read_process_counter(const char* path, std::string_view label) {
-  std::ifstream file(path);
-  std::string word;
-  while (file >> word && word != label) continue;
-  double value = 0;
-  file >> value;
-  return value;
-}
-
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -43,8 +33,8 @@ double read_clock_seconds(clockid_t clock) {
 
 // Totals since the process started. The disk makes no system calls, so these are the map's.
 struct Counters {
-  double written_bytes = read_process_counter("/proc/self/io", "wchar:");
-  double read_count = read_process_counter("/proc/self/io", "syscr:");
+  double written_bytes = read_process_counter(getpid(), "io", "wchar:");
+  double read_count = read_process_counter(getpid(), "io", "syscr:");
   double loop_seconds = read_clock_seconds(CLOCK_THREAD_CPUTIME_ID);
   double map_seconds = read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID) - loop_seconds;
 };
@@ -232,9 +222,9 @@ class ScaleBenchmark {
       const uint64_t size_bytes = fs::file_size(path, deleted);
       if (!deleted) map_bytes += size_bytes;
     }
-    fmt::print("{}: seconds={:.2f} live_gib={:.1f} map_mib={} peak_memory_mib={:.0f} {}\n", name,
+    fmt::print("{}: seconds={:.2f} live_gib={:.1f} map_mib={} peak_memory_mib={} {}\n", name,
                seconds, 1.0 * store_->get_usage().live_bytes / kGiB, map_bytes / kMiB,
-               read_process_counter("/proc/self/status", "VmHWM:") / kKiB, figures);
+               read_process_counter(getpid(), "status", "VmHWM:") / kKiB, figures);
     std::fflush(stdout);
   }
 

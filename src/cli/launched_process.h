@@ -1,52 +1,22 @@
 // Background processes that outlive the command that starts them.
 //
 // A process holds a POSIX record lock on its lock file from before exec() until it exits. The
-// kernel reports the holder's pid, so no stale pid exists after a crash, a reboot or a copy of the
-// directory. Signals go through a pidfd, so they never reach a process that reused the pid.
+// kernel reports the holder's pid to Process::find(), so no stale pid exists after a crash, a
+// reboot or a copy of the directory.
 #pragma once
 
 #include <absl/status/statusor.h>
-#include <sys/types.h>
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/supervision.h"
 #include "io/event_loop.h"
+#include "os/process.h"
 #include "reactor/descriptor_passing.h"
 
 namespace remora::cli {
-
-class Process {
- public:
-  // Returns the holder of the lock, or nothing.
-  static absl::StatusOr<std::optional<Process>> find(const std::filesystem::path& lock_path);
-
-  Process(pid_t pid, FileDescriptor pidfd) : pid_(pid), pidfd_(std::move(pidfd)) {}
-
-  pid_t get_pid() const { return pid_; }
-  // Readable once the process has exited.
-  int get_pidfd() const { return pidfd_.get(); }
-  bool is_paused() const;
-  // Succeeds if the process has exited.
-  absl::Status send_signal(int signal_number) const;
-  // Returns false after `timeout`. A zombie counts as exited.
-  bool wait_for_exit(Duration timeout) const;
-
-  // These return once the signal has taken effect.
-  absl::Status pause() const;
-  absl::Status kill() const;
-
- private:
-  pid_t pid_;
-  FileDescriptor pidfd_;
-};
-
-// Sends SIGTERM and SIGCONT to all, and SIGKILL to those that still run after `grace_period`.
-// Returns once all have exited.
-absl::Status terminate_processes(const std::vector<Process>& processes, Duration grace_period);
 
 struct LaunchOptions {
   std::vector<std::string> arguments;  // The first is the program, which is searched in PATH.

@@ -1,13 +1,13 @@
-#include "cli/partial_file.h"
+#include "os/partial_file.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include "cli/files.h"
+#include "os/files.h"
 #include "reactor/durable_file.h"
 #include "reactor/system_error.h"
 
-namespace remora::cli {
+namespace remora {
 
 namespace fs = std::filesystem;
 
@@ -49,4 +49,4 @@ absl::Status PartialFile::publish() {
   return sync_file_and_directory(file_, path_);
 }
 
-}  // namespace remora::cli
+}  // namespace remora

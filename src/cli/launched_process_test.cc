@@ -1,4 +1,4 @@
-#include "cli/process.h"
+#include "cli/launched_process.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -6,9 +6,9 @@
 #include <csignal>
 #include <thread>
 
-#include "cli/files.h"
 #include "cli/supervision.h"
 #include "cli/test_directory.h"
+#include "os/files.h"
 
 namespace remora::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/files.h"
+#include "os/files.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -14,7 +14,7 @@
 #include "reactor/durable_file.h"
 #include "reactor/system_error.h"
 
-namespace remora::cli {
+namespace remora {
 
 absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
   FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -24,6 +24,11 @@ absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int 
 
 absl::StatusOr<std::string> read_file(const std::filesystem::path& path, uint64_t offset_bytes) {
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  return read_content(file, path, offset_bytes);
+}
+
+absl::StatusOr<std::string> read_content(const FileDescriptor& file,
+                                         const std::filesystem::path& path, uint64_t offset_bytes) {
   std::string content;
   std::array<char, 4096> buffer;
   while (true) {
@@ -106,4 +111,4 @@ absl::Status create_private_directory(const std::filesystem::path& path) {
   return absl::OkStatus();
 }
 
-}  // namespace remora::cli
+}  // namespace remora

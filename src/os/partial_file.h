@@ -7,7 +7,7 @@
 
 #include "reactor/file_descriptor.h"
 
-namespace remora::cli {
+namespace remora {
 
 // An output file that gets its name only when it is complete and durable. Until then it is
 // `remora-partial-XXXXXX` in the same directory, which destruction deletes.
@@ -36,4 +36,4 @@ class PartialFile {
   FileDescriptor file_;
 };
 
-}  // namespace remora::cli
+}  // namespace remora

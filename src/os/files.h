@@ -9,7 +9,7 @@
 #include "io/event_loop.h"
 #include "reactor/file_descriptor.h"
 
-namespace remora::cli {
+namespace remora {
 
 // open() with O_CLOEXEC added to `flags`, and mode 0600.
 absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
@@ -17,7 +17,11 @@ absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int 
 // Returns the content from `offset_bytes` to the end.
 absl::StatusOr<std::string> read_file(const std::filesystem::path& path, uint64_t offset_bytes = 0);
 
-// Writes all of `content` at the file's offset. `path` is only for the error.
+// The same for an open file, whose offset stays unchanged. Here and below, `path` is for the error.
+absl::StatusOr<std::string> read_content(const FileDescriptor& file,
+                                         const std::filesystem::path& path,
+                                         uint64_t offset_bytes = 0);
+// Writes all of `content` at the file's offset.
 absl::Status write_content(const FileDescriptor& file, const std::filesystem::path& path,
                            std::string_view content);
 
@@ -42,4 +46,4 @@ absl::Status check_directory_is_empty(const std::filesystem::path& directory,
 // the parent may be writable by others.
 absl::Status create_private_directory(const std::filesystem::path& path);
 
-}  // namespace remora::cli
+}  // namespace remora

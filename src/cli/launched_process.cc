@@ -1,11 +1,10 @@
-#include "cli/process.h"
+#include "cli/launched_process.h"
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,49 +16,18 @@
 #include <span>
 
 #include "base/status_macros.h"
-#include "cli/files.h"
 #include "cli/supervision.h"
+#include "os/files.h"
+#include "os/subprocess.h"
 #include "reactor/system_error.h"
 
 namespace remora::cli {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-// Only a process in uninterruptible sleep delays SIGKILL or SIGSTOP.
-constexpr Duration kSignalTimeout = 60s;
 constexpr size_t kMaxPidDigitCount = 10;
 constexpr size_t kQuotedLogLineCount = 10;
 constexpr int kLockDescriptor = kInheritedDescriptor + 1;
 constexpr struct flock kWholeFileLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
-
-// Returns zero if nobody holds the lock.
-absl::StatusOr<pid_t> get_lock_holder(const std::filesystem::path& lock_path) {
-  const absl::StatusOr<FileDescriptor> file = open_file(lock_path, O_RDONLY);
-  if (absl::IsNotFound(file.status())) return 0;
-  REMORA_RETURN_IF_ERROR(file.status());
-  struct flock lock = kWholeFileLock;
-  if (fcntl(file->get(), F_GETLK, &lock) != 0) {
-    return make_errno_status("cannot query the lock on {}", lock_path.string());
-  }
-  if (lock.l_type == F_UNLCK) return 0;
-  if (lock.l_pid > 0) return lock.l_pid;
-  return absl::FailedPreconditionError(lock_path.string() +
-                                       " is locked by a process in another pid namespace");
-}
-
-// glibc 2.36 declares its wrapper without C linkage.
-absl::StatusOr<Process> open_process(pid_t pid) {
-  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-  if (!pidfd.is_open()) return make_errno_status("cannot open pid {}", pid);
-  return Process(pid, std::move(pidfd));
-}
-
-// Returns false after `timeout`.
-bool wait_until_readable(std::span<pollfd> descriptors, Duration timeout) {
-  const int timeout_ms = static_cast<int>(std::max(timeout, Duration::zero()) / 1ms);
-  return TEMP_FAILURE_RETRY(poll(descriptors.data(), descriptors.size(), timeout_ms)) > 0;
-}
 
 // If a descriptor is inherited, the last variable has space for the child to write its pid.
 std::vector<std::string> make_environment(const LaunchOptions& options) {
@@ -115,66 +83,6 @@ std::vector<std::string> make_environment(const LaunchOptions& options) {
 
 }  // namespace
 
-absl::StatusOr<std::optional<Process>> Process::find(const std::filesystem::path& lock_path) {
-  REMORA_ASSIGN_OR_RETURN(pid_t pid, get_lock_holder(lock_path));
-  while (pid != 0) {
-    absl::StatusOr<Process> process = open_process(pid);
-    // The pidfd refers to the holder only if that pid still holds the lock afterwards.
-    const pid_t opened_pid = pid;
-    REMORA_ASSIGN_OR_RETURN(pid, get_lock_holder(lock_path));
-    if (pid == opened_pid) return process;
-  }
-  return std::nullopt;
-}
-
-bool Process::is_paused() const {
-  const absl::StatusOr<std::string> status = read_file(fmt::format("/proc/{}/status", pid_));
-  return status.ok() && status->find("\nState:\tT") != std::string::npos;
-}
-
-absl::Status Process::send_signal(int signal_number) const {
-  if (syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0) == 0 ||
-      errno == ESRCH) {
-    return absl::OkStatus();
-  }
-  return make_errno_status("cannot send signal {} to pid {}", signal_number, pid_);
-}
-
-bool Process::wait_for_exit(Duration timeout) const {
-  std::array descriptors{pollfd{.fd = pidfd_.get(), .events = POLLIN}};
-  return wait_until_readable(descriptors, timeout);
-}
-
-absl::Status Process::pause() const {
-  REMORA_RETURN_IF_ERROR(send_signal(SIGSTOP));
-  for (const auto deadline = Clock::now() + kSignalTimeout; !is_paused();) {
-    if (wait_for_exit(1ms) || Clock::now() > deadline) {
-      return absl::AbortedError(fmt::format("pid {} did not stop after SIGSTOP", pid_));
-    }
-  }
-  return absl::OkStatus();
-}
-
-absl::Status Process::kill() const {
-  REMORA_RETURN_IF_ERROR(send_signal(SIGKILL));
-  if (wait_for_exit(kSignalTimeout)) return absl::OkStatus();
-  return absl::DeadlineExceededError(
-      fmt::format("pid {} still exists {} s after SIGKILL", pid_, kSignalTimeout / 1s));
-}
-
-absl::Status terminate_processes(const std::vector<Process>& processes, Duration grace_period) {
-  absl::Status status;
-  for (const Process& process : processes) {
-    status.Update(process.send_signal(SIGTERM));
-    status.Update(process.send_signal(SIGCONT));
-  }
-  const auto deadline = Clock::now() + grace_period;
-  for (const Process& process : processes) {
-    if (!process.wait_for_exit(deadline - Clock::now())) status.Update(process.kill());
-  }
-  return status;
-}
-
 absl::StatusOr<LaunchedProcess> LaunchedProcess::launch(const LaunchOptions& options) {
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor log,
                           open_file(options.log_path, O_WRONLY | O_CREAT | O_APPEND));
@@ -195,7 +103,7 @@ absl::StatusOr<LaunchedProcess> LaunchedProcess::launch(const LaunchOptions& opt
     }
     execute_child(options, log.get(), argument_pointers.data(), environment_pointers.data());
   }
-  REMORA_ASSIGN_OR_RETURN(Process process, open_process(pid));
+  REMORA_ASSIGN_OR_RETURN(Process process, Process::open(pid));
   return LaunchedProcess(std::move(process), std::move(notification_socket), options.log_path,
                          log_offset_bytes);
 }

@@ -1,0 +1,1 @@
+remora_library(os DEPENDS remora_reactor)
