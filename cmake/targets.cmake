@@ -43,7 +43,10 @@ function(remora_export_headers target)
   set(include_root ${PROJECT_BINARY_DIR}/include/${target})
   cmake_path(GET directory PARENT_PATH parent_directory)
   file(MAKE_DIRECTORY ${include_root}/${parent_directory})
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_root}/${directory} SYMBOLIC)
+  # Replacing the link is not atomic, and clang-tidy may be reading through it.
+  if(NOT IS_SYMLINK ${include_root}/${directory})
+    file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_root}/${directory} SYMBOLIC)
+  endif()
   target_include_directories(${target} PUBLIC ${include_root})
 endfunction()
 

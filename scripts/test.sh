@@ -4,113 +4,58 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly all_stages=(lint unit integration package qemu simulator model faults asan tsan fuzz tidy)
-core_count=$(nproc)
-readonly core_count
+# The stages of a lane run in order, until one fails. The first two lanes mostly wait for their
+# clusters, which leaves the cores to the compilers of the last two.
+readonly lanes=(
+  "lint unit integration faults"
+  "package qemu model"
+  "asan"
+  "tsan fuzz tidy simulator"
+)
+readonly min_core_count_for_concurrent_lanes=16
 
-list_files() {
-  git ls-files --cached --others --exclude-standard -- "$@"
-}
+# The lanes share the release preset, so it is built before they start.
+declare -rA release_targets=(
+  [unit]=all
+  [integration]="remora remora-bench remora-fleet remora-vhost-load"
+  [faults]=remora
+  [package]="remora remora-bench"
+  [qemu]=remora
+  [tidy]=all
+  [simulator]=remora-sim
+)
 
-# build_preset PRESET [TARGET...]
-build_preset() {
-  cmake --preset "$1" --log-level=WARNING >/dev/null
-  cmake --build "build/$1" -- --quiet "${@:2}"
-}
-
-# run_ctest PRESET [CTEST_ARGUMENT...]
-run_ctest() {
-  ctest --test-dir "build/$1" --parallel "$core_count" --timeout 900 --no-tests=error \
-    --output-on-failure "${@:2}" | sed -E '/^ +Start +[0-9]+:/d; / Passed +[0-9.]+ sec$/d'
-}
-
-# run_pytest PRESET [PYTEST_ARGUMENT...]
-run_pytest() {
-  # Each worker runs a cluster of several processes, and all clusters share one disk.
-  local worker_count=$((core_count < 16 ? (core_count + 1) / 2 : 8))
-  REMORA_BUILD_DIRECTORY="build/$1" /usr/bin/python3 -m pytest -n "$worker_count" "${@:2}"
-}
-
-run_lint_stage() {
-  list_files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
-  list_files '*.sh' .ci/run | xargs shellcheck
-  list_files '*.py' | xargs /usr/bin/python3 -m flake8
-  list_files '*.py' ':!*/test_*.py' | xargs /usr/bin/python3 -m mypy
-}
-
-run_unit_stage() {
-  build_preset release
-  run_ctest release
-}
-
-run_integration_stage() {
-  build_preset release remora remora-bench remora-fleet remora-vhost-load
-  run_pytest release tests/integration
-}
-
-run_package_stage() {
-  run_pytest release -n 0 tests/package
-}
-
-run_qemu_stage() {
-  build_preset release remora
-  scripts/build_guest.sh
-  run_pytest release tests/qemu
-}
-
-run_simulator_stage() {
-  build_preset release remora-sim
-  build/release/remora-sim --seed-count $((2500 * core_count))
-  /usr/bin/python3 -m tests.mutations.run --check
-}
-
-run_model_stage() {
-  model/check.sh
-}
-
-run_faults_stage() {
-  build_preset release remora
-  run_pytest release tests/faults
-  /usr/bin/python3 -m tests.faults.harness --duration 60
-}
-
-run_asan_stage() {
-  build_preset asan
-  run_ctest asan
-  run_pytest asan -m sanitized tests/integration
-}
-
-run_tsan_stage() {
-  # The other directories contain only single-threaded code.
-  local threaded_tests=(reactor_test etcd_test store_test bench_test monitoring_test)
-  build_preset tsan "${threaded_tests[@]}"
-  run_ctest tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))$"
-}
-
-run_fuzz_stage() {
-  build_preset fuzz fuzzers
-  run_ctest fuzz --label-regex '^fuzzer$'
-}
-
-run_tidy_stage() {
-  build_preset release # Generates the protobuf headers.
-  list_files 'src/*.cc' |
-    xargs -P "$core_count" -n 1 clang-tidy-19 -p build/release --quiet 2>&1 |
-    sed -E '/^[0-9]+ warnings? generated\.$/d'
-}
-
-stages=("${@:-${all_stages[@]}}")
+read -ra stages <<<"${*:-${lanes[*]}}"
+targets=()
 for stage in "${stages[@]}"; do
-  if [[ " ${all_stages[*]} " != *" $stage "* ]]; then
-    echo "unknown stage '$stage'; expected one of: ${all_stages[*]}" >&2
+  if [[ " ${lanes[*]} " != *" $stage "* ]]; then
+    echo "unknown stage '$stage'; expected one of: ${lanes[*]}" >&2
     exit 2
   fi
+  read -ra targets <<<"${targets[*]} ${release_targets[$stage]:-}"
 done
 
+# Prints one line for each lane, with its selected stages.
+list_lanes() {
+  for lane in "${lanes[@]}"; do
+    selected_stages=()
+    for stage in $lane; do
+      [[ " ${stages[*]} " != *" $stage "* ]] || selected_stages+=("$stage")
+    done
+    echo "${selected_stages[*]}"
+  done
+}
+
 scripts/install_packages.sh build guest package test
-for stage in "${stages[@]}"; do
-  echo "== $stage"
-  start_seconds=$SECONDS
-  "run_${stage}_stage"
-  echo "== $stage passed in $((SECONDS - start_seconds)) s"
-done
+if ((${#targets[@]} > 0)); then
+  cmake --preset release --log-level=WARNING >/dev/null
+  cmake --build build/release -- --quiet "${targets[@]}"
+  echo "== built the release preset after $SECONDS s"
+fi
+
+concurrent_lane_count=$(($(nproc) < min_core_count_for_concurrent_lanes ? 1 : ${#lanes[@]}))
+if ! list_lanes | xargs -P "$concurrent_lane_count" -L 1 scripts/run_stages.sh; then
+  echo "== a stage FAILED; its lines above start with its name" >&2
+  exit 1
+fi
+echo "== all stages passed in $SECONDS s"
