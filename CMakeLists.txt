@@ -11,52 +11,40 @@ find_package(spdlog REQUIRED)
 enable_testing()
 
 # One library per directory. A library may depend only on those above it.
+
+# Deterministic logic, which reaches the world only through io.
 add_subdirectory(src/base)
-
 add_subdirectory(src/io)
-
-add_subdirectory(src/reactor)
-add_subdirectory(src/os)
-
-add_subdirectory(src/sim_io)
-
 add_subdirectory(src/proto)
-
 add_subdirectory(src/rpc)
-
 add_subdirectory(src/metadata)
-
 add_subdirectory(src/store)
-
 add_subdirectory(src/replication/protocol)
 add_subdirectory(src/replication/member)
 add_subdirectory(src/replication/owner)
 add_subdirectory(src/replication/attachment)
-
 add_subdirectory(src/frontend/common)
 add_subdirectory(src/frontend/nbd)
-add_subdirectory(src/frontend/vhost_user_blk)
-add_subdirectory(src/frontend/exporter)
-
 add_subdirectory(src/node)
-
-add_subdirectory(src/fleet/hosts)
-
 add_subdirectory(src/placement)
-
 add_subdirectory(src/recovery)
 
-add_subdirectory(src/etcd)
+# The simulated world.
+add_subdirectory(src/sim_io)
+add_subdirectory(src/sim)
+add_subdirectory(src/fleet/hosts)
 
+# The real world: system calls, threads and clocks.
+add_subdirectory(src/reactor)
+add_subdirectory(src/os)
+add_subdirectory(src/frontend/vhost_user_blk)
+add_subdirectory(src/frontend/exporter)
+add_subdirectory(src/etcd)
 add_subdirectory(src/http)
 add_subdirectory(src/monitoring)
-
 add_subdirectory(src/cli)
 
-add_subdirectory(src/sim)
-
+# Benchmarks.
 add_subdirectory(src/bench)
-
 add_subdirectory(src/fleet)
-
 add_subdirectory(src/store_bench)
