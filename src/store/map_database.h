@@ -45,7 +45,8 @@ struct MapBatch {
     std::string value;
   };
 
-  bool clears_database = false;  // Applied before `changes`.
+  // A step of its own before `changes`. No read may be pending, and no job may follow a failure.
+  bool clears_database = false;
   std::vector<Change> changes;
 };
 

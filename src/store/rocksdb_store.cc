@@ -7,6 +7,7 @@
 #include <atomic>
 #include <latch>
 
+#include "base/status_macros.h"
 #include "store/rocksdb_options.h"
 #include "store/worker_pool.h"
 
@@ -31,11 +32,33 @@ std::string make_key_limit(std::string_view prefix) {
   return std::string(prefix).append(kMaxMapKeyBytes + 1, '\xff');
 }
 
+// Releases before 0.3.0 cleared a database with a range tombstone from the empty key, which no row
+// has. Scans ignore range tombstones.
+rocksdb::Status purge_range_tombstone(rocksdb::DB& database) {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database.GetLiveFilesMetaData(&tables);
+  if (std::ranges::count(tables, "", &rocksdb::LiveFileMetaData::smallestkey) == 0) return {};
+  return database.CompactRange({}, /*begin=*/nullptr, /*end=*/nullptr);
+}
+
+absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& directory,
+                                                           const rocksdb::Options& options) {
+  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return absl::ErrnoToStatus(errno, "cannot create " + directory);
+  }
+  rocksdb::DB* opened = nullptr;
+  REMORA_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &opened)));
+  std::unique_ptr<rocksdb::DB> database(opened);
+  REMORA_RETURN_IF_ERROR(convert_status(purge_range_tombstone(*database)));
+  return database;
+}
+
 // Has no write-ahead log: the store's log is one, and each batch is flushed to a table file.
 class RocksDbMapDatabase final : public MapDatabase, private MapReader {
  public:
-  RocksDbMapDatabase(std::unique_ptr<rocksdb::DB> database, PostFunction post)
-      : database_(std::move(database)), post_(std::move(post)) {
+  RocksDbMapDatabase(std::unique_ptr<rocksdb::DB> database, rocksdb::Options options,
+                     PostFunction post)
+      : database_(std::move(database)), options_(std::move(options)), post_(std::move(post)) {
     update_lookup_thread_count();
   }
 
@@ -48,8 +71,9 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
         update_thread_,
         [this, job = std::move(job)](MapReader& reader) mutable {
           MapBatch batch;
-          const absl::Status status = job(reader, batch);
-          return status.ok() ? convert_status(write_batch(batch)) : status;
+          REMORA_RETURN_IF_ERROR(job(reader, batch));
+          if (batch.clears_database) REMORA_RETURN_IF_ERROR(recreate_database());
+          return convert_status(write_batch(batch));
         },
         std::move(done));
   }
@@ -112,6 +136,9 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound;
     options.fill_cache = false;
+    // Otherwise RocksDB 7.8 skips the rest of a sorted run, and reports success, if the first block
+    // of one of its files is unreadable or corrupt (fixed upstream by pull request 11782).
+    options.ignore_range_deletions = true;
     const std::unique_ptr<rocksdb::Iterator> row(database_->NewIterator(options));
     for (row->Seek(prefix); row->Valid(); row->Next()) {
       absl::Status status = visit(row->key().ToStringView(), row->value().ToStringView());
@@ -120,10 +147,17 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
     return convert_status(row->status());
   }
 
+  absl::Status recreate_database() {
+    const std::string directory = database_->GetName();
+    database_.reset();
+    REMORA_RETURN_IF_ERROR(destroy_rocksdb_map_database(directory));
+    REMORA_ASSIGN_OR_RETURN(database_, open_database(directory, options_));
+    return absl::OkStatus();
+  }
+
   rocksdb::Status write_batch(const MapBatch& batch) {
     rocksdb::WriteBatch writes;
     rocksdb::Status status;
-    if (batch.clears_database) status = writes.DeleteRange("", make_key_limit(""));
     for (const auto& [kind, key, value] : batch.changes) {
       if (!status.ok()) return status;
       if (kind == MapBatch::Kind::kPatch) {
@@ -140,6 +174,7 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  const rocksdb::Options options_;
   PostFunction post_;
   Lifetime lifetime_;
   std::atomic<size_t> lookup_thread_count_ = 1;
@@ -154,22 +189,14 @@ absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std
                                                                        uint64_t capacity_bytes,
                                                                        PostFunction post) {
   const rocksdb::Options options = make_rocksdb_options(capacity_bytes);
-  rocksdb::DB* database = nullptr;
-  const auto open_database = [&] {
-    if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-      return absl::ErrnoToStatus(errno, "cannot create " + directory);
-    }
-    return convert_status(rocksdb::DB::Open(options, directory, &database));
-  };
-  absl::Status status = open_database();
-  if (absl::IsDataLoss(status)) {
-    spdlog::error("replacing {}: {}", directory, std::string(status.message()));
-    status = destroy_rocksdb_map_database(directory);
-    if (status.ok()) status = open_database();
+  absl::StatusOr<std::unique_ptr<rocksdb::DB>> database = open_database(directory, options);
+  if (absl::IsDataLoss(database.status())) {
+    spdlog::error("replacing {}: {}", directory, std::string(database.status().message()));
+    REMORA_RETURN_IF_ERROR(destroy_rocksdb_map_database(directory));
+    database = open_database(directory, options);
   }
-  if (!status.ok()) return status;
-  return std::make_unique<RocksDbMapDatabase>(std::unique_ptr<rocksdb::DB>(database),
-                                              std::move(post));
+  if (!database.ok()) return database.status();
+  return std::make_unique<RocksDbMapDatabase>(*std::move(database), options, std::move(post));
 }
 
 absl::Status destroy_rocksdb_map_database(const std::string& directory) {

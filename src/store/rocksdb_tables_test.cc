@@ -1,0 +1,128 @@
+// The map database on table files that the test has written or damaged.
+#include <gtest/gtest.h>
+#include <rocksdb/db.h>
+
+#include <fstream>
+#include <map>
+
+#include "base/check.h"
+#include "reactor/test_support.h"
+#include "store/rocksdb_options.h"
+#include "store/rocksdb_store.h"
+
+namespace remora::store {
+namespace {
+
+using RowMap = std::map<std::string, std::string>;
+
+class RocksDbTablesTest : public testing::Test {
+ protected:
+  // Leaves one sorted run of several files, as a large map has.
+  void write_tables() {
+    const std::unique_ptr<rocksdb::DB> database = open_rocksdb();
+    for (int index = 0; index < 400; ++index) {
+      const auto& [key, value] =
+          *rows.emplace(fmt::format("G{:04}", index), fmt::format("{:100}", index)).first;
+      ASSERT_TRUE(database->Put({}, key, value).ok());
+    }
+    ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
+    database->GetLiveFilesMetaData(&tables);
+    ASSERT_GE(tables.size(), 3);
+  }
+
+  std::unique_ptr<rocksdb::DB> open_rocksdb() const {
+    rocksdb::Options options = make_rocksdb_options(kGiB);
+    options.target_file_size_base = 12 * kKiB;
+    rocksdb::DB* database = nullptr;
+    REMORA_CHECK(rocksdb::DB::Open(options, path, &database).ok());
+    return std::unique_ptr<rocksdb::DB>(database);
+  }
+
+  std::unique_ptr<MapDatabase> open_map() {
+    const auto post = [this](Callback<void()> callback) { reactor->post(std::move(callback)); };
+    return open_rocksdb_map_database(path, kGiB, post).value();
+  }
+
+  StatusCallback make_completion() {
+    return [this](absl::Status result) {
+      status = std::move(result);
+      reactor->stop();
+    };
+  }
+
+  absl::StatusOr<RowMap> scan_all_rows(MapDatabase& database) {
+    RowMap found;
+    database.read(
+        [&](MapReader& reader) {
+          return reader.scan_rows("G", [&](std::string_view key, std::string_view value) {
+            found.emplace(key, value);
+            return absl::OkStatus();
+          });
+        },
+        make_completion());
+    reactor->run();
+    if (!status.ok()) return status;
+    return found;
+  }
+
+  void invert_byte(const rocksdb::LiveFileMetaData& table, std::streamoff offset_bytes) const {
+    std::fstream file(path + table.name);
+    const auto inverted = static_cast<char>(~file.seekg(offset_bytes).get());
+    ASSERT_TRUE(file.seekp(offset_bytes).put(inverted).flush());
+  }
+
+  TemporaryDirectory directory;
+  std::string path = directory.get_path("map");
+  std::unique_ptr<Reactor> reactor = Reactor::create().value();
+  RowMap rows;
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  absl::Status status;
+};
+
+TEST_F(RocksDbTablesTest, ScanReportsCorruptionInAnyBlockOfASortedRun) {
+  write_tables();
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    for (const std::streamoff offset_bytes : {uint64_t{10}, table.size / 2}) {
+      invert_byte(table, offset_bytes);
+      const absl::StatusOr<RowMap> found = scan_all_rows(*open_map());
+      EXPECT_TRUE(absl::IsDataLoss(found.status()))
+          << table.name << " offset_bytes=" << offset_bytes
+          << " row_count=" << found.value_or(RowMap()).size();
+      invert_byte(table, offset_bytes);
+    }
+  }
+  EXPECT_EQ(scan_all_rows(*open_map()).value(), rows);
+}
+
+TEST_F(RocksDbTablesTest, RowsThatAnEarlierReleaseClearedStayDeleted) {
+  write_tables();
+  std::unique_ptr<rocksdb::DB> database = open_rocksdb();
+  ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "", "\xff").ok());
+  ASSERT_TRUE(database->Put({}, "G1", "new").ok());
+  ASSERT_TRUE(database->Flush({}).ok());
+  database.reset();
+  EXPECT_EQ(scan_all_rows(*open_map()).value(), (RowMap{{"G1", "new"}}));
+  tables.clear();
+  open_rocksdb()->GetLiveFilesMetaData(&tables);
+  ASSERT_EQ(tables.size(), 1);
+  EXPECT_EQ(tables[0].smallestkey, "G1");
+}
+
+TEST_F(RocksDbTablesTest, ClearingRemovesDamagedTables) {
+  write_tables();
+  invert_byte(tables[1], 10);
+  const std::unique_ptr<MapDatabase> database = open_map();
+  database->update(
+      [](MapReader&, MapBatch& batch) {
+        batch.clears_database = true;
+        return absl::OkStatus();
+      },
+      make_completion());
+  reactor->run();
+  ASSERT_EQ(status, absl::OkStatus());
+  EXPECT_EQ(scan_all_rows(*database).value(), RowMap());
+  EXPECT_FALSE(std::filesystem::exists(path + tables[1].name));
+}
+
+}  // namespace
+}  // namespace remora::store
