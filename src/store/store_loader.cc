@@ -20,8 +20,12 @@ absl::Status read_checkpoint(MapReader& reader, uint64_t max_segment_count,
 
 absl::Status check_pairing(const proto::Superblock& superblock,
                            const proto::StoreCheckpoint& checkpoint) {
-  if (checkpoint.number() == 0 || checkpoint.format_id() != superblock.format_id()) {
-    return absl::DataLossError("the map database is missing or belongs to another data file");
+  if (checkpoint.number() == 0) return absl::DataLossError("the map database is missing");
+  // A format clears the map database first, so no crash leads here. Each part may be intact.
+  if (checkpoint.format_id() != superblock.format_id()) {
+    return absl::FailedPreconditionError(
+        "the data file and the map database belong to different stores; check which device `log` "
+        "links to, or empty the directory to discard the store");
   }
   if (checkpoint.number() < superblock.min_checkpoint() ||
       checkpoint.number() > superblock.max_checkpoint()) {

@@ -59,6 +59,16 @@ TEST_F(StoreLoaderTest, RefusesStoreOfAnotherHost) {
   expect_refusal("map database belongs to host 'host1'");
 }
 
+// As when two block devices exchange their names.
+TEST_F(StoreLoaderTest, RefusesDataFileOfAnotherStoreOfTheHost) {
+  crash();
+  const sim::DiskImage other_image = std::exchange(disk.get_image(), {});
+  expect_new_empty_store();
+  crash();
+  disk.get_image() = other_image;
+  expect_refusal("belong to different stores");
+}
+
 TEST_F(StoreLoaderTest, RefusesUnknownFormatVersion) {
   crash();
   std::array<uint32_t, kBlockBytes / sizeof(uint32_t)> slot{};
