@@ -5,25 +5,18 @@
 #include <algorithm>
 
 #include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 
 namespace remora::metadata {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kWatchRetryDelay = 100ms;
-// A condition with it fails, so the transaction returns the keys of all its conditions.
-constexpr Revision kImpossibleRevision = -1;
 
 Revision untag_revision(uint64_t generation, Revision revision) {
   if (revision <= 0) return revision;
   return get_generation(revision) == generation ? revision % (Revision{1} << kRevisionBitCount)
                                                 : kImpossibleRevision;
-}
-
-Transaction make_read_transaction(const std::vector<std::string>& keys) {
-  Transaction transaction;
-  for (const std::string& key : keys) transaction.conditions.push_back({key, kImpossibleRevision});
-  return transaction;
 }
 
 }  // namespace
@@ -123,10 +116,7 @@ void GenerationGuard::require_revision(const std::vector<std::string>& keys, Rev
 }
 
 void GenerationGuard::read(const std::string& key, ResultCallback<KeyValue> done) {
-  commit(make_read_transaction({key}),
-         [done = std::move(done)](absl::StatusOr<TransactionResult> result) mutable {
-           result.ok() ? done(std::move(result->current.at(0))) : done(result.status());
-         });
+  commit(make_read_transaction({key}), adapt_read_callback(std::move(done)));
 }
 
 void GenerationGuard::commit(Transaction transaction, ResultCallback<TransactionResult> done) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/batching_store.h"
 #include "metadata/host_stores.h"
 #include "metadata/volume_settings.h"
 #include "node/corrupt_store_replacer.h"
@@ -26,11 +27,12 @@ constexpr Duration kAttestationTimeout = 100ms;
 // Everything that needs the boot count. Later members use earlier ones.
 struct Node::Services {
   explicit Services(Node& node)
-      : directory(node.key_values_, [&node] { node.notify_if_ready(); }),
+      : key_values(node.loop_, node.key_values_),
+        directory(node.key_values_, [&node] { node.notify_if_ready(); }),
         channels(node.loop_, node.network_,
                  [this](const std::string& name) { return directory.get_address(name); }),
         host{node.loop_,
-             node.key_values_,
+             key_values,
              channels,
              directory,
              node.options_.host_name,
@@ -67,6 +69,7 @@ struct Node::Services {
     return report;
   }
 
+  metadata::BatchingStore key_values;
   metadata::HostDirectory directory;
   rpc::Server server;
   rpc::HostChannels channels;
