@@ -98,10 +98,30 @@ void focus_on_boots(Parameters& parameters) {
   parameters.key_values.lost_request_probability = 0.2;
 }
 
-}  // namespace
+// Interleavings of many steps are too rare with uniformly chosen faults and commands.
+void focus_on_one_volume(Random& random, Parameters& parameters) {
+  parameters.host_count = parameters.domain_count = random.draw_integer(4, 6);
+  parameters.volume_count = 1;
+  parameters.max_fault_duration = 4s;
+  parameters.workload.mean_burst_interval = 50ms;
+  parameters.workload.max_queue_depth = 2;
+  parameters.workload.max_sector_count = 32;
+  random.draw_element({focus_on_stale_owners, focus_on_handovers, focus_on_spares, focus_on_boots})(
+      parameters);
+}
 
-Parameters draw_parameters(Random& random) {
-  Parameters parameters;
+void enable_metadata_loss(Parameters& parameters) {
+  parameters.loses_metadata = true;
+  // A recovery may undo these two for a detached volume, which the checkers do not model.
+  std::erase(parameters.commands, Command::kDelete);
+  std::erase(parameters.commands, Command::kResize);
+  // Without its watermark, a host takes a store that it cannot open for lost (docs/recovery.md).
+  for (const Fault fault : {Fault::kMissingMount, Fault::kFailingDisk, Fault::kReadErrors}) {
+    std::erase(parameters.faults, fault);
+  }
+}
+
+void draw_cluster_size(Random& random, Parameters& parameters) {
   parameters.host_count = random.draw_element<size_t>({3, 4, 4, 4, 5, 5, 5, 6, 7});
   parameters.domain_count = random.draw_boolean(0.2)
                                 ? random.draw_integer(kCopyCount, parameters.host_count)
@@ -109,8 +129,10 @@ Parameters draw_parameters(Random& random) {
   parameters.max_device_count = random.draw_element<size_t>({1, 2, 3});
   parameters.placement_count = random.draw_element<size_t>({1, 1, 1, 2});
   parameters.volume_count = random.draw_element<size_t>({1, 1, 1, 2, 3});
-  const Duration duration = parameters.fault_phase_duration = random.draw_duration(1s, 15s);
+}
 
+void draw_faults_and_commands(Random& random, Parameters& parameters) {
+  const Duration duration = parameters.fault_phase_duration = random.draw_duration(1s, 15s);
   parameters.faults = draw_kinds<Fault>(random, random.draw_element({0.05, 0.15, 0.3, 0.7}));
   parameters.commands = draw_kinds<Command>(random, random.draw_element({0.2, 0.5, 0.9}));
   if (random.draw_boolean()) {
@@ -122,8 +144,9 @@ Parameters draw_parameters(Random& random) {
   parameters.mean_command_interval = duration / random.draw_log_uniform(4, 63);
   parameters.targeted_fault_probability = random.draw_element({0.0, 0.05, 0.3});
   parameters.failover_probability = random.draw_element({0.0, 0.0, 0.2, 0.8});
+}
 
-  parameters.workload = draw_workload(random, duration);
+void draw_timing(Random& random, Parameters& parameters) {
   parameters.network = {.latency = draw_latency(random, 10us, 5ms),
                         .window_bytes = random.draw_log_uniform(16 * kKiB, kMiB),
                         .split_probability = random.draw_element({0.0, 0.0, 0.1, 0.5})};
@@ -131,7 +154,9 @@ Parameters draw_parameters(Random& random) {
   parameters.disk = {.latency = draw_latency(random, 10us, 10ms)};
   parameters.max_iteration_duration = random.draw_element<Duration>({0us, 20us, 500us});
   parameters.has_clock_drift = random.draw_boolean();
+}
 
+void draw_daemon_options(Random& random, Parameters& parameters) {
   parameters.store = {.segment_bytes = kMinSegmentBytes + random.draw_index(32) * kBlockBytes,
                       .checkpoint_interval_bytes = random.draw_log_uniform(64 * kKiB, 8 * kMiB),
                       .checkpoint_delay = random.draw_log_uniform(100ms, 10s),
@@ -142,29 +167,23 @@ Parameters draw_parameters(Random& random) {
   parameters.node.copy_rates.max_bytes_per_second =
       4 * parameters.node.copy_rates.min_bytes_per_second;
   parameters.host_replacement_delay = random.draw_log_uniform(500ms, 10s);
+}
 
+}  // namespace
+
+Parameters draw_parameters(Random& random) {
+  Parameters parameters;
+  draw_cluster_size(random, parameters);
+  draw_faults_and_commands(random, parameters);
+  parameters.workload = draw_workload(random, parameters.fault_phase_duration);
+  draw_timing(random, parameters);
+  draw_daemon_options(random, parameters);
   if (random.draw_boolean(0.02)) {
     focus_on_cleaning(parameters);
   } else if (random.draw_boolean(0.35)) {
-    // Interleavings of many steps are too rare with uniformly chosen faults and commands.
-    parameters.host_count = parameters.domain_count = random.draw_integer(4, 6);
-    parameters.volume_count = 1;
-    parameters.max_fault_duration = 4s;
-    parameters.workload.mean_burst_interval = 50ms;
-    parameters.workload.max_queue_depth = 2;
-    parameters.workload.max_sector_count = 32;
-    random.draw_element(
-        {focus_on_stale_owners, focus_on_handovers, focus_on_spares, focus_on_boots})(parameters);
+    focus_on_one_volume(random, parameters);
   }
-  parameters.loses_metadata = random.draw_boolean(0.1);
-  if (parameters.loses_metadata) {
-    // A recovery may undo these two for a detached volume, which the checkers do not model.
-    std::erase(parameters.commands, Command::kDelete);
-    std::erase(parameters.commands, Command::kResize);
-    // Without its watermark, a host takes a store that it cannot open for lost.
-    std::erase(parameters.faults, Fault::kMissingMount);
-    std::erase(parameters.faults, Fault::kFailingDisk);
-  }
+  if (random.draw_boolean(0.1)) enable_metadata_loss(parameters);
   return parameters;
 }
 

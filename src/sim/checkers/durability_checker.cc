@@ -107,11 +107,13 @@ Sequence DurabilityChecker::find_durable_record(const GuestRequest& request,
   return {};
 }
 
+bool DurabilityChecker::is_epoch_stored(Epoch epoch) const {
+  const auto knows_epoch = [&](const auto& entry) { return entry.second.known_epoch >= epoch; };
+  return std::ranges::count_if(replicas_, knows_epoch) >= kCopyCount;
+}
+
 bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk) {
-  const auto knows_epoch = [&](const auto& entry) {
-    return entry.second.known_epoch >= header.epoch;
-  };
-  if (std::ranges::count_if(replicas_, knows_epoch) < kCopyCount) return false;
+  if (!is_epoch_stored(header.epoch)) return false;
   std::set<std::string_view> hosts;
   for (const proto::Member& member : record_.members()) {
     Holdings& holdings = replicas_[ReplicaId(member.replica_id())].holdings;

@@ -43,6 +43,8 @@ class DurabilityChecker {
   void observe_stored_record(ReplicaId replica, Epoch epoch) {
     replicas_[replica].known_epoch = epoch;
   }
+  // Returns whether three replicas have stored such a record, including any that are lost.
+  bool is_epoch_stored(Epoch epoch) const;
   void observe_commit_point(Sequence commit_point);
   void acknowledge_write(const GuestRequest& request);
 

@@ -26,6 +26,18 @@ std::string describe_record(const proto::VolumeRecord& record) {
   return text;
 }
 
+// Returns whether `rebuilt` undoes a forced takeover that had opened its epoch or fenced a prepared
+// successor, and that fewer than three replicas had stored. docs/recovery.md does not cover that.
+bool is_forced_takeover_lost(const MonitoredVolume& volume, const proto::VolumeRecord& rebuilt) {
+  const auto epoch = volume.forced_epochs.upper_bound(Epoch(rebuilt.opened_epoch()));
+  if (epoch == volume.forced_epochs.end() || volume.durability.is_epoch_stored(*epoch))
+    return false;
+  const AttachmentId successor_id(rebuilt.successor().attachment().id());
+  return *epoch <= Epoch(volume.record.opened_epoch()) ||
+         (volume.ownership.can_read(successor_id) &&
+          volume.ownership.is_fenced(successor_id, /*is_write=*/true));
+}
+
 }  // namespace
 
 VolumeMonitor::VolumeMonitor(Environment& environment)
@@ -79,34 +91,48 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   if (is_rebuilt && change.revision == 0) return;
   std::unique_ptr<MonitoredVolume>& volume =
       volumes_[VolumeId(*metadata::parse_trailing_id(change.key))];
-  proto::VolumeRecord next;
-  if (change.revision != 0) {
-    next = *metadata::decode_value<proto::VolumeRecord>(change);
-  } else {
-    if (volume->has_guest()) {
-      environment_.report_violation("attached volume deleted: volume={}", volume->record.name());
-    }
-    next.set_id(volume->record.id());
-    next.set_name(volume->record.name());
-    next.set_size_bytes(volume->record.size_bytes());
-  }
+  proto::VolumeRecord next = change.revision != 0
+                                 ? *metadata::decode_value<proto::VolumeRecord>(change)
+                                 : make_deleted_record(*volume);
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info("record of {}: {}", next.name(), describe_record(next));
   }
-  if (volume != nullptr && volume->is_rolled_back && !is_rebuilt) {
+  if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
+  if (volume->is_rolled_back && !is_rebuilt) {
     // A claim has no effect until members accept it.
     if (next.opened_epoch() < next.epoch() && !next.is_forced()) return;
     return environment_.stop_without_verdict("an outdated record changed before the freeze");
   }
-  if (volume != nullptr) volume->is_rolled_back = false;
-  if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
+  if (is_rebuilt && is_forced_takeover_lost(*volume, next)) {
+    return environment_.stop_without_verdict("every record of a forced takeover was lost");
+  }
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
-  const proto::VolumeRecord previous = std::exchange(volume->record, std::move(next));
-  count_transition(previous, volume->record);
-  volume->data.grow(volume->record.size_bytes());
-  volume->ownership.handle_record_change(previous, is_rebuilt);
-  volume->durability.handle_record_change(is_rebuilt);
-  if (on_change_ && !volume->is_deleted()) on_change_(*volume);
+  apply_record(*volume, std::move(next), is_rebuilt);
+}
+
+proto::VolumeRecord VolumeMonitor::make_deleted_record(const MonitoredVolume& volume) {
+  if (volume.has_guest()) {
+    environment_.report_violation("attached volume deleted: volume={}", volume.record.name());
+  }
+  proto::VolumeRecord record;
+  record.set_id(volume.record.id());
+  record.set_name(volume.record.name());
+  record.set_size_bytes(volume.record.size_bytes());
+  return record;
+}
+
+void VolumeMonitor::apply_record(MonitoredVolume& volume, proto::VolumeRecord next,
+                                 bool is_rebuilt) {
+  if (next.is_forced() && volume.has_guest() && next.epoch() > volume.record.epoch()) {
+    volume.forced_epochs.emplace(next.epoch());
+  }
+  volume.is_rolled_back = false;
+  const proto::VolumeRecord previous = std::exchange(volume.record, std::move(next));
+  count_transition(previous, volume.record);
+  volume.data.grow(volume.record.size_bytes());
+  volume.ownership.handle_record_change(previous, is_rebuilt);
+  volume.durability.handle_record_change(is_rebuilt);
+  if (on_change_ && !volume.is_deleted()) on_change_(volume);
 }
 
 void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,

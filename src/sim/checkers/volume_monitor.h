@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "sim/checkers/data_checker.h"
@@ -21,8 +22,9 @@ struct MonitoredVolume {
   bool is_deleted() const { return record.members().empty(); }
   bool has_guest() const { return record.has_attachment() && !record.attachment().is_internal(); }
 
-  proto::VolumeRecord record;   // Keeps only its id, name and size after deletion.
-  bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
+  proto::VolumeRecord record;     // Keeps only its id, name and size after deletion.
+  bool is_rolled_back = false;    // etcd has an older record than `record`, or none.
+  std::set<Epoch> forced_epochs;  // Of the claims that took the volume from a guest.
   DataChecker data;
   DurabilityChecker durability;
   OwnershipChecker ownership;
@@ -57,6 +59,9 @@ class VolumeMonitor {
   void handle_restore();
   KeyValue read_key(const MonitoredVolume& volume) const;
   void handle_change(const KeyValue& change);
+  // Also checks that the volume had no guest.
+  proto::VolumeRecord make_deleted_record(const MonitoredVolume& volume);
+  void apply_record(MonitoredVolume& volume, proto::VolumeRecord next, bool is_rebuilt);
   void count_transition(const proto::VolumeRecord& previous, const proto::VolumeRecord& next);
 
   Environment& environment_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/encoding.h"
+#include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 
 namespace remora::sim {
@@ -62,6 +63,23 @@ class VolumeMonitorTest : public ::testing::Test {
     append_first_record(replica_ids);
     get_volume().durability.acknowledge_write(request);
   }
+  // A forced attach succeeds, `replica_ids` store its record, and a recovery writes the one before.
+  void undo_forced_takeover(std::initializer_list<uint64_t> replica_ids) {
+    const proto::VolumeRecord previous = record;
+    get_volume().ownership.observe_command(OwnershipCommand::kForcedAttach, "b");
+    record.set_is_forced(true);
+    open_epoch(kDestination, "b");
+    get_volume().ownership.confirm_owner(kDestination);
+    for (const uint64_t id : replica_ids) {
+      get_volume().durability.observe_stored_record(ReplicaId(id), Epoch(record.epoch()));
+    }
+    proto::Generation generation;
+    generation.set_is_frozen(true);
+    const Transaction::Put put{metadata::kGenerationKey, metadata::encode_value(generation)};
+    ASSERT_TRUE(environment.etcd.commit({.puts = {put}}).ok());
+    record = previous;
+    store_record();
+  }
 
   Environment environment{1};
   VolumeMonitor monitor{environment};
@@ -114,6 +132,19 @@ TEST_F(VolumeMonitorTest, RejectsAnOlderAttachmentAfterANewerOneWrote) {
   ownership.handle_success(kSource, true, was_fenced_before);
   EXPECT_EQ(environment.violation, "");
   ownership.handle_success(kSource, true, ownership.is_fenced(kSource, true));
+  EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));
+}
+
+TEST_F(VolumeMonitorTest, GivesNoVerdictIfARecoveryLacksATakeoverThatTwoReplicasStored) {
+  undo_forced_takeover({1, 2});
+  EXPECT_FALSE(environment.has_verdict);
+}
+
+TEST_F(VolumeMonitorTest, RejectsAFormerOwnerIfThreeReplicasStoredTheTakeover) {
+  undo_forced_takeover({1, 2, 3});
+  OwnershipChecker& ownership = get_volume().ownership;
+  ownership.handle_success(kSource, true, ownership.is_fenced(kSource, true));
+  EXPECT_TRUE(environment.has_verdict);
   EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));
 }
 
