@@ -151,6 +151,9 @@ TEST_P(DeviceScenarioTest, StoreIsNotLostWhileItFailsToOpenAtAnotherPath) {
   device.set_failure_probability(1);
   host.start_daemon();
   ASSERT_TRUE(simulation->run_for(20s));
+  if (!is_in_watermark(host, member_stores.at(0))) {
+    cluster->environment.report_violation("intact store declared lost");
+  }
   host.get_process().crash();
   device.set_failure_probability(0);
   host.start_daemon();

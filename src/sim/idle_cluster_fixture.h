@@ -66,6 +66,12 @@ class IdleClusterFixture : public ScenarioFixture {
                               timeout);
   }
   bool write_block(const Host& host) { return run_request(host, RequestKind::kWrite, 1s); }
+  // Does not wait for the result.
+  void start_write_of_last_sector(const Host& host) {
+    const uint64_t sector_count = volume->record.size_bytes() / kSectorBytes;
+    host.get_guests().begin()->second->schedule_request(RequestKind::kWrite,
+                                                        {sector_count - 1, sector_count});
+  }
 
   // Disconnects `host` from etcd, so that its watermark does not expose a rollback to the result.
   static StorageSnapshot prepare_rollback(Host& host) {

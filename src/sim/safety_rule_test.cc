@@ -110,9 +110,7 @@ TEST_P(SafetyRuleTest, FillThatMissesAResizeCopiesTheNewChunks) {
   while (get_chunk_count(volume->record.size_bytes()) == chunk_count) {
     ASSERT_TRUE(run_command(Command::kResize, *owner));
   }
-  const uint64_t sector_count = volume->record.size_bytes() / kSectorBytes;
-  owner->get_guests().begin()->second->schedule_request(RequestKind::kWrite,
-                                                        {sector_count - 1, sector_count});
+  start_write_of_last_sector(*owner);
   ASSERT_TRUE(simulation->run_for(300ms));
   reconnect_hosts(target, *second_peer);
   ASSERT_TRUE(simulation->run_for(5s));
@@ -141,6 +139,29 @@ TEST_P(SafetyRuleTest, TakeoverKeepsAWriteThatSurvivesOnlyInAFill) {
   get_fabric().heal_partitions();
   ASSERT_TRUE(simulation->run_for(10s));
   EXPECT_TRUE(write_block(*owner));
+  check_recovery_after_healing();
+}
+
+TEST_P(SafetyRuleTest, CommitPointDoesNotApplyTheTailOfAnEarlierEpoch) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Host& claimant = *first_peer;
+  partition_hosts({owner}, {&claimant, second_peer, spare});
+  start_write_of_last_sector(*owner);  // Only the owner's replica has it.
+  simulation->get_operator().send_command(Command::kForcedAttach, *volume, claimant.get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 1s));
+
+  // That replica answers the seal after the end is chosen, and before it is recorded.
+  claimant.get_key_values().get_options().latency = {900ms, 900ms};
+  ASSERT_TRUE(simulation->run_for(300ms));
+  reconnect_hosts(*owner, claimant);
+  ASSERT_TRUE(simulation->run_for(1200ms));
+
+  // While its next reply is blocked, it receives the new epoch's commit points, but not the end.
+  get_fabric().block_link(owner->get_name(), claimant.get_name());
+  claimant.get_key_values().get_options() = {};
+  ASSERT_TRUE(simulation->run_for(700ms));
+  ASSERT_TRUE(write_block(claimant));
+  ASSERT_TRUE(write_block(claimant));
   check_recovery_after_healing();
 }
 
