@@ -1,4 +1,4 @@
-// Early returns for sequential, blocking code such as commands and benchmark scenarios.
+// Early returns for functions that return a status.
 #pragma once
 
 #include <absl/status/status.h>

@@ -99,14 +99,13 @@ void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
 }
 
 void EpochCloser::detach(StatusCallback done) {
-  // The empty change waits until the record shows this epoch, as a takeover needs it to.
-  writer_.submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); },
-                        [this, done = std::move(done)](const absl::Status& status) mutable {
-                          if (!status.ok()) return done(status);
-                          if (release_) return done(make_released_error());
-                          on_detach_ = std::move(done);
-                          append_release(AttachmentId());
-                        });
+  // A takeover needs the record to show this epoch.
+  writer_.await_changes([this, done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    if (release_) return done(make_released_error());
+    on_detach_ = std::move(done);
+    append_release(AttachmentId());
+  });
 }
 
 void EpochCloser::append_release(AttachmentId successor_id) {

@@ -167,7 +167,7 @@ void Owner::handle_release_end(AttachmentId successor_id) {
 }
 
 void Owner::read(const ReadQuery& query, Completion done) {
-  note_guest_request();
+  record_guest_request();
   reads_->read(query, std::move(done));
 }
 
@@ -179,7 +179,7 @@ bool Owner::can_append(RecordKind kind) const {
 }
 
 Sequence Owner::append(const RecordHeader& header, Buffer data) {
-  note_guest_request();
+  record_guest_request();
   return stream_.append_new(header, std::move(data));
 }
 
@@ -222,7 +222,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   start_serving_if_ready();
 }
 
-void Owner::note_guest_request() {
+void Owner::record_guest_request() {
   if (std::exchange(idle_round_count_, 0) >= kIdleRoundCount) sync_members();
 }
 
@@ -279,9 +279,7 @@ void Owner::release_lease(StatusCallback done) {
       std::move(done));
 }
 
-void Owner::await_record(StatusCallback done) {
-  writer_.submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); }, std::move(done));
-}
+void Owner::await_record(StatusCallback done) { writer_.await_changes(std::move(done)); }
 
 proto::OwnedVolumeReport Owner::make_report() const {
   proto::OwnedVolumeReport report;

@@ -91,7 +91,7 @@ class Owner final : public BlockReader,
   void start_serving_if_ready();
   void set_phase(Phase phase);
   void end_epoch(const absl::Status& status, AttachmentId successor_id = {});
-  void note_guest_request();
+  void record_guest_request();
   void sync_members();
   void renew_lease_from_etcd();
 

@@ -10,6 +10,10 @@ void RecordWriter::submit_change(Change change, StatusCallback done) {
   if (requests_.size() == 1) timer_.start(Duration::zero(), [this] { start_change(); });
 }
 
+void RecordWriter::await_changes(StatusCallback done) {
+  submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); }, std::move(done));
+}
+
 void RecordWriter::start_change() {
   if (is_superseded()) return finish_change(absl::AbortedError("a later epoch has begun"));
   proposed_ = volume_.record;

@@ -33,6 +33,8 @@ class RecordWriter {
 
   // `done` runs before the next change does. It gets kNotFound if the volume was deleted.
   void submit_change(Change change, StatusCallback done);
+  // Runs `done` once the changes that were submitted so far have finished.
+  void await_changes(StatusCallback done);
   bool is_idle() const { return requests_.empty(); }
   const metadata::VersionedVolume& get_volume() const { return volume_; }
 

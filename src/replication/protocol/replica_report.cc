@@ -1,26 +1,25 @@
 #include "replication/protocol/replica_report.h"
 
+#include "base/status_macros.h"
 #include "proto/conversions.h"
 
 namespace remora {
 
 absl::StatusOr<ReplicaReport> ReplicaReport::decode(const proto::ReplicaReport& message,
                                                     uint64_t chunk_count) {
-  auto coverage = Coverage::decode(message.coverage(), chunk_count);
-  if (!coverage.ok()) return coverage.status();
-  auto damaged_chunks = decode_intervals<ChunkIndex>(message.damaged_chunks());
-  if (!damaged_chunks.ok()) return damaged_chunks.status();
-  ReplicaReport report{.coverage = *std::move(coverage),
+  REMORA_ASSIGN_OR_RETURN(auto coverage, Coverage::decode(message.coverage(), chunk_count));
+  REMORA_ASSIGN_OR_RETURN(auto damaged_chunks,
+                          decode_intervals<ChunkIndex>(message.damaged_chunks()));
+  ReplicaReport report{.coverage = std::move(coverage),
                        .commit_point = Sequence(message.commit_point()),
                        .release = decode_release(message.release()),
-                       .damaged_chunks = *std::move(damaged_chunks),
+                       .damaged_chunks = std::move(damaged_chunks),
                        .is_unconfirmed = message.is_unconfirmed(),
                        .is_nearly_full = message.is_nearly_full(),
                        .boot_count = message.boot_count()};
   for (const proto::EpochTail& tail : message.tails()) {
-    auto sequences = decode_intervals<Sequence>(tail.sequences());
-    if (!sequences.ok()) return sequences.status();
-    report.tails.push_back({Epoch(tail.epoch()), *std::move(sequences)});
+    REMORA_ASSIGN_OR_RETURN(auto sequences, decode_intervals<Sequence>(tail.sequences()));
+    report.tails.push_back({Epoch(tail.epoch()), std::move(sequences)});
   }
   return report;
 }
