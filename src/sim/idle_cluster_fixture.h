@@ -10,7 +10,8 @@ class IdleClusterFixture : public ScenarioFixture {
  protected:
   using Hosts = std::initializer_list<Host*>;
 
-  // Leaves an idle volume with three full members, one of them the owner's, and one spare.
+  // Leaves an idle volume with three full members, one of them the owner's, and a fourth host's
+  // spare.
   // Latencies are short and no message is lost, so that the script alone orders the events.
   void start_idle_cluster(size_t host_count) {
     ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [](Parameters& parameters) {
@@ -27,7 +28,7 @@ class IdleClusterFixture : public ScenarioFixture {
     owner = &get_owner();
     first_peer = list_hosts(proto::ROLE_FULL).at(0);
     second_peer = list_hosts(proto::ROLE_FULL).at(1);
-    spare = list_hosts(proto::ROLE_SPARE).at(0);
+    if (host_count > kCopyCount) spare = list_hosts(proto::ROLE_SPARE).at(0);
     ASSERT_TRUE(write_block(*owner));
     ASSERT_TRUE(simulation->run_for(1s));
   }

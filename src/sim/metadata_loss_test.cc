@@ -1,12 +1,12 @@
 // Scripted losses of etcd's data. Random seeds cover them too, with other faults.
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
-#include "sim/scenario_fixture.h"
+#include "sim/idle_cluster_fixture.h"
 
 namespace remora::sim {
 namespace {
 
-class MetadataLossTest : public ScenarioFixture {
+class MetadataLossTest : public IdleClusterFixture {
  protected:
   KeyValueService& get_etcd() { return cluster->environment.etcd; }
   void restore_backup(const KeyValueService::Backup& backup) {
@@ -102,6 +102,26 @@ TEST_P(MetadataLossTest, HandoverThatEtcdNeverRecordedSurvives) {
   restart_cluster();
   recover_metadata();
   EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, ReleaseDoesNotOvertakeTheRecordThatNamesItsSuccessor) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  // Each member has a sync running, behind a slow write, so the next one waits.
+  for (const auto& host : cluster->hosts) {
+    host->get_device().get_disk().get_options().latency = {500ms, 500ms};
+  }
+  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 300ms));
+  simulation->get_operator().send_command(Command::kMigrate, *volume, first_peer->get_name());
+  const Epoch epoch(volume->record.epoch());
+  ASSERT_TRUE(
+      cluster->run_until([&] { return volume->ownership.get_last_release_epoch() == epoch; }, 5s));
+  ASSERT_TRUE(simulation->run_for(1ms));
+  owner->get_process().crash();
+  restore_backup({});
+  for (const auto& host : cluster->hosts) host->get_device().get_disk().get_options() = {};
+  owner->start_daemon();
+  recover_metadata();
   EXPECT_TRUE(simulation->check_recovery());
 }
 

@@ -66,7 +66,10 @@ void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
         return status;
       },
       [this, done = std::move(done)](const absl::Status& status) mutable {
-        if (status.ok()) successor_ = writer_.get_volume().record.successor();
+        if (status.ok()) {
+          successor_ = writer_.get_volume().record.successor();
+          preparation_revision_ = writer_.get_volume().revision;
+        }
         done(status);
       });
 }
@@ -94,8 +97,21 @@ void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
     return cancel_handover(
         [status, done = std::move(done)](const absl::Status&) mutable { done(status); });
   }
+  // If etcd is lost, a takeover that finds the release must also find the successor that it names.
+  if (!links_.has_quorum([this](const MemberLink& link) {
+        return link.session.stored_revision >= preparation_revision_;
+      })) {
+    waiting_release_ = {request, std::move(done)};
+    return;
+  }
   on_handover_ = std::move(done);
   append_release(AttachmentId(request.successor_id()));
+}
+
+void EpochCloser::retry_waiting_release() {
+  if (auto waiting = std::exchange(waiting_release_, {})) {
+    release_to_successor(waiting->request, std::move(waiting->done));
+  }
 }
 
 void EpochCloser::detach(StatusCallback done) {

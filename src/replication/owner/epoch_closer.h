@@ -32,13 +32,21 @@ class EpochCloser {
   void prepare_handover(const proto::PrepareHandoverRequest& request, StatusCallback done);
   // Fails with kAborted once a release has begun.
   void cancel_handover(StatusCallback done);
+  // The owner keeps serving until three hosts have stored the preparation.
   void release_to_successor(const proto::ReleaseRequest& request,
                             ResultCallback<proto::ReleaseResponse> done);
+  // Call after every report, while serving.
+  void retry_waiting_release();
   void detach(StatusCallback done);
   // Call after every commit.
   void advance();
 
  private:
+  struct WaitingRelease {
+    proto::ReleaseRequest request;
+    ResultCallback<proto::ReleaseResponse> done;
+  };
+
   absl::Status check_preparation(const proto::PrepareHandoverRequest& request,
                                  const proto::VolumeRecord& record) const;
   absl::Status check_abort(const proto::Successor& successor,
@@ -55,6 +63,8 @@ class EpochCloser {
   Listener& listener_;
   // Set only while the record certainly names it: cleared before a swap that replaces it is sent.
   std::optional<proto::Successor> successor_;
+  Revision preparation_revision_ = 0;
+  std::optional<WaitingRelease> waiting_release_;  // A later request replaces it.
   std::optional<Release> release_;
   bool is_release_committed_ = false;
   ResultCallback<proto::ReleaseResponse> on_handover_;

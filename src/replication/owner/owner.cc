@@ -200,6 +200,7 @@ void Owner::handle_report() {
   if (!is_serving()) return;
   reads_->retry_waiting_reads();
   listener_.handle_write_progress();
+  if (is_serving()) closer_.retry_waiting_release();
 }
 
 void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {

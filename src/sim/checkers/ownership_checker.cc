@@ -1,7 +1,5 @@
 #include "sim/checkers/ownership_checker.h"
 
-#include "metadata/generation.h"
-
 namespace remora::sim {
 
 using enum OwnershipCommand;
@@ -42,13 +40,7 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
 bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) const {
   const proto::Attachment& next = record_.attachment();
   const bool is_free = !previous.has_attachment() || previous.attachment().is_internal();
-  // A rebuilt record may lack the successor that a release names. See docs/recovery.md.
-  const bool is_successor_lost = metadata::get_generation(Epoch(previous.epoch())) >
-                                     metadata::get_generation(Epoch(previous.opened_epoch())) &&
-                                 !previous.has_successor() &&
-                                 last_release_epoch_ == Epoch(previous.opened_epoch());
-  if (next.id() == 0)
-    return is_free || is_successor_lost || has_command(kDetach) || has_command(kForcedDetach);
+  if (next.id() == 0) return is_free || has_command(kDetach) || has_command(kForcedDetach);
   if (next.is_internal()) return is_free || has_command(kForcedDetach);
   if (next.id() == previous.successor().attachment().id()) {
     if (previous.is_forced()) return false;

@@ -36,6 +36,7 @@ class OwnershipChecker {
   // A record that a recovery has rebuilt may lack a change whose command had not finished.
   void handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt);
   void observe_release(const RecordHeader& release);
+  Epoch get_last_release_epoch() const { return last_release_epoch_; }
   // An attach or migrate command has returned `id` as the owner.
   void confirm_owner(AttachmentId id);
   // A detach command, issued while the record named `id`, has succeeded.
