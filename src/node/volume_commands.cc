@@ -52,7 +52,8 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
     Attachment* prepared = attachments_.find_attachment(
         VolumeId(request.volume_id()), [](const Attachment& other) { return other.is_prepared(); });
     if (prepared != nullptr && !request.is_abort() &&
-        prepared->get_identity().id() == request.observed_ownership().successor_id()) {
+        (prepared->get_identity().id() == request.observed_ownership().successor_id() ||
+         !request.has_observed_ownership())) {
       return commit_handover(*prepared, std::move(responder));
     }
     run_with_record(request, std::move(responder), &VolumeCommands::commit_migration);

@@ -273,7 +273,10 @@ void Attachment::handle_epoch_end(const absl::Status& status, AttachmentId succe
     }
     return request_record_();
   }
+  const bool has_claimed = owner_->get_epoch() != Epoch();
   set_state(State::kResolving);
+  // The command has changed nothing, so its client may repeat it.
+  if (!has_claimed && absl::IsAborted(status)) notify_waiters(serving_waiters_, status);
   last_failure_ = status;
   retry_timer_.start(1ms, [this] { request_record_(); });
 }

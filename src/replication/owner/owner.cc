@@ -37,11 +37,13 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
 void Owner::start_takeover(ClaimKind kind) {
   writer_.submit_change(
       [this, kind](proto::VolumeRecord& record) {
+        // A command's claim that was delayed must not undo a later command.
+        if (kind != ClaimKind::kRecovery && record.epoch() != record_.epoch()) {
+          return absl::AbortedError(
+              fmt::format("the owner of volume {} changed during the command", record.name()));
+        }
         can_earlier_epoch_hold_lease_ = can_epoch_hold_lease(record);
-        // A claim that was delayed must not force out an owner that came after the command.
-        const bool is_outdated =
-            kind == ClaimKind::kForcedAttach && record.epoch() != record_.epoch();
-        return claim_epoch(record, attachment_, is_outdated ? ClaimKind::kAttach : kind);
+        return claim_epoch(record, attachment_, kind);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
 }
