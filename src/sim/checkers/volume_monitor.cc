@@ -26,6 +26,12 @@ std::string describe_record(const proto::VolumeRecord& record) {
   return text;
 }
 
+// A forced claim, or a successor's, ends the owner's attachment at once.
+bool is_claim_by_owner(const proto::VolumeRecord& record) {
+  return record.opened_epoch() < record.epoch() && !record.is_forced() &&
+         record.attachment().id() != record.successor().attachment().id();
+}
+
 // Returns whether `rebuilt` undoes a forced takeover that had opened its epoch or fenced a prepared
 // successor, and that fewer than three replicas had stored. docs/recovery.md does not cover that.
 bool is_forced_takeover_lost(const MonitoredVolume& volume, const proto::VolumeRecord& rebuilt) {
@@ -99,8 +105,7 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   }
   if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
   if (volume->is_rolled_back && !is_rebuilt) {
-    // A claim has no effect until members accept it.
-    if (next.opened_epoch() < next.epoch() && !next.is_forced()) return;
+    if (is_claim_by_owner(next)) return;  // It has no effect until members accept it.
     return environment_.stop_without_verdict("an outdated record changed before the freeze");
   }
   if (is_rebuilt && is_forced_takeover_lost(*volume, next)) {
