@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/text_table.h"
+
 namespace remora::bench {
 namespace {
 
@@ -15,24 +17,6 @@ constexpr size_t kLabelColumnCount = 3;
 using Row = std::vector<std::string>;
 
 std::string format_integer(const Json& value) { return fmt::format("{:.0f}", value.get<double>()); }
-
-std::string format_table(const std::vector<Row>& rows) {
-  std::vector<size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += column < kLabelColumnCount ? fmt::format("{:<{}} ", row[column], widths[column])
-                                         : fmt::format(" {:>{}}", row[column], widths[column] + 1);
-    }
-    text += '\n';
-  }
-  return text;
-}
 
 Row make_row(Row labels, const Json& summary) {
   for (const char* key : {"per_second", "mib_per_second", "p50_us", "p99_us", "p999_us", "max_us",
@@ -45,8 +29,8 @@ Row make_row(Row labels, const Json& summary) {
 // The phases of one group and operation are adjacent rows. All phases have the same groups.
 std::string format_phases(const Json& phases) {
   if (phases.empty()) return "";
-  std::vector<Row> rows = {{"guest", "op", "phase", "ops/s", "MiB/s", "p50 us", "p99 us",
-                            "p99.9 us", "max us", "worst 1 s p99"}};
+  Table rows = {{"guest", "op", "phase", "ops/s", "MiB/s", "p50 us", "p99 us", "p99.9 us", "max us",
+                 "worst 1 s p99"}};
   for (const auto& group : phases.front().at("guests").items()) {
     for (const char* operation : {"write", "read"}) {
       for (const auto& [phase_name, phase] : phases.items()) {
@@ -56,7 +40,7 @@ std::string format_phases(const Json& phases) {
       }
     }
   }
-  return format_table(rows) + '\n';
+  return format_table(rows, kLabelColumnCount) + '\n';
 }
 
 std::string format_fields(const Json& fields, size_t indentation) {

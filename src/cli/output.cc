@@ -1,9 +1,7 @@
 #include "cli/output.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 
@@ -29,26 +27,6 @@ Json make_string_or_null(const std::string& text) { return text.empty() ? Json()
 
 std::string format_count(uint64_t count, const char* noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
-std::string format_table(const Table& rows) {
-  std::vector<size_t> widths;
-  for (const auto& row : rows) {
-    widths.resize(std::max(widths.size(), row.size()));
-    for (size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const auto& row : rows) {
-    std::string line;
-    for (size_t column = 0; column < row.size(); ++column) {
-      line += fmt::format("{:<{}}  ", row[column], widths[column]);
-    }
-    absl::StripTrailingAsciiWhitespace(&line);
-    text += line + "\n";
-  }
-  return text;
 }
 
 int print_result(const CommandResult& result, bool is_json) {

@@ -5,7 +5,8 @@
 
 #include <nlohmann/json.hpp>
 #include <string>
-#include <vector>
+
+#include "base/text_table.h"
 
 namespace remora::cli {
 
@@ -19,16 +20,12 @@ struct Output {
 };
 
 using CommandResult = absl::StatusOr<Output>;
-using Table = std::vector<std::vector<std::string>>;
 
 // Returns null for an empty string.
 Json make_string_or_null(const std::string& text);
 
 // As in "1 volume" and "2 volumes".
 std::string format_count(uint64_t count, const char* noun);
-
-// Aligns the columns on the left, two spaces apart. No line has trailing spaces.
-std::string format_table(const Table& rows);
 
 // Prints the output to stdout and any error to stderr. Returns the exit code.
 int print_result(const CommandResult& result, bool is_json);
