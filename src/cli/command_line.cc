@@ -172,6 +172,11 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
     return app.exit(request);
   } catch (const CLI::ExtrasError&) {
     return print_usage_error(app, describe_extra_argument(app));
+  } catch (const CLI::RequiredError& error) {
+    // The missing option was probably misspelled.
+    const bool has_extra_argument = app.remaining_size(true) != 0;
+    return print_usage_error(
+        app, (has_extra_argument ? describe_extra_argument(app) + "; " : "") + error.what());
   } catch (const CLI::ParseError& error) {
     return print_usage_error(app, error.what());
   }

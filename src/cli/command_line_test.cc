@@ -62,6 +62,8 @@ TEST(CommandLineTest, UsageErrorsNameTheCause) {
       {"volume", "expected a command: create, list"},
       {"volume rename a", "unexpected argument 'rename'; expected a command: create"},
       {"volume create a", "--size is required\nRun `remora volume create --help`"},
+      {"volume create a --szie 1G", "unexpected argument '--szie'; --size is required"},
+      {"volume migrate a --host b", "unexpected argument '--host'; --to is required"},
       {"volume create a --size -1G", "cannot be negative"},
       {"volume create a/b --size 1G", "invalid volume name 'a/b'"},
       {"volume create a --size 1G --size 2G", "--size"},

@@ -1,5 +1,6 @@
 #include "cli/config.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <sys/un.h>
 
@@ -104,6 +105,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   ConfigFile file(path);
   file.read_string("name", kRequired, config.node.host_name, metadata::validate_host_name);
   file.read_string("domain", kRequired, config.node.domain, validate_domain);
+  // "rack1\r" from an inventory file would otherwise let two copies share that rack.
+  absl::StripAsciiWhitespace(&config.node.domain);
   file.read_string("listen_address", kRequired, config.node.listen_address,
                    validate_listen_address);
   std::vector<std::string> directories;
@@ -144,7 +147,8 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
 }
 
 absl::Status validate_domain(const std::string& domain) {
-  return domain.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
+  return absl::StripAsciiWhitespace(domain).empty() ? absl::InvalidArgumentError("expected a name")
+                                                    : absl::OkStatus();
 }
 
 absl::Status validate_capacity(uint64_t capacity_bytes) {

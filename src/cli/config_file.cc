@@ -92,7 +92,9 @@ class ConfigFile::Document {
     try {
       table_ = toml::parse(*text);
     } catch (const toml::parse_error& error) {
-      error_ = make_error(error.source(), error.description());
+      error_ = make_error(
+          error.source(),
+          fmt::format(R"({}; expected TOML in UTF-8, such as key = "text")", error.description()));
     }
   }
 

@@ -71,6 +71,19 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(config->daemon.tls.key_path, get_path() / "host7.key");
 }
 
+TEST_F(ConfigTest, IgnoresWhitespaceAroundTheDomain) {
+  const auto load_domain = [&](const char* domain) {
+    return load_node_text(absl::StrReplaceAll(kNodeConfig, {{"rack 2", domain}}));
+  };
+  EXPECT_EQ(load_domain(R"( rack 2 \r)").value().node.domain, "rack 2");
+  EXPECT_THAT(load_domain(" ").status().ToString(), HasSubstr("domain: expected a name"));
+}
+
+TEST_F(ConfigTest, SyntaxErrorShowsTheExpectedForm) {
+  EXPECT_THAT(load_node_text("name = host7").status().ToString(),
+              testing::ContainsRegex(R"(node.toml:1: .*such as key = "text")"));
+}
+
 TEST_F(ConfigTest, NamesTheLineAndTheExpectedForm) {
   struct Case {
     std::string original;

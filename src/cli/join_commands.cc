@@ -1,5 +1,6 @@
 #include "cli/join_commands.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 #include <pwd.h>
@@ -118,6 +119,10 @@ absl::Status check_store_fits(const fs::path& directory, uint64_t capacity_bytes
 absl::Status create_store_directories(const Join& join, const HostSettings& host) {
   std::set<fs::path> unique_paths;
   for (const fs::path& path : host.data_directories) {
+    if (absl::StrContains(path.string(), ",/") && !fs::exists(path)) {
+      return absl::InvalidArgumentError("--data-directory " + path.string() +
+                                        ": expected one directory; repeat the option for each");
+    }
     REMORA_RETURN_IF_ERROR(create_data_directory(join, path));
     if (!unique_paths.insert(fs::canonical(path)).second) {
       return absl::InvalidArgumentError("--data-directory " + path.string() + " is given twice");

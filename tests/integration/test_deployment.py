@@ -194,7 +194,13 @@ def test_new_etcd_gets_the_users_of_all_hosts(deployment):
                            ).returncode == exit_code
 
 
-def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
+def create_host_credentials(deployment, etcd, placement):
+    deployment.administrator.run(f"cluster init --etcd {etcd} --placement {placement}")
+    deployment.add_etcd_member("etcd0", etcd)
+    return deployment.issue("host host0")
+
+
+def test_cluster_commands_refuse_bad_input_and_change_nothing(deployment):
     administrator = deployment.administrator
     etcd, placement = deployment.reserve_address(), deployment.reserve_address()
     for options, cause in [(f"--etcd {etcd} --placement {etcd}", "given twice"),
@@ -206,9 +212,7 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
         with pytest.raises(CommandError, match=cause):
             administrator.run(f"cluster init {options}")
     assert not administrator.directory.exists()
-    administrator.run(f"cluster init --etcd {etcd} --placement {placement}")
-    deployment.add_etcd_member("etcd0", etcd)
-    credentials = deployment.issue("host host0")
+    credentials = create_host_credentials(deployment, etcd, placement)
     certificates = administrator.run("cluster certificates")
 
     output = f"--output {deployment.directory / 'output'}"
@@ -230,6 +234,10 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
             administrator.run(command)
     assert administrator.run("cluster certificates") == certificates
 
+
+def test_join_refuses_bad_input(deployment):
+    etcd, placement = deployment.reserve_address(), deployment.reserve_address()
+    credentials = create_host_credentials(deployment, etcd, placement)
     options = deployment.get_host_options("host0")
     for kind, bad_options, cause in [
             ("placement", f"--address {deployment.reserve_address()}", "expected one of"),
@@ -238,6 +246,7 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
             ("host", options.replace("256MiB --thin", "1000TiB"), "are free in"),
             ("host", options.replace("256MiB", "1MiB"), "below the minimum"),
             ("host", f"{options} --data-directory {deployment.directory}/host0/data/", "twice"),
+            ("host", options.replace("/data ", f"/data,{deployment.directory} "), "repeat the"),
             ("host", options.replace("rack-host0", "''"), "--domain")]:
         with pytest.raises(CommandError, match=cause):
             deployment.join("host0", kind, credentials, bad_options)
@@ -248,6 +257,6 @@ def test_set_up_commands_refuse_bad_input_and_change_nothing(deployment):
 
     other = Cluster(deployment.directory / "other")
     other.run(f"cluster init --etcd {etcd} --placement {placement}")
-    other.run(f"cluster issue etcd {output}")
+    other.run(f"cluster issue etcd --output {deployment.directory / 'output'}")
     with pytest.raises(CommandError, match="belongs to remora cluster"):
         deployment.join("host0", "etcd", deployment.directory / "output", f"--address {etcd}")
