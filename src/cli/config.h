@@ -1,4 +1,4 @@
-// The configuration files of clients and daemons. docs/configuration.md lists their keys.
+// The configuration files of clients and of the set-up. docs/configuration.md lists their keys.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -7,11 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "cli/config_file.h"
 #include "metadata/names.h"
-#include "node/node.h"
-#include "placement/placement_service.h"
 #include "reactor/certificates.h"
-#include "store/store_options.h"
 
 namespace remora::cli {
 
@@ -19,41 +17,12 @@ namespace remora::cli {
 inline constexpr const char* kClientConfigName = "client.toml";
 // The file with a ClusterConfig.
 inline constexpr const char* kClusterConfigName = "cluster.toml";
-// The store's disk, in each data directory. The daemon holds an flock() on it.
-inline constexpr const char* kStoreLogName = "log";
 using metadata::kPlacementName;
 
 struct ClientConfig {
   std::vector<std::string> placement_endpoints;
   std::string socket_path;  // Of a daemon that relays this client's commands, or empty.
   TlsFiles tls;
-};
-
-struct DaemonConfig {
-  std::vector<std::string> etcd_endpoints;
-  TlsFiles etcd_tls;  // As `tls`, unless etcd has an authority of its own.
-  TlsFiles tls;
-  std::vector<std::string> relayed_client_paths;
-  std::string log_level = "info";
-  std::string http_address;
-};
-
-struct DeviceConfig {
-  std::string directory;
-  uint64_t capacity_bytes = 0;
-};
-
-struct NodeConfig {
-  DaemonConfig daemon;
-  NodeOptions node;
-  StoreOptions store;
-  std::vector<DeviceConfig> devices;
-  std::string socket_directory;
-};
-
-struct PlacementConfig {
-  DaemonConfig daemon;
-  PlacementOptions placement;
 };
 
 // What every machine needs to reach the cluster. The set-up commands keep it in cluster.toml.
@@ -73,12 +42,9 @@ struct ClusterConfig {
 absl::StatusOr<ClientConfig> load_client_config(const std::filesystem::path& path);
 absl::StatusOr<ClientConfig> load_relayed_client_config(const std::filesystem::path& path);
 absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
-absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path);
-absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path);
 
-absl::Status validate_domain(const std::string& domain);
-absl::Status validate_capacity(uint64_t capacity_bytes);
-// Fails if the path of an attachment's socket in `directory` would not fit in a sockaddr_un.
-absl::Status validate_socket_directory(const std::string& directory);
+// The keys that the daemons' files have too.
+void read_tls_files(ConfigFile& file, TlsFiles& tls);
+void read_etcd_tls_files(ConfigFile& file, TlsFiles& tls);
 
 }  // namespace remora::cli

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/status_macros.h"
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 #include "reactor/tls_context.h"
 
 namespace remora::cli {

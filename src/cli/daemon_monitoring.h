@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 #include "monitoring/monitoring_server.h"
 
 namespace remora::cli {

@@ -8,7 +8,7 @@
 
 #include "base/status_macros.h"
 #include "cli/command_relay.h"
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 #include "cli/daemon_monitoring.h"
 #include "cli/file_data_directory.h"
 #include "cli/supervision.h"

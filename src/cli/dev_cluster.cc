@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
-#include "cli/config.h"
 #include "cli/config_file.h"
+#include "cli/daemon_config.h"
 
 namespace remora::cli {
 namespace {

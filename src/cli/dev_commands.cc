@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/status_macros.h"
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 #include "cli/dev_supervisor.h"
 #include "cli/file_data_directory.h"
 #include "os/files.h"

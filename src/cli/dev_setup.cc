@@ -9,8 +9,8 @@
 
 #include "base/status_macros.h"
 #include "cli/addresses.h"
-#include "cli/config.h"
 #include "cli/config_templates.h"
+#include "cli/daemon_config.h"
 #include "os/files.h"
 
 namespace remora::cli {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 #include "cli/test_directory.h"
 
 namespace remora::cli {

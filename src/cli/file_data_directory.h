@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 #include "node/data_directory.h"
 #include "reactor/reactor.h"
 

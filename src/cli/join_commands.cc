@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/status_macros.h"
+#include "cli/daemon_config.h"
 #include "cli/sizes.h"
 #include "os/files.h"
 #include "reactor/sockets.h"

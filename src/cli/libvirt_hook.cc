@@ -7,7 +7,7 @@
 #include <iostream>
 #include <iterator>
 
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 #include "cli/guest_exit.h"
 #include "cli/libvirt_links.h"
 #include "cli/libvirt_xml.h"

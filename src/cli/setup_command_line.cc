@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "cli/addresses.h"
 #include "cli/cluster_commands.h"
+#include "cli/daemon_config.h"
 #include "cli/join_commands.h"
 #include "cli/sizes.h"
 

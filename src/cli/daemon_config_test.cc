@@ -1,4 +1,4 @@
-#include "cli/config.h"
+#include "cli/daemon_config.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
