@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from bench.commands import make_command, run_command
+from bench.commands import run_remora
 
 MEMORY_COPY_TIME_S = 6
 STATUS_INTERVAL_S = 1
@@ -27,10 +27,9 @@ class TimedCli:
 
     def run(self, command: str, *arguments: str) -> Any:
         start_time = time.monotonic()
-        output = run_command(
-            make_command(self._program, command, *arguments, "--json", "--cluster", self._cluster))
+        output = run_remora(self._program, command, *arguments, "--cluster", self._cluster)
         self._latencies_ms[command].append((time.monotonic() - start_time) * 1000)
-        return json.loads(output)
+        return output
 
     def summarize(self) -> dict[str, dict[str, float]]:
         return {command: {"count": len(values)} | {

@@ -38,6 +38,11 @@ def run_command(command: Sequence[str]) -> str:
     return result.stdout
 
 
+def run_remora(program: Path, arguments: str, *suffix: object) -> Any:
+    """Returns the JSON output of the CLI."""
+    return json.loads(run_command(make_command(program, arguments, *suffix, "--json")))
+
+
 def wait_until(condition: Callable[[], bool], description: str) -> None:
     deadline = time.monotonic() + WAIT_TIMEOUT_S
     while not condition():
@@ -60,6 +65,24 @@ def run_nbd_server(command: Sequence[str], pid_path: Path) -> Iterator[int]:
             server.terminate()
 
 
+@contextlib.contextmanager
+def run_interactive_load(command: Sequence[str]) -> Iterator[dict[str, Any]]:
+    """Runs a `remora-bench load` during the block. The dictionary then receives its report."""
+    report: dict[str, Any] = {}
+    with subprocess.Popen([*command, "--interactive"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        process.stdout.readline()  # `ok`, or the report of a failure to start.
+        yield report
+        output, _ = process.communicate()
+    check_exit_status(command, process.returncode)
+    report.update(json.loads(output))
+
+
+def get_statistics(report: Any, phase: str = "load", guest: str = "database") -> Any:
+    return report["phases"][phase]["guests"][guest]
+
+
 @dataclasses.dataclass
 class Guest:
     """Runs `remora-bench load`. The state file lets each run check the data of earlier ones."""
@@ -70,21 +93,15 @@ class Guest:
 
     def run_load(self, arguments: str) -> Any:
         """Returns the statistics of the `write` and `read` requests."""
-        return self._parse_statistics(run_command(self._make_load_command(arguments)))
+        return get_statistics(json.loads(run_command(self._make_load_command(arguments))))
 
     @contextlib.contextmanager
     def run_background_load(self, arguments: str) -> Iterator[dict[str, Any]]:
         """The workload runs during the block. The dictionary receives its statistics afterwards."""
-        command = self._make_load_command(f"--interactive {arguments}")
         statistics: dict[str, Any] = {}
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                              text=True) as process:
-            assert process.stdout is not None
-            process.stdout.readline()  # `ok`, or the report of a failure to start.
+        with run_interactive_load(self._make_load_command(arguments)) as report:
             yield statistics
-            output, _ = process.communicate()
-        check_exit_status(command, process.returncode)
-        statistics.update(self._parse_statistics(output))
+        statistics.update(get_statistics(report))
 
     def prefill(self, is_aged: bool) -> None:
         self.run_load(f"--prefill --duration 0 {'--age' if is_aged else ''}")
@@ -98,7 +115,3 @@ class Guest:
     def _make_command(self, arguments: str) -> list[str]:
         return make_command(self.bench_path, f"{arguments} --json --quiet",
                             "--uri", self.uri, "--state", self.state_path)
-
-    @staticmethod
-    def _parse_statistics(output: str) -> Any:
-        return json.loads(output)["phases"]["load"]["guests"]["database"]

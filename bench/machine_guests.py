@@ -10,7 +10,6 @@ import contextlib
 import json
 import random
 import struct
-import subprocess
 import sys
 import tempfile
 import time
@@ -23,7 +22,8 @@ from typing import Any
 
 import nbd
 
-from bench.commands import MIB, BenchmarkError, check_exit_status, make_command, run_command
+from bench.commands import (MIB, BenchmarkError, get_statistics, make_command,
+                            run_interactive_load, run_remora)
 
 # The volume's last bytes hold a length and the compressed state file. The length is zero while the
 # VM runs, so a VM that was lost with its host starts anew.
@@ -98,25 +98,17 @@ class Hypervisor:
         """Runs until the deadline or a drain, and then reads the whole range back."""
         command = make_command(
             self._options.build / "remora-bench",
-            f"load --interactive --json --quiet --length {length_bytes} {self._options.workload}",
+            f"load --json --quiet --length {length_bytes} {self._options.workload}",
             "--uri", uri, "--state", state_path, *([] if state_path.exists() else ["--prefill"]))
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                              text=True) as process:
-            assert process.stdout is not None
-            process.stdout.readline()  # `ok`, or the report of a failure to start.
+        with run_interactive_load(command) as report:
             start_time = time.time()
             while time.monotonic() < self._deadline and not self._is_draining:
                 time.sleep(POLL_INTERVAL_S)
-            output, _ = process.communicate()
-        check_exit_status(command, process.returncode)
-        report = json.loads(output)
-        return {"read_back_bytes": report["read_back_bytes"],
-                **report["phases"]["load"]["guests"]["database"],
+        return {"read_back_bytes": report["read_back_bytes"], **get_statistics(report),
                 "requests_by_unix_second": count_requests(report["timeline"], start_time)}
 
     def _query(self, arguments: str, *suffix: object) -> Any:
-        return json.loads(run_command(
-            make_command(self._options.build / "remora", arguments, *suffix, "--json")))
+        return run_remora(self._options.build / "remora", arguments, *suffix)
 
 
 def count_requests(timeline: list[Any], start_time: float) -> dict[int, int]:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from bench.commands import GIB, MIB, wait_until
+from bench.commands import GIB, MIB, get_statistics, wait_until
 from bench.floors import Floors
 from bench.load_rows import HEADLINE_WRITE_RATE, make_latency_figures
 from bench.report import Figure
@@ -33,10 +33,6 @@ class RelocationRun:
             f"--warm-up 1 --seed {self.seed}")
         Path(f"{self.report_prefix}-{name}.json").write_text(json.dumps(report))
         return report
-
-
-def get_statistics(report: Any, phase: str, guest: str = "database") -> Any:
-    return report["phases"][phase]["guests"][guest]
 
 
 def measure_drain(run: RelocationRun) -> Iterator[Figure]:

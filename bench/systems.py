@@ -10,7 +10,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from bench.commands import GIB, MIB, Guest, make_command, run_command, run_nbd_server, wait_until
+from bench.commands import (GIB, MIB, Guest, make_command, run_command, run_nbd_server, run_remora,
+                            wait_until)
 
 AGED_FULLNESS = 0.7
 COPY_COUNT = 3
@@ -69,8 +70,8 @@ class Remora(System):
     up_arguments: Sequence[str]
 
     def run_cli(self, arguments: str, *suffix: object) -> Any:
-        return json.loads(run_command(make_command(
-            self.cli_path, arguments, *suffix, "--json", "--cluster", self.directory / "cluster")))
+        return run_remora(self.cli_path, arguments, *suffix,
+                          "--cluster", self.directory / "cluster")
 
     def run_scenario(self, arguments: str) -> Any:
         """Returns the report of a `remora-bench` scenario that creates its own volumes."""
