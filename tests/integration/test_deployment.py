@@ -12,7 +12,8 @@ import tomllib
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
-from tests.support.deployment import create_deployment, run_etcdctl, start_cluster
+from tests.support.deployment import create_deployment, start_cluster
+from tests.support.etcd import run_etcdctl
 from tests.support.guest import create_filled_guest, run_load, run_tool
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until

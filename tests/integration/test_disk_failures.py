@@ -2,9 +2,9 @@ import shutil
 
 import pytest
 
-from tests.support import peer
 from tests.support.cluster import MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data, fail_disk_writes
+from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import BLOCK_BYTES, create_filled_guest, run_tool
 from tests.support.waiting import wait_until
 
@@ -107,8 +107,8 @@ def test_hosts_that_once_started_without_their_disks_do_not_erase_the_last_copie
         with pytest.raises(CommandError, match="last copy"):
             cluster.restart(host)
     for host in hosts:
-        peer.run_etcdctl(cluster, peer.get_certificate_path(cluster, "placement"), "del",
-                         f"/remora/v1/watermarks/{host}").check_returncode()
+        run_dev_etcdctl(cluster, "placement", f"del /remora/v1/watermarks/{host}"
+                        ).check_returncode()
     cluster.restart(*hosts)
     guest.connect(guest.uri)
     guest.check_content()

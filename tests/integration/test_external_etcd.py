@@ -6,7 +6,8 @@ import subprocess
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
-from tests.support.deployment import create_deployment, run_etcdctl
+from tests.support.deployment import create_deployment
+from tests.support.etcd import run_etcdctl
 from tests.support.guest import create_filled_guest, run_tool
 from tests.support.waiting import wait_until
 

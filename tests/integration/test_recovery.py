@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.cluster import MIB, CommandError
+from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import Guest, assert_fenced, create_filled_guest, run_load, run_tool
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -18,10 +19,7 @@ def erase_etcd(cluster):
 
 
 def save_etcd_snapshot(cluster, path):
-    certificates = cluster.directory / "certificates"
-    run_tool("etcdctl", "--endpoints", cluster.get_processes()["etcd"]["listen_address"],
-             "--cacert", certificates / "ca.crt", "--cert", certificates / "administrator.crt",
-             "--key", certificates / "administrator.key", "snapshot", "save", path)
+    run_dev_etcdctl(cluster, "administrator", f"snapshot save {path}").check_returncode()
 
 
 def restore_etcd_snapshot(cluster, path):

@@ -7,6 +7,7 @@ import pytest
 
 from tests.support import peer
 from tests.support.cluster import MIB, Cluster, CommandError
+from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import Guest, create_filled_guest
 from tests.support.volume import Volume
 
@@ -38,10 +39,10 @@ def test_daemons_refuse_a_foreign_or_missing_certificate(cluster, foreign_cluste
 
 def test_cli_and_etcdctl_with_a_foreign_certificate_are_refused(cluster, foreign_cluster):
     foreign_path = peer.get_certificate_path(foreign_cluster, "administrator")
-    own_path = peer.get_certificate_path(cluster, "administrator")
-    assert peer.run_etcdctl(cluster, own_path, "get", KEY_PREFIX).returncode == 0
-    assert peer.run_etcdctl(cluster, foreign_path, "--command-timeout=1s", "get",
-                            KEY_PREFIX).returncode != 0
+    assert run_dev_etcdctl(cluster, "administrator", f"get {KEY_PREFIX}").returncode == 0
+    foreign_options = f"--cert={foreign_path} --key={foreign_path.with_suffix('.key')}"
+    assert run_dev_etcdctl(cluster, "administrator", f"{foreign_options} --command-timeout=1s "
+                           f"get {KEY_PREFIX}").returncode != 0
 
     # The foreign client gets this cluster's address and trusts its authority.
     shutil.copy(cluster.directory / "client.toml", foreign_cluster.directory)
@@ -92,14 +93,12 @@ def test_etcd_enforces_roles(cluster):
         "host1": ["names/", "hosts/host0", "watermarks/host0", "policies/", "leader"],
     }
     for name, keys in refused_keys.items():
-        path = peer.get_certificate_path(cluster, name)
         for key in keys:
-            for arguments in (["put", KEY_PREFIX + key, "x"],
-                              ["del", "--prefix", KEY_PREFIX + key]):
-                result = peer.run_etcdctl(cluster, path, *arguments)
-                assert b"permission denied" in result.stderr, (name, result)
-        result = peer.run_etcdctl(cluster, path, "auth", "disable")
-        assert re.search(b"permission denied|user name not found", result.stderr), (name, result)
+            for command in (f"put {KEY_PREFIX}{key} x", f"del --prefix {KEY_PREFIX}{key}"):
+                result = run_dev_etcdctl(cluster, name, command)
+                assert "permission denied" in result.stderr, (name, result)
+        result = run_dev_etcdctl(cluster, name, "auth disable")
+        assert re.search("permission denied|user name not found", result.stderr), (name, result)
     guest.volume.wait_until_converged()
     guest.check_content()
 

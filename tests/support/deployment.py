@@ -11,19 +11,11 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from tests.support.cluster import BUILD_DIRECTORY, CRASH_PATTERN, Cluster, CommandError
-from tests.support.waiting import TIMEOUT_S, wait_until
+from tests.support.waiting import wait_until
 
 # etcd compares a peer's source address with its certificate, and on loopback that is always this.
 IP_ADDRESS = "127.0.0.1"
 HOST_OPTIONS = "--capacity 256MiB --thin"
-
-
-def run_etcdctl(address: str, certificates: Path, user: str,
-                command: str) -> subprocess.CompletedProcess[str]:
-    return subprocess.run(
-        ["etcdctl", f"--endpoints=https://{address}", f"--cacert={certificates}/ca.crt",
-         f"--cert={certificates}/{user}.crt", f"--key={certificates}/{user}.key",
-         *command.split()], capture_output=True, text=True, timeout=TIMEOUT_S)
 
 
 class Deployment:

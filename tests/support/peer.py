@@ -3,7 +3,6 @@
 import socket
 import ssl
 import struct
-import subprocess
 from pathlib import Path
 from typing import NamedTuple
 
@@ -70,12 +69,3 @@ def send_frame(cluster: Cluster, process_name: str, certificate_path: Path | Non
                 return Response(kind, reader.read(body_bytes))
     except (ssl.SSLError, ConnectionError):
         return None
-
-
-def run_etcdctl(cluster: Cluster, certificate_path: Path,
-                *arguments: str) -> subprocess.CompletedProcess[bytes]:
-    return subprocess.run(
-        ["etcdctl", f"--endpoints=https://{cluster.get_processes()['etcd']['listen_address']}",
-         f"--cacert={get_certificate_path(cluster, 'ca')}", f"--cert={certificate_path}",
-         f"--key={certificate_path.with_suffix('.key')}", *arguments],
-        capture_output=True, timeout=TIMEOUT_S)
