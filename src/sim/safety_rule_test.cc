@@ -75,6 +75,22 @@ TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, TakeoverDoesNotRelyOnARestartedMemberAlone) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  StorageSnapshot snapshot = prepare_rollback(*second_peer);
+  partition_hosts({owner}, {spare});
+  ASSERT_TRUE(write_block(*owner));
+
+  // Of the three members that acknowledged the write, only the rolled-back one answers.
+  get_fabric().reset_streams(owner->get_name(), spare->get_name());
+  owner->get_process().crash();
+  first_peer->get_process().crash();
+  restart_from_snapshot(*second_peer, std::move(snapshot));
+  ASSERT_TRUE(simulation->run_for(2s));
+  EXPECT_FALSE(run_command(Command::kForcedAttach, *spare));
+  check_recovery_after_healing();
+}
+
 TEST_P(SafetyRuleTest, TakeoverFindsAReleaseThatAMemberReceivedByFill) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   Host& destination = *first_peer;
@@ -139,6 +155,32 @@ TEST_P(SafetyRuleTest, TakeoverKeepsAWriteThatSurvivesOnlyInAFill) {
   get_fabric().heal_partitions();
   ASSERT_TRUE(simulation->run_for(10s));
   EXPECT_TRUE(write_block(*owner));
+  check_recovery_after_healing();
+}
+
+TEST_P(SafetyRuleTest, FillAddsNoCoverageForABlockThatItsSourceHasTrimmed) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  // With a fourth full member, the spare can be trimmed while the target is incomplete.
+  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Host& target = *first_peer;
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
+  cluster->parameters.node.copy_rates = {kBlockBytes / 5, kBlockBytes / 5};
+  spare->get_process().crash();
+  spare->start_daemon();
+  ASSERT_TRUE(simulation->run_for(2s));
+
+  // The spare is the only source of two writes. The second slice waits 5 s in its throttle.
+  owner->get_device().set_full(true);
+  get_fabric().get_options().connect_timeout = 0s;
+  partition_hosts({&target}, {second_peer, &destination});
+  for (const Host* source : {second_peer, &destination}) {
+    get_fabric().reset_streams(target.get_name(), source->get_name());
+  }
+  ASSERT_NO_FATAL_FAILURE(start_blocked_fill(target));
+  ASSERT_NO_FATAL_FAILURE(start_blocked_fill(target));
+  owner->get_device().set_full(false);
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_TRUE(check_stored_data(*cluster));
   check_recovery_after_healing();
 }
 
