@@ -50,6 +50,14 @@ TransactionResult convert_transaction_response(
   return result;
 }
 
+// etcd's other codes would be taken for remora's own, such as kDataLoss for a malformed record. And
+// they do not mean a refusal: the transaction that exceeds the quota is applied, and reports it.
+absl::Status convert_error(const absl::Status& status) {
+  const bool is_kept = absl::IsNotFound(status) || absl::IsDeadlineExceeded(status) ||
+                       absl::IsPermissionDenied(status);
+  return is_kept ? status : absl::UnavailableError(status.message());
+}
+
 // Returns a function that passes `done` an error or the converted response, within `lifetime`.
 template <class Result, class Convert>
 auto adapt_callback(const Lifetime& lifetime, ResultCallback<Result> done, Convert convert) {
@@ -58,7 +66,7 @@ auto adapt_callback(const Lifetime& lifetime, ResultCallback<Result> done, Conve
         if (response.ok()) {
           done(convert(*response));
         } else {
-          done(response.status());
+          done(convert_error(response.status()));
         }
       });
 }
@@ -110,8 +118,8 @@ class EtcdStore final : public KeyValueStore {
                         ? absl::OkStatus()
                         : absl::NotFoundError(fmt::format("lease {} has expired", lease));
         },
-        lifetime_.guard([result, done = std::move(done)](absl::Status status) mutable {
-          done(status.ok() ? *result : std::move(status));
+        lifetime_.guard([result, done = std::move(done)](const absl::Status& status) mutable {
+          done(status.ok() ? *result : convert_error(status));
         }));
   }
 

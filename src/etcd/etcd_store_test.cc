@@ -41,6 +41,28 @@ struct WatchedPrefix {
   std::unique_ptr<KeyValueStore::Watch> watch;
 };
 
+// Its clock advances and its timers run only in advance_time().
+class ManualClockLoop final : public EventLoop {
+ public:
+  void advance_time(Duration duration) {
+    now_ += duration;
+    while (Callback<void()> callback = timers_.pop_expired(now_)) callback();
+  }
+
+  Instant get_time() override { return now_; }
+  WallTime get_wall_time() override { return {}; }
+  uint64_t draw_random() override { return 0; }
+  void defer(Callback<void()> callback) override { start_timer(now_, std::move(callback)); }
+  TimerId start_timer(Instant deadline, Callback<void()> callback) override {
+    return timers_.add_timer(deadline, std::move(callback));
+  }
+  void cancel_timer(TimerId id) override { timers_.cancel_timer(id); }
+
+ private:
+  Instant now_;
+  TimerQueue timers_;
+};
+
 class EtcdStoreTest : public testing::Test {
  protected:
   explicit EtcdStoreTest(size_t member_count = 1) : cluster(member_count) {}
@@ -48,6 +70,17 @@ class EtcdStoreTest : public testing::Test {
 
   bool wait_for_key(const WatchedPrefix& prefix, const std::string& key) {
     return run_until(*reactor, [&] { return prefix.values.contains(key); });
+  }
+
+  bool compact_history(Revision revision) {
+    etcdserverpb::CompactionRequest request;
+    request.set_revision(revision);
+    request.set_physical(true);
+    EtcdClient compactor(*reactor, cluster.get_endpoints(), files);
+    bool is_compacted = false;
+    compactor.call(&etcdserverpb::KV::Stub::PrepareAsyncCompact, request,
+                   [&](const auto& response) { is_compacted = response.ok(); });
+    return run_until(*reactor, [&] { return is_compacted; });
   }
 
   std::unique_ptr<Reactor> reactor = *Reactor::create();
@@ -135,17 +168,32 @@ TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfNextDeletionWasCompacted) {
   cluster.start_member(0);
   ASSERT_TRUE(client.wait_until_available());
 
-  etcdserverpb::CompactionRequest request;
-  request.set_revision(client.commit({.deletes = {"p/deleted"}}).value().revision);
-  request.set_physical(true);
-  EtcdClient compactor(*reactor, cluster.get_endpoints(), files);
-  bool is_compacted = false;
-  compactor.call(&etcdserverpb::KV::Stub::PrepareAsyncCompact, request,
-                 [&](const auto& response) { is_compacted = response.ok(); });
-  ASSERT_TRUE(run_until(*reactor, [&] { return is_compacted; }));
+  ASSERT_TRUE(compact_history(client.commit({.deletes = {"p/deleted"}}).value().revision));
 
   ASSERT_TRUE(run_until(*watch_reactor, [&] { return prefix.values.size() == 1; }));
   EXPECT_THAT(prefix.values, ElementsAre(Pair("p/kept", "1")));
+}
+
+TEST_F(EtcdStoreTest, WatchChecksForCompactionAfterItsProcessWasSuspended) {
+  ManualClockLoop loop;
+  std::vector<bool> snapshot_flags;
+  const EtcdWatch watch(
+      loop, std::make_shared<EtcdClient>(*reactor, cluster.get_endpoints(), files), "p/",
+      [&](const WatchUpdate& update) { snapshot_flags.push_back(update.is_snapshot); });
+  const auto wait_for_updates = [&](size_t count) {
+    return run_until(*reactor, [&] {
+      loop.advance_time(1s);
+      return snapshot_flags.size() == count;
+    });
+  };
+  ASSERT_TRUE(wait_for_updates(1));
+  ASSERT_TRUE(client.put("p/a").ok());
+  ASSERT_TRUE(wait_for_updates(2));
+  ASSERT_TRUE(compact_history(client.commit({.puts = {{"other", "1"}}}).value().revision));
+
+  loop.advance_time(5min);
+  ASSERT_TRUE(wait_for_updates(3));
+  EXPECT_THAT(snapshot_flags, ElementsAre(true, false, true));
 }
 
 TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfRevisionMovesBackward) {
@@ -213,7 +261,17 @@ TEST_F(EtcdStoreTest, ReportsUnusableCertificates) {
   files.key_path += ".missing";
   BlockingStore keyless(*reactor, cluster.get_endpoints(), files);
   EXPECT_THAT(keyless.read("a").status().message(), HasSubstr(files.key_path));
-  EXPECT_TRUE(absl::IsFailedPrecondition(keyless.read("a").status()));
+  EXPECT_TRUE(absl::IsUnavailable(keyless.read("a").status()));
+}
+
+TEST_F(EtcdStoreTest, ExceededQuotaMakesCommitsUnavailable) {
+  const TestCluster full_cluster(1, {"--quota-backend-bytes=1"});
+  BlockingStore full_store(*reactor, full_cluster.get_endpoints(),
+                           full_cluster.get_authority().issue({.name = "client"}));
+  ASSERT_TRUE(full_store.wait_until_available());
+  const absl::Status failure = full_store.put("a");
+  EXPECT_TRUE(absl::IsUnavailable(failure)) << failure;
+  EXPECT_THAT(failure.message(), HasSubstr("database space exceeded"));
 }
 
 class EtcdFailoverTest : public EtcdStoreTest, public testing::WithParamInterface<int> {

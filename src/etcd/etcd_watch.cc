@@ -11,6 +11,7 @@ namespace remora {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kSuspensionCheckInterval = 20s;
 // About 6 MB of volume records.
 constexpr int kMaxPageKeyCount = 16000;
 
@@ -18,11 +19,14 @@ constexpr int kMaxPageKeyCount = 16000;
 
 EtcdWatch::EtcdWatch(EventLoop& loop, std::shared_ptr<EtcdClient> client, std::string prefix,
                      Callback<void(const WatchUpdate&)> on_update)
-    : client_(std::move(client)),
+    : loop_(loop),
+      client_(std::move(client)),
       prefix_(std::move(prefix)),
       on_update_(std::move(on_update)),
-      retry_timer_(loop) {
+      retry_timer_(loop),
+      suspension_timer_(loop) {
   resume_watch();
+  schedule_suspension_check();
 }
 
 EtcdWatch::~EtcdWatch() { client_->cancel_call(stream_id_); }
@@ -124,6 +128,17 @@ void EtcdWatch::schedule_retry(const absl::Status& cause) {
   attempt_lifetime_.reset();
   client_->cancel_call(stream_id_);
   retry_timer_.start(kRetryDelay, [this] { resume_watch(); });
+}
+
+// etcd before 3.4.31 and 3.5.13 can skip the compacted events of a stream that is not being read,
+// and not report it (fixed by pull request 17555). A new stream does report the compaction.
+void EtcdWatch::schedule_suspension_check() {
+  const Instant deadline = loop_.get_time() + (2 * kSuspensionCheckInterval);
+  suspension_timer_.start(kSuspensionCheckInterval, [this, deadline] {
+    schedule_suspension_check();
+    if (loop_.get_time() > deadline)
+      schedule_retry(absl::AbortedError("the process was suspended"));
+  });
 }
 
 }  // namespace remora

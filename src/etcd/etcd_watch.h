@@ -25,7 +25,9 @@ class EtcdWatch final : public KeyValueStore::Watch {
   void open_stream();
   void handle_response(const etcdserverpb::WatchResponse& response);
   void schedule_retry(const absl::Status& cause);
+  void schedule_suspension_check();
 
+  EventLoop& loop_;
   std::shared_ptr<EtcdClient> client_;
   std::string prefix_;
   Callback<void(const WatchUpdate&)> on_update_;
@@ -33,6 +35,7 @@ class EtcdWatch final : public KeyValueStore::Watch {
   EtcdClient::CallId stream_id_ = 0;
   bool is_interrupted_ = false;  // An interruption is logged once.
   Timer retry_timer_;
+  Timer suspension_timer_;
   Lifetime attempt_lifetime_;
 };
 

@@ -1,4 +1,5 @@
 // The subset of etcd that remora uses. Every call completes, at the latest with a timeout.
+// An error is kUnavailable, kDeadlineExceeded, kPermissionDenied, or kNotFound for a lease.
 #pragma once
 
 #include <cstdint>
