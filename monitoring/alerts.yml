@@ -115,7 +115,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The placement instance {{ $labels.instance }} cannot read etcd.
+          summary: The placement instance {{ $labels.instance }} cannot write to etcd.
           runbook: docs/monitoring.md#remoraetcdunreachable
       - alert: RemoraMetadataFrozen
         expr: max(remora_placement_metadata_frozen) == 1

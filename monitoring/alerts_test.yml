@@ -243,7 +243,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
-              summary: "The placement instance a cannot read etcd."
+              summary: "The placement instance a cannot write to etcd."
               runbook: docs/monitoring.md#remoraetcdunreachable
 
   - interval: 1m

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 #include "monitoring/cluster_client.h"
 #include "monitoring/cluster_metrics.h"
 #include "monitoring/page_files.h"
@@ -43,13 +44,16 @@ class PlacementContent final : public Content {
       : store_(store), address_(std::move(address)), client_(loop, network, store) {}
 
   absl::Status collect_metrics(ReactorBridge& bridge, MetricSet& metrics) override {
-    const auto generation_key = bridge.call<KeyValue>(
-        [this](auto done) { store_.read(metadata::kGenerationKey, std::move(done)); });
-    metrics.add_gauge("placement_etcd_up", "1 if this instance can read etcd.",
-                      generation_key.ok());
-    if (generation_key.ok()) {
+    // Under an alarm etcd still answers reads, so the probe is a write whose condition never holds.
+    const auto probe = bridge.call<TransactionResult>([this](auto done) {
+      store_.commit({.conditions = {{metadata::kGenerationKey, metadata::kImpossibleRevision}},
+                     .puts = {{metadata::kLastDeletionKey, ""}}},
+                    std::move(done));
+    });
+    metrics.add_gauge("placement_etcd_up", "1 if this instance can write to etcd.", probe.ok());
+    if (probe.ok()) {
       metrics.add_gauge("placement_metadata_frozen", "1 while etcd's records await a recovery.",
-                        metadata::decode_generation(*generation_key).record.is_frozen());
+                        metadata::decode_generation(probe->current.at(0)).record.is_frozen());
     }
     const auto status = bridge.call<proto::ClusterStatus>([this](auto done) {
       if (client_.get_leader_address() != address_) return done(absl::UnavailableError(""));
