@@ -146,6 +146,8 @@ void RingDisk::handle_events(uint32_t /*events*/) {
 
 void RingDisk::handle_result(uint32_t slot_index, int result) {
   Operation& operation = slots_[slot_index];
+  // Linux 6.1 passes these on when it cannot repeat the request itself, as in an interrupt handler.
+  if (result == -EAGAIN || result == -EINTR) return prepare_request(slot_index);
   if (result > 0 && std::cmp_less(result, operation.size_bytes)) {
     operation.offset_bytes += result;
     operation.size_bytes -= result;
