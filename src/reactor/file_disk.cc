@@ -7,8 +7,10 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include <filesystem>
 #include <thread>
 
+#include "base/status_macros.h"
 #include "base/types.h"
 #include "reactor/durable_file.h"
 #include "reactor/ring_disk.h"
@@ -21,55 +23,28 @@ namespace {
 constexpr Duration kLockTimeout = 1s;
 constexpr Duration kLockRetryDelay = 10ms;
 
-absl::Status lock_file(const FileDescriptor& file, const std::string& path) {
-  for (Duration waited = 0s; flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += kLockRetryDelay) {
-    if (errno != EWOULDBLOCK) return make_errno_status("cannot lock {}", path);
+// O_EXCL refuses a block device that is mounted, or part of another device. A file ignores it.
+absl::StatusOr<FileDescriptor> open_exclusively(const std::string& path) {
+  for (Duration waited = 0s;; waited += kLockRetryDelay) {
+    FileDescriptor file(open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC));
+    if (file.is_open() && flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
+    if (errno != EWOULDBLOCK && errno != EBUSY) return make_errno_status("cannot open {}", path);
     if (waited >= kLockTimeout) {
-      return absl::FailedPreconditionError(fmt::format("{} is locked by another process", path));
+      return absl::FailedPreconditionError(
+          fmt::format("{} is locked by another process, or is a device that is in use", path));
     }
     std::this_thread::sleep_for(kLockRetryDelay);
   }
-  return absl::OkStatus();
 }
 
-absl::Status write_zeros(const FileDescriptor& file, const std::string& path, uint64_t size_bytes,
-                         const std::stop_token& stop) {
-  spdlog::info("preallocating {} bytes in {}", size_bytes, path);
-  const Buffer zeros(4 * kMiB);
-  std::memset(zeros.data(), 0, zeros.size());
-  for (uint64_t offset = 0; offset < size_bytes;) {
-    const ssize_t written_bytes =
-        pwrite(file.get(), zeros.data(), std::min(zeros.size(), size_bytes - offset),
-               static_cast<off_t>(offset));
-    if (written_bytes < 0 || stop.stop_requested()) {
-      absl::Status status =
-          written_bytes >= 0
-              ? absl::CancelledError("preallocation was stopped")
-              : make_errno_status("cannot preallocate {} bytes in {}", size_bytes, path);
-      (void)!ftruncate(file.get(), 0);  // Returns the space, and lets the next start try again.
-      return status;
-    }
-    offset += written_bytes;
-  }
-  return absl::OkStatus();
-}
-
-// Extends an empty file to `size_bytes`. Never changes the size of one that may hold data.
-absl::Status establish_size(const FileDescriptor& file, const std::string& path,
-                            uint64_t size_bytes, Allocation allocation,
-                            const std::stop_token& stop) {
+absl::Status check_size(const FileDescriptor& file, const std::string& path, uint64_t size_bytes) {
   struct stat attributes{};
   const off_t actual_bytes = lseek(file.get(), 0, SEEK_END);
   if (actual_bytes < 0 || fstat(file.get(), &attributes) != 0) {
     return make_errno_status("cannot determine the size of {}", path);
   }
-  if (S_ISREG(attributes.st_mode) && actual_bytes == 0) {
-    if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
-      return make_errno_status("cannot extend {} to {} bytes", path, size_bytes);
-    }
-    if (allocation == Allocation::kWritten) return write_zeros(file, path, size_bytes, stop);
-  } else if (S_ISBLK(attributes.st_mode) ? std::cmp_less(actual_bytes, size_bytes)
-                                         : std::cmp_not_equal(actual_bytes, size_bytes)) {
+  if (S_ISBLK(attributes.st_mode) ? std::cmp_less(actual_bytes, size_bytes)
+                                  : std::cmp_not_equal(actual_bytes, size_bytes)) {
     return absl::FailedPreconditionError(fmt::format(
         "{} has {} bytes, but the configured size is {} bytes", path, actual_bytes, size_bytes));
   }
@@ -91,6 +66,45 @@ absl::Status enable_direct_io(const FileDescriptor& file, const std::string& pat
   return absl::OkStatus();
 }
 
+absl::Status write_zeros(const FileDescriptor& file, const std::string& path, uint64_t size_bytes,
+                         const std::stop_token& stop) {
+  spdlog::info("preallocating {} bytes in {}", size_bytes, path);
+  const Buffer zeros(4 * kMiB);
+  std::memset(zeros.data(), 0, zeros.size());
+  for (uint64_t offset = 0; offset < size_bytes;) {
+    if (stop.stop_requested()) return absl::CancelledError("preallocation was stopped");
+    const ssize_t written_bytes =
+        pwrite(file.get(), zeros.data(), std::min(zeros.size(), size_bytes - offset),
+               static_cast<off_t>(offset));
+    if (written_bytes < 0) {
+      return make_errno_status("cannot preallocate {} bytes in {}", size_bytes, path);
+    }
+    offset += written_bytes;
+  }
+  return absl::OkStatus();
+}
+
+// The file gets its name last, so a crash cannot leave one that is only partly preallocated.
+absl::Status create_disk_file(const std::string& path, uint64_t size_bytes, Allocation allocation,
+                              const std::stop_token& stop) {
+  const std::filesystem::path directory = std::filesystem::path(path).parent_path() / ".";
+  const FileDescriptor file(
+      open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open() || ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
+    return make_errno_status("cannot create {} with {} bytes", path, size_bytes);
+  }
+  if (allocation == Allocation::kWritten) {
+    REMORA_RETURN_IF_ERROR(enable_direct_io(file, path));
+    REMORA_RETURN_IF_ERROR(write_zeros(file, path, size_bytes, stop));
+  }
+  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get());
+  if (fsync(file.get()) != 0 ||
+      linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+    return make_errno_status("cannot create {}", path);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
@@ -99,14 +113,17 @@ absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t 
     return absl::InvalidArgumentError(fmt::format(
         "size_bytes={} of {} is not a positive multiple of {}", size_bytes, path, kBlockBytes));
   }
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.is_open()) return make_errno_status("cannot open {}", path);
-  absl::Status status = lock_file(file, path);
-  if (status.ok()) status = enable_direct_io(file, path);
-  if (status.ok()) status = establish_size(file, path, size_bytes, allocation, stop);
+  struct stat attributes{};
+  // A release before 0.3.0 left an empty file when its preallocation failed.
+  if (lstat(path.c_str(), &attributes) != 0 ||
+      (S_ISREG(attributes.st_mode) && attributes.st_size == 0 && unlink(path.c_str()) == 0)) {
+    REMORA_RETURN_IF_ERROR(create_disk_file(path, size_bytes, allocation, stop));
+  }
+  REMORA_ASSIGN_OR_RETURN(FileDescriptor file, open_exclusively(path));
+  REMORA_RETURN_IF_ERROR(check_size(file, path, size_bytes));
+  REMORA_RETURN_IF_ERROR(enable_direct_io(file, path));
   // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
-  if (status.ok()) status = sync_file_and_directory(file, path);
-  if (!status.ok()) return status;
+  REMORA_RETURN_IF_ERROR(sync_file_and_directory(file, path));
   return file;
 }
 

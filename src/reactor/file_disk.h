@@ -19,6 +19,7 @@ enum class Allocation : uint8_t {
 
 // Opens `path`, or creates it as a file with mode 0600, and locks it against other
 // processes. An existing file must have `size_bytes` bytes, and a block device at least that many.
+// A dangling symbolic link gives kNotFound. A new file appears only when it is complete.
 // Blocks, on any thread. `stop` abandons the writing of a new file.
 absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
                                               Allocation allocation, const std::stop_token& stop);

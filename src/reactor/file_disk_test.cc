@@ -1,6 +1,8 @@
 #include "reactor/file_disk.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "base/types.h"
@@ -19,6 +21,15 @@ Buffer make_block(uint64_t pattern) {
   std::fill_n(reinterpret_cast<uint64_t*>(buffer.data()), kBlockBytes / sizeof pattern, pattern);
   return buffer;
 }
+
+// Ends the process at its first log message, without running destructors.
+class ExitSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    fmt::print(stderr, "{}", message.payload);
+    std::_Exit(0);
+  }
+  void flush_() override {}
+};
 
 // The parameter is the parent directory of the disk's file.
 class FileDiskTest : public testing::TestWithParam<std::string> {
@@ -122,6 +133,26 @@ TEST_P(FileDiskTest, RejectsLockedFileAndWrongSize) {
   EXPECT_THAT(open_disk(*reactor, path, kMiB).status().message(), HasSubstr("configured size"));
   EXPECT_TRUE(absl::IsInvalidArgument(open_disk(*reactor, path, kDiskBytes + 1).status()));
   EXPECT_EQ(get_attributes().st_size, kDiskBytes);
+}
+
+TEST_P(FileDiskTest, DoesNotCreateTheTargetOfALink) {
+  const std::string link_path = directory.get_path("link");
+  std::filesystem::create_symlink("absent-device", link_path);
+  EXPECT_TRUE(absl::IsNotFound(open_disk(*reactor, link_path, kDiskBytes).status()));
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path("absent-device")));
+}
+
+TEST_P(FileDiskTest, RepeatsPreallocationAfterACrash) {
+  disk.reset();
+  std::filesystem::resize_file(path, 0);
+  const auto crash_in_preallocation = [this] {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<ExitSink>()));
+    spdlog::set_level(spdlog::level::info);
+    open_disk_file(path, kDiskBytes, Allocation::kWritten, {}).IgnoreError();
+  };
+  EXPECT_EXIT(crash_in_preallocation(), testing::ExitedWithCode(0), "preallocating");
+  ASSERT_TRUE(open_disk_file(path, kDiskBytes, Allocation::kWritten, {}).ok());
+  EXPECT_GE(get_attributes().st_blocks * kSectorBytes, kDiskBytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(DiskAndTmpfs, FileDiskTest, testing::Values("/var/tmp", "/dev/shm"));
