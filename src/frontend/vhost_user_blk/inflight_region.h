@@ -13,7 +13,8 @@ struct InflightRecord {
   uint16_t format_version;  // 0.
   // The used ring's elements from this index on may still be marked in `is_in_flight`.
   uint16_t cleared_used_index;
-  std::array<uint8_t, 60> padding;
+  uint8_t is_current;  // A ring has started with this record, so it has all unfinished requests.
+  std::array<uint8_t, 59> padding;
   std::array<uint8_t, kMaxRingSize> is_in_flight;  // By the index of a chain's head.
 };
 static_assert(sizeof(InflightRecord) == 1088);

@@ -5,6 +5,8 @@
 namespace remora::vhost {
 namespace {
 
+constexpr uint16_t kReorderMark = 1;
+
 template <class T>
 T load_shared(T& value) {
   return std::atomic_ref(value).load(std::memory_order_acquire);
@@ -64,6 +66,10 @@ void SplitRing::recover_state() {
     if (load_shared(record_.is_in_flight[head_index]) != 0) recovered_heads_.push_back(head_index);
   }
   available_index_ = used_index_ + recovered_heads_.size();
+  next_position_ = completed_end_position_ = recovered_heads_.size();
+  is_record_lost_ = load_shared(record_.is_current) == 0 &&
+                    load_shared(get_reorder_mark()) == kReorderMark && has_chains();
+  if (!is_record_lost_) store_shared(record_.is_current, 1);
 }
 
 bool SplitRing::has_chains() const {
@@ -71,6 +77,10 @@ bool SplitRing::has_chains() const {
 }
 
 absl::Status SplitRing::take_chain(DescriptorChain& chain) {
+  if (is_record_lost_) {
+    return absl::DataLossError(
+        "its unfinished requests are unknown, because the VM migrated while its daemon was down");
+  }
   if (has_recovered_chains()) {
     const uint16_t head_index = recovered_heads_.back();
     absl::Status status = parse_chain(memory_, descriptor_table_, head_index, chain);
@@ -93,6 +103,7 @@ absl::Status SplitRing::take_chain(DescriptorChain& chain) {
   const uint16_t head_index = load_shared(available_heads_[get_slot(available_index_)]);
   REMORA_RETURN_IF_ERROR(parse_chain(memory_, descriptor_table_, head_index, chain));
   store_shared(record_.is_in_flight[head_index], 1);
+  positions_[head_index] = next_position_++;
   ++available_index_;
   return absl::OkStatus();
 }
@@ -102,13 +113,18 @@ void SplitRing::complete_chain(uint16_t head_index, uint32_t written_bytes) {
   element = {head_index, written_bytes};
   log_used_write(&element, sizeof element);
   unpublished_heads_.push_back(head_index);
+  completed_end_position_ = std::max(completed_end_position_, positions_[head_index] + 1);
 }
 
 bool SplitRing::publish_chains() {
   const uint16_t count = unpublished_heads_.size();
   if (count == 0) return false;
   const uint16_t old_index = std::exchange(used_index_, used_index_ + count);
+  const uint16_t unfinished_count = available_index_ - used_index_;
+  const bool is_reordered = unfinished_count > next_position_ - completed_end_position_;
+  if (is_reordered) store_used_field(get_reorder_mark(), kReorderMark);
   store_used_field(used_header_->index, used_index_);
+  if (!is_reordered) store_used_field(get_reorder_mark(), 0);
   for (const uint16_t head_index : unpublished_heads_) {
     store_shared(record_.is_in_flight[head_index], 0);
   }
@@ -125,7 +141,7 @@ bool SplitRing::publish_chains() {
 
 void SplitRing::enable_notifications() {
   if (has_event_index_) {
-    store_used_field(*reinterpret_cast<uint16_t*>(used_elements_ + size_), available_index_);
+    store_used_field(get_available_event(), available_index_);
   } else {
     store_used_field(used_header_->flags, 0);
   }
@@ -136,6 +152,15 @@ void SplitRing::enable_notifications() {
 // An event index that is not advanced requests no further notification.
 void SplitRing::disable_notifications() {
   if (!has_event_index_) store_used_field(used_header_->flags, RingHeader::kFlagNoNotification);
+}
+
+uint16_t& SplitRing::get_available_event() const {
+  return *reinterpret_cast<uint16_t*>(used_elements_ + size_);
+}
+
+// Of the two ways to suppress notifications, the driver must ignore the one that is not negotiated.
+uint16_t& SplitRing::get_reorder_mark() const {
+  return has_event_index_ ? used_header_->flags : get_available_event();
 }
 
 void SplitRing::store_used_field(uint16_t& field, uint16_t value) {

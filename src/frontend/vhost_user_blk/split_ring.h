@@ -12,11 +12,20 @@ namespace remora::vhost {
 // Invariant, at every instruction: each chain that was taken from the available ring is either
 // published in the used ring or marked in the InflightRecord. So a daemon that is killed at any
 // point leaves what the next one needs to repeat exactly the unfinished requests.
+//
+// QEMU does not migrate the record, and a VM can migrate while its daemon is down. The rings alone
+// identify the unfinished requests only if the published ones are a prefix of the available ring.
+// While they are not, the used ring has a reorder mark, in a field that the guest ignores. A marked
+// ring without its record is refused, because it would run descriptors that the guest has freed.
 class SplitRing {
  public:
   // `size` is a power of two, at most kMaxRingSize. `memory` and `record` outlive the ring.
   SplitRing(GuestMemory& memory, InflightRecord& record, uint16_t size, bool has_event_index)
-      : memory_(memory), record_(record), size_(size), has_event_index_(has_event_index) {}
+      : memory_(memory),
+        record_(record),
+        size_(size),
+        has_event_index_(has_event_index),
+        positions_(size) {}
 
   // Must succeed before any other call, and again after the memory's regions have changed.
   absl::Status set_addresses(const RingAddresses& addresses);
@@ -43,6 +52,8 @@ class SplitRing {
 
  private:
   uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
+  uint16_t& get_available_event() const;
+  uint16_t& get_reorder_mark() const;
   void store_used_field(uint16_t& field, uint16_t value);
   void log_used_write(const void* field, size_t size_bytes);
 
@@ -60,6 +71,11 @@ class SplitRing {
 
   uint16_t available_index_ = 0;
   uint16_t used_index_ = 0;  // As published.
+  // A position counts the chains that were taken earlier. Recovered chains precede all others.
+  std::vector<uint64_t> positions_;  // By the index of a chain's head.
+  uint64_t next_position_ = 0;
+  uint64_t completed_end_position_ = 0;  // Above that of every completed chain.
+  bool is_record_lost_ = false;
   std::vector<uint16_t> unpublished_heads_;
   std::vector<uint16_t> recovered_heads_;
 };

@@ -105,6 +105,47 @@ TEST_F(SplitRingTest, RecoversFromAnExitAtEachStepOfACompletion) {
   }
 }
 
+// The parameter is whether event indexes are negotiated.
+class LostRecordTest : public SplitRingTest, public testing::WithParamInterface<bool> {
+ protected:
+  LostRecordTest() {
+    for (uint16_t slot = 0; slot < 3; ++slot) guest.add_request(slot, {}, {});
+  }
+
+  static void publish_heads(SplitRing& ring, const std::vector<uint16_t>& heads) {
+    for (const uint16_t head_index : heads) {
+      ring.complete_chain(head_index, 0);
+      ring.publish_chains();
+    }
+  }
+};
+
+TEST_P(LostRecordTest, ContinuesIfThePublishedChainsAreAPrefix) {
+  SplitRing source = start_ring(GetParam());
+  ASSERT_EQ(take_heads(source).size(), 3);
+  publish_heads(source, {1, 0});
+  record = {};
+  SplitRing destination = start_ring(GetParam());
+  EXPECT_THAT(take_heads(destination), testing::ElementsAre(2));
+}
+
+TEST_P(LostRecordTest, RefusesTheRingIfAnEarlierChainIsUnfinished) {
+  SplitRing source = start_ring(GetParam());
+  ASSERT_EQ(take_heads(source).size(), 3);
+  publish_heads(source, {1});
+  // The order of recovered chains is unknown.
+  SplitRing restarted_source = start_ring(GetParam());
+  ASSERT_EQ(take_heads(restarted_source).size(), 2);
+  publish_heads(restarted_source, {2});
+  record = {};
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    DescriptorChain chain;
+    EXPECT_TRUE(absl::IsDataLoss(start_ring(GetParam()).take_chain(chain)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutEventIndexes, LostRecordTest, testing::Bool());
+
 TEST_F(SplitRingTest, UsesFlagsWithoutEventIndexes) {
   const RingAddresses addresses = guest.get_addresses(0);
   auto& used = reinterpret_cast<RingHeader&>(file.bytes[addresses.used_user_address]);
