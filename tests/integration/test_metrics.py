@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import MIB, REPOSITORY_DIRECTORY
-from tests.support.deployment import run_etcdctl
+from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import BLOCK_BYTES, create_filled_guest, run_tool
 from tests.support.monitoring import MONITORING_DIRECTORY, Metrics, fetch_text, run_prometheus
 from tests.support.waiting import wait_until
@@ -112,8 +112,7 @@ def test_metrics_report_a_loss_of_etcd_and_its_recovery(cluster):
 @pytest.mark.cluster(nodes=3)
 def test_exceeded_etcd_quota_is_reported_and_guests_continue(cluster):
     guest = create_filled_guest(cluster, 4 * MIB)
-    etcd = cluster.get_processes()["etcd"]
-    config_path = Path(etcd["config_path"])
+    config_path = Path(cluster.get_processes()["etcd"]["config_path"])
     config = config_path.read_text()
     config_path.write_text(config + "quota-backend-bytes: 1\n")
     cluster.restart("etcd")
@@ -124,8 +123,7 @@ def test_exceeded_etcd_quota_is_reported_and_guests_continue(cluster):
     config_path.write_text(config)
     cluster.restart("etcd")
     assert Metrics(cluster, "placement").get_values("placement_etcd_up") == [0]
-    run_etcdctl(etcd["listen_address"], cluster.directory / "certificates", "administrator",
-                "alarm disarm")
+    run_dev_etcdctl(cluster, "administrator", "alarm disarm")
     wait_for_values(cluster, "placement", "placement_etcd_up", [1])
     wait_for_values(cluster, "placement", "placement_leader", [1])
     guest.connect(guest.volume.migrate("host1"))
