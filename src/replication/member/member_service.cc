@@ -25,7 +25,9 @@ MemberService::MemberService(HostContext& host, CopyRates copy_rates, rpc::Serve
 }
 
 void MemberService::update_stores() {
-  std::erase_if(stores_, [this](const auto& entry) { return !host_.stores.contains(entry.first); });
+  std::erase_if(stores_, [this](const auto& entry) {
+    return !host_.stores.contains(entry.first) || host_.stores.at(entry.first) == nullptr;
+  });
   for (const auto& [id, store] : host_.stores) {
     if (store == nullptr || stores_.contains(id)) continue;
     StoreMembers& added = stores_.try_emplace(id, host_, *store, copy_rates_).first->second;

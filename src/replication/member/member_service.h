@@ -21,7 +21,8 @@ class MemberService {
   MemberService(HostContext& host, CopyRates copy_rates, rpc::Server& server,
                 Callback<void(ReplicaId)> delete_tombstone);
 
-  // Called when `host.stores` has changed. A store that was removed must still exist.
+  // Called when `host.stores` has changed. A store that was removed or became null must still
+  // exist.
   void update_stores();
   // Adds the replicas and the volumes that need an owner.
   void fill_report(proto::HostReport& report) const;

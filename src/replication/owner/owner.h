@@ -53,6 +53,8 @@ class Owner final : public BlockReader,
   Sequence append(const RecordHeader& header, Buffer data);
   EpochCloser& get_closer() { return closer_; }
 
+  // Starts a round of syncs before the periodic one, because a failed member may have returned.
+  void sync_members();
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
   // If serving, stops for good and records that, so that the next takeover serves at once. `done`
   // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
@@ -92,7 +94,6 @@ class Owner final : public BlockReader,
   void set_phase(Phase phase);
   void end_epoch(const absl::Status& status, AttachmentId successor_id = {});
   void record_guest_request();
-  void sync_members();
   void renew_lease_from_etcd();
 
   HostContext& host_;

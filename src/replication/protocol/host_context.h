@@ -11,7 +11,7 @@
 
 namespace remora {
 
-// A host's stores that are not lost. One that is missing, or still being opened, is null.
+// A host's stores that are not lost. One that is missing, closed or still being opened is null.
 using HostStores = std::map<StoreId, Store*>;
 
 // What the replication state machines use of their host. It outlives all of them.
