@@ -1,5 +1,6 @@
 #include "cli/daemons.h"
 
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -54,6 +55,14 @@ class SignalHandler {
   static inline std::atomic<bool> has_termination_signal;
 };
 
+// Once a process has threads, each doubling of the kernel's table blocks for an RCU grace period,
+// 10 to 25 ms. A failure costs only that.
+void reserve_descriptor_table() {
+  constexpr int kDescriptorCount = 16'384;
+  const int limit = static_cast<int>(std::min<int64_t>(kDescriptorCount, sysconf(_SC_OPEN_MAX)));
+  const FileDescriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, limit - 1));
+}
+
 // What every daemon has. Objects that use it are destroyed first.
 class Daemon {
  public:
@@ -66,6 +75,7 @@ class Daemon {
     spdlog::set_level(spdlog::level::from_str(config.log_level));
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
     spdlog::info("starting remora {} with pid {}", REMORA_VERSION, getpid());
+    reserve_descriptor_table();
 
     REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(reactor_options));
     auto daemon = std::make_unique<Daemon>(std::move(reactor));
@@ -175,7 +185,8 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   }
   Node node(reactor, daemon->get_network(), daemon->get_etcd(), directory_pointers, exporter,
             config.node);
-  node.start([&](const absl::Status& status) {
+  using enum Node::StartKind;
+  node.start(inherited.is_open() ? kPlannedRestart : kBoot, [&](const absl::Status& status) {
     exporter.take_suspended();  // Closes the connections of attachments that have ended.
     daemon->finish_start(status);
   });

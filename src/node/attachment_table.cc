@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "metadata/keys.h"
 #include "node/statistics.h"
 
@@ -9,8 +10,6 @@ namespace remora {
 namespace {
 
 constexpr Duration kSweepInterval = 5s;
-// Waiting for longer would cost more than the lease that it saves.
-constexpr Duration kLeaseReleaseTimeout = 500ms;
 
 }  // namespace
 
@@ -20,7 +19,6 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
       on_loaded_(std::move(on_loaded)),
       events_(host.loop, host.key_values),
       sweep_timer_(host.loop),
-      release_timer_(host.loop),
       watch_(host.key_values.watch(
           metadata::get_attachment_prefix(host.host_name),
           [this](const WatchUpdate& update) { handle_watch_update(update); })) {
@@ -125,20 +123,19 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
 }
 
 void AttachmentTable::release_leases(Callback<void()> done) {
-  on_released_ = std::move(done);
-  const auto finish_after = [this](Duration delay) {
-    if (on_released_) release_timer_.start(delay, [this] { std::exchange(on_released_, {})(); });
+  const auto release_lease = [](const auto& entry, auto finish) {
+    Owner* owner = entry.second.attachment->get_owner();
+    if (owner == nullptr) return finish();
+    owner->release_lease([finish](const absl::Status&) { finish(); });
   };
-  finish_after(kLeaseReleaseTimeout);
-  const auto count_release = [finish_after, pending_count = std::make_shared<size_t>(
-                                                entries_.size() + 1)](const absl::Status&) {
-    if (--*pending_count == 0) finish_after(Duration::zero());
-  };
+  run_in_parallel(entries_, release_lease, std::move(done));
+}
+
+void AttachmentTable::sync_members() {
   for (const auto& [id, entry] : entries_) {
     Owner* owner = entry.attachment->get_owner();
-    owner == nullptr ? count_release({}) : owner->release_lease(count_release);
+    if (owner != nullptr && owner->get_epoch() != Epoch()) owner->sync_members();
   }
-  count_release({});
 }
 
 Attachment* AttachmentTable::find_attachment(AttachmentId id) const {

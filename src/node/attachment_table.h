@@ -24,8 +24,10 @@ class AttachmentTable {
                                               const proto::VolumeRecord& record);
 
   // For a planned restart: every owner stops serving, so that the next daemon's takeovers need not
-  // wait for a lease. `done` runs once the records show that, or after a timeout.
+  // wait for a lease. `done` runs once the records show that, which may be at once or never.
   void release_leases(Callback<void()> done);
+  // Lets each owner find its member on a store of this host that has opened.
+  void sync_members();
 
   Attachment* find_attachment(AttachmentId id) const;
   // Returns an attachment of the volume for which `predicate` holds, or null.
@@ -80,8 +82,6 @@ class AttachmentTable {
   // Volumes whose record is being read, and whether it must then be read again.
   std::map<VolumeId, bool> refreshes_;
   Timer sweep_timer_;
-  Timer release_timer_;
-  Callback<void()> on_released_;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> watch_;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "metadata/batching_store.h"
 #include "metadata/host_stores.h"
 #include "metadata/volume_settings.h"
@@ -14,13 +15,15 @@
 namespace remora {
 namespace {
 
-// Small stores open within this, which spares their volumes a catch-up. A large one joins later, so
-// that the pause of this host's guests does not depend on its size.
+// Stores that open within this notice a rollback of etcd before a takeover changes the records. A
+// larger one joins later, so that the outage of this host's guests does not depend on its size.
 constexpr Duration kServiceDelay = 50ms;
 // A hung device, or one that is being written out, does not keep the host from being ready.
 constexpr Duration kReadinessTimeout = 30s;
 constexpr Duration kCheckpointTimeout = 5s;
-constexpr Duration kAttestationTimeout = 100ms;
+constexpr Duration kCloseTimeout = 3s;
+// Waiting for longer would cost more than the lease that it saves.
+constexpr Duration kLeaseReleaseTimeout = 500ms;
 
 }  // namespace
 
@@ -28,13 +31,12 @@ constexpr Duration kAttestationTimeout = 100ms;
 struct Node::Services {
   explicit Services(Node& node)
       : key_values(node.loop_, node.key_values_),
-        directory(node.key_values_, [&node] { node.notify_if_ready(); }),
         channels(node.loop_, node.network_,
-                 [this](const std::string& name) { return directory.get_address(name); }),
+                 [&node](const std::string& name) { return node.hosts_.get_address(name); }),
         host{node.loop_,
              key_values,
              channels,
-             directory,
+             node.hosts_,
              node.options_.host_name,
              node.stores_.get_stores(),
              node.stores_.get_boot_count()},
@@ -70,7 +72,6 @@ struct Node::Services {
   }
 
   metadata::BatchingStore key_values;
-  metadata::HostDirectory directory;
   rpc::Server server;
   rpc::HostChannels channels;
   HostContext host;
@@ -88,19 +89,21 @@ Node::Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
       options_(std::move(options)),
       key_values_(loop, key_values, "host " + options_.host_name,
                   [this] { handle_metadata_disruption(); }),
+      hosts_(key_values_, [this] { notify_if_ready(); }),
       stores_(loop, key_values_, options_.host_name, directories,
               [this] { handle_store_change(); }),
       recovery_(key_values, key_values_, stores_, [this] { return make_host_record(); }),
-      store_timer_(loop) {}
+      timer_(loop) {}
 
 Node::~Node() = default;
 
-void Node::start(StatusCallback done) {
+void Node::start(StartKind kind, StatusCallback done) {
   on_ready_ = std::move(done);
-  stores_.start([this](const absl::Status& status) {
+  stores_.start([this, kind](const absl::Status& status) {
     if (!status.ok()) return finish_start(status);
-    if (!services_ && !is_stopping_)
-      store_timer_.start(kServiceDelay, [this] { start_services(); });
+    if (services_ || is_stopping_) return;
+    timer_.start(kind == StartKind::kPlannedRestart ? Duration::zero() : kServiceDelay,
+                 [this] { start_services(); });
   });
 }
 
@@ -111,6 +114,7 @@ void Node::handle_store_change() {
       on_ready_ && stores_.is_settled() && !status.ok()) {
     finish_start(status);
   } else if (services_) {
+    services_->attachments.sync_members();
     register_host();
   } else if (stores_.is_settled()) {
     start_services();
@@ -118,7 +122,7 @@ void Node::handle_store_change() {
 }
 
 void Node::start_services() {
-  store_timer_.start(kReadinessTimeout, [this] { notify_if_ready(); });
+  timer_.start(kReadinessTimeout, [this] { notify_if_ready(); });
   services_ = std::make_unique<Services>(*this);
   recovery_server_.reset();
   if (const absl::Status status = start_listener(); !status.ok()) {
@@ -189,14 +193,14 @@ absl::StatusOr<proto::HostStatistics> Node::get_statistics() const {
 
 void Node::notify_if_ready() {
   if (on_ready_ && !is_stopping_ && unregistered_count_ == 0 && are_attachments_loaded_ &&
-      services_->directory.is_loaded() && (stores_.is_settled() || !store_timer_.is_running())) {
+      hosts_.is_loaded() && (stores_.is_settled() || !timer_.is_running())) {
     finish_start(absl::OkStatus());
   }
 }
 
 void Node::finish_start(const absl::Status& status) {
   if (is_stopping_) return;
-  store_timer_.cancel();
+  timer_.cancel();
   is_stopping_ = !status.ok();
   if (on_ready_) std::exchange(on_ready_, {})(status);
 }
@@ -204,39 +208,40 @@ void Node::finish_start(const absl::Status& status) {
 void Node::stop(Callback<void()> done) {
   is_stopping_ = true;
   on_stopped_ = std::move(done);
-  wait_for_stores([](Store& store, auto done) { store.write_checkpoint(std::move(done)); },
-                  kCheckpointTimeout, [this] { release_leases(); });
+  const auto write_checkpoint = [](const auto& entry, auto finish) {
+    if (entry.second == nullptr) return finish();
+    entry.second->write_checkpoint([finish](const absl::Status&) { finish(); });
+  };
+  run_in_parallel(stores_.get_stores(), write_checkpoint,
+                  schedule_stop_step(&Node::close_stores, kCheckpointTimeout));
+}
+
+// Guests continue on the other members and the spare, so that the process has little left to
+// release while they wait.
+void Node::close_stores() {
+  stores_.close_stores(schedule_stop_step(&Node::release_leases, kCloseTimeout));
 }
 
 void Node::release_leases() {
   if (!services_) return stop_services();
-  // The completion comes from inside the services.
   services_->attachments.release_leases(
-      [this] { store_timer_.start(Duration::zero(), [this] { stop_services(); }); });
+      schedule_stop_step(&Node::stop_services, kLeaseReleaseTimeout));
 }
 
 void Node::stop_services() {
   listener_.reset();
   services_.reset();
-  wait_for_stores([](Store& store, auto done) { store.attest_log(std::move(done)); },
-                  kAttestationTimeout, std::move(on_stopped_));
+  on_stopped_();
 }
 
-template <class Function>
-void Node::wait_for_stores(Function start, Duration timeout, Callback<void()> done) {
-  const auto finish = [this, done = std::make_shared<Callback<void()>>(std::move(done))] {
-    store_wait_.reset();
-    (*done)();
+Callback<void()> Node::schedule_stop_step(void (Node::*step)(), Duration timeout) {
+  const auto run_step = [this, step] {
+    stop_step_lifetime_.reset();
+    (this->*step)();
   };
-  const auto pending_count = std::make_shared<int>(0);
-  for (const auto& [id, store] : stores_.get_stores()) {
-    if (store == nullptr) continue;
-    ++*pending_count;
-    start(*store, store_wait_.guard([=, this](const auto& /*result*/) {
-      if (--*pending_count == 0) store_timer_.start(Duration::zero(), finish);
-    }));
-  }
-  store_timer_.start(*pending_count == 0 ? Duration::zero() : timeout, finish);
+  timer_.start(timeout, run_step);
+  // The step may destroy the caller.
+  return stop_step_lifetime_.guard([this, run_step] { timer_.start(Duration::zero(), run_step); });
 }
 
 }  // namespace remora

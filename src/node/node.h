@@ -25,17 +25,21 @@ struct NodeOptions {
 // the same Node. The arguments outlive it. Thread ownership: `loop`.
 class Node {
  public:
+  // In a planned restart, guests wait on the connections that the previous process has passed on.
+  enum class StartKind : uint8_t { kBoot, kPlannedRestart };
+
   Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
        std::span<DataDirectory* const> directories, Exporter& exporter, NodeOptions options);
   ~Node();
 
-  // Opens the stores, registers the host and takes its attachments back. Attachments do not wait
-  // for a store that is slow to open, or for one that does not. Waits for as long as etcd is
+  // Opens the stores, registers the host and takes its attachments back. Attachments wait only
+  // briefly for the stores, and not at all in a planned restart. Waits for as long as etcd is
   // unavailable. `done` runs when the host answers requests, and its stores are open or out of
   // service.
-  void start(StatusCallback done);
+  void start(StartKind kind, StatusCallback done);
   // A clean shutdown, after which the stores open quickly and takeovers wait for no lease. Serves
-  // requests for most of its duration, which is bounded. Afterwards the node may only be destroyed.
+  // guests until the stores are closed. Its duration is bounded. Afterwards the node may only be
+  // destroyed.
   void stop(Callback<void()> done);
 
   // Empty before start() has read the host's watermark.
@@ -55,18 +59,18 @@ class Node {
   void register_host();
   void notify_if_ready();
   void finish_start(const absl::Status& status);
+  void close_stores();
   void release_leases();
   void stop_services();
-  // Calls `start(store, completion)` for each open store, and then `done` when all have completed
-  // or after `timeout`.
-  template <class Function>
-  void wait_for_stores(Function start, Duration timeout, Callback<void()> done);
+  // Runs `step` after the returned function has been called, or after `timeout`.
+  Callback<void()> schedule_stop_step(void (Node::*step)(), Duration timeout);
 
   EventLoop& loop_;
   Network& network_;
   Exporter& exporter_;
   const NodeOptions options_;
   metadata::GenerationGuard key_values_;
+  metadata::HostDirectory hosts_;
   StatusCallback on_ready_;
   Callback<void()> on_stopped_;
   StoreSet stores_;
@@ -75,8 +79,8 @@ class Node {
   // Answers instead of the services while they wait for a recovery.
   std::optional<rpc::Server> recovery_server_;
   std::unique_ptr<Listener> listener_;
-  Timer store_timer_;  // Runs while a step of start() or stop() waits for the stores.
-  Lifetime store_wait_;
+  Timer timer_;  // The timeout of start(), or of a step of stop().
+  Lifetime stop_step_lifetime_;
   bool is_stopping_ = false;
   int unregistered_count_ = 0;  // Pending writes of the host record.
   bool are_attachments_loaded_ = false;

@@ -52,7 +52,7 @@ class FuzzedNode {
   FuzzedNode() {
     node_.emplace(process_, network_, key_values_, std::array<DataDirectory*, 1>{&directory_},
                   exporter_, NodeOptions{.host_name = "host", .listen_address = "host:1"});
-    node_->start(make_completion());
+    node_->start(Node::StartKind::kBoot, make_completion());
     await_completion();
 
     proto::VolumeRecord record;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "metadata/watermarks.h"
 
 namespace remora {
@@ -72,6 +73,7 @@ void StoreSet::open_store(Slot& slot) {
 }
 
 void StoreSet::handle_boot(Slot& slot, absl::StatusOr<Store*> store) {
+  if (is_closed_) return;
   if (const Slot* twin =
           store.ok() ? find_slot((*store)->get_watermark().store_id.value()) : nullptr) {
     store =
@@ -139,6 +141,7 @@ void StoreSet::publish_stores(Callback<void()> done) {
   ++unpublished_count_;
   writer_.write_watermark([this, stores = std::move(stores), done = std::move(done)]() mutable {
     --unpublished_count_;
+    if (is_closed_) return;
     stores_ = std::move(stores);
     on_change_();
     done();
@@ -159,7 +162,22 @@ void StoreSet::format_store(StoreId id) {
   }
 }
 
+void StoreSet::close_stores(Callback<void()> done) {
+  is_closed_ = true;
+  watermark_ = make_watermark();
+  for (auto& [id, store] : stores_) store = nullptr;
+  on_change_();
+  const auto close_store = [](Slot& slot, auto finish) {
+    slot.retry_timer.cancel();
+    if (slot.store == nullptr) return finish();
+    slot.failure = absl::UnavailableError("the host is stopping");
+    std::exchange(slot.store, nullptr)->close(finish);
+  };
+  run_in_parallel(slots_, close_store, std::move(done));
+}
+
 absl::StatusOr<std::vector<Store*>> StoreSet::list_unchecked_stores() const {
+  if (is_closed_) return absl::UnavailableError("the host is stopping");
   std::vector<Store*> stores;
   for (const Slot& slot : slots_) {
     Store* store = slot.is_opening ? slot.boot.get_unchecked_store() : slot.store;

@@ -29,12 +29,15 @@ class StoreSet {
   void start(StatusCallback done);
   // Declares a failed store lost, and formats its directory.
   void format_store(StoreId id);
+  // Takes every store out of service for the rest of this boot, and closes those that were in it.
+  // `on_change` runs inside the call, and never afterwards. `done` may run inside it too.
+  void close_stores(Callback<void()> done);
 
   uint64_t get_boot_count() const { return watermark_.boot_count(); }
   // Changes only just before `on_change`. A store that is removed stays valid during that call.
   const HostStores& get_stores() const { return stores_; }
   // For a recovery of the metadata: includes the stores whose boot check waits for it. Fails with
-  // kUnavailable while one is being opened.
+  // kUnavailable while one is being opened, and after close_stores().
   absl::StatusOr<std::vector<Store*>> list_unchecked_stores() const;
   // True if no directory is being opened, and get_stores() reflects all of them.
   bool is_settled() const;
@@ -76,6 +79,7 @@ class StoreSet {
   std::deque<Slot> slots_;
   HostStores stores_;
   int unpublished_count_ = 0;
+  bool is_closed_ = false;
   WatermarkWriter writer_;
 };
 

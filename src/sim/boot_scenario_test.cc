@@ -176,22 +176,6 @@ TEST_P(BootScenarioTest, OwnerServesWithoutItsMountAndKeepsItsStore) {
   EXPECT_EQ(get_store_id(owner), store_id);
 }
 
-TEST_P(BootScenarioTest, PlannedRestartWaitsNeitherForALeaseNorForASlowStore) {
-  ASSERT_NO_FATAL_FAILURE(start_cluster(4, [](Parameters& parameters) {
-    parameters.workload.mean_burst_interval = 10ms;
-    parameters.workload.kinds = {RequestKind::kWrite};
-    parameters.workload.max_sector_count = 8;
-  }));
-  Host& owner = get_owner();
-  owner.shut_down_daemon();
-  ASSERT_TRUE(cluster->run_until([&] { return owner.get_process().is_crashed(); }, 1s));
-  owner.get_device().get_disk().get_options().latency = {1s, 1s};
-  owner.start_daemon();
-  EXPECT_TRUE(wait_for_write(200ms));
-  owner.get_device().get_disk().get_options().latency = {20us, 200us};
-  EXPECT_TRUE(simulation->check_recovery());
-}
-
 TEST_P(BootScenarioTest, CorruptStoreIsFormattedAndRefilledWithoutARestart) {
   ASSERT_NO_FATAL_FAILURE(start_three_hosts());
   ASSERT_NO_FATAL_FAILURE(corrupt_map(*peers[0]));

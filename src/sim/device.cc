@@ -58,7 +58,7 @@ void Device::check_recovery() {
 }
 
 void Device::check_store_id() {
-  if (tracked_store_ == nullptr || tracked_store_->get_replicas().empty()) return;
+  if (get_store() == nullptr || store_->get_replicas().empty()) return;
   used_store_ids_.insert(store_->get_watermark().store_id);
   if (used_store_ids_.size() > 1 + damage_count_) {
     environment_.report_violation("intact store erased: host={}", process_.get_name());

@@ -29,7 +29,9 @@ class Device final : public DataDirectory {
   void close_store();
 
   // Null unless it is open. Calls on it bypass the checkers.
-  Store* get_store() { return tracked_store_ == nullptr ? nullptr : store_.get(); }
+  Store* get_store() {
+    return tracked_store_ == nullptr || tracked_store_->is_closed() ? nullptr : store_.get();
+  }
   SimulatedDisk& get_disk() { return disk_; }
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failure_probability(double probability);

@@ -53,10 +53,11 @@ void Host::start_daemon() {
   options.listen_address = address_;
   node_ = std::make_unique<Node>(process_, network_, key_values_, directories, exporter_,
                                  std::move(options));
-  node_->start([this](absl::Status status) {
-    if (!status.ok()) return handle_start_failure(status);
-    is_ready_ = true;
-  });
+  node_->start(std::exchange(next_start_kind_, Node::StartKind::kBoot),
+               [this](absl::Status status) {
+                 if (!status.ok()) return handle_start_failure(status);
+                 is_ready_ = true;
+               });
 }
 
 void Host::handle_start_failure(const absl::Status& status) {
@@ -71,7 +72,9 @@ void Host::handle_start_failure(const absl::Status& status) {
 void Host::shut_down_daemon() {
   if (node_ == nullptr || exporter_.is_shutting_down()) return;
   exporter_.set_shutting_down(true);
+  for (const auto& device : devices_) device->check_store_id();
   node_->stop([this] {
+    next_start_kind_ = Node::StartKind::kPlannedRestart;
     environment_.scheduler.schedule(0s, process_.guard([this] { process_.crash(); }));
   });
 }

@@ -34,6 +34,7 @@ class Host {
   Device* find_device(StoreId store_id);
 
   const std::string& get_name() const { return process_.get_name(); }
+  const std::string& get_address() const { return address_; }
   Process& get_process() { return process_; }
   const std::string& get_domain() const { return domain_; }
   const std::vector<std::unique_ptr<Device>>& get_devices() const { return devices_; }
@@ -60,6 +61,7 @@ class Host {
   GuestExporter exporter_;
   bool is_lost_ = false;
   bool is_ready_ = false;
+  Node::StartKind next_start_kind_ = Node::StartKind::kBoot;
   std::unique_ptr<Node> node_;
 };
 

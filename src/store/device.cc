@@ -11,6 +11,16 @@ void Device::record_status(const absl::Status& status) {
   if (failure_listener_) defer([this] { failure_listener_(); });
 }
 
+void Device::close(Callback<void()> done) {
+  health_.Update(absl::UnavailableError("the store is closed"));
+  on_closed_ = std::move(done);
+  notify_if_closed();
+}
+
+void Device::notify_if_closed() {
+  if (on_closed_ && pending_job_count_ == 0) defer(std::move(on_closed_));
+}
+
 void Device::read_in_background(Address address, const Buffer& buffer, Disk::Completion done) {
   background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
     read(address, buffer, wrap_background_completion(buffer.size(), std::move(done)));
@@ -53,8 +63,11 @@ void Device::update_map(MapDatabase::UpdateJob job, Disk::Completion done) {
 }
 
 StatusCallback Device::wrap_map_completion(Disk::Completion done) {
+  ++pending_job_count_;
   return lifetime_.guard([this, done = std::move(done)](const absl::Status& status) mutable {
+    --pending_job_count_;
     record_status(status);
+    notify_if_closed();
     done(get_error());
   });
 }

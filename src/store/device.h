@@ -25,6 +25,9 @@ class Device {
   void set_failure_listener(Callback<void()> listener) { failure_listener_ = std::move(listener); }
   // Keeps the first `status` that is not OK.
   void record_status(const absl::Status& status);
+  // Takes the device out of service. `done` runs once no job of the map database is pending, and
+  // may destroy this object.
+  void close(Callback<void()> done);
 
   template <class Function>
   void defer(Function function) {
@@ -75,6 +78,7 @@ class Device {
   }
   Disk::Completion wrap_background_completion(uint64_t size_bytes, Disk::Completion done);
   StatusCallback wrap_map_completion(Disk::Completion done);
+  void notify_if_closed();
   bool reject_if_failed(Disk::Completion& done);
   void count_read_result(IoError error);
 
@@ -85,7 +89,9 @@ class Device {
   absl::Status health_;
   StoreActivity activity_;
   int consecutive_read_failures_ = 0;
+  int pending_job_count_ = 0;
   Callback<void()> failure_listener_;
+  Callback<void()> on_closed_;
   Lifetime lifetime_;
 };
 

@@ -55,8 +55,10 @@ class LogStore final : public Store {
     parts_->checkpointer.request_checkpoint(std::move(done));
   }
 
-  void attest_log(Replica::Completion done) override {
-    parts_->attester.attest_now(std::move(done));
+  void close(Callback<void()> done) override {
+    on_closed_ = std::move(done);
+    parts_->attester.attest_now(
+        [this](IoError) { parts_->device.close([this] { release_memory(); }); });
   }
 
   std::vector<Replica*> get_replicas() override {
@@ -197,10 +199,17 @@ class LogStore final : public Store {
     parts_->scrubber.start();
   }
 
+  void release_memory() {
+    replicas_.clear();
+    parts_.reset();
+    database_->close(std::move(on_closed_));
+  }
+
   EventLoop& loop_;
   Disk& disk_;
   StoreOptions options_;
   StatusCallback on_open_;
+  Callback<void()> on_closed_;
   std::optional<StoreLoader> loader_;
   std::unique_ptr<StoreComponents> parts_;
   std::unique_ptr<LoadedStore> loaded_;  // With the next two, only during recovery.

@@ -32,6 +32,21 @@ TEST_F(LogStoreTest, CommitAndRepeatedFlushStartNoWrite) {
   EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count + 1);
 }
 
+TEST_F(LogStoreTest, CloseAtAnyPointOfACheckpointKeepsEveryWrite) {
+  for (uint64_t step = 0; step < 40; ++step) {
+    ASSERT_EQ(write(step, 3), IoError::kNone);
+    ASSERT_EQ(flush(get_replica()), IoError::kNone);
+    store->write_checkpoint([](const absl::Status&) {});
+    scheduler.run_for(step * map_state.max_latency / 20);
+    close_store();
+    const auto closed_rows = map_state.rows;
+    scheduler.run_for(1s);
+    EXPECT_EQ(map_state.rows, closed_rows);
+    restart();
+    expect_all_blocks_readable();
+  }
+}
+
 TEST_F(LogStoreTest, SizeEstimateFollowsWritesAndDiscards) {
   ASSERT_EQ(write(0, 3), IoError::kNone);
   EXPECT_EQ(get_replica().estimate_live_bytes(), 3 * kBlockBytes);

@@ -64,6 +64,9 @@ class MapDatabase {
   // Writes the batch that `job` fills, unless it fails. The batch is atomic across a power loss,
   // and durable when `done` runs. At most one update is pending.
   virtual void update(UpdateJob job, StatusCallback done) = 0;
+  // Closes the files, and returns the process's free memory to the kernel, without blocking the
+  // event loop. No job is pending, and none follows.
+  virtual void close(Callback<void()> done) = 0;
 };
 
 }  // namespace remora

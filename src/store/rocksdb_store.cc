@@ -1,5 +1,6 @@
 #include "store/rocksdb_store.h"
 
+#include <malloc.h>
 #include <rocksdb/db.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -76,6 +77,14 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
           return convert_status(write_batch(batch));
         },
         std::move(done));
+  }
+
+  void close(Callback<void()> done) override {
+    update_thread_.submit_task([this, done = lifetime_.guard(std::move(done))]() mutable {
+      database_.reset();
+      malloc_trim(0);
+      post_(std::move(done));
+    });
   }
 
  private:

@@ -96,6 +96,18 @@ class RocksDbStoreTest : public testing::Test {
   std::unique_ptr<Store> store;
 };
 
+TEST_F(RocksDbStoreTest, ClosesDuringACheckpointAndReleasesTheDatabase) {
+  write_replica();
+  const uint64_t live_bytes = store->get_usage().live_bytes;
+  store->write_checkpoint([](const absl::Status&) {});
+  store->close([this] { reactor->stop(); });
+  reactor->run();
+  // RocksDB locks its directory.
+  EXPECT_TRUE(open_rocksdb_map_database(directory / "map", disk->get_size_bytes(), {}).ok());
+  open();
+  EXPECT_EQ(store->get_usage().live_bytes, live_bytes);
+}
+
 TEST_F(RocksDbStoreTest, KeepsDataAcrossRestarts) {
   write_replica();
   const StoreId store_id = store->get_watermark().store_id;

@@ -25,6 +25,8 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
         std::move(done));
   }
 
+  void close(Callback<void()> done) override { run_after_latency(std::move(done)); }
+
  private:
   std::optional<std::string> find_row(std::string_view key) const {
     const auto row = state_.rows.find(key);

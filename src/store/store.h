@@ -64,7 +64,8 @@ struct ReplicaInfo {
   uint64_t chunk_count = 0;  // Only grows.
 };
 
-// Every completion runs, with kDeleted or kDeviceFailed if need be, unless the store is destroyed.
+// Every completion runs, with kDeleted or kDeviceFailed if need be, unless the store is closed or
+// destroyed.
 class Replica {
  public:
   using Completion = Callback<void(IoError)>;
@@ -182,10 +183,12 @@ class Store {
   virtual absl::Status get_health() const = 0;
   virtual void set_boot_count(uint64_t boot_count, StatusCallback done) = 0;
   // The two steps of a clean shutdown, both optional. After the first, the next start need not
-  // replay earlier mutations. After the second, it cannot mistake damage to any that were durable
-  // at the call for a torn write.
+  // replay earlier mutations.
   virtual void write_checkpoint(StatusCallback done) = 0;
-  virtual void attest_log(Replica::Completion done) = 0;
+  // When `done` runs, the next start cannot mistake damage to what was durable at the call for a
+  // torn write, and the store's memory has been returned to the kernel. From the call on, the store
+  // may only be destroyed.
+  virtual void close(Callback<void()> done) = 0;
 
   virtual std::vector<Replica*> get_replicas() = 0;  // By ascending id.
   virtual Replica* find_replica(ReplicaId id) = 0;

@@ -182,7 +182,7 @@ TEST_F(StoreLoaderTest, CorruptDataOfLastCommitIsOneDamagedBlockOnceAttested) {
 
 TEST_F(StoreLoaderTest, CorruptHeaderOfLastCommitIsDamageAfterACleanShutdown) {
   write_commits(2);
-  ASSERT_EQ(run_operation([&](auto done) { store->attest_log(done); }), IoError::kNone);
+  close_store();
   crash();
   disk.get_image().flip_bit(find_copies(1).at(0) - kBlockBytes + 60);
   expect_new_empty_store();

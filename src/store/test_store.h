@@ -72,6 +72,10 @@ struct TestStore {
         .value_or(absl::AbortedError("the process crashed"));
   }
 
+  void close_store() {
+    EXPECT_TRUE(wait_for<bool>([&](auto done) { store->close([done] { done(true); }); }));
+  }
+
   void crash(sim::CrashKind kind = sim::CrashKind::kPowerLoss) {
     if (!process.is_crashed()) process.crash(kind);
     store.reset();

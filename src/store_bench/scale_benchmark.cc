@@ -39,6 +39,26 @@ struct Counters {
   double map_seconds = read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID) - loop_seconds;
 };
 
+// Measures the longest time for which the event loop could not have served a guest.
+class StallMeter {
+ public:
+  explicit StallMeter(EventLoop& loop) : loop_(loop), timer_(loop) { schedule_sample(); }
+
+  std::string format_maximum() const { return fmt::format("max_stall_ms={}", maximum_ / 1ms); }
+
+ private:
+  void schedule_sample() {
+    timer_.start(1ms, [this, deadline = loop_.get_time() + 1ms] {
+      maximum_ = std::max(maximum_, loop_.get_time() - deadline);
+      schedule_sample();
+    });
+  }
+
+  EventLoop& loop_;
+  Timer timer_;
+  Duration maximum_{};
+};
+
 struct UpdateState {
   bool is_running = false;
   uint64_t count = 0;
@@ -61,6 +81,7 @@ class ObservedDatabase final : public MapDatabase {
       done(std::move(status));
     });
   }
+  void close(Callback<void()> done) override { database_->close(std::move(done)); }
 
  private:
   std::unique_ptr<MapDatabase> database_;
@@ -86,7 +107,7 @@ class ScaleBenchmark {
     // The log is longest when a checkpoint has begun.
     is_crashing_ = options_.crashes;
     while (is_crashing_ && !updates_.is_running) write_random_batch();
-    if (!options_.crashes) write_checkpoint();
+    if (!options_.crashes) close_store();
     disk_.save_blocks();
     if (options_.crashes) std::quick_exit(0);
   }
@@ -111,19 +132,29 @@ class ScaleBenchmark {
     const auto post = [this](Callback<void()> callback) { reactor_->post(std::move(callback)); };
     auto database = std::make_unique<ObservedDatabase>(
         open_rocksdb_map_database(map_path_, options_.capacity_bytes, post).value(), updates_);
+    const StallMeter stalls(*reactor_);
     store_ =
         remora::open_store(*reactor_, disk_, std::move(database), options_.store, stop_if_ok());
     reactor_->run();
     store_->set_boot_count(store_->get_watermark().boot_count + 1, stop_if_ok());
     reactor_->run();
-    print_phase("open", start, fmt::format("log_read_mib={}", disk_.get_read_bytes() / kMiB));
+    print_phase(
+        "open", start,
+        fmt::format("log_read_mib={} {}", disk_.get_read_bytes() / kMiB, stalls.format_maximum()));
   }
 
-  void write_checkpoint() {
-    const Instant start = reactor_->get_time();
+  void close_store() {
+    Instant start = reactor_->get_time();
     store_->write_checkpoint(stop_if_ok());
     reactor_->run();
     print_phase("checkpoint", start, "");
+    start = reactor_->get_time();
+    const StallMeter stalls(*reactor_);
+    store_->close([this] { reactor_->stop(); });
+    reactor_->run();
+    fmt::print("close: seconds={:.2f} memory_mib={:.0f} {}\n",
+               convert_to_seconds(reactor_->get_time() - start),
+               read_process_counter("/proc/self/status", "VmRSS:") / kKiB, stalls.format_maximum());
   }
 
   void fill_replicas() {

@@ -24,11 +24,16 @@ class TrackedStore final : public Store {
     store_.set_boot_count(boot_count, std::move(done));
   }
   void write_checkpoint(StatusCallback done) override { store_.write_checkpoint(std::move(done)); }
-  void attest_log(Replica::Completion done) override { store_.attest_log(std::move(done)); }
+  void close(Callback<void()> done) override {
+    is_closed_ = true;
+    store_.close(std::move(done));
+  }
   std::vector<Replica*> get_replicas() override;
   Replica* find_replica(ReplicaId id) override;
   Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) override;
   void delete_replica(ReplicaId id, Replica::Completion done) override;
+
+  bool is_closed() const { return is_closed_; }
 
  private:
   class TrackedReplica;
@@ -39,6 +44,7 @@ class TrackedStore final : public Store {
   Store& store_;
   VolumeMonitor& monitor_;
   const bool& is_full_;
+  bool is_closed_ = false;
   std::map<ReplicaId, std::unique_ptr<TrackedReplica>> replicas_;
 };
 
