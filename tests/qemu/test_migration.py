@@ -10,6 +10,7 @@ from tests.qemu.protocols import GuestCommandError
 from tests.qemu.write_load import WriteLoad, verify_file_system
 from tests.support.cluster import MIB, CommandError
 from tests.support.volume import Volume
+from tests.support.waiting import wait_until
 
 DEVICES = ("vdb", "vdc")
 
@@ -72,3 +73,23 @@ def test_resumed_source_takes_no_unwritten_disk_from_the_running_guest(cluster, 
     for device in DEVICES:
         assert_disk_rejects_requests(guest.machine, device)
         write_block(destination, device, "destination")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_reordered_queue_halts_after_a_migration_without_its_daemon(cluster, machines):
+    guest = ClusterGuest(machines, [Volume(cluster, "db", 4 * MIB)], "vhost-user", "host0")
+    source = guest.machine
+    write_block(source, "vdb", "before")
+    destination = guest.start_destination("host1")
+    # A write waits for host2, and a later read in the same queue overtakes it.
+    cluster.run("dev pause host2")
+    source.start_command("taskset 1 dd if=/dev/zero of=/dev/vdb bs=4k seek=1 count=1 oflag=direct")
+    wait_until(lambda: source.run_command("cat /sys/block/vdb/inflight").split() == ["0", "1"],
+               description="the write to be in flight")
+    source.run_command("taskset 1 dd if=/dev/vdb of=/dev/null bs=4096 count=1 iflag=direct")
+    cluster.kill("host0")
+    cluster.run("dev resume host2")
+    source.migrate_to(destination)
+    wait_until(lambda: "unfinished requests are unknown" in cluster.read_log("host1"),
+               description="the queue to be halted")
+    assert "is not a head" not in destination.run_command("dmesg")
