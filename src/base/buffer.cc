@@ -1,5 +1,7 @@
 #include "base/buffer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -12,62 +14,97 @@
 namespace remora {
 
 struct Buffer::Allocation {
-  explicit Allocation(size_t size_class)
-      : size_class(size_class),
-        data(static_cast<std::byte*>(std::aligned_alloc(kBlockBytes, get_capacity_bytes()))) {
-    REMORA_CHECK(data != nullptr);
-  }
-  Allocation(const Allocation&) = delete;
-  Allocation& operator=(const Allocation&) = delete;
-  ~Allocation() { std::free(data); }
-
   size_t get_capacity_bytes() const { return kBlockBytes << size_class; }
 
-  size_t size_class;
-  std::byte* data;
+  size_t size_class = 0;
+  std::byte* data = nullptr;
+  bool is_in_arena = false;
   size_t reference_count = 0;
   Allocation* next_free = nullptr;
 };
 
 namespace {
 
-// Free lists by power-of-two capacity.
+constexpr size_t kHugePageBytes = 2 * kMiB;
+// Without pooling, AddressSanitizer detects use after release.
+constexpr bool kIsPooling = !__has_feature(address_sanitizer);
+constexpr size_t kArenaBytes = 64 * kMiB;
+constexpr size_t kMaxPooledHeapBytes = kIsPooling ? 32 * kMiB : 0;
+
+std::byte* allocate_memory(size_t alignment_bytes, size_t size_bytes) {
+  void* memory = std::aligned_alloc(alignment_bytes, size_bytes);
+  REMORA_CHECK(memory != nullptr);
+  return static_cast<std::byte*>(memory);
+}
+
+// Free lists by power-of-two capacity. New memory comes from the arena until that is used up, and
+// then from the heap. Only heap memory is freed before the thread ends.
 class BufferPool {
  public:
   ~BufferPool() {
     for (Buffer::Allocation* head : free_lists_) {
-      while (head != nullptr) delete std::exchange(head, head->next_free);
+      while (head != nullptr) destroy_allocation(std::exchange(head, head->next_free));
     }
+    std::free(arena_);
+  }
+
+  void create_arena() {
+    if (!kIsPooling || arena_ != nullptr) return;
+    arena_ = allocate_memory(kHugePageBytes, kArenaBytes);
+    madvise(arena_, kArenaBytes, MADV_HUGEPAGE);  // On failure, the arena has small pages.
+    unused_arena_ = {arena_, kArenaBytes};
   }
 
   Buffer::Allocation* acquire_allocation(size_t size_bytes) {
     const size_t size_class = std::bit_width((std::max<size_t>(size_bytes, 1) - 1) / kBlockBytes);
     Buffer::Allocation*& head = free_lists_.at(size_class);
-    if (head == nullptr) return new Buffer::Allocation(size_class);
-    pooled_bytes_ -= head->get_capacity_bytes();
+    if (head == nullptr) return create_allocation(size_class);
+    if (!head->is_in_arena) pooled_heap_bytes_ -= head->get_capacity_bytes();
     return std::exchange(head, head->next_free);
   }
 
   void release_allocation(Buffer::Allocation* allocation) {
-    if (pooled_bytes_ + allocation->get_capacity_bytes() > kMaxPooledBytes) {
-      delete allocation;
-      return;
+    if (!allocation->is_in_arena) {
+      if (pooled_heap_bytes_ + allocation->get_capacity_bytes() > kMaxPooledHeapBytes) {
+        destroy_allocation(allocation);
+        return;
+      }
+      pooled_heap_bytes_ += allocation->get_capacity_bytes();
     }
-    pooled_bytes_ += allocation->get_capacity_bytes();
     allocation->next_free = std::exchange(free_lists_[allocation->size_class], allocation);
   }
 
  private:
-  // Without pooling, AddressSanitizer detects use after release.
-  static constexpr size_t kMaxPooledBytes = __has_feature(address_sanitizer) ? 0 : 32 * kMiB;
+  Buffer::Allocation* create_allocation(size_t size_class) {
+    auto* allocation = new Buffer::Allocation{.size_class = size_class};
+    const size_t capacity_bytes = allocation->get_capacity_bytes();
+    // A few requests of the maximum size must not use up the arena.
+    allocation->is_in_arena = capacity_bytes <= std::min(kHugePageBytes, unused_arena_.size());
+    if (allocation->is_in_arena) {
+      allocation->data = unused_arena_.data();
+      unused_arena_ = unused_arena_.subspan(capacity_bytes);
+    } else {
+      allocation->data = allocate_memory(kBlockBytes, capacity_bytes);
+    }
+    return allocation;
+  }
+
+  static void destroy_allocation(Buffer::Allocation* allocation) {
+    if (!allocation->is_in_arena) std::free(allocation->data);
+    delete allocation;
+  }
 
   std::array<Buffer::Allocation*, 20> free_lists_{};
-  size_t pooled_bytes_ = 0;
+  size_t pooled_heap_bytes_ = 0;
+  std::byte* arena_ = nullptr;
+  MutableBytes unused_arena_;
 };
 
 thread_local BufferPool pool;
 
 }  // namespace
+
+void Buffer::use_huge_pages() { pool.create_arena(); }
 
 Buffer::Buffer(size_t size_bytes)
     : allocation_(pool.acquire_allocation(size_bytes)), bytes_(allocation_->data, size_bytes) {

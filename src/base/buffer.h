@@ -16,6 +16,10 @@ class Buffer {
   explicit Buffer(size_t size_bytes);
   static Buffer copy_from(Bytes bytes);
 
+  // Takes the calling thread's next 64 MiB of buffers from transparent huge pages, which the kernel
+  // pins for O_DIRECT, and the disk transfers, as one piece. The pool never frees that memory.
+  static void use_huge_pages();
+
   Buffer(const Buffer& other);
   Buffer(Buffer&& other) noexcept;
   Buffer& operator=(Buffer other) noexcept;

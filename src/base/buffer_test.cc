@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 #include <utility>
+#include <vector>
 
 #include "base/types.h"
 
@@ -43,6 +45,24 @@ TEST(BufferTest, MoveLeavesSourceEmpty) {
   const Buffer destination = std::move(source);
   EXPECT_EQ(source.size(), 0);  // NOLINT(bugprone-use-after-move)
   EXPECT_THAT(destination.bytes(), testing::ElementsAreArray(kContents));
+}
+
+TEST(BufferTest, BuffersDoNotOverlapWhenTheyExceedTheHugePages) {
+  std::jthread([] {
+    Buffer::use_huge_pages();
+    // The second round reuses the pooled memory.
+    for (int round = 0; round < 2; ++round) {
+      std::vector<Buffer> buffers;
+      for (size_t index = 0; index < 400; ++index) {
+        const Buffer& buffer = buffers.emplace_back(kBlockBytes << (index % 11));
+        ASSERT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes, 0);
+      }
+      std::ranges::sort(buffers, {}, &Buffer::data);
+      for (size_t index = 1; index < buffers.size(); ++index) {
+        ASSERT_LE(buffers[index - 1].data() + buffers[index - 1].size(), buffers[index].data());
+      }
+    }
+  }).join();
 }
 
 TEST(BufferDeathTest, AbortsOnSlicePastEnd) { EXPECT_DEATH(Buffer(8).slice(4, 5), "9 vs 8"); }

@@ -8,6 +8,7 @@
 #include <ctime>
 #include <iterator>
 
+#include "base/buffer.h"
 #include "base/check.h"
 #include "reactor/system_error.h"
 
@@ -23,7 +24,10 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options)
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
-  if (options.poll_duration > Duration::zero()) request_short_time_slice();
+  if (options.poll_duration > Duration::zero()) {
+    request_short_time_slice();
+    Buffer::use_huge_pages();
+  }
   return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
 }
 

@@ -20,7 +20,7 @@ namespace remora {
 
 struct ReactorOptions {
   // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
-  // Otherwise the thread that creates the reactor also gets a short time slice.
+  // Otherwise the thread that creates the reactor also gets a short time slice and huge pages.
   Duration poll_duration = 1ms;
 };
 
