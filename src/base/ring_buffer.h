@@ -30,6 +30,7 @@ class RingBuffer {
   T& operator[](size_t index) { return slots_[get_slot(index)]; }
   const T& operator[](size_t index) const { return slots_[get_slot(index)]; }
   T& front() { return slots_[head_]; }
+  T& back() { return (*this)[size_ - 1]; }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/buffer.h"
 #include "base/bytes.h"
 #include "base/callback.h"
 
@@ -48,6 +49,8 @@ class Stream {
   // Copies `bytes` to the output queue, which is flushed once per event loop iteration. The caller
   // bounds the queue. Allowed before the stream is established, and ignored after it is closed.
   virtual void write(Bytes bytes) = 0;
+  // As write(), but may keep a reference instead of a copy, so nobody may modify `buffer` again.
+  virtual void write_buffer(const Buffer& buffer) { write(buffer.bytes()); }
   virtual size_t get_queued_bytes() const = 0;
   virtual void pause_input() = 0;
   virtual void resume_input() = 0;

@@ -60,10 +60,13 @@ ResultCallback<Connection> SocketStream::make_connect_callback() {
 void SocketStream::start(StreamHandler& handler) { handler_ = &handler; }
 
 void SocketStream::write(Bytes bytes) {
-  if (output_state_ == OutputState::kClosed || bytes.empty()) return;
-  // Only TLS streams are written before they are connected.
-  (tls_ || !socket_.is_open() ? unencrypted_output_ : socket_output_).append(bytes);
-  if (output_state_ == OutputState::kIdle) schedule_flush(Reactor::FlushPhase::kShortOutput);
+  if (output_state_ != OutputState::kClosed && !bytes.empty()) prepare_output().append(bytes);
+}
+
+void SocketStream::write_buffer(const Buffer& buffer) {
+  if (output_state_ != OutputState::kClosed && buffer.size() > 0) {
+    prepare_output().append_buffer(buffer);
+  }
 }
 
 size_t SocketStream::get_queued_bytes() const {
@@ -158,6 +161,12 @@ void SocketStream::deliver_input() {
   if (input_.get_size_bytes() == 0) return;
   auto consume_input = lifetime_.guard([this](size_t size_bytes) { input_.consume(size_bytes); });
   consume_input(handler_->handle_input(input_.share_contents().bytes()));
+}
+
+OutputQueue& SocketStream::prepare_output() {
+  if (output_state_ == OutputState::kIdle) schedule_flush(Reactor::FlushPhase::kShortOutput);
+  // Only TLS streams are written before they are connected.
+  return tls_ || !socket_.is_open() ? unencrypted_output_ : socket_output_;
 }
 
 void SocketStream::schedule_flush(Reactor::FlushPhase phase) {

@@ -37,6 +37,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
 
   void start(StreamHandler& handler) override;
   void write(Bytes bytes) override;
+  void write_buffer(const Buffer& buffer) override;
   size_t get_queued_bytes() const override;
   void pause_input() override;
   void resume_input() override;
@@ -58,6 +59,8 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void receive_input();
   void deliver_input();
 
+  // Schedules a flush, and returns the queue to which the caller must append.
+  OutputQueue& prepare_output();
   void schedule_flush(Reactor::FlushPhase phase);
   void flush_output(Reactor::FlushPhase phase);
   // Sends one batch. Sets the output state to kIdle if the socket accepted all of it.

@@ -33,38 +33,47 @@ void InputBuffer::consume(size_t size_bytes) {
 }
 
 void OutputQueue::append(Bytes bytes) {
+  size_bytes_ += bytes.size();
   while (!bytes.empty()) {
-    const size_t offset_in_segment = end_offset_ % kSegmentBytes;
-    if (offset_in_segment == 0) segments_.emplace_back(kSegmentBytes);
-    const size_t size_bytes = std::min(bytes.size(), kSegmentBytes - offset_in_segment);
-    std::memcpy(segments_.back().data() + offset_in_segment, bytes.data(), size_bytes);
-    end_offset_ += size_bytes;
+    if (segments_.empty() || segments_.back().end_offset == segments_.back().storage.size()) {
+      segments_.push_back({Buffer(kSegmentBytes)});
+    }
+    Segment& last = segments_.back();
+    const size_t size_bytes = std::min(bytes.size(), last.storage.size() - last.end_offset);
+    std::memcpy(last.storage.data() + last.end_offset, bytes.data(), size_bytes);
+    last.end_offset += size_bytes;
     bytes = bytes.subspan(size_bytes);
+  }
+}
+
+void OutputQueue::append_buffer(const Buffer& buffer) {
+  if (buffer.size() < kSegmentBytes) return append(buffer.bytes());
+  size_bytes_ += buffer.size();
+  for (size_t offset = 0; offset < buffer.size(); offset += kSegmentBytes) {
+    const size_t size_bytes = std::min(kSegmentBytes, buffer.size() - offset);
+    segments_.push_back({buffer.slice(offset, size_bytes), 0, size_bytes});
   }
 }
 
 std::span<iovec> OutputQueue::gather_segments(std::span<iovec> vectors) const {
   vectors = vectors.first(std::min(vectors.size(), segments_.size()));
   for (size_t index = 0; index < vectors.size(); ++index) {
-    const size_t begin_offset = index == 0 ? begin_offset_ : 0;
-    const size_t end_offset = std::min(kSegmentBytes, end_offset_ - (index * kSegmentBytes));
-    vectors[index] = {segments_[index].data() + begin_offset, end_offset - begin_offset};
+    const auto& [storage, begin_offset, end_offset] = segments_[index];
+    vectors[index] = {storage.data() + begin_offset, end_offset - begin_offset};
   }
   return vectors;
 }
 
 void OutputQueue::consume(size_t size_bytes) {
-  REMORA_CHECK_LE(size_bytes, get_size_bytes());
-  begin_offset_ += size_bytes;
-  if (begin_offset_ == end_offset_) {
-    segments_.clear();
-    begin_offset_ = end_offset_ = 0;
-    return;
+  REMORA_CHECK_LE(size_bytes, size_bytes_);
+  size_bytes_ -= size_bytes;
+  while (size_bytes > 0) {
+    Segment& first = segments_.front();
+    const size_t consumed_bytes = std::min(size_bytes, first.end_offset - first.begin_offset);
+    first.begin_offset += consumed_bytes;
+    size_bytes -= consumed_bytes;
+    if (first.begin_offset == first.end_offset) segments_.pop_front();
   }
-  const size_t segment_count = begin_offset_ / kSegmentBytes;
-  segments_.erase(segments_.begin(), segments_.begin() + static_cast<ptrdiff_t>(segment_count));
-  begin_offset_ -= segment_count * kSegmentBytes;
-  end_offset_ -= segment_count * kSegmentBytes;
 }
 
 }  // namespace remora

@@ -3,9 +3,8 @@
 
 #include <sys/uio.h>
 
-#include <vector>
-
 #include "base/buffer.h"
+#include "base/ring_buffer.h"
 #include "base/types.h"
 
 namespace remora {
@@ -30,19 +29,26 @@ class InputBuffer {
 // Segmented, so that a long queue is never copied to grow or shrink.
 class OutputQueue {
  public:
+  // The most that a segment holds.
   static constexpr size_t kSegmentBytes = 64 * kKiB;
 
   void append(Bytes bytes);
+  // Keeps a reference to a large buffer. Copies a small one, so that segments stay large.
+  void append_buffer(const Buffer& buffer);
   // Describes the first segments in a prefix of `vectors`, and returns that prefix.
   std::span<iovec> gather_segments(std::span<iovec> vectors) const;
   void consume(size_t size_bytes);
-  size_t get_size_bytes() const { return end_offset_ - begin_offset_; }
+  size_t get_size_bytes() const { return size_bytes_; }
 
  private:
-  std::vector<Buffer> segments_;
-  // Both are relative to the start of the first segment.
-  size_t begin_offset_ = 0;
-  size_t end_offset_ = 0;
+  struct Segment {
+    Buffer storage;
+    size_t begin_offset = 0;
+    size_t end_offset = 0;  // A shared buffer is full, so append() never modifies it.
+  };
+
+  RingBuffer<Segment> segments_;
+  size_t size_bytes_ = 0;
 };
 
 }  // namespace remora

@@ -20,13 +20,13 @@ void begin_chunk(Stream& stream, const RequestHeader& request, ChunkType type, c
 }  // namespace
 
 void send_success(Stream& stream, const Features& features, const RequestHeader& request,
-                  Bytes data) {
-  if (features.has_structured_replies && !data.empty()) {
+                  const Buffer& data) {
+  if (features.has_structured_replies && data.size() > 0) {
     begin_chunk(stream, request, ChunkType::kOffsetData, request.offset_bytes, data.size());
   } else {
     stream.write(view_struct(SimpleReplyHeader{.cookie = request.cookie}));
   }
-  if (!data.empty()) stream.write(data);
+  if (data.size() > 0) stream.write_buffer(data);
 }
 
 void send_error(Stream& stream, const Features& features, const RequestHeader& request,

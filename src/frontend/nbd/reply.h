@@ -14,7 +14,7 @@ inline constexpr size_t kMaxReplyExtents = 4096;
 
 // `data` is empty unless the request is a READ.
 void send_success(Stream& stream, const Features& features, const RequestHeader& request,
-                  Bytes data = {});
+                  const Buffer& data = {});
 
 // Only a structured reply can carry the message.
 void send_error(Stream& stream, const Features& features, const RequestHeader& request,

@@ -213,7 +213,7 @@ void Session::complete_request(size_t slot_index, IoError error,
     send_extents(*stream_, header, extents);
   } else {
     send_success(*stream_, features_, header,
-                 header.command == Command::kRead ? data.bytes() : Bytes());
+                 header.command == Command::kRead ? data : Buffer());
   }
 }
 
