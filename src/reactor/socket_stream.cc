@@ -10,6 +10,8 @@ namespace {
 
 // The most that one iteration receives, and the most that it sends.
 constexpr size_t kBatchBytes = 256 * kKiB;
+// A guest's data is copied for each member, and those copies should stay in the core's cache.
+constexpr size_t kUnixReceiveBytes = 64 * kKiB;
 constexpr size_t kBatchSegmentCount = kBatchBytes / OutputQueue::kSegmentBytes;
 constexpr size_t kMaxShortOutputBytes = 32 * kKiB;
 constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
@@ -138,8 +140,9 @@ void SocketStream::update_watched_events(bool should_watch_input) {
 void SocketStream::receive_input() {
   const size_t previous_size_bytes = input_.get_size_bytes();
   const Buffer ciphertext = tls_ ? Buffer(kBatchBytes) : Buffer();
-  std::byte* destination = tls_ ? ciphertext.data() : input_.reserve_space(kBatchBytes).data();
-  const ssize_t size_bytes = recv(socket_.get(), destination, kBatchBytes, 0);
+  const MutableBytes destination =
+      tls_ ? ciphertext.bytes() : input_.reserve_space(kUnixReceiveBytes).first(kUnixReceiveBytes);
+  const ssize_t size_bytes = recv(socket_.get(), destination.data(), destination.size(), 0);
   absl::Status status;
   if (size_bytes == 0) {
     status = absl::UnavailableError(kClosedByPeerMessage);
