@@ -1,6 +1,9 @@
 #include "reactor/durable_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <filesystem>
 
@@ -24,6 +27,14 @@ absl::Status rename_durably(const std::string& source_path, const std::string& p
     return make_errno_status("cannot rename {} to {}", source_path, path);
   }
   return sync_file_and_directory(file, path);
+}
+
+bool is_tmpfs_file(const FileDescriptor& file) {
+  struct statfs file_system{};
+  struct stat attributes{};
+  // A block device also reports tmpfs, which holds its node.
+  return fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC &&
+         fstat(file.get(), &attributes) == 0 && S_ISREG(attributes.st_mode);
 }
 
 }  // namespace remora

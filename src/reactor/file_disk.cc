@@ -1,11 +1,9 @@
 #include "reactor/file_disk.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 
 #include <filesystem>
 #include <thread>
@@ -52,14 +50,8 @@ absl::Status check_size(const FileDescriptor& file, const std::string& path, uin
 }
 
 absl::Status enable_direct_io(const FileDescriptor& file, const std::string& path) {
-  // A tmpfs file has no cache to bypass, and rejects O_DIRECT before Linux 6.6. Block devices also
-  // report tmpfs, which holds their node.
-  struct statfs file_system{};
-  struct stat attributes{};
-  if (fstatfs(file.get(), &file_system) != 0 || fstat(file.get(), &attributes) != 0) {
-    return make_errno_status("cannot determine the file system of {}", path);
-  }
-  if (file_system.f_type == TMPFS_MAGIC && S_ISREG(attributes.st_mode)) return absl::OkStatus();
+  // A tmpfs file has no cache to bypass, and rejects O_DIRECT before Linux 6.6.
+  if (is_tmpfs_file(file)) return absl::OkStatus();
   if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
     return make_errno_status("cannot enable O_DIRECT for {}", path);
   }

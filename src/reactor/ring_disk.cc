@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <array>
 #include <numeric>
@@ -9,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/types.h"
+#include "reactor/durable_file.h"
 
 namespace remora {
 namespace {
@@ -34,6 +36,7 @@ RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint
       file_(std::move(file)),
       path_(std::move(path)),
       size_bytes_(size_bytes),
+      is_in_memory_(is_tmpfs_file(file_)),
       ring_(ring),
       slots_(kMaxOperationsInFlight),
       free_slot_indexes_(kMaxOperationsInFlight),
@@ -45,7 +48,8 @@ RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint
 // The kernel may access the buffers of submitted requests until they complete.
 RingDisk::~RingDisk() {
   reactor_.remove_descriptor(ring_.ring_fd, *this);
-  size_t submitted_count = slots_.size() - free_slot_indexes_.size() - io_uring_sq_ready(&ring_);
+  size_t submitted_count =
+      slots_.size() - free_slot_indexes_.size() - io_uring_sq_ready(&ring_) - scheduled_copy_count_;
   while (submitted_count > 0) {
     io_uring_cqe* completion = nullptr;
     const int result = io_uring_wait_cqe(&ring_, &completion);
@@ -93,6 +97,12 @@ void RingDisk::start_operation(Operation operation) {
 }
 
 void RingDisk::prepare_request(uint32_t slot_index) {
+  if (is_in_memory_ && slots_[slot_index].buffer.size() > 0) {
+    ++scheduled_copy_count_;
+    reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
+                            lifetime_.guard([this, slot_index] { copy_data(slot_index); }));
+    return;
+  }
   if (io_uring_sq_ready(&ring_) == 0) {
     reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
                             lifetime_.guard([this] { submit_requests(); }));
@@ -120,6 +130,17 @@ void RingDisk::prepare_request(uint32_t slot_index) {
       break;
   }
   io_uring_sqe_set_data64(request, slot_index);
+}
+
+void RingDisk::copy_data(uint32_t slot_index) {
+  --scheduled_copy_count_;
+  const auto& [type, offset_bytes, size_bytes, buffer, done] = slots_[slot_index];
+  std::byte* const data = buffer.bytes().last(size_bytes).data();
+  const auto offset = static_cast<off_t>(offset_bytes);
+  const ssize_t result = type == OperationType::kRead
+                             ? pread(file_.get(), data, size_bytes, offset)
+                             : pwrite(file_.get(), data, size_bytes, offset);
+  handle_result(slot_index, result < 0 ? -errno : static_cast<int>(result));
 }
 
 void RingDisk::submit_requests() {

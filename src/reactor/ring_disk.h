@@ -13,6 +13,7 @@ namespace remora {
 
 // A Disk with its own io_uring. One system call submits all the requests of an iteration, and the
 // reactor watches the ring's descriptor for completions.
+// Reads and writes of a tmpfs file bypass the ring, which would wake a worker thread for each copy.
 class RingDisk final : public Disk, private Reactor::DescriptorHandler {
  public:
   // Further operations wait in order of arrival, so neither queue of the ring can overflow.
@@ -45,6 +46,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
 
   void start_operation(Operation operation);
   void prepare_request(uint32_t slot_index);
+  void copy_data(uint32_t slot_index);
   void submit_requests();
   void handle_events(uint32_t events) override;
   void handle_result(uint32_t slot_index, int result);
@@ -54,9 +56,11 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   FileDescriptor file_;
   std::string path_;
   uint64_t size_bytes_;
+  bool is_in_memory_;
   io_uring ring_;
   std::vector<Operation> slots_;  // A request's user data is its index here.
   std::vector<uint32_t> free_slot_indexes_;
+  size_t scheduled_copy_count_ = 0;  // Slots that wait for copy_data().
   std::deque<Operation> waiting_operations_;
   Timer submit_retry_timer_;
   Lifetime lifetime_;

@@ -212,8 +212,7 @@ void Session::complete_request(size_t slot_index, IoError error,
   } else if (header.command == Command::kBlockStatus) {
     send_extents(*stream_, header, extents);
   } else {
-    send_success(*stream_, features_, header,
-                 header.command == Command::kRead ? data : Buffer());
+    send_success(*stream_, features_, header, header.command == Command::kRead ? data : Buffer());
   }
 }
 
