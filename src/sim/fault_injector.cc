@@ -1,13 +1,7 @@
 #include "sim/fault_injector.h"
 
-#include <set>
-
-#include "sim/bit_rot.h"
-
 namespace remora::sim {
 namespace {
-
-constexpr int kMaxDestructiveFaults = kCopyCount - 1;
 
 constexpr std::array kFaultNames{"crash",
                                  "shutdown",
@@ -62,7 +56,7 @@ void FaultInjector::start_faults() {
 void FaultInjector::stop_faults() {
   spdlog::info("faults stop");
   is_active_ = false;
-  while (!recoveries_.empty()) run_recovery(recoveries_.begin()->first);
+  recoveries_.run_all_recoveries();
   apply_background_faults(false);
 }
 
@@ -79,20 +73,6 @@ void FaultInjector::apply_background_faults(bool is_enabled) {
   }
   for (const auto& placement : cluster_.placements)
     placement->get_key_values().get_options() = key_values;
-}
-
-void FaultInjector::schedule_recovery(Callback<void()> recover) {
-  const uint64_t id = ++last_recovery_id_;
-  recoveries_.emplace(id, std::move(recover));
-  const Duration max_duration = cluster_.parameters.max_fault_duration;
-  environment_.scheduler.schedule(random_.draw_boolean()
-                                      ? random_.draw_log_uniform(100us, max_duration)
-                                      : random_.draw_duration(0s, max_duration),
-                                  [this, id] { run_recovery(id); });
-}
-
-void FaultInjector::run_recovery(uint64_t id) {
-  if (auto node = recoveries_.extract(id)) node.mapped()();
 }
 
 void FaultInjector::schedule_random_fault() {
@@ -112,14 +92,6 @@ Host& FaultInjector::draw_host() {
     if (record.has_attachment()) return cluster_.get_host(record.attachment().host());
   }
   return *random_.draw_element(cluster_.hosts);
-}
-
-// Prefers one with replicas.
-Device& FaultInjector::draw_device(Host& host) {
-  Device& device = *random_.draw_element(host.get_devices());
-  const bool has_replicas =
-      device.get_store() != nullptr && !device.get_store()->get_replicas().empty();
-  return has_replicas ? device : *random_.draw_element(host.get_devices());
 }
 
 void FaultInjector::schedule_targeted_fault(const MonitoredVolume& volume) {
@@ -151,19 +123,7 @@ bool FaultInjector::inject_fault(Fault fault, Host& host) {
   if (fault < Fault::kIsolation) return inject_process_fault(fault, host);
   if (fault < Fault::kEtcdOutage) return inject_network_fault(fault, host);
   if (fault < Fault::kSlowDisk) return inject_service_fault(fault, host);
-  Device& device = draw_device(host);
-  if (fault < Fault::kWipe) return inject_disk_fault(fault, host, device);
-  // A corrupt store is formatted only while two other copies answer, so it leaves room for no
-  // other.
-  const int weight = fault == Fault::kCorruptMap ? kMaxDestructiveFaults : 1;
-  if (destructive_fault_count_ + weight > kMaxDestructiveFaults ||
-      !destroy_copies(fault, host, device))
-    return false;
-  destructive_fault_count_ += weight;
-  for (const auto& each : host.get_devices()) {
-    if (each.get() == &device || fault == Fault::kHostLoss) each->mark_damaged();
-  }
-  return true;
+  return storage_faults_.inject_fault(fault, host);
 }
 
 bool FaultInjector::inject_process_fault(Fault fault, Host& host) {
@@ -172,9 +132,9 @@ bool FaultInjector::inject_process_fault(Fault fault, Host& host) {
   const CrashKind kind = random_.draw_element({CrashKind::kProcess, CrashKind::kPowerLoss});
   Host& other = *random_.draw_element(cluster_.hosts);
   if (fault == Fault::kCrashInDiskOperation) {
-    SimulatedDisk& disk = draw_device(host).get_disk();
+    SimulatedDisk& disk = storage_faults_.draw_device(host).get_disk();
     disk.crash_at_mutation(random_.draw_log_uniform(1, 15), kind);
-    schedule_recovery([&disk] { disk.cancel_crash(); });
+    recoveries_.schedule_recovery([&disk] { disk.cancel_crash(); });
   } else if (fault == Fault::kShutdown) {
     host.shut_down_daemon();
   } else if (fault == Fault::kClusterPowerLoss) {
@@ -196,7 +156,7 @@ void FaultInjector::handle_host_crash(Host& host, CrashKind kind) {
   spdlog::info("{} crashes", host.get_name());
   if (host.is_lost() || !restarts_hosts_) return;
   if (kind == CrashKind::kPowerLoss) environment_.fabric.isolate_process(host.get_name());
-  schedule_recovery([this, &host, kind] {
+  recoveries_.schedule_recovery([this, &host, kind] {
     spdlog::info("{} recovers from a crash", host.get_name());
     if (kind == CrashKind::kPowerLoss) environment_.fabric.reconnect_process(host.get_name());
     host.start_daemon();
@@ -209,7 +169,7 @@ void FaultInjector::handle_host_crash(Host& host, CrashKind kind) {
 void FaultInjector::pause_process(Process& process) {
   if (process.is_paused()) return;
   process.pause();
-  schedule_recovery(process.guard([&process] {
+  recoveries_.schedule_recovery(process.guard([&process] {
     spdlog::info("{} resumes", process.get_name());
     process.resume();
   }));
@@ -226,7 +186,7 @@ bool FaultInjector::inject_network_fault(Fault fault, Host& host) {
     block_links({random_.draw_boolean() ? std::pair(name, other) : std::pair(other, name)});
   } else if (fault == Fault::kIsolation) {
     environment_.fabric.isolate_process(name);
-    schedule_recovery([this, name] {
+    recoveries_.schedule_recovery([this, name] {
       spdlog::info("{} is no longer isolated", name);
       environment_.fabric.reconnect_process(name);
     });
@@ -258,7 +218,7 @@ void FaultInjector::block_links(std::vector<std::pair<std::string, std::string>>
     spdlog::info("link from {} to {} is blocked", source, destination);
     environment_.fabric.block_link(source, destination);
   }
-  schedule_recovery([this, links = std::move(links)] {
+  recoveries_.schedule_recovery([this, links = std::move(links)] {
     for (const auto& [source, destination] : links) {
       spdlog::info("link from {} to {} is unblocked", source, destination);
       environment_.fabric.unblock_link(source, destination);
@@ -276,7 +236,7 @@ bool FaultInjector::inject_service_fault(Fault fault, Host& host) {
   PlacementInstance& placement = *random_.draw_element(cluster_.placements);
   if (fault == Fault::kEtcdOutage) {
     environment_.etcd.set_available(false);
-    schedule_recovery([this] { environment_.etcd.set_available(true); });
+    recoveries_.schedule_recovery([this] { environment_.etcd.set_available(true); });
   } else if (fault == Fault::kEtcdUnreachable) {
     disconnect_from_etcd(random_.draw_boolean(0.8) ? host.get_key_values()
                                                    : placement.get_key_values());
@@ -286,90 +246,14 @@ bool FaultInjector::inject_service_fault(Fault fault, Host& host) {
     pause_process(placement.get_process());
   } else {
     placement.get_process().crash();
-    schedule_recovery([&placement] { placement.start_service(); });
+    recoveries_.schedule_recovery([&placement] { placement.start_service(); });
   }
   return true;
 }
 
 void FaultInjector::disconnect_from_etcd(SimulatedKeyValueStore& client) {
   client.set_reachable(false);
-  schedule_recovery([&client] { client.set_reachable(true); });
-}
-
-bool FaultInjector::inject_disk_fault(Fault fault, Host& host, Device& device) {
-  if (fault == Fault::kSlowDisk) {
-    device.get_disk().get_options().latency.max = random_.draw_log_uniform(20ms, 2s);
-    schedule_recovery([this, &device] {
-      device.get_disk().get_options().latency = cluster_.parameters.disk.latency;
-    });
-  } else if (fault == Fault::kFullDisk) {
-    device.set_full(true);
-    schedule_recovery([&device] { device.set_full(false); });
-  } else if (fault == Fault::kMissingMount) {
-    host.get_process().crash();
-    device.set_mounted(false);
-    schedule_recovery([&device] { device.set_mounted(true); });
-  } else if (fault == Fault::kMountSwap) {
-    host.get_process().crash();
-    device.swap_paths(draw_device(host));
-  } else {
-    // A store stays out of service until its daemon restarts.
-    device.set_failure_probability(random_.draw_element({0.1, 1.0}));
-    schedule_recovery([&host, &device] {
-      device.set_failure_probability(0);
-      host.get_process().crash();
-    });
-  }
-  return true;
-}
-
-bool FaultInjector::destroy_copies(Fault fault, Host& host, Device& device) {
-  if (fault == Fault::kWipe) {
-    host.get_process().crash();
-    StorageSnapshot snapshot = device.take_snapshot();
-    // The disk, the map database or both.
-    const uint64_t wiped_parts = random_.draw_element({1, 2, 3, 3});
-    if ((wiped_parts & 1U) != 0) snapshot.image = {};
-    if ((wiped_parts & 2U) != 0) snapshot.map_rows.clear();
-    device.restore_snapshot(std::move(snapshot));
-  } else if (fault == Fault::kRollback) {
-    if (std::exchange(has_rollback_, true)) return false;
-    schedule_recovery([&host, &device, snapshot = device.take_snapshot()]() mutable {
-      spdlog::info("{} is rolled back", host.get_name());
-      host.get_process().crash();
-      device.restore_snapshot(std::move(snapshot));
-    });
-  } else if (fault == Fault::kBitRot) {
-    flip_bits(device.get_disk().get_image());
-  } else if (fault == Fault::kCorruptMap) {
-    return device.corrupt_map_page();
-  } else if (fault == Fault::kReadErrors) {
-    device.get_disk().get_options().read_failure_probability = random_.draw_element({0.1, 1.0});
-    schedule_recovery([&host, &device] {
-      device.get_disk().get_options().read_failure_probability = 0;
-      host.get_process().crash();
-    });
-  } else {
-    if (!can_lose_host(host)) return false;
-    host.lose_host();
-  }
-  return true;
-}
-
-void FaultInjector::flip_bits(DiskImage& image) {
-  const bool may_roll_back = !has_rollback_ && random_.draw_boolean();
-  has_rollback_ |= may_roll_back;
-  flip_random_bits(image,
-                   may_roll_back ? image.list_allocated_offsets() : list_attested_offsets(image),
-                   random_);
-}
-
-bool FaultInjector::can_lose_host(const Host& host) const {
-  std::set<std::string> domains;
-  for (const auto& other : cluster_.hosts) {
-    if (other.get() != &host && !other->is_lost()) domains.insert(other->get_domain());
-  }
-  return domains.size() >= kCopyCount;
+  recoveries_.schedule_recovery([&client] { client.set_reachable(true); });
 }
 
 }  // namespace remora::sim
