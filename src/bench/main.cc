@@ -4,6 +4,7 @@
 #include "bench/hook_server.h"
 #include "bench/text_report.h"
 #include "os/interrupt.h"
+#include "os/process.h"
 
 namespace remora::bench {
 namespace {
@@ -19,6 +20,7 @@ void print_failure(const absl::Status& status) {
 }
 
 ExitStatus run_invocation(const Invocation& invocation) {
+  reserve_descriptor_table();
   install_interrupt_handler();
   Session session(invocation.session);
   const absl::Status status = invocation.run_scenario(session);

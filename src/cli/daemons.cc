@@ -17,6 +17,7 @@
 #include "frontend/exporter/socket_exporter.h"
 #include "monitoring/host_content.h"
 #include "monitoring/placement_content.h"
+#include "os/process.h"
 #include "reactor/tls_network.h"
 
 namespace remora::cli {
@@ -69,6 +70,7 @@ class Daemon {
   static absl::StatusOr<std::unique_ptr<Daemon>> create(const std::string& name,
                                                         const DaemonConfig& config,
                                                         ReactorOptions reactor_options) {
+    reserve_descriptor_table();
     // Both conditions are handled as errors of the write that caused them.
     for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
     spdlog::set_default_logger(spdlog::stderr_logger_mt(name));

@@ -129,4 +129,10 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void reserve_descriptor_table() {
+  constexpr int kDescriptorCount = 32768;  // 256 KiB of kernel memory.
+  const int last_descriptor = std::min(kDescriptorCount, getdtablesize()) - 1;
+  const FileDescriptor duplicate(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
+}
+
 }  // namespace remora

@@ -56,4 +56,9 @@ uint64_t read_process_counter(pid_t pid, const std::string& file_name, const std
 // The default soft limit of 1024 is below the connection count of a host in a large cluster.
 void raise_descriptor_limit();
 
+// Grows the kernel's descriptor table beyond what a daemon needs, within the limit. Call it before
+// the first thread starts: afterwards each doubling blocks the thread that opens a descriptor for
+// an RCU grace period, which takes 10 to 80 ms.
+void reserve_descriptor_table();
+
 }  // namespace remora
