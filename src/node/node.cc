@@ -8,6 +8,7 @@
 #include "metadata/volume_settings.h"
 #include "node/corrupt_store_replacer.h"
 #include "node/handover_service.h"
+#include "node/peer_connector.h"
 #include "node/statistics.h"
 #include "node/volume_commands.h"
 #include "replication/member/member_service.h"
@@ -33,6 +34,7 @@ struct Node::Services {
       : key_values(node.loop_, node.key_values_),
         channels(node.loop_, node.network_,
                  [&node](const std::string& name) { return node.hosts_.get_address(name); }),
+        connector(node.loop_, node.hosts_, channels),
         host{node.loop_,
              key_values,
              channels,
@@ -74,6 +76,7 @@ struct Node::Services {
   metadata::BatchingStore key_values;
   rpc::Server server;
   rpc::HostChannels channels;
+  PeerConnector connector;
   HostContext host;
   MemberService members;
   CorruptStoreReplacer replacer;

@@ -1,0 +1,48 @@
+#include "node/peer_connector.h"
+
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "rpc/testing/rpc_fixture.h"
+#include "sim_io/simulated_key_value_store.h"
+
+namespace remora {
+namespace {
+
+class PeerConnectorTest : public rpc::RpcFixture {
+ protected:
+  void register_host(const std::string& name, const std::string& address) {
+    proto::HostRecord record;
+    record.set_address(address);
+    ASSERT_TRUE(
+        etcd.commit({.puts = {{metadata::get_host_key(name), metadata::encode_value(record)}}})
+            .ok());
+  }
+
+  sim::KeyValueService etcd{scheduler};
+  sim::SimulatedKeyValueStore store{etcd, client_process};
+  metadata::HostDirectory directory{store, [] {}};
+  rpc::HostChannels channels{client_process, client_network, [this](const std::string& name) {
+                               return directory.get_address(name);
+                             }};
+  PeerConnector connector{client_process, directory, channels};
+};
+
+TEST_F(PeerConnectorTest, ConnectsToANewHostOnceAndAgainAfterItsRestart) {
+  register_host("down", "10.0.0.9:7000");
+  scheduler.run_for(1s);
+  register_host("host1", listener->get_address());
+  scheduler.run_for(1s);
+  EXPECT_EQ(connection_count, 1);
+
+  server.emplace();
+  scheduler.run_for(1s);
+  EXPECT_EQ(connection_count, 2);
+
+  // A call uses that connection.
+  channels.get_channel("host1").call_raw(rpc::kRead, {}, 1s, [](const auto&, rpc::Payload) {});
+  scheduler.run_for(1s);
+  EXPECT_EQ(connection_count, 2);
+}
+
+}  // namespace
+}  // namespace remora
