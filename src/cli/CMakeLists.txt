@@ -14,3 +14,8 @@ set(linker_script ${CMAKE_CURRENT_SOURCE_DIR}/deferred_initializers.ld)
 target_link_options(remora PRIVATE LINKER:--gc-sections,--as-needed,--script=${linker_script}
                                    LINKER:-zpack-relative-relocs,-zkeep-text-section-prefix)
 set_target_properties(remora PROPERTIES LINK_DEPENDS ${linker_script})
+if(NOT REMORA_SANITIZERS)
+  # remora-http.so loads the shared libstdc++, which must not bind to this copy's symbols.
+  target_sources(remora PRIVATE link/static_logging.cc)
+  target_link_options(remora PRIVATE -static-libstdc++ LINKER:--exclude-libs,ALL)
+endif()

@@ -35,14 +35,15 @@ class Server {
   virtual int get_port() const = 0;
 };
 
-// Thread-safe.
+// Thread-safe. No exception may leave the module, because `remora` has its own copy of libstdc++.
 class Module {
  public:
   virtual ~Module() = default;
 
-  // Port 0 selects a free port. Throws std::system_error if it cannot listen.
+  // Port 0 selects a free port. If it cannot listen, returns null and sets `error_message`.
   virtual std::unique_ptr<Server> start_server(const std::string& ip, int port, int thread_count,
-                                               Server::Handler handler) const = 0;
+                                               Server::Handler handler,
+                                               std::string& error_message) const = 0;
   virtual std::string serialize_metrics(
       const std::vector<prometheus::MetricFamily>& families) const = 0;
 };

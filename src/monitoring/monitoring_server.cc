@@ -4,8 +4,6 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 
-#include <system_error>
-
 #include "base/status_macros.h"
 #include "http/module_loader.h"
 #include "reactor/certificates.h"
@@ -52,12 +50,19 @@ bool is_loopback_ip(const std::string& ip) { return ip.starts_with("127.") || ip
 absl::StatusOr<std::unique_ptr<MonitoringServer>> MonitoringServer::start(
     Reactor& reactor, ServerOptions options, std::unique_ptr<Content> content) {
   REMORA_ASSIGN_OR_RETURN(const http::Module* module, http::load_module());
-  try {
-    return std::unique_ptr<MonitoringServer>(
-        new MonitoringServer(reactor, *module, std::move(options), std::move(content)));
-  } catch (const std::system_error& error) {
-    return absl::UnavailableError(error.what());
-  }
+  std::unique_ptr<MonitoringServer> self(
+      new MonitoringServer(reactor, *module, std::move(options), std::move(content)));
+  const auto handle_request = [&server = *self](const http::Request& request) {
+    absl::StatusOr<http::Response> response = server.serve_request(request);
+    if (response.ok()) return *std::move(response);
+    return http::Response{get_http_status_code(response.status()), "text/plain; charset=utf-8",
+                          std::string(response.status().message()) + "\n"};
+  };
+  std::string error_message;
+  self->server_ = module->start_server(self->options_.ip, self->options_.port, kThreadCount,
+                                       handle_request, error_message);
+  if (!self->server_) return absl::UnavailableError(error_message);
+  return self;
 }
 
 MonitoringServer::MonitoringServer(Reactor& reactor, const http::Module& module,
@@ -65,15 +70,7 @@ MonitoringServer::MonitoringServer(Reactor& reactor, const http::Module& module,
     : module_(module),
       options_(std::move(options)),
       content_(std::move(content)),
-      bridge_(reactor),
-      server_(module.start_server(
-          options_.ip, options_.port, kThreadCount, [this](const http::Request& request) {
-            absl::StatusOr<http::Response> response = serve_request(request);
-            if (response.ok()) return *std::move(response);
-            return http::Response{get_http_status_code(response.status()),
-                                  "text/plain; charset=utf-8",
-                                  std::string(response.status().message()) + "\n"};
-          })) {}
+      bridge_(reactor) {}
 
 absl::StatusOr<http::Response> MonitoringServer::serve_request(const http::Request& request) {
   const bool is_scrape = request.path == kMetricsPath;

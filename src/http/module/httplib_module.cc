@@ -84,8 +84,14 @@ class HttplibServer final : public Server {
 class HttplibModule final : public Module {
  public:
   std::unique_ptr<Server> start_server(const std::string& ip, int port, int thread_count,
-                                       Server::Handler handler) const override {
-    return std::make_unique<HttplibServer>(ip, port, thread_count, std::move(handler));
+                                       Server::Handler handler,
+                                       std::string& error_message) const override {
+    try {
+      return std::make_unique<HttplibServer>(ip, port, thread_count, std::move(handler));
+    } catch (const std::system_error& error) {
+      error_message = error.what();
+      return nullptr;
+    }
   }
 
   std::string serialize_metrics(
