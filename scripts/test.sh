@@ -9,8 +9,8 @@ cd "$(dirname "$0")/.."
 readonly lanes=(
   "lint unit integration faults"
   "package qemu model"
-  "asan"
-  "tsan fuzz tidy simulator"
+  "asan simulator"
+  "tsan fuzz tidy"
 )
 readonly min_core_count_for_concurrent_lanes=16
 
