@@ -50,8 +50,8 @@ Cluster::Cluster(std::string cli_path, std::string directory, Seconds timeout)
     : cli_path_(std::move(cli_path)), directory_(std::move(directory)), timeout_(timeout) {}
 
 template <class Result, class Parse>
-absl::StatusOr<Result> Cluster::query(const std::vector<std::string>& arguments,
-                                      Parse parse) const {
+absl::StatusOr<Result> Cluster::run_query(const std::vector<std::string>& arguments,
+                                          Parse parse) const {
   REMORA_ASSIGN_OR_RETURN(const std::string output, run_cli(arguments));
   try {
     return parse(Json::parse(output));
@@ -71,16 +71,16 @@ absl::Status Cluster::run_command(std::vector<std::string> arguments) const {
 }
 
 absl::StatusOr<std::string> Cluster::request_uri(const std::vector<std::string>& arguments) const {
-  return query<std::string>(arguments,
-                            [](const Json& json) { return json.at("nbd_uri").get<std::string>(); });
+  return run_query<std::string>(
+      arguments, [](const Json& json) { return json.at("nbd_uri").get<std::string>(); });
 }
 
 absl::StatusOr<VolumeStatus> Cluster::get_volume(const std::string& name) const {
-  return query<VolumeStatus>({"volume", "show", name}, parse_volume);
+  return run_query<VolumeStatus>({"volume", "show", name}, parse_volume);
 }
 
 absl::StatusOr<std::vector<HostStatus>> Cluster::list_hosts() const {
-  return query<std::vector<HostStatus>>({"host", "list"}, parse_hosts);
+  return run_query<std::vector<HostStatus>>({"host", "list"}, parse_hosts);
 }
 
 absl::StatusOr<std::vector<std::string>> Cluster::list_usable_hosts(size_t min_count) const {

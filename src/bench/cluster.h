@@ -65,7 +65,7 @@ class Cluster {
  private:
   absl::StatusOr<std::string> run_cli(std::vector<std::string> arguments) const;
   template <class Result, class Parse>
-  absl::StatusOr<Result> query(const std::vector<std::string>& arguments, Parse parse) const;
+  absl::StatusOr<Result> run_query(const std::vector<std::string>& arguments, Parse parse) const;
 
   std::string cli_path_;
   std::string directory_;

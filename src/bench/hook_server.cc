@@ -24,9 +24,8 @@ FileDescriptor open_socket() {
   return descriptor;
 }
 
-// Calls bind() or connect().
-bool use_address(int (*function)(int, const sockaddr*, socklen_t), int socket,
-                 const std::string& path) {
+bool bind_or_connect(int (*function)(int, const sockaddr*, socklen_t), int socket,
+                     const std::string& path) {
   sockaddr_un address{.sun_family = AF_UNIX};
   path.copy(address.sun_path, sizeof(address.sun_path) - 1);
   return function(socket, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
@@ -49,7 +48,7 @@ HookServer::HookServer(Handler handler) : handler_(std::move(handler)), listener
   std::string directory = "/tmp/remora-hook-XXXXXX";  // $TMPDIR may be too long for a socket.
   REMORA_CHECK(mkdtemp(directory.data()) != nullptr);
   directory_ = directory;
-  REMORA_CHECK(use_address(bind, listener_.get(), get_socket_path()));
+  REMORA_CHECK(bind_or_connect(bind, listener_.get(), get_socket_path()));
   REMORA_CHECK(listen(listener_.get(), SOMAXCONN) == 0);
   thread_ = std::thread([this] { accept_calls(); });
 }
@@ -78,7 +77,7 @@ void HookServer::serve_call(int socket) {
 
 absl::Status call_hook(const std::string& socket_path, const std::vector<std::string>& arguments) {
   const FileDescriptor socket = open_socket();
-  if (!use_address(connect, socket.get(), socket_path)) {
+  if (!bind_or_connect(connect, socket.get(), socket_path)) {
     return absl::ErrnoToStatus(errno, "cannot connect to " + socket_path);
   }
   send_packet(socket.get(), absl::StrJoin(arguments, "\n"));

@@ -7,7 +7,7 @@
 namespace remora::cli {
 namespace {
 
-std::set<std::string> list_certificates(const DaemonConfig& config) {
+std::set<std::string> list_certificate_paths(const DaemonConfig& config) {
   std::set<std::string> paths{config.tls.ca_path, config.tls.certificate_path,
                               config.etcd_tls.ca_path, config.etcd_tls.certificate_path};
   for (const std::string& path : config.relayed_client_paths) {
@@ -23,7 +23,8 @@ std::unique_ptr<monitoring::MonitoringServer> start_monitoring(
     Reactor& reactor, const DaemonConfig& config, std::unique_ptr<monitoring::Content> content) {
   const std::string& address = config.http_address;
   auto server = monitoring::MonitoringServer::start(
-      reactor, {get_address_host(address), get_address_port(address), list_certificates(config)},
+      reactor,
+      {get_address_host(address), get_address_port(address), list_certificate_paths(config)},
       std::move(content));
   if (!server.ok()) {
     spdlog::error("running without metrics: cannot serve HTTP on http_address={}: {}", address,

@@ -19,12 +19,12 @@ class GuestExit {
  public:
   GuestExit(PlacementClient& client, std::string host) : client_(client), host_(std::move(host)) {}
 
-  // Repeats advance_volume(), since the migration's other host changes the volume concurrently.
-  absl::Status settle_volume(const std::string& volume) {
+  // Repeats try_release_volume(), since the migration's other host changes the volume concurrently.
+  absl::Status release_volume(const std::string& volume) {
     const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
     while (true) {
       const bool is_last_attempt = std::chrono::steady_clock::now() >= deadline;
-      absl::Status status = advance_volume(volume, is_last_attempt);
+      absl::Status status = try_release_volume(volume, is_last_attempt);
       if (status.ok() || is_last_attempt) return status;
       std::this_thread::sleep_for(kRetryInterval);
     }
@@ -33,12 +33,13 @@ class GuestExit {
   absl::Status fence_stale_source() {
     absl::Status status;
     if (!has_unreturnable_volume_) return status;
-    for (const auto& [volume, source] : returned_volumes_) status.Update(detach(volume, source));
+    for (const auto& [volume, source] : returned_volumes_)
+      status.Update(detach_from_host(volume, source));
     return status;
   }
 
  private:
-  absl::Status advance_volume(const std::string& volume, bool is_last_attempt) {
+  absl::Status try_release_volume(const std::string& volume, bool is_last_attempt) {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client_, volume));
     if (attachments.destination().host() == host_) {
       return return_to_source(volume, attachments.owner().host());
@@ -59,7 +60,7 @@ class GuestExit {
       if (current.owner().host() != host_) return absl::OkStatus();
     }
     has_unreturnable_volume_ = true;
-    return detach(volume, host_);
+    return detach_from_host(volume, host_);
   }
 
   absl::Status complete_migration(const std::string& volume,
@@ -68,7 +69,8 @@ class GuestExit {
     if (destination.connection_count() > 0) {
       return migrate_volume(client_, {.name = volume, .host = destination.host()}).status();
     }
-    if (destination.has_connection_count() && is_last_attempt) return detach(volume, host_);
+    if (destination.has_connection_count() && is_last_attempt)
+      return detach_from_host(volume, host_);
     // The VM may be running there, so the preparation stays, and its first write completes it.
     return absl::UnavailableError(
         fmt::format("volume {} is migrating to host {}, which does not answer; once it does, run "
@@ -81,7 +83,7 @@ class GuestExit {
     return abort_migration(client_, {.name = volume}).status();
   }
 
-  absl::Status detach(const std::string& volume, const std::string& host) {
+  absl::Status detach_from_host(const std::string& volume, const std::string& host) {
     return detach_volume(client_, {.name = volume, .host = host}).status();
   }
 
@@ -104,7 +106,7 @@ absl::Status handle_guest_exit(PlacementClient& client, const std::string& host,
                                const std::vector<std::string>& volumes) {
   GuestExit guest_exit(client, host);
   absl::Status status;
-  for (const std::string& volume : volumes) status.Update(guest_exit.settle_volume(volume));
+  for (const std::string& volume : volumes) status.Update(guest_exit.release_volume(volume));
   status.Update(guest_exit.fence_stale_source());
   return status;
 }

@@ -10,8 +10,8 @@
 namespace remora::cli {
 namespace {
 
-// How a command words its wait and its result, after the host's name.
-struct Wording {
+// What follows the host's name while a command waits, and in its result.
+struct WaitMessages {
   const char* waiting;
   const char* finished;
 };
@@ -26,7 +26,7 @@ Json make_readiness_json(const std::string& host, const proto::HostReadiness& re
 template <class Request>
 CommandResult wait_until_ready(PlacementClient& client, const HostArguments& arguments,
                                const rpc::Method<Request, proto::HostReadiness>& method,
-                               Request request, Wording wording) {
+                               Request request, WaitMessages messages) {
   request.set_host(arguments.name);
   REMORA_ASSIGN_OR_RETURN(proto::HostReadiness readiness, client.call_idempotent(method, request));
   absl::Status status = poll_until_done(arguments.timeout, [&]() -> absl::StatusOr<std::string> {
@@ -36,12 +36,12 @@ CommandResult wait_until_ready(PlacementClient& client, const HostArguments& arg
     request.set_is_repeated(true);
     if (readiness.is_ready()) return "";
     return fmt::format(
-        "{} {}{}", arguments.name, wording.waiting,
+        "{} {}{}", arguments.name, messages.waiting,
         format_volume_reasons(readiness.blocking_volumes(), readiness.blocking_volume_count()));
   });
   if (!status.ok() && !absl::IsDeadlineExceeded(status)) return status;
   return Output{make_readiness_json(arguments.name, readiness),
-                status.ok() ? fmt::format("Host {} {}.\n", arguments.name, wording.finished) : "",
+                status.ok() ? fmt::format("Host {} {}.\n", arguments.name, messages.finished) : "",
                 status};
 }
 

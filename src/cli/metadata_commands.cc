@@ -58,7 +58,8 @@ absl::StatusOr<fs::path> find_config(const fs::path& directory,
       directory.string()));
 }
 
-absl::StatusOr<Connections> connect(const fs::path& directory, const MetadataArguments& arguments) {
+absl::StatusOr<Connections> connect_to_cluster(const fs::path& directory,
+                                               const MetadataArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const fs::path config_path, find_config(directory, arguments));
   REMORA_ASSIGN_OR_RETURN(const auto config, load_placement_config(config_path));
   spdlog::set_default_logger(spdlog::stderr_logger_mt("remora"));
@@ -74,7 +75,7 @@ absl::StatusOr<Connections> connect(const fs::path& directory, const MetadataArg
 }
 
 CommandResult back_up_metadata(const fs::path& directory, const MetadataArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(Connections connections, connect(directory, arguments));
+  REMORA_ASSIGN_OR_RETURN(Connections connections, connect_to_cluster(directory, arguments));
   recovery::SnapshotReader reader(*connections.reactor, *connections.etcd);
   REMORA_ASSIGN_OR_RETURN(const auto snapshot, connections.wait_for_result<recovery::Snapshot>(
                                                    [&](auto done) { reader.read_snapshot(done); }));
@@ -134,7 +135,7 @@ CommandResult recover_metadata(const fs::path& directory, const MetadataArgument
   if (!arguments.backup_path.empty()) {
     REMORA_ASSIGN_OR_RETURN(options.backup, load_backup(arguments.backup_path));
   }
-  REMORA_ASSIGN_OR_RETURN(Connections connections, connect(directory, arguments));
+  REMORA_ASSIGN_OR_RETURN(Connections connections, connect_to_cluster(directory, arguments));
   recovery::MetadataRecovery recovery(*connections.reactor, *connections.network, *connections.etcd,
                                       std::move(options));
   REMORA_ASSIGN_OR_RETURN(const auto report, connections.wait_for_result<proto::RecoveryReport>(

@@ -24,7 +24,7 @@ Request make_request(const VolumeArguments& arguments) {
   return request;
 }
 
-const char* get_role_name(proto::Role role) {
+const char* get_member_role_name(proto::Role role) {
   switch (role) {
     case proto::ROLE_FULL:
       return "full";
@@ -57,7 +57,7 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
   Json members = Json::array();
   for (const auto& member : volume.members()) {
     members.push_back({{"host", member.host()},
-                       {"role", get_role_name(member.role())},
+                       {"role", get_member_role_name(member.role())},
                        {"is_reachable", member.is_reachable()},
                        {"completeness", member.completeness()},
                        {"damaged_chunk_count", member.damaged_chunk_count()},
@@ -107,7 +107,7 @@ std::string format_volume(const proto::VolumeStatus& volume) {
   for (const auto& member : volume.members()) {
     const bool has_copy = member.is_reachable() && member.role() != proto::ROLE_SPARE;
     members.push_back(
-        {member.host(), get_role_name(member.role()), member.is_reachable() ? "yes" : "no",
+        {member.host(), get_member_role_name(member.role()), member.is_reachable() ? "yes" : "no",
          has_copy ? format_percentage(member.completeness()) : "-",
          format_size(member.filled_bytes()), std::to_string(member.damaged_chunk_count())});
   }
