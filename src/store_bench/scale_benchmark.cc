@@ -152,9 +152,9 @@ class ScaleBenchmark {
     const StallMeter stalls(*reactor_);
     store_->close([this] { reactor_->stop(); });
     reactor_->run();
-    fmt::print("close: seconds={:.2f} memory_mib={:.0f} {}\n",
+    fmt::print("close: seconds={:.2f} memory_mib={} {}\n",
                convert_to_seconds(reactor_->get_time() - start),
-               read_process_counter("/proc/self/status", "VmRSS:") / kKiB, stalls.format_maximum());
+               read_process_counter(getpid(), "status", "VmRSS:") / kKiB, stalls.format_maximum());
   }
 
   void fill_replicas() {
