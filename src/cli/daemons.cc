@@ -1,6 +1,5 @@
 #include "cli/daemons.h"
 
-#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -56,14 +55,6 @@ class SignalHandler {
   static inline std::atomic<bool> has_termination_signal;
 };
 
-// Once a process has threads, each doubling of the kernel's table blocks for an RCU grace period,
-// 10 to 25 ms. A failure costs only that.
-void reserve_descriptor_table() {
-  constexpr int kDescriptorCount = 16'384;
-  const int limit = static_cast<int>(std::min<int64_t>(kDescriptorCount, sysconf(_SC_OPEN_MAX)));
-  const FileDescriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, limit - 1));
-}
-
 // What every daemon has. Objects that use it are destroyed first.
 class Daemon {
  public:
@@ -77,7 +68,6 @@ class Daemon {
     spdlog::set_level(spdlog::level::from_str(config.log_level));
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
     spdlog::info("starting remora {} with pid {}", REMORA_VERSION, getpid());
-    reserve_descriptor_table();
 
     REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(reactor_options));
     auto daemon = std::make_unique<Daemon>(std::move(reactor));
