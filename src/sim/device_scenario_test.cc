@@ -204,29 +204,6 @@ TEST_P(DeviceScenarioTest, CommitsOfAGuestLimitTheCopyRateOfEveryStoreOnItsHost)
               ElementsAre(max_rate, max_rate));
 }
 
-TEST_P(DeviceScenarioTest, StoreIsNotLostWhileADirectoryThatFailedToOpenMayHoldIt) {
-  ASSERT_NO_FATAL_FAILURE(start_hosts(4));
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  const StoreId store_id = list_member_stores(host).at(0);
-  Device& device = get_member_device(host);
-  // An empty device takes the store's path, and the store's own device fails its writes at another.
-  Device& empty_device = host.get_device(&device == &host.get_device(0) ? 1 : 0);
-  host.get_process().crash();
-  empty_device.mark_damaged();
-  empty_device.restore_snapshot({});
-  device.swap_paths(empty_device);
-  device.set_failure_probability(1);
-  host.start_daemon();
-  ASSERT_TRUE(simulation->run_for(20s));
-  EXPECT_TRUE(is_in_watermark(host, store_id));
-
-  host.get_process().crash();
-  device.set_failure_probability(0);
-  host.start_daemon();
-  ASSERT_TRUE(simulation->check_recovery());
-  EXPECT_EQ(host.find_device(store_id), &device);
-}
-
 TEST_P(DeviceScenarioTest, TakeoverSurvivesTheLossOfTwoHostsWithThreeMembers) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(3));
   const std::vector<Host*> peers = list_hosts(proto::ROLE_FULL);

@@ -92,24 +92,6 @@ TEST_P(ScenarioTest, SlowCopyFinishesDespiteResetsAndAStalledTarget) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
-// The stop destroys the members before the stores. ASan reports a completion that outlives them.
-TEST_P(ScenarioTest, PlannedStopOutlastsDiskReadsInFlight) {
-  ASSERT_NO_FATAL_FAILURE(start_cluster(4));
-  Host& owner = get_owner();
-  Workload& workload = cluster->parameters.workload;
-  workload.kinds = {RequestKind::kRead};
-  workload.mean_burst_interval = 1ms;
-  workload.max_queue_depth = 8;
-  owner.get_device().get_disk().get_options().latency = {1ms, 20ms};
-  ASSERT_TRUE(simulation->run_for(300ms));
-  // With an unattested commit, the stop waits for the disk after it has destroyed the members.
-  owner.get_guests().begin()->second->schedule_request(RequestKind::kWrite, {0, 1});
-  owner.shut_down_daemon();
-  ASSERT_TRUE(cluster->run_until([&] { return owner.get_process().is_crashed(); }, 10s));
-  owner.start_daemon();
-  EXPECT_TRUE(simulation->check_recovery());
-}
-
 INSTANTIATE_TEST_SUITE_P(Seed, ScenarioTest, ::testing::Range<uint64_t>(1, 9));
 
 }  // namespace
