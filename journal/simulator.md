@@ -106,6 +106,47 @@ schedule has changed. They show why random seeds miss these rules:
   first script waited 1 s and detected nothing: by then the host was down in the service's view,
   because its store differed from its record, and the migration added no replica.
 
+## Seeds stop detecting a rule
+
+The rule removals had last run in full on 0.1.0. On 0.2.0, two that the documentation listed as detected
+passed 20,000 seeds. Both rules are still needed, and now have a scenario.
+
+| Rule | Why seeds miss it | Scripted schedule |
+|---|---|---|
+| `apply_own_epoch_only` | Probably because a member that answers a seal after the opening now gets no record before the epoch's ends. The window that remains is one that answers between the choice of the end and its swap. | That member's next reply is blocked, so it gets commit points but no end. |
+| `trim_cancels_fill` | Not established. The trim must fall between a slice's listing and its read, and needs a fourth full member. | The spare is the only source, and its throttle holds the slice for 5 s. |
+
+`distrust_unconfirmed` first failed at seed 5,650, so the next reshuffle could have lost it too. It has
+a scenario as well.
+
+Each regression test was run with its fix reverted:
+
+| Fix | Test | Without the fix |
+|---|---|---|
+| 103a73e, syncs that restart each other | `TwoLocalMembersWithoutSpaceDoNotRestartEachOther` | The loop of deferred callbacks aborts the third seed; the first two pass |
+| f1e69b9, a host reports a lost store | `TakeoverDoesNotWaitForAStoreThatItsHostReportsAsLost` | 8 of 8 seeds fail. A lagging watch stands in for the loss within one boot, which depends on the planner's timing. |
+| a95f162, a directory that failed to open | `StoreIsNotLostWhileItFailsToOpenAtAnotherPath` | 8 of 8 |
+| 1c871d0, a read that outlasts its member | `ReadThatOutlastsItsMemberFails` | Use after free, under ASan only |
+| 4075424, hedging only toward a quorum | `UsesTheSpareOnlyOnceItCanCompleteAQuorum` | Fails. The earlier test also passed with the weaker condition that no member has answered. |
+| 1efff4e, commit latency slows copies | `CommitsOfAGuestLimitTheCopyRateOfEveryStoreOnItsHost` | Fails without the owner's call, which the controller's unit test does not cover |
+| dbb1f94 and fcbce76, the deletion fence and the backoff's reset | The two tests of cda074d | Both fail |
+
+## Seeds that failed on documented limits
+
+On 103a73e about one seed in 230,000 failed on a case that the manual listed as a limit, so any change
+could fail CI's seeds. To see more of them, 72,000 seeds ran with a loss of etcd in each. Three failed.
+
+| Case | Seeds | Decision |
+|---|---|---|
+| A released volume was detached by the recovery. | 31514536; one of the three | **A product fault**, fixed in fc02d26. The manual said that it needs a release within one round trip of the preparation. But a member has one sync running at a time, so any slow sync let the release overtake the record. Ordering the two had been rejected for a round trip in the pause. It needs none: the source waits, still serving, only for a sync that is already running. The checker's exemption is gone. |
+| A former owner returned. | 21707249, 41614330; one of the three | A limit: no surviving disk knew of the takeover. Waiting for three hosts would remove it, but then nobody could read a volume whose other hosts are lost. Such a seed now has no verdict. |
+| A successor claimed in an etcd that was rolled back unnoticed, and the source's guest failed. | One of the three | The documented use of an outdated record. The monitor had assumed that no unforced claim has an effect before its seal. |
+| A store that was unreadable at the first boot after a recovery counted as lost. | 11846055 | A limit: without a watermark, a host cannot tell which stores it had. These seeds already omitted missing mounts and failing disks, but not read errors. |
+| An intact store was erased after a wipe, swapped mounts and a failing disk. | 11763605 | Not a limit. a95f162 had fixed it. |
+
+Rejected for the second case: postponing the loss of etcd until three hosts have stored each takeover.
+No seed would then lose etcd during a takeover, which is where the recovery's first defects were.
+
 ## The Spin model
 
 With a write and a lease in every epoch, the search passed 28 million states and 6 GB without
