@@ -4,8 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstdlib>
+#include <memory>
+#include <optional>
+#include <thread>
 #include <utility>
 
 #include "base/check.h"
@@ -14,8 +18,6 @@
 namespace remora {
 
 struct Buffer::Allocation {
-  size_t get_capacity_bytes() const { return kBlockBytes << size_class; }
-
   size_t size_class = 0;
   std::byte* data = nullptr;
   bool is_in_arena = false;
@@ -37,56 +39,84 @@ std::byte* allocate_memory(size_t alignment_bytes, size_t size_bytes) {
   return static_cast<std::byte*>(memory);
 }
 
-// Free lists by power-of-two capacity. New memory comes from the arena until that is used up, and
-// then from the heap. Only heap memory is freed before the thread ends.
+// Huge pages that are handed out once, in order. Another thread touches them first, because one
+// page fault can take several milliseconds in a virtual machine.
+class Arena {
+ public:
+  Arena() : populating_thread_([this](const std::stop_token& stop) { populate(stop); }) {}
+
+  // Returns null until the pages are populated, and when they are used up.
+  std::byte* allocate(size_t size_bytes) {
+    // A few requests of the maximum size must not use up the arena.
+    if (!is_populated_ || size_bytes > std::min(kHugePageBytes, kArenaBytes - used_bytes_)) {
+      return nullptr;
+    }
+    return memory_.get() + std::exchange(used_bytes_, used_bytes_ + size_bytes);
+  }
+
+ private:
+  void populate(const std::stop_token& stop) {
+    madvise(memory_.get(), kArenaBytes, MADV_HUGEPAGE);  // On failure, the pages are small.
+    for (size_t offset = 0; offset < kArenaBytes; offset += kHugePageBytes) {
+      if (stop.stop_requested()) return;
+      memory_.get()[offset] = {};
+    }
+    is_populated_ = true;
+  }
+
+  std::unique_ptr<std::byte, decltype(&std::free)> memory_{
+      allocate_memory(kHugePageBytes, kArenaBytes), std::free};
+  size_t used_bytes_ = 0;
+  std::atomic<bool> is_populated_ = false;
+  std::jthread populating_thread_;
+};
+
+// Free lists by power-of-two capacity. The arena's memory is preferred to the heap's, and is not
+// freed before the thread ends.
 class BufferPool {
  public:
   ~BufferPool() {
-    for (Buffer::Allocation* head : free_lists_) {
-      while (head != nullptr) destroy_allocation(std::exchange(head, head->next_free));
+    for (const FreeLists& lists : {arena_lists_, heap_lists_}) {
+      for (Buffer::Allocation* head : lists) {
+        while (head != nullptr) destroy_allocation(pop_allocation(head));
+      }
     }
-    std::free(arena_);
   }
 
   void create_arena() {
-    if (!kIsPooling || arena_ != nullptr) return;
-    arena_ = allocate_memory(kHugePageBytes, kArenaBytes);
-    madvise(arena_, kArenaBytes, MADV_HUGEPAGE);  // On failure, the arena has small pages.
-    unused_arena_ = {arena_, kArenaBytes};
+    if (kIsPooling && !arena_) arena_.emplace();
   }
 
   Buffer::Allocation* acquire_allocation(size_t size_bytes) {
     const size_t size_class = std::bit_width((std::max<size_t>(size_bytes, 1) - 1) / kBlockBytes);
-    Buffer::Allocation*& head = free_lists_.at(size_class);
-    if (head == nullptr) return create_allocation(size_class);
-    if (!head->is_in_arena) pooled_heap_bytes_ -= head->get_capacity_bytes();
-    return std::exchange(head, head->next_free);
+    const size_t capacity_bytes = kBlockBytes << size_class;
+    if (arena_lists_.at(size_class) != nullptr) return pop_allocation(arena_lists_[size_class]);
+    if (std::byte* data = arena_ ? arena_->allocate(capacity_bytes) : nullptr) {
+      return new Buffer::Allocation{size_class, data, /*is_in_arena=*/true};
+    }
+    if (heap_lists_[size_class] == nullptr) {
+      return new Buffer::Allocation{size_class, allocate_memory(kBlockBytes, capacity_bytes)};
+    }
+    pooled_heap_bytes_ -= capacity_bytes;
+    return pop_allocation(heap_lists_[size_class]);
   }
 
   void release_allocation(Buffer::Allocation* allocation) {
-    if (!allocation->is_in_arena) {
-      if (pooled_heap_bytes_ + allocation->get_capacity_bytes() > kMaxPooledHeapBytes) {
-        destroy_allocation(allocation);
-        return;
-      }
-      pooled_heap_bytes_ += allocation->get_capacity_bytes();
+    const size_t heap_bytes = allocation->is_in_arena ? 0 : kBlockBytes << allocation->size_class;
+    if (pooled_heap_bytes_ + heap_bytes > kMaxPooledHeapBytes) {
+      destroy_allocation(allocation);
+      return;
     }
-    allocation->next_free = std::exchange(free_lists_[allocation->size_class], allocation);
+    pooled_heap_bytes_ += heap_bytes;
+    FreeLists& lists = allocation->is_in_arena ? arena_lists_ : heap_lists_;
+    allocation->next_free = std::exchange(lists[allocation->size_class], allocation);
   }
 
  private:
-  Buffer::Allocation* create_allocation(size_t size_class) {
-    auto* allocation = new Buffer::Allocation{.size_class = size_class};
-    const size_t capacity_bytes = allocation->get_capacity_bytes();
-    // A few requests of the maximum size must not use up the arena.
-    allocation->is_in_arena = capacity_bytes <= std::min(kHugePageBytes, unused_arena_.size());
-    if (allocation->is_in_arena) {
-      allocation->data = unused_arena_.data();
-      unused_arena_ = unused_arena_.subspan(capacity_bytes);
-    } else {
-      allocation->data = allocate_memory(kBlockBytes, capacity_bytes);
-    }
-    return allocation;
+  using FreeLists = std::array<Buffer::Allocation*, 20>;
+
+  static Buffer::Allocation* pop_allocation(Buffer::Allocation*& head) {
+    return std::exchange(head, head->next_free);
   }
 
   static void destroy_allocation(Buffer::Allocation* allocation) {
@@ -94,10 +124,10 @@ class BufferPool {
     delete allocation;
   }
 
-  std::array<Buffer::Allocation*, 20> free_lists_{};
+  FreeLists arena_lists_{};
+  FreeLists heap_lists_{};
   size_t pooled_heap_bytes_ = 0;
-  std::byte* arena_ = nullptr;
-  MutableBytes unused_arena_;
+  std::optional<Arena> arena_;
 };
 
 thread_local BufferPool pool;

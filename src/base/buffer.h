@@ -16,8 +16,8 @@ class Buffer {
   explicit Buffer(size_t size_bytes);
   static Buffer copy_from(Bytes bytes);
 
-  // Takes the calling thread's next 64 MiB of buffers from transparent huge pages, which the kernel
-  // pins for O_DIRECT, and the disk transfers, as one piece. The pool never frees that memory.
+  // Adds 64 MiB of transparent huge pages to the calling thread's pool, once, in the background.
+  // They are much cheaper to pin for O_DIRECT, and need fewer segments in a disk request.
   static void use_huge_pages();
 
   Buffer(const Buffer& other);

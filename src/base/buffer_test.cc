@@ -50,11 +50,12 @@ TEST(BufferTest, MoveLeavesSourceEmpty) {
 TEST(BufferTest, BuffersDoNotOverlapWhenTheyExceedTheHugePages) {
   std::jthread([] {
     Buffer::use_huge_pages();
-    // The second round reuses the pooled memory.
-    for (int round = 0; round < 2; ++round) {
+    // The huge pages become available during some round, and later ones reuse them.
+    for (int round = 0; round < 40; ++round) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
       std::vector<Buffer> buffers;
-      for (size_t index = 0; index < 400; ++index) {
-        const Buffer& buffer = buffers.emplace_back(kBlockBytes << (index % 11));
+      for (size_t index = 0; index < 170; ++index) {
+        const Buffer& buffer = buffers.emplace_back(kBlockBytes << (index % 10));
         ASSERT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes, 0);
       }
       std::ranges::sort(buffers, {}, &Buffer::data);

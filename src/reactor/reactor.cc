@@ -16,6 +16,8 @@ namespace remora {
 namespace {
 
 constexpr Duration kMaxSleepDuration = 1h;
+// Huge pages are worth their memory only to a reactor that has polled for this long.
+constexpr Duration kHugePagePollingDuration = 100ms;
 
 }  // namespace
 
@@ -24,10 +26,7 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options)
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
-  if (options.poll_duration > Duration::zero()) {
-    request_short_time_slice();
-    Buffer::use_huge_pages();
-  }
+  if (options.poll_duration > Duration::zero()) request_short_time_slice();
   return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
 }
 
@@ -119,11 +118,13 @@ Duration Reactor::prepare_wait() {
   const Instant now = get_time();
   if (polling_policy_.should_poll(now)) {
     if (!core_monitor_.ensure_unshared_core(now)) polling_policy_.suspend_polling(now);
+    if (now - last_sleep_time_ > kHugePagePollingDuration) Buffer::use_huge_pages();
     // An iteration that handled events is followed by a check for more, without a yield.
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
     return Duration::zero();
   }
   core_monitor_.discard_sample();
+  last_sleep_time_ = now;
   if (has_queued_callbacks()) return Duration::zero();
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
   return std::clamp(deadline, now, now + kMaxSleepDuration) - now;

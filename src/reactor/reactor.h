@@ -20,7 +20,7 @@ namespace remora {
 
 struct ReactorOptions {
   // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
-  // Otherwise the thread that creates the reactor also gets a short time slice and huge pages.
+  // Otherwise the thread that creates the reactor also gets a short time slice.
   Duration poll_duration = 1ms;
 };
 
@@ -98,6 +98,7 @@ class Reactor final : public EventLoop {
   FileDescriptor wakeup_;
   PollingPolicy polling_policy_;
   CoreMonitor core_monitor_;
+  Instant last_sleep_time_;  // The start of the last iteration that did not poll.
   std::array<epoll_event, 64> event_storage_{};
   std::span<epoll_event> ready_events_;  // Those being dispatched.
   std::vector<Poller*> pollers_;         // A removed poller is null until the next iteration.
