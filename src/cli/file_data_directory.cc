@@ -1,11 +1,10 @@
 #include "cli/file_data_directory.h"
 
-#include <sys/stat.h>
-
 #include <thread>
 
 #include "base/status_macros.h"
 #include "os/files.h"
+#include "os/mounts.h"
 #include "reactor/file_disk.h"
 #include "reactor/ring_disk.h"
 #include "store/rocksdb_store.h"
@@ -14,25 +13,6 @@ namespace remora::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-dev_t get_device_number(const fs::path& path) {
-  struct stat attributes{};
-  if (stat(path.c_str(), &attributes) != 0) {
-    throw fs::filesystem_error("cannot stat", path, {errno, std::generic_category()});
-  }
-  return attributes.st_dev;
-}
-
-// `path` need not exist.
-fs::path find_mount_point(fs::path path) {
-  while (!fs::exists(path)) path = path.parent_path();
-  path = fs::canonical(path);
-  while (path.has_relative_path() &&
-         get_device_number(path.parent_path()) == get_device_number(path)) {
-    path = path.parent_path();
-  }
-  return path;
-}
 
 // The capacity cannot change later, and a map that runs out of space fails its store.
 absl::Status check_free_space(const fs::path& directory, uint64_t capacity_bytes) {
@@ -58,12 +38,7 @@ class FileDataDirectory final : public DataDirectory {
   const std::string& get_path() const override { return path_; }
 
   void inspect(ResultCallback<State> done) override {
-    run_on_thread<State>(
-        [this](const std::stop_token&) {
-          return State{find_mount_point(map_path_),
-                       !fs::exists(map_path_) || fs::is_empty(map_path_)};
-        },
-        std::move(done));
+    run_on_thread<State>([this](const std::stop_token&) { return read_state(); }, std::move(done));
   }
 
   void open_store(OpenMode mode, ResultCallback<Store*> done) override {
@@ -99,6 +74,15 @@ class FileDataDirectory final : public DataDirectory {
         done(std::move(result));
       });
     });
+  }
+
+  absl::StatusOr<State> read_state() const {
+    const bool is_empty = !fs::exists(map_path_) || fs::is_empty(map_path_);
+    if (const auto mount_point = find_absent_mount(map_path_); mount_point && is_empty) {
+      return absl::NotFoundError(fmt::format(
+          "/etc/fstab lists mount point {}, where nothing is mounted", mount_point->string()));
+    }
+    return State{find_mount_point(map_path_), is_empty};
   }
 
   absl::StatusOr<Files> open_files(OpenMode mode, const std::stop_token& stop) const {

@@ -19,7 +19,8 @@ class DataDirectory {
   virtual ~DataDirectory() = default;
 
   virtual const std::string& get_path() const = 0;
-  // Changes nothing.
+  // Changes nothing. Fails with kNotFound if it is empty because a file system is not mounted, as
+  // far as the machine knows.
   virtual void inspect(ResultCallback<State> done) = 0;
   // The store is valid until the next call of this method. See open_store() in store/log_store.h.
   virtual void open_store(OpenMode mode, ResultCallback<Store*> done) = 0;

@@ -93,7 +93,7 @@ Node::Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
       key_values_(loop, key_values, "host " + options_.host_name,
                   [this] { handle_metadata_disruption(); }),
       hosts_(key_values_, [this] { notify_if_ready(); }),
-      stores_(loop, key_values_, options_.host_name, directories,
+      stores_(loop, key_values_, hosts_, options_.host_name, directories,
               [this] { handle_store_change(); }),
       recovery_(key_values, key_values_, stores_, [this] { return make_host_record(); }),
       timer_(loop) {}

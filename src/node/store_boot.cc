@@ -29,8 +29,10 @@ void StoreBoot::open_store(ResultCallback<Store*> done) {
     // A store under an absent mount was opened before, and is no more trustworthy now.
     const bool is_useless = state->is_empty || state->mount_point == state_.mount_point;
     state_ = *std::move(state);
-    const absl::Status mount_status = check_mount_point();
-    is_useless && !mount_status.ok() ? finish_boot(mount_status) : start_opening(kRecover);
+    if (absl::Status status = check_mount_point(); is_useless && !status.ok()) {
+      return finish_boot(status);
+    }
+    state_.is_empty ? create_store() : start_opening(kRecover);
   }));
 }
 
@@ -40,7 +42,7 @@ void StoreBoot::format_store(ResultCallback<Store*> done) {
 }
 
 absl::Status StoreBoot::check_mount_point() const {
-  for (const proto::HostWatermark::Directory& recorded : recorded_.directories()) {
+  for (const proto::HostWatermark::Directory& recorded : context_.recorded.directories()) {
     if (recorded.path() != directory_.get_path()) continue;
     // A mount below the recorded one is an addition, not a loss.
     const std::filesystem::path relative =
@@ -52,6 +54,24 @@ absl::Status StoreBoot::check_mount_point() const {
     }
   }
   return absl::OkStatus();
+}
+
+// Version 0.1.0 takes all but one of a host's stores for lost. Its takeovers then do not wait for
+// their members, although those may have the only copy of a write that a rollback has removed.
+void StoreBoot::create_store() {
+  // A recovery of the metadata needs the store, and cannot run with version 0.1.0.
+  if (context_.directory_count == 1 || !context_.key_values.get_status().ok()) {
+    return start_opening(kRecover);
+  }
+  if (!context_.hosts.is_loaded()) return timer_.start(kRetryDelay, [this] { create_store(); });
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (host.protocol_version() != 0 || name == context_.host_name) continue;
+    return finish_boot(absl::FailedPreconditionError(
+        fmt::format("data_directory lists {} directories, but host {} runs version 0.1.0, which "
+                    "supports one per host. Upgrade or remove that host, and restart this one",
+                    context_.directory_count, name)));
+  }
+  start_opening(kRecover);
 }
 
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
@@ -68,37 +88,46 @@ void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
 void StoreBoot::check_metadata() {
   const std::vector<Replica*> replicas = store_->get_replicas();
   if (replicas.empty()) return check_watermark();
-  was_frozen_ |= !key_values_.get_status().ok();
-  if (!key_values_.get_status().ok())
+  was_frozen_ |= !context_.key_values.get_status().ok();
+  if (!context_.key_values.get_status().ok())
     return timer_.start(kRetryDelay, [this] { check_metadata(); });
   unchecked_count_ = replicas.size();
   check_status_ = absl::OkStatus();
+  has_missed_recovery_ = true;
   for (const Replica* replica : replicas) {
     const VolumeId volume = replica->get_info().volume_id;
     const proto::VersionedRecord copy = load_record(*replica);
     const uint64_t generation = metadata::get_generation(replica->get_promised_epoch());
-    key_values_.require_revision({metadata::get_volume_key(volume), metadata::kLastDeletionKey},
-                                 std::max(copy.revision(), metadata::tag_revision(generation, 1)),
-                                 fmt::format("volume '{}' ({:016x}), which the store in {} has",
-                                             copy.record().name(), volume, directory_.get_path()),
-                                 lifetime_.guard([this](const absl::Status& status) {
-                                   check_status_.Update(status);
-                                   if (--unchecked_count_ > 0) return;
-                                   if (check_status_.ok()) return check_watermark();
-                                   timer_.start(kRetryDelay, [this] { check_metadata(); });
-                                 }));
+    const Revision revision = std::max(copy.revision(), metadata::tag_revision(generation, 1));
+    has_missed_recovery_ &=
+        metadata::get_generation(revision) < context_.key_values.get_generation();
+    context_.key_values.require_revision(
+        {metadata::get_volume_key(volume), metadata::kLastDeletionKey}, revision,
+        fmt::format("volume '{}' ({:016x}), which the store in {} has", copy.record().name(),
+                    volume, directory_.get_path()),
+        lifetime_.guard([this](const absl::Status& status) {
+          check_status_.Update(status);
+          if (--unchecked_count_ > 0) return;
+          if (check_status_.ok()) return check_watermark();
+          timer_.start(kRetryDelay, [this] { check_metadata(); });
+        }));
   }
 }
 
 void StoreBoot::check_watermark() {
   const StoreWatermark stored = store_->get_watermark();
   // etcd was restored from a backup, or an operator has deleted the key to readmit the store.
-  if (was_frozen_ || stored.boot_count > recorded_.boot_count()) return count_boot();
-  const proto::StoreWatermark* recorded = metadata::find_store(recorded_, stored.store_id.value());
+  if (was_frozen_ || stored.boot_count > context_.recorded.boot_count()) return count_boot();
+  const proto::StoreWatermark* recorded =
+      metadata::find_store(context_.recorded, stored.store_id.value());
   if (recorded == nullptr) {
     if (absl::Status status = check_mount_point(); !status.ok()) return finish_boot(status);
     spdlog::warn("{}: store {:016x} is not in the host's watermark", directory_.get_path(),
                  stored.store_id);
+    if (has_missed_recovery_) {
+      return refuse_erasure(
+          "`remora metadata recover` has not seen it and must be repeated to find its volumes");
+    }
     // A store that was replaced may be intact, so it is worth more than one that was rolled back.
     return erase_store(2);
   }
@@ -118,19 +147,15 @@ void StoreBoot::erase_store(int required_copy_count) {
   const bool waits_for_watermarks =
       absent_watermark_count_ * kRetryDelay < kWatermarkRewriteTimeout;
   check_replicas_are_redundant(
-      key_values_, host_name_, *store_, required_copy_count,
-      make_watermark_probe(key_values_, waits_for_watermarks),
+      context_.key_values, context_.host_name, *store_, required_copy_count,
+      make_watermark_probe(context_.key_values, waits_for_watermarks),
       lifetime_.guard([=, this](const absl::Status& check) {
         if (check.ok()) {
           spdlog::warn("{}: the store starts empty, and its replicas will be replaced",
                        directory_.get_path());
           start_opening(kFormat);
         } else if (absl::IsFailedPrecondition(check)) {
-          finish_boot(absl::FailedPreconditionError(fmt::format(
-              "etcd lists this store as lost or rolled back, but {}, so it is not erased. To use "
-              "it as it is, delete the key {}, and the same key of each host that reports this, "
-              "before you start any of them. To discard it, empty the data directory",
-              std::string(check.message()), metadata::get_watermark_key(host_name_))));
+          refuse_erasure(std::string(check.message()));
         } else if (absl::IsDataLoss(check)) {
           finish_boot(check);
         } else {
@@ -140,9 +165,17 @@ void StoreBoot::erase_store(int required_copy_count) {
       }));
 }
 
+void StoreBoot::refuse_erasure(std::string_view reason) {
+  finish_boot(absl::FailedPreconditionError(fmt::format(
+      "etcd lists this store as lost or rolled back, but {}, so it is not erased. To use it as it "
+      "is, delete the key {}, and the same key of each host that reports this, before you start "
+      "any of them. To discard it, empty the data directory",
+      reason, metadata::get_watermark_key(context_.host_name))));
+}
+
 void StoreBoot::count_boot() {
   const uint64_t boot_count =
-      std::max(store_->get_watermark().boot_count, recorded_.boot_count()) + 1;
+      std::max(store_->get_watermark().boot_count, context_.recorded.boot_count()) + 1;
   store_->set_boot_count(boot_count, lifetime_.guard([this](const absl::Status& status) {
     if (!status.ok() && !absl::IsDataLoss(status)) return finish_boot(status);
     const std::vector<Replica*> replicas = store_->get_replicas();
@@ -155,7 +188,7 @@ void StoreBoot::count_boot() {
 // An undetected rollback may have lowered the promise, which would let a fenced owner write.
 void StoreBoot::raise_promise(ReplicaId id) {
   metadata::read_volume(
-      key_values_, store_->find_replica(id)->get_info().volume_id,
+      context_.key_values, store_->find_replica(id)->get_info().volume_id,
       lifetime_.guard([this, id](absl::StatusOr<metadata::VersionedVolume> volume) {
         if (volume.ok()) {
           store_->find_replica(id)->raise_promised_epoch(Epoch(volume->record.epoch()));
@@ -172,6 +205,7 @@ void StoreBoot::raise_promise(ReplicaId id) {
 }
 
 void StoreBoot::finish_boot(absl::StatusOr<Store*> result) {
+  if (!result.ok()) store_ = nullptr;
   std::exchange(done_, {})(std::move(result));
 }
 

@@ -5,10 +5,21 @@
 
 #include "io/event_loop.h"
 #include "metadata/generation_guard.h"
+#include "metadata/host_directory.h"
 #include "node/data_directory.h"
 #include "proto/records.pb.h"
 
 namespace remora {
+
+// What the boots of a host's stores share. It outlives them.
+struct BootContext {
+  EventLoop& loop;
+  metadata::GenerationGuard& key_values;
+  const metadata::HostDirectory& hosts;
+  std::string host_name;
+  size_t directory_count = 0;
+  proto::HostWatermark recorded;  // By the previous boot.
+};
 
 // Opens the store of one data directory and decides whether it can be trusted.
 //
@@ -17,14 +28,9 @@ namespace remora {
 // are formatted again, under a new id, so that their former members count as lost.
 class StoreBoot {
  public:
-  // `recorded` is the watermark that the previous boot left. The arguments outlive this object.
-  StoreBoot(EventLoop& loop, metadata::GenerationGuard& key_values, DataDirectory& directory,
-            const std::string& host_name, const proto::HostWatermark& recorded)
-      : key_values_(key_values),
-        directory_(directory),
-        host_name_(host_name),
-        recorded_(recorded),
-        timer_(loop) {}
+  // The arguments outlive this object.
+  StoreBoot(const BootContext& context, DataDirectory& directory)
+      : context_(context), directory_(directory), timer_(context.loop) {}
 
   // Checks that etcd is not older than the records in the store, and waits for a recovery if it is.
   // Checks the store, counts the boot, and raises each replica's promised epoch to the recorded
@@ -34,29 +40,30 @@ class StoreBoot {
   void open_store(ResultCallback<Store*> done);
   // The same with a new store in place of the open one.
   void format_store(ResultCallback<Store*> done);
-  // Returns the open store, whether or not it has passed its check, or null.
+  // Returns the open store, unless it has failed its check, or null.
   Store* get_unchecked_store() const { return store_; }
   // Valid once a store has been returned.
   const std::string& get_mount_point() const { return state_.mount_point; }
 
  private:
   absl::Status check_mount_point() const;
+  void create_store();
   void start_opening(DataDirectory::OpenMode mode);
   void check_metadata();
   void check_watermark();
   void erase_store(int required_copy_count);
+  void refuse_erasure(std::string_view reason);
   void count_boot();
   void raise_promise(ReplicaId id);
   void finish_boot(absl::StatusOr<Store*> result);
 
-  metadata::GenerationGuard& key_values_;
+  const BootContext& context_;
   DataDirectory& directory_;
-  const std::string& host_name_;
-  const proto::HostWatermark& recorded_;
   ResultCallback<Store*> done_;
   DataDirectory::State state_;
   Store* store_ = nullptr;
-  bool was_frozen_ = false;  // The metadata was, so `recorded_` may be outdated.
+  bool was_frozen_ = false;  // The metadata was, so the recorded watermark may be outdated.
+  bool has_missed_recovery_ = false;  // All its replicas are from an earlier generation.
   size_t unchecked_count_ = 0;
   absl::Status check_status_;
   size_t unraised_count_ = 0;

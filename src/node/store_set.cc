@@ -34,19 +34,16 @@ proto::StoreReport make_missing_report(const absl::Status& failure) {
 
 }  // namespace
 
-StoreSet::Slot::Slot(StoreSet& set, DataDirectory& directory)
-    : path(directory.get_path()),
-      boot(set.loop_, set.key_values_, directory, set.host_name_, set.recorded_),
-      retry_timer(set.loop_) {}
+StoreSet::Slot::Slot(const BootContext& context, DataDirectory& directory)
+    : path(directory.get_path()), boot(context, directory), retry_timer(context.loop) {}
 
-StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
+StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values,
+                   const metadata::HostDirectory& hosts, std::string host_name,
                    std::span<DataDirectory* const> directories, Callback<void()> on_change)
-    : loop_(loop),
-      key_values_(key_values),
-      host_name_(std::move(host_name)),
+    : context_{loop, key_values, hosts, std::move(host_name), directories.size(), {}},
       on_change_(std::move(on_change)),
-      writer_(loop, key_values, host_name_, [this] { return make_watermark(); }) {
-  for (DataDirectory* directory : directories) slots_.emplace_back(*this, *directory);
+      writer_(loop, key_values, context_.host_name, [this] { return make_watermark(); }) {
+  for (DataDirectory* directory : directories) slots_.emplace_back(context_, *directory);
 }
 
 void StoreSet::start(StatusCallback done) {
@@ -57,15 +54,15 @@ void StoreSet::start(StatusCallback done) {
 }
 
 void StoreSet::open_stores(proto::HostWatermark recorded) {
-  watermark_ = recorded_ = std::move(recorded);
-  watermark_.set_boot_count(recorded_.boot_count() + 1);
+  watermark_ = context_.recorded = std::move(recorded);
+  watermark_.set_boot_count(context_.recorded.boot_count() + 1);
   erase_messages(*watermark_.mutable_directories(),
                  [this](const auto& directory) { return find_slot(directory.path()) == nullptr; });
   for (const proto::StoreWatermark& store : watermark_.stores()) {
     stores_.emplace(store.store_id(), nullptr);
   }
   for (Slot& slot : slots_) open_store(slot);
-  if (recorded_.boot_count() > 0) std::exchange(on_started_, {})(absl::OkStatus());
+  if (context_.recorded.boot_count() > 0) std::exchange(on_started_, {})(absl::OkStatus());
 }
 
 void StoreSet::open_store(Slot& slot) {
@@ -180,10 +177,12 @@ absl::StatusOr<std::vector<Store*>> StoreSet::list_unchecked_stores() const {
   if (is_closed_) return absl::UnavailableError("the host is stopping");
   std::vector<Store*> stores;
   for (const Slot& slot : slots_) {
-    Store* store = slot.is_opening ? slot.boot.get_unchecked_store() : slot.store;
-    if (store != nullptr) stores.push_back(store);
-    if (store == nullptr && slot.is_opening) {
-      return absl::UnavailableError(fmt::format("the store in {} is being opened", slot.path));
+    const bool is_awaited = slot.is_opening || absl::IsNotFound(slot.failure);
+    if (Store* store = is_awaited ? slot.boot.get_unchecked_store() : slot.store) {
+      stores.push_back(store);
+    } else if (is_awaited) {
+      return absl::UnavailableError(
+          fmt::format("{}: {}", slot.path, make_missing_report(slot.failure).failure()));
     }
   }
   return stores;

@@ -21,7 +21,8 @@ class StoreSet {
  public:
   // `on_change` runs when get_stores() or is_settled() may have changed. The arguments outlive this
   // object.
-  StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
+  StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values,
+           const metadata::HostDirectory& hosts, std::string host_name,
            std::span<DataDirectory* const> directories, Callback<void()> on_change);
 
   // Counts the boot and starts to open the stores. Waits for as long as etcd is unavailable. `done`
@@ -37,7 +38,7 @@ class StoreSet {
   // Changes only just before `on_change`. A store that is removed stays valid during that call.
   const HostStores& get_stores() const { return stores_; }
   // For a recovery of the metadata: includes the stores whose boot check waits for it. Fails with
-  // kUnavailable while one is being opened, and after close_stores().
+  // kUnavailable while one is being opened or waits for its mount, and after close_stores().
   absl::StatusOr<std::vector<Store*>> list_unchecked_stores() const;
   // True if no directory is being opened, and get_stores() reflects all of them.
   bool is_settled() const;
@@ -48,7 +49,7 @@ class StoreSet {
 
  private:
   struct Slot {
-    Slot(StoreSet& set, DataDirectory& directory);
+    Slot(const BootContext& context, DataDirectory& directory);
 
     const std::string path;
     StoreBoot boot;
@@ -69,12 +70,9 @@ class StoreSet {
   const Slot* find_slot(uint64_t store_id) const;
   const Slot* find_slot(const std::string& path) const;
 
-  EventLoop& loop_;
-  metadata::GenerationGuard& key_values_;
-  const std::string host_name_;
+  BootContext context_;
   Callback<void()> on_change_;
   StatusCallback on_started_;
-  proto::HostWatermark recorded_;   // By the previous boot.
   proto::HostWatermark watermark_;  // To be written, with the positions of the open stores.
   std::deque<Slot> slots_;
   HostStores stores_;

@@ -1,6 +1,7 @@
 // Hosts with three devices each, of which single ones fail.
 #include <gmock/gmock.h>
 
+#include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "metadata/watermarks.h"
 #include "sim/scenario_fixture.h"
@@ -202,6 +203,32 @@ TEST_P(DeviceScenarioTest, CommitsOfAGuestLimitTheCopyRateOfEveryStoreOnItsHost)
   EXPECT_THAT(list_copy_rates(get_owner()), ElementsAre(min_rate, min_rate));
   EXPECT_THAT(list_copy_rates(*list_hosts(proto::ROLE_FULL).at(0)),
               ElementsAre(max_rate, max_rate));
+}
+
+TEST_P(DeviceScenarioTest, NoFurtherStoreIsCreatedWhileAHostRunsTheFirstVersion) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(4));
+  proto::HostRecord old_host;
+  old_host.set_name("old");
+  const std::string key = metadata::get_host_key(old_host.name());
+  KeyValueService& etcd = cluster->environment.etcd;
+  ASSERT_TRUE(etcd.commit({.puts = {{key, metadata::encode_value(old_host)}}}).ok());
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  Device& member_device = get_member_device(host);
+  Device& new_device = host.get_device(&member_device == &host.get_device(0) ? 1 : 0);
+  host.get_process().crash();
+  new_device.mark_damaged();
+  new_device.restore_snapshot({});
+  host.start_daemon();
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_NE(member_device.get_store(), nullptr);
+  if (new_device.get_store() != nullptr) {
+    cluster->environment.report_violation("store created that version 0.1.0 takes for lost");
+  }
+
+  host.get_process().crash();
+  ASSERT_TRUE(etcd.commit({.deletes = {key}}).ok());
+  host.start_daemon();
+  EXPECT_TRUE(simulation->check_recovery());
 }
 
 TEST_P(DeviceScenarioTest, TakeoverSurvivesTheLossOfTwoHostsWithThreeMembers) {

@@ -161,6 +161,44 @@ TEST_P(MetadataLossTest, OwnerThatMissesTheNewGenerationCommitsNothing) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(MetadataLossTest, RecoveryWaitsForAnAbsentMount) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  first_peer->get_process().crash();
+  first_peer->get_device().set_mounted(false);
+  first_peer->start_daemon();
+  ASSERT_TRUE(simulation->run_for(3s));
+  restore_backup({});
+  MetadataLoss& metadata_loss = simulation->get_metadata_loss();
+  metadata_loss.start_recovery();
+  ASSERT_TRUE(simulation->run_for(30s));
+  if (!metadata_loss.is_pending()) {
+    cluster->environment.report_violation("metadata recovered without an unmounted store");
+  }
+  first_peer->get_device().set_mounted(true);
+  ASSERT_TRUE(cluster->run_until([&] { return !metadata_loss.is_pending(); }, 60s));
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+// Had the recovery missed every replica of the volume, the erase check would find it deleted.
+TEST_P(MetadataLossTest, StoreThatTheRecoveryDidNotSeeIsNotErased) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Device& device = first_peer->get_device();
+  first_peer->get_process().crash();
+  const StorageSnapshot hidden_store = device.take_snapshot();
+  restore_backup({});
+  restart_from_snapshot(*first_peer, {});  // The directory under an absent mount.
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(30s));
+
+  restart_from_snapshot(*first_peer, hidden_store);
+  ASSERT_TRUE(simulation->run_for(5s));
+  if (cluster->environment.counters["host: start failed"] == 0) {
+    cluster->environment.report_violation("store erased that the recovery has not seen");
+  }
+  restart_from_snapshot(*first_peer, {});
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 TEST_P(MetadataLossTest, SecondLossIsRecoveredWithTwoHostsLost) {
   start_quiet_cluster(7);
   restore_backup({});

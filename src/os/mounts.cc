@@ -1,0 +1,61 @@
+#include "os/mounts.h"
+
+#include <mntent.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <climits>
+#include <memory>
+#include <set>
+
+namespace remora {
+namespace {
+
+namespace fs = std::filesystem;
+
+dev_t get_device_number(const fs::path& path) {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) {
+    throw fs::filesystem_error("cannot stat", path, {errno, std::generic_category()});
+  }
+  return attributes.st_dev;
+}
+
+// Each ends with a separator. Resolving them would block on any unrelated file system that hangs.
+std::set<fs::path> list_mount_points(const fs::path& table_path) {
+  std::set<fs::path> mount_points;
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent(table_path.c_str(), "re"),
+                                                          endmntent);
+  mntent entry{};
+  std::array<char, size_t{2} * PATH_MAX> line{};
+  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
+    mount_points.insert((fs::path(entry.mnt_dir) / "").lexically_normal());
+  }
+  return mount_points;
+}
+
+}  // namespace
+
+fs::path find_mount_point(fs::path path) {
+  while (!fs::exists(path)) path = path.parent_path();
+  path = fs::canonical(path);
+  while (path.has_relative_path() &&
+         get_device_number(path.parent_path()) == get_device_number(path)) {
+    path = path.parent_path();
+  }
+  return path;
+}
+
+std::optional<fs::path> find_absent_mount(const fs::path& path, const fs::path& expected_table,
+                                          const fs::path& mounted_table) {
+  const std::set<fs::path> expected = list_mount_points(expected_table);
+  const std::set<fs::path> mounted = list_mount_points(mounted_table);
+  for (fs::path ancestor = fs::weakly_canonical(path); ancestor.has_relative_path();
+       ancestor = ancestor.parent_path()) {
+    if (mounted.contains(ancestor / "")) break;
+    if (expected.contains(ancestor / "")) return ancestor;
+  }
+  return std::nullopt;
+}
+
+}  // namespace remora
