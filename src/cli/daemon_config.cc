@@ -110,6 +110,18 @@ absl::Status validate_capacity(uint64_t capacity_bytes) {
                                                 format_exact_size(kMinCapacityBytes)));
 }
 
+// The capacity cannot change later, and a map that runs out of space fails its store.
+absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t capacity_bytes) {
+  constexpr uint64_t kMaxCapacityPercent = 97;
+  if (exists(symlink_status(directory / kStoreLogName))) return absl::OkStatus();
+  const uint64_t available_bytes = space(directory).available;
+  if (capacity_bytes <= available_bytes / 100 * kMaxCapacityPercent) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "a capacity of {} exceeds {}% of the {} that are free in {}; the block map needs the rest",
+      format_exact_size(capacity_bytes), kMaxCapacityPercent, format_size(available_bytes),
+      directory.string()));
+}
+
 absl::Status validate_socket_directory(const std::string& directory) {
   if (directory.size() <= kMaxSocketDirectoryBytes) return absl::OkStatus();
   return absl::InvalidArgumentError(

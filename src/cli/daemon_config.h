@@ -50,6 +50,8 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
 
 absl::Status validate_domain(const std::string& domain);
 absl::Status validate_capacity(uint64_t capacity_bytes);
+// Fails if `directory` has no store yet, and too little free space for one and its block map.
+absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t capacity_bytes);
 // Fails if the path of an attachment's socket in `directory` would not fit in a sockaddr_un.
 absl::Status validate_socket_directory(const std::string& directory);
 

@@ -14,17 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The capacity cannot change later, and a map that runs out of space fails its store.
-absl::Status check_free_space(const fs::path& directory, uint64_t capacity_bytes) {
-  constexpr uint64_t kMaxCapacityPercent = 97;
-  const uint64_t max_bytes = fs::space(directory).available / 100 * kMaxCapacityPercent;
-  if (capacity_bytes <= max_bytes) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "capacity={} bytes exceeds {} bytes, which is {}% of the free space; the block map needs the "
-      "rest",
-      capacity_bytes, max_bytes, kMaxCapacityPercent));
-}
-
 class FileDataDirectory final : public DataDirectory {
  public:
   FileDataDirectory(Reactor& reactor, DeviceConfig device, StoreOptions options)
@@ -87,9 +76,7 @@ class FileDataDirectory final : public DataDirectory {
 
   absl::StatusOr<Files> open_files(OpenMode mode, const std::stop_token& stop) const {
     fs::create_directories(path_);
-    if (!options_.is_thin && !fs::exists(fs::symlink_status(log_path_))) {
-      REMORA_RETURN_IF_ERROR(check_free_space(path_, size_bytes_));
-    }
+    if (!options_.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(path_, size_bytes_));
     const Allocation allocation = options_.is_thin ? Allocation::kSparse : Allocation::kWritten;
     Files files;
     REMORA_ASSIGN_OR_RETURN(files.log, open_disk_file(log_path_, size_bytes_, allocation, stop));

@@ -12,7 +12,6 @@
 
 #include "base/status_macros.h"
 #include "cli/daemon_config.h"
-#include "cli/sizes.h"
 #include "os/files.h"
 #include "reactor/sockets.h"
 #include "reactor/system_error.h"
@@ -106,15 +105,6 @@ absl::Status create_data_directory(const Join& join, const fs::path& path) {
   }
   fs::permissions(path, fs::perms::owner_all);
   return absl::OkStatus();
-}
-
-absl::Status check_store_fits(const fs::path& directory, uint64_t capacity_bytes) {
-  const uint64_t available_bytes = fs::space(directory).available;
-  if (capacity_bytes <= available_bytes || fs::exists(directory / kStoreLogName))
-    return absl::OkStatus();
-  return absl::ResourceExhaustedError(fmt::format(
-      "--capacity {} exceeds the {} that are free in {}", format_exact_size(capacity_bytes),
-      format_size(available_bytes), directory.string()));
 }
 
 absl::Status create_store_directories(const Join& join, const HostSettings& host) {
