@@ -23,7 +23,7 @@ namespace {
 // posix_spawn() would do, but cannot set the signal for the parent's death.
 pid_t spawn_child(char* const* arguments, int output, int errors, int error_pipe) {
   const pid_t parent = getpid();
-  const pid_t child = vfork();
+  const pid_t child = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (child != 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   setpgid(0, 0);
