@@ -13,6 +13,9 @@ constexpr int kIdleRoundCount = 120;
 constexpr Duration kReconnectDelay = 10ms;
 // If the members have left less of the lease than this, etcd renews it.
 constexpr Duration kLeaseRenewalMargin = 400ms;
+// The swap that records a handover starts syncs, watches and plans, which would compete with the
+// first writes of this guest and of those that migrate with it. A command does not wait for this.
+constexpr Duration kHandoverRecordDelay = 50ms;
 
 }  // namespace
 
@@ -115,7 +118,8 @@ void Owner::start_after_handover(Sequence release_sequence, ReplicaId uncounted_
         // No swap of the source can be applied any more, so every listed member counts.
         for (const auto& link : links_) link->is_counted = true;
         adopt_record();
-      });
+      },
+      kHandoverRecordDelay);
   set_phase(Phase::kServing);
 }
 

@@ -5,9 +5,10 @@
 
 namespace remora {
 
-void RecordWriter::submit_change(Change change, StatusCallback done) {
+void RecordWriter::submit_change(Change change, StatusCallback done, Duration max_delay) {
   requests_.push_back({std::move(change), std::move(done)});
-  if (requests_.size() == 1) timer_.start(Duration::zero(), [this] { start_change(); });
+  if (is_change_running_) return;
+  timer_.start(requests_.size() == 1 ? max_delay : Duration::zero(), [this] { start_change(); });
 }
 
 void RecordWriter::await_changes(StatusCallback done) {
@@ -15,6 +16,7 @@ void RecordWriter::await_changes(StatusCallback done) {
 }
 
 void RecordWriter::start_change() {
+  is_change_running_ = true;
   if (is_superseded()) return finish_change(absl::AbortedError("a later epoch has begun"));
   proposed_ = volume_.record;
   const absl::Status status = requests_.front().change(proposed_);
@@ -50,6 +52,7 @@ void RecordWriter::handle_result(const TransactionResult& result) {
 void RecordWriter::finish_change(const absl::Status& status) {
   StatusCallback done = std::move(requests_.front().done);
   requests_.pop_front();
+  is_change_running_ = false;
   if (!requests_.empty()) timer_.start(Duration::zero(), [this] { start_change(); });
   on_finish_();
   done(status);

@@ -32,7 +32,8 @@ class RecordWriter {
   }
 
   // `done` runs before the next change does. It gets kNotFound if the volume was deleted.
-  void submit_change(Change change, StatusCallback done);
+  // An idle writer starts the change after `max_delay`, or when another one is submitted.
+  void submit_change(Change change, StatusCallback done, Duration max_delay = Duration::zero());
   // Runs `done` once the changes that were submitted so far have finished.
   void await_changes(StatusCallback done);
   bool is_idle() const { return requests_.empty(); }
@@ -55,6 +56,7 @@ class RecordWriter {
   std::optional<Epoch> required_epoch_;
   proto::VolumeRecord proposed_;
   std::deque<Request> requests_;
+  bool is_change_running_ = false;
   Timer timer_;
   Lifetime lifetime_;
 };
