@@ -247,7 +247,9 @@ void AttachmentCommands::call_destination(const MigrationMethod& method,
     return done(status);
   }
   proto::HostMigrationRequest request;
+  // A switchover leaves the new replica to the planner, which keeps its creation out of the pause.
   request.set_adds_replica(
+      method.id == rpc::kHostPrepareMigration.id &&
       choose_copy_store(context_.make_layout(record), view, kAdmissionPercent) != nullptr);
   request.set_is_abort(is_abort);
   request_ownership(context_, host, method, request, record, kHandoverTimeout, std::move(done));
