@@ -6,8 +6,9 @@ namespace remora::placement {
 
 Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                metadata::EventRecorder& events, Duration replacement_delay)
-    : host_events_(events),
-      monitor_(loop, network, store, hosts_, replacement_delay,
+    : store_(loop, store),
+      host_events_(events),
+      monitor_(loop, network, store_, hosts_, replacement_delay,
                {.on_cache_update = [this] { start_if_ready(); },
                 .on_host_change = std::bind_front(&Leader::handle_host_change, this),
                 .on_volume_report =
@@ -15,12 +16,12 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                       if (is_elected_) reconciler_.handle_volume_report(volume, is_newly_unsettled);
                     }}),
       catalog_(
-          store, hosts_,
+          store_, hosts_,
           [this](VolumeId volume) {
             if (is_elected_) reconciler_.handle_record_change(volume);
           },
           [this] { start_if_ready(); }),
-      context_{loop, store, hosts_, monitor_, catalog_, events},
+      context_{loop, store_, hosts_, monitor_, catalog_, events},
       reconciler_(context_, replacement_delay),
       balancer_(context_, reconciler_, replacement_delay),
       maintenance_(context_, std::bind_front(&Leader::handle_host_change, this),

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "metadata/batching_store.h"
 #include "placement/attachment_commands.h"
 #include "placement/balancer.h"
 #include "placement/host_commands.h"
@@ -37,6 +38,7 @@ class Leader {
   void start_if_ready();
   void handle_host_change(const HostView& host);
 
+  metadata::BatchingStore store_;
   HostEventReporter host_events_;
   HostTable hosts_;
   HostMonitor monitor_;
