@@ -23,6 +23,8 @@ using AddressMap = std::map<std::string, std::string>;
 
 constexpr int kMaxNodeCount = 1000;
 constexpr int kMaxDeviceCount = 16;
+// All hosts share one disk, so the hosts of a larger cluster share the copy_rate_min of this many.
+constexpr size_t kMaxFullRateHostCount = 8;
 constexpr uint64_t kDefaultCapacityBytes = 64 * kGiB;
 constexpr Duration kDefaultReplacementDelay = 5s;
 // Below the ephemeral range, so no outgoing connection takes the port of a stopped process.
@@ -177,6 +179,10 @@ absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& 
   if (options.copy_bytes_per_second) {
     writer.add_size("copy_rate_min", *options.copy_bytes_per_second);
     writer.add_size("copy_rate_max", *options.copy_bytes_per_second);
+  } else if (const size_t host_count = cluster.get_host_names().size();
+             host_count > kMaxFullRateHostCount) {
+    const uint64_t default_rate = NodeOptions().copy_rates.min_bytes_per_second;
+    writer.add_size("copy_rate_min", default_rate * kMaxFullRateHostCount / host_count);
   }
   if (options.scrub_period) writer.add_seconds("scrub_period_seconds", *options.scrub_period);
   return writer.create_file();
