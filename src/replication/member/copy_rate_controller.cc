@@ -12,6 +12,8 @@ constexpr Duration kIdleDelay = 250ms;
 constexpr int kWindowsPerPause = 16;
 constexpr double kReferenceWeight = 0.25;  // Of the newest window without copies.
 constexpr double kToleratedSlowdown = 1.15;
+// A queue this long outlasts the windows without copies, which then look no better.
+constexpr Duration kOverloadLatency = kWindowDuration / 4;
 constexpr double kIncreaseFactor = 1.1;
 constexpr double kDecreaseFactor = 0.8;
 
@@ -53,7 +55,8 @@ void CopyRateController::advance_window(Instant now) {
       reference = std::lerp(reference.value_or(log_latency), log_latency, kReferenceWeight);
     }
     needs_reference |= !reference;
-    is_tolerated &= reference && log_latency <= *reference + std::log(kToleratedSlowdown);
+    is_tolerated &= reference && log_latency <= *reference + std::log(kToleratedSlowdown) &&
+                    log_latency < std::log(kOverloadLatency.count());
   }
   if (has_copied) return adjust_rate(is_tolerated, needs_reference);
   windows_since_reference_ = 0;

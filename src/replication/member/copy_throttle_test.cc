@@ -81,6 +81,10 @@ TEST_F(CopyThrottleTest, KeepsTheMinimumRateAndRecoversWhenGuestsStop) {
   EXPECT_NEAR(measure_rate(), 1000, 10);
 }
 
+TEST_F(CopyThrottleTest, KeepsTheMinimumRateWhileGuestsAreOverloaded) {
+  EXPECT_LT(measure_settled_rate([](double) { return Duration(40ms); }), 60);
+}
+
 TEST_F(CopyThrottleTest, HigherPurposesGoFirst) {
   std::vector<int> order;
   for (const auto purpose :

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "base/types.h"
 #include "io/event_loop.h"
 
@@ -10,40 +8,48 @@ namespace remora {
 // Keeps a saturating volume from queueing ahead of its neighbours, in the reactor, on the network
 // and on the devices.
 //
-// While a member shares its store with another active volume, requests beyond a guaranteed rate
-// start only if few bytes are in flight. A neighbour then waits behind one small transfer at most,
-// and the volume's throughput still follows the speed of the device. A volume below the guaranteed
-// rate saves up credit, with which it works off the backlog of a stall or a migration at full
-// speed.
+// While a member shares its store with another active volume, only a small window of bytes may be
+// in flight, so a neighbour waits behind little and the volume's throughput still follows the speed
+// of the device. Requests beyond the window cost credit, with which a volume works off the backlog
+// of a stall or a migration at full speed. Credit accrues only while no request waits, so a volume
+// that saturates the host has none.
 class FairShare {
  public:
-  static constexpr uint64_t kGuaranteedBytesPerSecond = 128 * kMiB;
-  static constexpr Duration kMaxBurst = 100ms;  // Of the guaranteed rate.
-  static constexpr Duration kMaxDebt = 1ms;
-  static constexpr uint64_t kExcessWindowBytes = 64 * kKiB;
+  enum class Direction : uint8_t { kRead, kWrite };
+
+  static constexpr uint64_t kCreditBytesPerSecond = 128 * kMiB;
+  static constexpr Duration kMaxCreditTime = 250ms;
+  static constexpr uint64_t kMinWindowBytes = 96 * kKiB;
   static constexpr Duration kSharingMemory = 250ms;
 
   explicit FairShare(EventLoop& loop) : loop_(loop) {}
 
   void record_sharing() { shared_until_ = loop_.get_time() + kSharingMemory; }
+  // The shortest commit sets the window, so that a slow network does not starve the volume.
+  void record_commit_latency(Duration latency);
 
-  // Always true if `bytes_in_flight` is zero, so a refused request can wait for a completion.
-  bool can_start(uint64_t bytes_in_flight) const {
-    if (bytes_in_flight < kExcessWindowBytes) return true;
-    const Instant now = loop_.get_time();
-    return now >= shared_until_ || paid_until_ <= now;
-  }
-
-  void record_start(uint64_t size_bytes) {
-    const Instant now = loop_.get_time();
-    const Duration cost = Duration(1s) * size_bytes / kGuaranteedBytesPerSecond;
-    paid_until_ = std::min(std::max(paid_until_, now - kMaxBurst) + cost, now + kMaxDebt);
-  }
+  // Call only while a request waits, and record_start() if it returns true. It does if
+  // `bytes_in_flight` is zero, so a refused request can wait for a completion.
+  bool admit_request(Direction direction, uint64_t bytes_in_flight);
+  void record_start(Direction direction, uint64_t bytes_in_flight, uint64_t size_bytes);
 
  private:
+  struct Credit {
+    Duration balance = kMaxCreditTime;  // At kCreditBytesPerSecond.
+    Instant update_time;
+    bool is_request_waiting = false;
+  };
+
+  Credit& get_credit(Direction direction) {
+    return direction == Direction::kRead ? read_credit_ : write_credit_;
+  }
+
   EventLoop& loop_;
   Instant shared_until_ = Instant::min();
-  Instant paid_until_ = Instant::min();  // When the guaranteed rate will have covered the requests.
+  Duration min_commit_latency_ = Duration::max();
+  uint64_t window_bytes_ = kMinWindowBytes;
+  Credit read_credit_;
+  Credit write_credit_;
 };
 
 }  // namespace remora

@@ -9,13 +9,21 @@ namespace {
 
 class FairShareTest : public testing::Test {
  protected:
-  // Returns how many 4 KiB requests start at once.
-  uint64_t start_burst() {
+  using Direction = FairShare::Direction;
+  static constexpr uint64_t kWindowCount = FairShare::kMinWindowBytes / kBlockBytes;
+
+  // Returns how many of `request_count` 4 KiB requests start at once, with none in flight before.
+  uint64_t start_burst(uint64_t request_count = 10000, Direction direction = Direction::kWrite) {
     uint64_t count = 0;
-    for (; count < 10000 && share.can_start(count * kBlockBytes); ++count) {
-      share.record_start(kBlockBytes);
+    for (; count < request_count && share.admit_request(direction, count * kBlockBytes); ++count) {
+      share.record_start(direction, count * kBlockBytes, kBlockBytes);
     }
     return count;
+  }
+
+  void exhaust_credit() {
+    share.record_sharing();
+    EXPECT_NEAR(start_burst(), kWindowCount + 8192, 1);  // 250 ms at 128 MiB/s.
   }
 
   sim::Scheduler scheduler{1};
@@ -30,12 +38,31 @@ TEST_F(FairShareTest, DoesNotLimitAVolumeWithoutActiveNeighbours) {
   EXPECT_EQ(start_burst(), 10000);
 }
 
-TEST_F(FairShareTest, LimitsRequestsBeyondTheGuaranteedRateToASmallWindow) {
-  share.record_sharing();
-  EXPECT_EQ(start_burst(), 3277);  // 100 ms of the guaranteed rate.
-  EXPECT_EQ(start_burst(), 16);
+TEST_F(FairShareTest, SaturatingVolumeGetsNoBurstAfterAStall) {
+  exhaust_credit();
+  scheduler.run_for(100ms);
+  EXPECT_EQ(start_burst(), kWindowCount);
+}
+
+TEST_F(FairShareTest, CreditAccruesOnceNoRequestWaits) {
+  exhaust_credit();
+  EXPECT_EQ(start_burst(kWindowCount), kWindowCount);
   scheduler.run_for(10ms);
-  EXPECT_EQ(start_burst(), 328 - 16);  // 10 ms, less the debt of the second burst.
+  EXPECT_EQ(start_burst(), kWindowCount + 328);
+}
+
+TEST_F(FairShareTest, WritesDoNotUseTheCreditOfReads) {
+  exhaust_credit();
+  EXPECT_EQ(start_burst(1000, Direction::kRead), 1000);
+}
+
+TEST_F(FairShareTest, WindowFollowsTheShortestCommit) {
+  exhaust_credit();
+  share.record_commit_latency(3ms);
+  share.record_commit_latency(5ms);
+  EXPECT_EQ(start_burst(), 295);  // 9 ms at 128 MiB/s.
+  share.record_commit_latency(100us);
+  EXPECT_EQ(start_burst(), kWindowCount);
 }
 
 }  // namespace

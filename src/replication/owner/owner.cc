@@ -177,7 +177,7 @@ void Owner::read(const ReadQuery& query, Completion done) {
   reads_->read(query, std::move(done));
 }
 
-bool Owner::can_append(RecordKind kind) const {
+bool Owner::can_append(RecordKind kind) {
   // Data that no three members have room for would hold up the discards behind it.
   return stream_.has_capacity() &&
          (kind != RecordKind::kData ||

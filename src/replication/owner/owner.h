@@ -49,7 +49,7 @@ class Owner final : public BlockReader,
 
   // Only while serving.
   void read(const ReadQuery& query, Completion done) override;
-  bool can_append(RecordKind kind) const;
+  bool can_append(RecordKind kind);
   Sequence append(const RecordHeader& header, Buffer data);
   EpochCloser& get_closer() { return closer_; }
 

@@ -32,10 +32,11 @@ void ReadRouter::read(const ReadQuery& query, Completion done) {
 }
 
 void ReadRouter::start_reads() {
-  while (!unstarted_reads_.empty() && share_.can_start(started_bytes_)) {
+  while (!unstarted_reads_.empty() &&
+         share_.admit_request(FairShare::Direction::kRead, started_bytes_)) {
     const Slot slot = unstarted_reads_.pop_front();
     const uint64_t size_bytes = get_cost_bytes(reads_[slot].query);
-    share_.record_start(size_bytes);
+    share_.record_start(FairShare::Direction::kRead, started_bytes_, size_bytes);
     started_bytes_ += size_bytes;
     send_read(slot);
   }

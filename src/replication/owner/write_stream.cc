@@ -34,9 +34,10 @@ RequestHeader WriteStream::make_header(const MemberLink& link) const {
   return {link.address, epoch_, is_publishing_commits_ ? commit_point_ : Sequence()};
 }
 
-bool WriteStream::has_capacity() const {
+bool WriteStream::has_capacity() {
   return get_last_sequence() - commit_point_ < kMaxUncommittedCount &&
-         uncommitted_bytes_ < kMaxUncommittedBytes && share_.can_start(uncommitted_bytes_);
+         uncommitted_bytes_ < kMaxUncommittedBytes &&
+         share_.admit_request(FairShare::Direction::kWrite, uncommitted_bytes_);
 }
 
 Sequence WriteStream::append_new(RecordHeader header, Buffer data) {
@@ -53,7 +54,7 @@ Sequence WriteStream::append_new(RecordHeader header, Buffer data) {
 
 void WriteStream::append(const RecordDescriptor& record, Buffer data) {
   REMORA_CHECK_EQ(record.header.sequence, get_last_sequence() + 1);
-  share_.record_start(data.size());
+  share_.record_start(FairShare::Direction::kWrite, uncommitted_bytes_, data.size());
   entry_bytes_ += data.size();
   uncommitted_bytes_ += data.size();
   entries_.push_back({record, std::move(data), loop_.get_time()});
@@ -144,6 +145,7 @@ void WriteStream::advance_commit_point() {
   discard_entries();
   if (!issue_time) return;
   const Duration latency = std::min(loop_.get_time() - *issue_time, kMaxHedgeDelay);
+  share_.record_commit_latency(latency);
   mean_commit_latency_ += (latency - mean_commit_latency_) / 256;
   listener_.handle_commit(*issue_time);
 }

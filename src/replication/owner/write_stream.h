@@ -35,8 +35,9 @@ class WriteStream {
   Sequence get_last_sequence() const { return first_sequence_ + entries_.size() - 1; }
   RequestHeader make_header(const MemberLink& link) const;
 
-  // False while the uncommitted records are at their limit. append() does not enforce it.
-  bool has_capacity() const;
+  // False while the uncommitted records are at their limit. Call it only while a write waits.
+  // append() does not enforce it.
+  bool has_capacity();
   // Appends a record whose sequence follows the last one.
   void append(const RecordDescriptor& record, Buffer data);
   // Appends a record of this epoch, and returns its sequence.

@@ -1,0 +1,38 @@
+#include "replication/owner/fair_share.h"
+
+#include <algorithm>
+
+namespace remora {
+namespace {
+
+// The window sustains kCreditBytesPerSecond up to this multiple of the shortest commit.
+constexpr int kWindowLatencyFactor = 3;
+
+}  // namespace
+
+void FairShare::record_commit_latency(Duration latency) {
+  if (latency >= min_commit_latency_) return;
+  min_commit_latency_ = latency;
+  window_bytes_ = std::max<uint64_t>(kMinWindowBytes,
+                                     kWindowLatencyFactor * latency * kCreditBytesPerSecond / 1s);
+}
+
+bool FairShare::admit_request(Direction direction, uint64_t bytes_in_flight) {
+  const Instant now = loop_.get_time();
+  Credit& credit = get_credit(direction);
+  const Duration elapsed = now - std::exchange(credit.update_time, now);
+  if (!credit.is_request_waiting) {
+    credit.balance = std::min(credit.balance + elapsed, kMaxCreditTime);
+  }
+  credit.is_request_waiting =
+      bytes_in_flight >= window_bytes_ && now < shared_until_ && credit.balance == Duration::zero();
+  return !credit.is_request_waiting;
+}
+
+void FairShare::record_start(Direction direction, uint64_t bytes_in_flight, uint64_t size_bytes) {
+  if (bytes_in_flight < window_bytes_) return;
+  Duration& balance = get_credit(direction).balance;
+  balance -= std::min<Duration>(balance, Duration(1s) * size_bytes / kCreditBytesPerSecond);
+}
+
+}  // namespace remora
