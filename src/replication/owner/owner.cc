@@ -10,6 +10,7 @@ constexpr Duration kActiveSyncInterval = 250ms;
 // After kIdleRoundCount settled rounds without a guest request. The next read waits for a lease.
 constexpr Duration kIdleSyncInterval = 2s;
 constexpr int kIdleRoundCount = 120;
+// After a member's failure. It doubles in each round, up to kActiveSyncInterval.
 constexpr Duration kReconnectDelay = 10ms;
 // If the members have left less of the lease than this, etcd renews it.
 constexpr Duration kLeaseRenewalMargin = 400ms;
@@ -34,6 +35,7 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       lease_(host.loop),
       membership_(host.loop, writer_, links_, stream_, sync_),
       closer_(host.loop, writer_, links_, stream_, sync_, *this),
+      sync_interval_(kActiveSyncInterval),
       sync_timer_(host.loop),
       lease_expiry_timer_(host.loop) {}
 
@@ -215,6 +217,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   if (link.state != MemberLink::State::kFailed && !(is_full && link.is_nearly_full)) {
     spdlog::warn("volume {}: member on {} failed: {}", record_.name(), link.member.host(),
                  is_full ? "its store has no free space" : status.ToString());
+    sync_interval_ = kReconnectDelay;
     sync_timer_.start(kReconnectDelay, [this] { sync_members(); });
   }
   link.state = MemberLink::State::kFailed;
@@ -239,7 +242,8 @@ void Owner::sync_members() {
       is_serving() && sync_.is_settled() && idle_round_count_ >= kIdleRoundCount - 1;
   idle_round_count_ =
       is_idle ? kIdleRoundCount : std::min(idle_round_count_ + 1, kIdleRoundCount - 1);
-  sync_timer_.start(is_idle ? kIdleSyncInterval : kActiveSyncInterval, [this] {
+  sync_interval_ = std::min(2 * sync_interval_, kActiveSyncInterval);
+  sync_timer_.start(is_idle ? kIdleSyncInterval : sync_interval_, [this] {
     if (is_serving() && idle_round_count_ < kIdleRoundCount - 1 &&
         !lease_.is_valid_for(kLeaseRenewalMargin)) {
       renew_lease_from_etcd();

@@ -119,6 +119,7 @@ class Owner final : public BlockReader,
 
   int idle_round_count_ = 0;
   bool is_reading_record_ = false;
+  Duration sync_interval_;
   Timer sync_timer_;
   Timer lease_expiry_timer_;
   Lifetime lifetime_;
