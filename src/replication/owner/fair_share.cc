@@ -3,18 +3,9 @@
 #include <algorithm>
 
 namespace remora {
-namespace {
 
-// The window sustains kCreditBytesPerSecond up to this multiple of the shortest commit.
-constexpr int kWindowLatencyFactor = 3;
-
-}  // namespace
-
-void FairShare::record_commit_latency(Duration latency) {
-  if (latency >= min_commit_latency_) return;
-  min_commit_latency_ = latency;
-  window_bytes_ = std::max<uint64_t>(kMinWindowBytes,
-                                     kWindowLatencyFactor * latency * kCreditBytesPerSecond / 1s);
+void FairShare::set_mean_latency(Duration latency) {
+  window_bytes_ = std::max<uint64_t>(kMinWindowBytes, latency * kFairBytesPerSecond / 1s);
 }
 
 bool FairShare::admit_request(Direction direction, uint64_t bytes_in_flight) {
@@ -32,7 +23,7 @@ bool FairShare::admit_request(Direction direction, uint64_t bytes_in_flight) {
 void FairShare::record_start(Direction direction, uint64_t bytes_in_flight, uint64_t size_bytes) {
   if (bytes_in_flight < window_bytes_) return;
   Duration& balance = get_credit(direction).balance;
-  balance -= std::min<Duration>(balance, Duration(1s) * size_bytes / kCreditBytesPerSecond);
+  balance -= std::min<Duration>(balance, Duration(1s) * size_bytes / kFairBytesPerSecond);
 }
 
 }  // namespace remora

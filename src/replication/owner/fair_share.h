@@ -17,16 +17,16 @@ class FairShare {
  public:
   enum class Direction : uint8_t { kRead, kWrite };
 
-  static constexpr uint64_t kCreditBytesPerSecond = 128 * kMiB;
+  static constexpr uint64_t kFairBytesPerSecond = 96 * kMiB;
   static constexpr Duration kMaxCreditTime = 250ms;
-  static constexpr uint64_t kMinWindowBytes = 96 * kKiB;
+  static constexpr uint64_t kMinWindowBytes = 64 * kKiB;
   static constexpr Duration kSharingMemory = 250ms;
 
   explicit FairShare(EventLoop& loop) : loop_(loop) {}
 
   void record_sharing() { shared_until_ = loop_.get_time() + kSharingMemory; }
-  // The shortest commit sets the window, so that a slow network does not starve the volume.
-  void record_commit_latency(Duration latency);
+  // Sizes the window for kFairBytesPerSecond, so that a slow network does not starve the volume.
+  void set_mean_latency(Duration latency);
 
   // Call only while a request waits, and record_start() if it returns true. It does if
   // `bytes_in_flight` is zero, so a refused request can wait for a completion.
@@ -35,7 +35,7 @@ class FairShare {
 
  private:
   struct Credit {
-    Duration balance = kMaxCreditTime;  // At kCreditBytesPerSecond.
+    Duration balance = kMaxCreditTime;  // At kFairBytesPerSecond.
     Instant update_time;
     bool is_request_waiting = false;
   };
@@ -46,7 +46,6 @@ class FairShare {
 
   EventLoop& loop_;
   Instant shared_until_ = Instant::min();
-  Duration min_commit_latency_ = Duration::max();
   uint64_t window_bytes_ = kMinWindowBytes;
   Credit read_credit_;
   Credit write_credit_;

@@ -23,7 +23,7 @@ class FairShareTest : public testing::Test {
 
   void exhaust_credit() {
     share.record_sharing();
-    EXPECT_NEAR(start_burst(), kWindowCount + 8192, 1);  // 250 ms at 128 MiB/s.
+    EXPECT_NEAR(start_burst(), kWindowCount + 6144, 1);  // 250 ms at 96 MiB/s.
   }
 
   sim::Scheduler scheduler{1};
@@ -48,7 +48,7 @@ TEST_F(FairShareTest, CreditAccruesOnceNoRequestWaits) {
   exhaust_credit();
   EXPECT_EQ(start_burst(kWindowCount), kWindowCount);
   scheduler.run_for(10ms);
-  EXPECT_EQ(start_burst(), kWindowCount + 328);
+  EXPECT_EQ(start_burst(), kWindowCount + 246);
 }
 
 TEST_F(FairShareTest, WritesDoNotUseTheCreditOfReads) {
@@ -56,12 +56,11 @@ TEST_F(FairShareTest, WritesDoNotUseTheCreditOfReads) {
   EXPECT_EQ(start_burst(1000, Direction::kRead), 1000);
 }
 
-TEST_F(FairShareTest, WindowFollowsTheShortestCommit) {
+TEST_F(FairShareTest, WindowFollowsTheMeanLatency) {
   exhaust_credit();
-  share.record_commit_latency(3ms);
-  share.record_commit_latency(5ms);
-  EXPECT_EQ(start_burst(), 295);  // 9 ms at 128 MiB/s.
-  share.record_commit_latency(100us);
+  share.set_mean_latency(3ms);
+  EXPECT_EQ(start_burst(), 74);
+  share.set_mean_latency(100us);
   EXPECT_EQ(start_burst(), kWindowCount);
 }
 

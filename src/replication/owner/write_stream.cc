@@ -145,8 +145,8 @@ void WriteStream::advance_commit_point() {
   discard_entries();
   if (!issue_time) return;
   const Duration latency = std::min(loop_.get_time() - *issue_time, kMaxHedgeDelay);
-  share_.record_commit_latency(latency);
   mean_commit_latency_ += (latency - mean_commit_latency_) / 256;
+  share_.set_mean_latency(mean_commit_latency_);
   listener_.handle_commit(*issue_time);
 }
 
