@@ -16,14 +16,15 @@ bool FairShare::admit_request(Direction direction, uint64_t bytes_in_flight) {
     credit.balance = std::min(credit.balance + elapsed, kMaxCreditTime);
   }
   credit.is_request_waiting =
-      bytes_in_flight >= window_bytes_ && now < shared_until_ && credit.balance == Duration::zero();
+      bytes_in_flight >= window_bytes_ && now < shared_until_ && credit.balance <= Duration::zero();
   return !credit.is_request_waiting;
 }
 
 void FairShare::record_start(Direction direction, uint64_t bytes_in_flight, uint64_t size_bytes) {
   if (bytes_in_flight < window_bytes_) return;
   Duration& balance = get_credit(direction).balance;
-  balance -= std::min<Duration>(balance, Duration(1s) * size_bytes / kFairBytesPerSecond);
+  const Duration cost = Duration(1s) * size_bytes / kFairBytesPerSecond;
+  balance = std::max(balance, Duration::zero()) - cost;
 }
 
 }  // namespace remora

@@ -35,7 +35,7 @@ class FairShare {
 
  private:
   struct Credit {
-    Duration balance = kMaxCreditTime;  // At kFairBytesPerSecond.
+    Duration balance = kMaxCreditTime;  // At kFairBytesPerSecond. One request may overdraw it.
     Instant update_time;
     bool is_request_waiting = false;
   };

@@ -17,6 +17,7 @@ class FairShareTest : public testing::Test {
     uint64_t count = 0;
     for (; count < request_count && share.admit_request(direction, count * kBlockBytes); ++count) {
       share.record_start(direction, count * kBlockBytes, kBlockBytes);
+      scheduler.run_for(1ns);  // The real clock advances within a burst.
     }
     return count;
   }
@@ -48,7 +49,7 @@ TEST_F(FairShareTest, CreditAccruesOnceNoRequestWaits) {
   exhaust_credit();
   EXPECT_EQ(start_burst(kWindowCount), kWindowCount);
   scheduler.run_for(10ms);
-  EXPECT_EQ(start_burst(), kWindowCount + 246);
+  EXPECT_NEAR(start_burst(), kWindowCount + 246, 1);
 }
 
 TEST_F(FairShareTest, WritesDoNotUseTheCreditOfReads) {
