@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/status_macros.h"
-#include "cli/config.h"
 #include "cli/placement_client.h"
 #include "cli/supervision.h"
 #include "etcd/access_control.h"

@@ -85,8 +85,8 @@ void AttachmentTable::reconcile_volume(VolumeId id,
   }
   for (auto& [attachment_id, entry] : entries_) {
     if (entry.attachment->get_volume_id() != id) continue;
-    if (volume.ok()) apply_settings(entry, *volume);
     if (volume.ok()) {
+      apply_settings(entry, *volume);
       entry.attachment->reconcile(*volume);
       entry.reporter->handle_record(volume->record);
     }

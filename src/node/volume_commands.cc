@@ -7,12 +7,6 @@
 namespace remora {
 namespace {
 
-StatusCallback make_status_reply(rpc::Responder responder) {
-  return [responder = std::move(responder)](const absl::Status& status) mutable {
-    responder.finish(status);
-  };
-}
-
 absl::Status make_released_error(const HostContext& host, const proto::VolumeRecord& record) {
   return absl::AbortedError(
       fmt::format("host {} has already released volume {}", host.host_name, record.name()));
@@ -107,7 +101,7 @@ void VolumeCommands::detach_volume(const proto::HostDetachRequest& request,
     return responder.fail(absl::FailedPreconditionError(fmt::format(
         "volume {} is no longer attached to host {}", volume.record.name(), host_.host_name)));
   }
-  attachment->await_serving([attachment, done = make_status_reply(std::move(responder))](
+  attachment->await_serving([attachment, done = rpc::make_status_reply(std::move(responder))](
                                 const absl::Status& status) mutable {
     status.ok() ? attachment->get_owner()->get_closer().detach(std::move(done)) : done(status);
   });
@@ -172,7 +166,7 @@ void VolumeCommands::cancel_migration(const proto::VolumeRequest& /*request*/,
                                       rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
-  attachment->await_serving([attachment, done = make_status_reply(std::move(responder))](
+  attachment->await_serving([attachment, done = rpc::make_status_reply(std::move(responder))](
                                 const absl::Status& status) mutable {
     if (!status.ok()) return done(absl::AbortedError(status.message()));
     attachment->get_owner()->get_closer().cancel_handover(std::move(done));
@@ -184,7 +178,7 @@ void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
                                       rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.successor().attachment());
   if (attachment == nullptr) return responder.reply();
-  attachment->await_switchover(make_status_reply(std::move(responder)));
+  attachment->await_switchover(rpc::make_status_reply(std::move(responder)));
 }
 
 void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
@@ -217,7 +211,7 @@ void VolumeCommands::change_members(const proto::ChangeMembersRequest& request,
     return responder.fail(absl::FailedPreconditionError(
         fmt::format("host {} does not own volume {:016x}", host_.host_name, request.volume_id())));
   }
-  attachment->get_owner()->change_members(request, make_status_reply(std::move(responder)));
+  attachment->get_owner()->change_members(request, rpc::make_status_reply(std::move(responder)));
 }
 
 Attachment* VolumeCommands::find_live_attachment(const proto::Attachment& identity) const {

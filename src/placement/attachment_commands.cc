@@ -278,8 +278,8 @@ void AttachmentCommands::list_attachments(const proto::NamedVolumeRequest& reque
 }
 
 void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done) {
-  auto hand_back = [this, epoch = record.epoch()](const VersionedVolume& volume,
-                                                  EmptyCallback done) {
+  auto revert_switchover = [this, epoch = record.epoch()](const VersionedVolume& volume,
+                                                          EmptyCallback done) {
     if (volume.record.epoch() == epoch) {
       return done(absl::AbortedError(fmt::format(
           "the switchover of volume '{}' has begun, and the destination has not "
@@ -291,9 +291,9 @@ void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, E
   context_.monitor.call_host(
       record.attachment().host(), rpc::kHostCancelMigration, make_volume_request(record),
       kHandoverTimeout,
-      [this, name = record.name(), hand_back, done = std::move(done)](auto result) mutable {
+      [this, name = record.name(), revert_switchover, done = std::move(done)](auto result) mutable {
         if (!absl::IsAborted(result.status())) return done(std::move(result));
-        read_settled_volume(context_, name, on_success(std::move(done), hand_back));
+        read_settled_volume(context_, name, on_success(std::move(done), revert_switchover));
       });
 }
 

@@ -258,12 +258,12 @@ class Planner {
   // The owner refuses a removal unless three other full members are complete. In addition, a
   // removal must not leave them in fewer than three domains if that can be avoided.
   bool can_remove(const MemberView& removed) const {
-    const auto remains = [&](const MemberView& member) {
+    const auto is_remaining = [&](const MemberView& member) {
       return &member != &removed && member.is_complete &&
              (member.is_kept || !member.is_destination);
     };
-    if (layout_.count_members(remains) < kCopyCount) return false;
-    const DomainSet domains = layout_.collect_domains(remains);
+    if (layout_.count_members(is_remaining) < kCopyCount) return false;
+    const DomainSet domains = layout_.collect_domains(is_remaining);
     if (std::ssize(domains) >= kCopyCount || domains.contains(removed.host->domain)) return true;
     return !removed.is_live_full() && !(removed.may_return_intact() && expects_copy(domains));
   }

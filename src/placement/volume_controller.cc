@@ -135,8 +135,9 @@ MemberHistory VolumeController::update_history(const proto::VolumeRecord& record
   const Instant now = context_.loop.get_time();
   MemberTracker::Result result = tracker_.update(record, report, context_.hosts, now);
   history_timer_.cancel();
-  if (result.next_change)
+  if (result.next_change) {
     history_timer_.start(*result.next_change - now, [this] { request_run_(); });
+  }
   return std::move(result.history);
 }
 

@@ -107,6 +107,12 @@ void Responder::finish(const absl::Status& status) {
   }
 }
 
+StatusCallback make_status_reply(Responder responder) {
+  return [responder = std::move(responder)](const absl::Status& status) mutable {
+    responder.finish(status);
+  };
+}
+
 std::string Responder::get_caller_name() const {
   const std::shared_ptr<ServerConnection> connection = connection_.lock();
   return connection ? connection->get_peer_name() : "";

@@ -52,6 +52,9 @@ class Responder {
 };
 static_assert(sizeof(Responder) <= 24);
 
+// Returns a callback that passes its status to responder.finish().
+StatusCallback make_status_reply(Responder responder);
+
 // Dispatches the requests of each connection in order, after checking the peer's role. An unknown
 // method fails with kUnimplemented, a wrong role with kPermissionDenied, and an unparsable body
 // with kInvalidArgument. A malformed frame closes its connection; the cause is logged and sent. Raw

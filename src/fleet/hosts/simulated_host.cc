@@ -17,12 +17,6 @@ absl::Status make_not_owned_error(const std::string& host, VolumeId volume) {
       fmt::format("host {} does not own volume {:016x}", host, volume));
 }
 
-StatusCallback make_status_reply(rpc::Responder responder) {
-  return [responder = std::move(responder)](const absl::Status& status) mutable {
-    responder.finish(status);
-  };
-}
-
 }  // namespace
 
 SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
@@ -100,21 +94,21 @@ void SimulatedHost::add_handlers() {
     const VolumeId volume(request.volume_id());
     SimulatedOwner* owner = find_owner(volume);
     if (owner == nullptr) return responder.fail(make_not_owned_error(record_.name(), volume));
-    owner->change_members(request, make_status_reply(std::move(responder)));
+    owner->change_members(request, rpc::make_status_reply(std::move(responder)));
   });
   server_.add_handler(
       rpc::kHostUpdateVolume, [this](const auto& request, rpc::Responder responder) {
         const VolumeId volume(request.volume_id());
         SimulatedOwner* owner = find_owner(volume);
         if (owner == nullptr) return responder.fail(make_not_owned_error(record_.name(), volume));
-        owner->update_settings(request.update(), make_status_reply(std::move(responder)));
+        owner->update_settings(request.update(), rpc::make_status_reply(std::move(responder)));
       });
   server_.add_handler(rpc::kGetInventory, [this](const auto&, rpc::Responder responder) {
     responder.reply(make_inventory(data_, record_));
   });
   server_.add_handler(rpc::kAwaitSwitchover, [this](const auto& request, rpc::Responder responder) {
     SimulatedOwner* owner = find_owner(VolumeId(request.volume_id()));
-    owner != nullptr ? owner->await_swaps(make_status_reply(std::move(responder)))
+    owner != nullptr ? owner->await_swaps(rpc::make_status_reply(std::move(responder)))
                      : responder.reply();
   });
   add_volume_handler(rpc::kHostAttach, &SimulatedHost::attach_volume);
