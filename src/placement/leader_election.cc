@@ -31,7 +31,7 @@ void LeaderElection::handle_update(const WatchUpdate& update) {
   const bool is_start_up = !std::exchange(has_seen_key_, true);
   if (!leader.ok() || (is_start_up && leader->address() == identity_.address())) {
     vacant_revision_ = value.revision;
-    return campaign();
+    return claim_key();
   }
   vacant_revision_.reset();
   set_leading(leader->instance_id() == identity_.instance_id());
@@ -51,11 +51,11 @@ void LeaderElection::handle_lease_result(const absl::StatusOr<LeaseId>& lease) {
   lease_timer_.start(lease.ok() ? kRenewalInterval : kRetryInterval, [this] { maintain_lease(); });
   if (!lease.ok()) return;
   lease_ = *lease;
-  campaign();
+  claim_key();
 }
 
 // The watch reports the outcome. An attempt that fails is repeated after the next renewal.
-void LeaderElection::campaign() {
+void LeaderElection::claim_key() {
   if (lease_ == 0 || !vacant_revision_) return;
   store_.commit({.conditions = {{metadata::kLeaderKey, *vacant_revision_}},
                  .puts = {{metadata::kLeaderKey, metadata::encode_value(identity_), lease_}}},

@@ -24,7 +24,7 @@ class LeaderElection {
   void handle_update(const WatchUpdate& update);
   void maintain_lease();
   void handle_lease_result(const absl::StatusOr<LeaseId>& lease);
-  void campaign();
+  void claim_key();
   void set_leading(bool is_leading);
 
   KeyValueStore& store_;

@@ -192,35 +192,13 @@ class Planner {
     if (host != nullptr) add_spare(*host);
   }
 
-  // Returns how many more members the volume needs to keep three online while the granted hosts
-  // and one requested host are down, if `removed` is not counted.
-  int count_maintenance_deficit(bool counts_draining, const MemberView* removed = nullptr) const {
-    bool has_maintenance = false;
-    bool has_request = false;
-    int online_count = 0;
-    for (const MemberView& member : members_) {
-      if (&member == removed || member.is_dead) continue;
-      has_maintenance |= member.host->maintenance != proto::MAINTENANCE_STATE_NONE;
-      if (!member.is_reachable || member.host->has_grant()) continue;
-      if (member.host->is_draining && !counts_draining) continue;
-      has_request |= member.host->maintenance == proto::MAINTENANCE_STATE_REQUESTED;
-      ++online_count;
-    }
-    return has_maintenance ? std::max(kCopyCount + (has_request ? 1 : 0) - online_count, 0) : 0;
-  }
-
   // Without it, a cluster of three domains could never grant maintenance.
   void plan_maintenance_spare() {
-    if (count_maintenance_deficit(/*counts_draining=*/false) == 0 || !has_room()) return;
+    if (layout_.count_maintenance_deficit(/*counts_draining=*/false) == 0 || !has_room()) return;
     const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_reachable));
     if (host == nullptr) host = find_spare_host({});
     plan_.needs_host |= host == nullptr;
     if (host != nullptr) add_spare(*host);
-  }
-
-  bool is_needed_for_maintenance(const MemberView& member) const {
-    return count_maintenance_deficit(true, &member) > count_maintenance_deficit(true) ||
-           count_maintenance_deficit(false, &member) > count_maintenance_deficit(false);
   }
 
   // Of two removable full members, the one that shares a domain goes first, then a draining one.
@@ -228,7 +206,7 @@ class Planner {
     std::vector<const MemberView*> surplus;
     for (const MemberView& member : members_) {
       if (member.is_kept || (member.is_destination && !member.is_dead)) continue;
-      if (!is_needed_for_maintenance(member)) {
+      if (!layout_.is_needed_for_maintenance(member)) {
         surplus.push_back(&member);
       } else if (member.host->is_draining) {
         set_wait_reason(fmt::format("the member on {} stays until another host's maintenance ends",
@@ -284,7 +262,7 @@ class Planner {
       const HostView& host = *member.host;
       if (member.is_kept_spare() && (member.is_local || lacks_copy) && !can_receive_copy(host) &&
           accepts_copy(layout_, host) && host.choose_store(layout_.get_copy_bytes()) != nullptr &&
-          can_remove(member) && !is_needed_for_maintenance(member)) {
+          can_remove(member) && !layout_.is_needed_for_maintenance(member)) {
         plan_.removal = member.id;
       }
     }
@@ -357,34 +335,6 @@ bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
          std::ranges::all_of(layout.get_members(), permits_move) &&
          std::ranges::count(layout.get_members(), move.replica, &MemberView::id) == 1 &&
          choose_copy_store(layout, *move.target, kAdmissionPercent) != nullptr;
-}
-
-absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
-                                                           const HostView* first_host) {
-  if (first_host != nullptr && !first_host->is_eligible()) {
-    return absl::FailedPreconditionError(fmt::format("host '{}' {}, so it accepts no new volume",
-                                                     first_host->name,
-                                                     first_host->describe_ineligibility()));
-  }
-  std::vector<Addition> members;
-  DomainSet domains;
-  for (int index = 0; index <= kCopyCount; ++index) {
-    const HostView* host =
-        index == 0 && first_host != nullptr
-            ? first_host
-            : hosts.find_least_loaded(domains, std::mem_fn(&HostView::has_space));
-    if (host == nullptr) break;
-    domains.insert(host->domain);
-    members.push_back({host, host->choose_store(0)->id,
-                       index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});
-  }
-  if (std::ssize(members) < kCopyCount) {
-    return absl::FailedPreconditionError(
-        fmt::format("a volume needs three hosts in distinct domains that are up, not draining and "
-                    "below {}% full; found {}",
-                    kAdmissionPercent, members.size()));
-  }
-  return members;
 }
 
 proto::Member make_member(const Addition& addition, ReplicaId replica) {

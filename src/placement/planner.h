@@ -5,8 +5,6 @@
 // steps reaches a record for which there is no step.
 #pragma once
 
-#include <absl/status/statusor.h>
-
 #include <optional>
 #include <string>
 #include <vector>
@@ -60,10 +58,6 @@ const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& h
 
 // True if the volume is at its goal, and would be at it again with the copy on the move's target.
 bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move);
-
-// Chooses a new volume's members. `first_host`, if not null, receives a full member.
-absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
-                                                           const HostView* first_host);
 
 proto::Member make_member(const Addition& addition, ReplicaId replica);
 

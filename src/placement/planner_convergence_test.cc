@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/volume_records.h"
+#include "placement/initial_members.h"
 #include "placement/planner.h"
 #include "sim_io/random.h"
 

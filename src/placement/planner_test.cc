@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/volume_records.h"
+#include "placement/initial_members.h"
 
 namespace remora::placement {
 namespace {

@@ -6,6 +6,7 @@
 #include "metadata/volume_settings.h"
 #include "placement/attachment_commands.h"
 #include "placement/continuation.h"
+#include "placement/initial_members.h"
 #include "placement/volume_health.h"
 #include "placement/volume_inspection.h"
 #include "placement/volume_listing.h"

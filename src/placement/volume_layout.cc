@@ -88,6 +88,26 @@ bool VolumeLayout::is_stalled() const {
           count_members(&MemberView::is_writable) < kCopyCount);
 }
 
+int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberView* removed) const {
+  bool has_maintenance = false;
+  bool has_request = false;
+  int online_count = 0;
+  for (const MemberView& member : members_) {
+    if (&member == removed || member.is_dead) continue;
+    has_maintenance |= member.host->maintenance != proto::MAINTENANCE_STATE_NONE;
+    if (!member.is_reachable || member.host->has_grant()) continue;
+    if (member.host->is_draining && !counts_draining) continue;
+    has_request |= member.host->maintenance == proto::MAINTENANCE_STATE_REQUESTED;
+    ++online_count;
+  }
+  return has_maintenance ? std::max(kCopyCount + (has_request ? 1 : 0) - online_count, 0) : 0;
+}
+
+bool VolumeLayout::is_needed_for_maintenance(const MemberView& member) const {
+  return count_maintenance_deficit(true, &member) > count_maintenance_deficit(true) ||
+         count_maintenance_deficit(false, &member) > count_maintenance_deficit(false);
+}
+
 uint64_t VolumeLayout::get_copy_bytes() const {
   uint64_t bytes = 0;
   for (const MemberView& member : members_) bytes = std::max(bytes, member.live_bytes);

@@ -74,10 +74,10 @@ class VolumeLayout {
   int count_hosts(Predicate predicate) const {
     int count = 0;
     for (auto member = members_.begin(); member != members_.end(); ++member) {
-      const auto matches = [&](const MemberView& other) {
+      const auto is_match_on_host = [&](const MemberView& other) {
         return other.host == member->host && std::invoke(predicate, other);
       };
-      count += std::ranges::find_if(members_, matches) == member ? 1 : 0;
+      count += std::ranges::find_if(members_, is_match_on_host) == member ? 1 : 0;
     }
     return count;
   }
@@ -93,6 +93,10 @@ class VolumeLayout {
 
   // Fewer than three hosts accept writes.
   bool is_stalled() const;
+  // Returns how many more members the volume needs to keep three online while the granted hosts
+  // and one requested host are down, if `removed` is not counted.
+  int count_maintenance_deficit(bool counts_draining, const MemberView* removed = nullptr) const;
+  bool is_needed_for_maintenance(const MemberView& member) const;
   // The size of a new copy: that of the largest replica.
   uint64_t get_copy_bytes() const;
   // Returns the hosts from which a new copy would be filled.

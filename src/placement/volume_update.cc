@@ -27,10 +27,10 @@ absl::Status check_hosts_can_grow(Context context) {
 
 // Reads the record and sends the update until the record shows it, so that an attempt with an
 // unknown outcome needs no special case.
-class Update : public std::enable_shared_from_this<Update> {
+class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
  public:
-  Update(Context context, const Lifetime& lifetime, proto::VolumeUpdate update,
-         ResultCallback<proto::VolumeSummary> done)
+  VolumeUpdater(Context context, const Lifetime& lifetime, proto::VolumeUpdate update,
+                ResultCallback<proto::VolumeSummary> done)
       : context_(context),
         lifetime_(lifetime),
         update_(std::move(update)),
@@ -93,7 +93,7 @@ class Update : public std::enable_shared_from_this<Update> {
 
 void update_volume(Context context, const Lifetime& lifetime, const proto::VolumeUpdate& update,
                    ResultCallback<proto::VolumeSummary> done) {
-  std::make_shared<Update>(context, lifetime, update, std::move(done))->read_record();
+  std::make_shared<VolumeUpdater>(context, lifetime, update, std::move(done))->read_record();
 }
 
 }  // namespace remora::placement

@@ -31,7 +31,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   void start() {
     run_in_parallel(
-        cursors_, [this](Cursor& cursor, const auto& finish) { advance(cursor, finish); },
+        cursors_, [this](Cursor& cursor, const auto& finish) { advance_cursor(cursor, finish); },
         [self = shared_from_this()] { self->finish(); });
   }
 
@@ -44,7 +44,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
     std::map<ReplicaId, Slice> slices;
   };
 
-  void advance(Cursor& cursor, Callback<void()> done) {
+  void advance_cursor(Cursor& cursor, Callback<void()> done) {
     const bool is_readable = errors_.size() < members_.size();
     if (!is_readable || (cursor.block == cursor.end_block && !claim_range(cursor))) {
       return done();
@@ -56,7 +56,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
         },
         [this, &cursor, done = std::move(done)]() mutable {
           compare_prefix(cursor);
-          advance(cursor, std::move(done));
+          advance_cursor(cursor, std::move(done));
         });
   }
 
