@@ -14,7 +14,8 @@ namespace remora::placement {
 
 // A store receives a replica only if it then is at most this full.
 inline constexpr uint64_t kAdmissionPercent = 80;
-// A repair may fill a store that is below kAdmissionPercent up to this.
+// A copy for a volume that has live copies in fewer than three domains may fill a store that is
+// below kAdmissionPercent up to this.
 inline constexpr uint64_t kRepairAdmissionPercent = 90;
 
 struct StoreView {

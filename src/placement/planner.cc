@@ -27,7 +27,9 @@ class Planner {
         hosts_(hosts),
         admission_(admission),
         is_repair_(layout.count_members(&MemberView::is_live_copy) < kCopyCount),
-        max_percent_(is_repair_ ? kRepairAdmissionPercent : kAdmissionPercent) {}
+        max_percent_(std::ssize(layout.collect_domains(&MemberView::is_live_copy)) < kCopyCount
+                         ? kRepairAdmissionPercent
+                         : kAdmissionPercent) {}
 
   Plan make_plan(const std::optional<BalanceMove>& move) && {
     if (layout_.is_stalled()) plan_stall_spares();

@@ -95,8 +95,9 @@ struct Inputs {
     proto::Member& member = *record.add_members() =
         make_member({&host, StoreId(has(":new-store") ? 2 : 1), role}, id);
     if (has(":replaces-B")) member.set_replaced_replica_id(2);
-    if (has(":large")) {
-      hosts.update_host(host.name, [&](HostView& view) { view.replicas = {{id, {}, 10 * kGiB}}; });
+    if (has(":large") || has(":huge")) {
+      const uint64_t live_bytes = has(":huge") ? 16 * kGiB : 10 * kGiB;
+      hosts.update_host(host.name, [&](HostView& view) { view.replicas = {{id, {}, live_bytes}}; });
     }
     if (has(":unwritable")) history.unwritable_members.insert(id);
     if (has(":connecting")) history.connecting_members.insert(id);
@@ -211,6 +212,10 @@ const std::vector<Scenario> kScenarios = {
     {"DrainSkipsHostThatTheCopyWouldFill", "A B C:draining D:tight E", "A:large B C D?", "A", "+E"},
     {"DrainNamesMissingCapacity", "A B C:draining D:tight", "A:large B C D?", "A", "", "", "capacity for 10240 MiB"},
     {"LocalityCountsTheCopysSize", "A B C D E:tight", "A:large B C D?", "E", ""},
+    {"RepairPrefersGuestHostThatItFillsPastTheAdmissionLimit", "A B C:absent D E:tight", "A:large B C D?", "E", "+E"},
+    {"RepairSkipsGuestHostThatIsAtTheAdmissionLimit", "A B C:absent D E:full", "A:large B C D?", "E", "+D"},
+    {"RepairSkipsGuestHostThatItFillsPastTheRepairLimit", "A B C:absent D E:tight", "A:huge B C D?", "E", "+D"},
+    {"ThirdDomainMayExceedTheAdmissionLimit", "A B C:tight D=B", "A:large B D", "A", "+C"},
     {"RepairMayExceedTheAdmissionLimit", "A B C:absent D:tight", "A:large B C D?", "A", "+D"},
 
     {"ReusesHostWithAnotherStore", "A B C:failed:two-stores", "A B C", "", "+C"},

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "placement/host_view.h"
 
 namespace remora::fleet {
 namespace {
@@ -49,13 +50,12 @@ size_t count_distinct(const std::vector<std::string>& values) {
   return std::set(values.begin(), values.end()).size();
 }
 
-// The placement service admits a copy only to a store that stays within 80% of its capacity.
 bool has_space_for_local_copy(const DataModel& data, const proto::VolumeRecord& record) {
   return std::ranges::any_of(
       data.get_hosts().at(record.attachment().host()).stores, [&](StoreId id) {
         const ModelledStore& store = data.get_store(id);
-        return !store.is_failed &&
-               5 * (store.live_bytes + record.size_bytes()) <= 4 * store.capacity_bytes;
+        return !store.is_failed && (store.live_bytes + record.size_bytes()) * 100 <=
+                                       store.capacity_bytes * placement::kAdmissionPercent;
       });
 }
 
