@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "metadata/batching_store.h"
 #include "metadata/host_stores.h"
+#include "metadata/report_digest.h"
 #include "metadata/volume_settings.h"
 #include "node/corrupt_store_replacer.h"
 #include "node/handover_service.h"
@@ -55,8 +56,8 @@ struct Node::Services {
     add_handover_handlers(attachments, server);
     node.recovery_.add_handler(server);
     server.add_handler(rpc::kGetHostReport, [this, &stores = node.stores_](
-                                                const proto::Empty&, rpc::Responder responder) {
-      responder.reply(make_report(stores));
+                                                const auto& request, rpc::Responder responder) {
+      responder.reply(make_report(stores, request));
     });
     server.add_handler(
         rpc::kGetVolumeActivity, [this](const auto& request, rpc::Responder responder) {
@@ -65,11 +66,13 @@ struct Node::Services {
         });
   }
 
-  proto::HostReport make_report(const StoreSet& stores) const {
+  proto::HostReport make_report(const StoreSet& stores,
+                                const proto::HostReportRequest& request) const {
     proto::HostReport report;
     metadata::set_store_reports(report, stores.make_reports());
     members.fill_report(report);
     attachments.fill_report(report);
+    metadata::abbreviate_report(report, request.known_digest());
     return report;
   }
 

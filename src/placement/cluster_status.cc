@@ -18,7 +18,7 @@ proto::ClusterStatus::Host describe_host(Context context, const HostView& view) 
   host.set_is_retiring(view.is_retiring);
   host.set_maintenance(view.maintenance);
   host.set_failed_store_count(
-      std::ranges::count_if(context.monitor.get_report(view.name).stores(),
+      std::ranges::count_if(context.monitor.get_reported_state(view.name).get_stores(),
                             [](const auto& store) { return !store.failure().empty(); }));
   host.set_capacity_bytes(view.get_capacity_bytes());
   host.set_live_bytes(view.get_live_bytes());

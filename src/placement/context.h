@@ -22,9 +22,14 @@ struct Context {
   VolumeCatalog& catalog;
   metadata::EventRecorder& events;
 
+  // Returns null if the volume is detached, or its owner's last report lacks it.
+  const proto::OwnedVolumeReport* find_owner_report(const proto::VolumeRecord& record) const {
+    return monitor.get_reported_state(record.attachment().host())
+        .find_owned_volume(VolumeId(record.id()));
+  }
+
   VolumeLayout make_layout(const proto::VolumeRecord& record) const {
-    return {record, hosts,
-            monitor.find_owned_volume(record.attachment().host(), VolumeId(record.id()))};
+    return {record, hosts, find_owner_report(record)};
   }
 
   // Identifiers are never zero.

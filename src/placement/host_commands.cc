@@ -119,7 +119,7 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   status.set_is_draining(host.is_draining);
   status.set_is_retiring(host.is_retiring);
   status.set_maintenance(host.maintenance);
-  *status.mutable_stores() = context_.monitor.get_report(host.name).stores();
+  *status.mutable_stores() = context_.monitor.get_reported_state(host.name).get_stores();
   for (const proto::StoreReport& store : status.stores()) {
     if (store.failure().empty() || !status.store_failure().empty()) continue;
     status.set_store_failure(store.path().empty() ? store.failure()

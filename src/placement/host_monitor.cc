@@ -10,15 +10,12 @@ namespace {
 
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kStandbyPollInterval = 5s;
+constexpr Duration kPollTick = 10ms;
 constexpr Duration kPollTimeout = 2s;
 // Merges the requests of a burst of record changes.
 constexpr Duration kRequestedPollDelay = 5ms;
 // How long a command waits to learn of a host that has just started.
 constexpr Duration kRefreshTimeout = 1s;
-constexpr int kMassSilenceHostCount = 16;
-constexpr Duration kSettleTime = 1s;
-// Hosts that keep flapping must not stop planning.
-constexpr Duration kMaxSettleTime = 15s;
 
 std::string get_host_name(const std::string& key) {
   return std::string(metadata::get_trailing_name(key));
@@ -65,27 +62,10 @@ const proto::HostRecord& HostMonitor::get_record(const std::string& name) const 
   return records_.find(metadata::get_host_key(name))->record;
 }
 
-const proto::HostReport& HostMonitor::get_report(const std::string& name) const {
-  return is_registered(name) ? hosts_.at(name).report : proto::HostReport::default_instance();
-}
-
-const proto::OwnedVolumeReport* HostMonitor::find_owned_volume(const std::string& name,
-                                                               VolumeId volume) const {
-  if (!is_registered(name)) return nullptr;
-  const auto& owned_volumes = hosts_.at(name).owned_volumes;
-  const auto found = owned_volumes.find(volume);
-  return found == owned_volumes.end() ? nullptr : &found->second.report;
-}
-
-bool HostMonitor::is_unsettled(const std::string& name, VolumeId volume) const {
-  return is_registered(name) && hosts_.at(name).unsettled_volumes.contains(volume);
-}
-
-bool HostMonitor::is_replica_missing(const proto::Member& member) const {
-  const HostView& view = table_.get_host(member.host());
-  if (!view.can_serve(member) || view.boot_count == member.boot_count()) return false;
-  return std::ranges::count(hosts_.at(member.host()).report.replica_ids(), member.replica_id()) ==
-         0;
+const ReportedState& HostMonitor::get_reported_state(const std::string& name) const {
+  static const ReportedState kEmptyState;
+  const auto found = hosts_.find(name);
+  return found == hosts_.end() ? kEmptyState : found->second.state;
 }
 
 void HostMonitor::request_report(const std::string& name) {
@@ -131,19 +111,9 @@ void HostMonitor::poll_all_hosts(Callback<void()> done) {
   run_in_parallel(list_hosts(), poll_unless_silent, std::move(done));
 }
 
-bool HostMonitor::is_reachability_changing() const {
-  const Instant now = loop_.get_time();
-  return last_change_time_ && now - *last_change_time_ < kSettleTime &&
-         now - first_change_time_ < kMaxSettleTime;
-}
-
 void HostMonitor::set_silent(Host& host, bool is_silent) {
   if (std::exchange(host.is_silent, is_silent) == is_silent) return;
-  silent_host_count_ += is_silent ? 1 : -1;
-  if (silent_host_count_ < kMassSilenceHostCount) return;
-  const Instant now = loop_.get_time();
-  if (!last_change_time_ || now - *last_change_time_ >= kSettleTime) first_change_time_ = now;
-  last_change_time_ = now;
+  silence_.record_change(is_silent, loop_.get_time());
 }
 
 void HostMonitor::start_leading() {
@@ -168,7 +138,7 @@ absl::Status HostMonitor::annotate_error(const std::string& name, const absl::St
 void HostMonitor::handle_record(const std::string& name, const proto::HostRecord* record) {
   if (record == nullptr) {
     parsed_report_.Clear();
-    replace_report(hosts_.at(name));
+    hosts_.at(name).state.apply_report(parsed_report_, events_.on_volume_report);
     set_silent(hosts_.at(name), false);
     hosts_.erase(name);
     update_view(name, [](HostView& view) {
@@ -195,9 +165,12 @@ void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<
   Host& host = hosts_.at(name);
   host.poll_timer.cancel();
   host.is_report_requested = false;
+  proto::HostReportRequest request;
+  // The reply to a pending poll could replace the state that the digest refers to.
+  if (host.applied_poll_id >= host.last_poll_id) request.set_known_digest(host.state.get_digest());
   host.last_poll_id = ++poll_count_;
   channels_.get_channel(name).call_raw(
-      rpc::kGetHostReport, {}, timeout,
+      rpc::kGetHostReport, {view_text(request.SerializeAsString())}, timeout,
       [this, name, poll_id = poll_count_, send_time = loop_.get_time(), done = std::move(done)](
           const absl::Status& status, rpc::Payload reply) mutable {
         if (is_registered(name) && poll_id > hosts_.at(name).applied_poll_id) {
@@ -225,9 +198,12 @@ void HostMonitor::schedule_poll(const std::string& name, Duration delay) {
   hosts_.at(name).poll_timer.start(delay, [this, name] { poll_host(name, kPollTimeout, [] {}); });
 }
 
-// Without jitter, the polls of all hosts would stay in one burst that delays commands.
-Duration HostMonitor::draw_poll_delay() {
-  return poll_interval_ * 3 / 4 + Duration(loop_.draw_random() % (poll_interval_.count() / 2));
+// Without jitter, the polls of all hosts would stay in one burst that delays commands. Those of
+// one tick share a wakeup of the thread, which costs about as much as a poll.
+Duration HostMonitor::draw_poll_delay() const {
+  const Duration delay =
+      poll_interval_ * 3 / 4 + Duration(loop_.draw_random() % (poll_interval_.count() / 2));
+  return delay - (loop_.get_time().time_since_epoch() + delay) % kPollTick;
 }
 
 absl::Status HostMonitor::parse_report(const std::string& name, Bytes encoding) {
@@ -254,38 +230,13 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
     spdlog::warn("host {} is down: {}", name, status.ToString());
     host.down_since = loop_.get_time();
   }
-  replace_report(host);
+  host.state.apply_report(parsed_report_, events_.on_volume_report);
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;
     view.is_absent =
         !is_up && view.is_overdue(*host.down_since, loop_.get_time(), replacement_delay_);
-    if (is_up) view.apply_report(host.report, send_time, replacement_delay_);
+    if (is_up) view.apply_report(parsed_report_, send_time, replacement_delay_);
   });
-}
-
-void HostMonitor::replace_report(Host& host) {
-  auto previous_owned = std::exchange(host.owned_volumes, {});
-  std::string encoding;
-  for (proto::OwnedVolumeReport& owned : *parsed_report_.mutable_owned_volumes()) {
-    const VolumeId volume(owned.volume_id());
-    owned.clear_read_counts();  // Otherwise each poll of a busy volume would count as a change.
-    host.owned_volumes.insert(previous_owned.extract(volume));
-    OwnedVolume& known = host.owned_volumes[volume];
-    owned.SerializeToString(&encoding);
-    if (known.encoding == encoding) continue;
-    known = {owned, encoding};
-    events_.on_volume_report(volume, false);
-  }
-  for (const auto& [volume, owned] : previous_owned) events_.on_volume_report(volume, false);
-
-  const auto previous_unsettled = std::exchange(host.unsettled_volumes, {});
-  for (const uint64_t id : parsed_report_.unsettled_volume_ids()) {
-    host.unsettled_volumes.emplace(id);
-    if (!previous_unsettled.contains(VolumeId(id))) events_.on_volume_report(VolumeId(id), true);
-  }
-  parsed_report_.clear_owned_volumes();  // Keeps the messages for the next poll.
-  parsed_report_.clear_unsettled_volume_ids();
-  host.report = parsed_report_;
 }
 
 }  // namespace remora::placement

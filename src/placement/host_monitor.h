@@ -4,13 +4,14 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "io/network.h"
 #include "metadata/record_cache.h"
 #include "placement/host_table.h"
+#include "placement/reported_state.h"
+#include "placement/silence_tracker.h"
 #include "proto/host_control.pb.h"
 #include "rpc/host_channels.h"
 
@@ -24,9 +25,7 @@ class HostMonitor {
     Callback<void()> on_cache_update;
     // A property that plans depend on, other than the load, has changed.
     Callback<void(const HostView&)> on_host_change;
-    // A host's report on this volume has changed. The flag is true if the host has begun to list
-    // the volume as unsettled.
-    Callback<void(VolumeId, bool)> on_volume_report;
+    ReportedState::ChangeCallback on_volume_report;
   };
 
   HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store, HostTable& table,
@@ -38,12 +37,8 @@ class HostMonitor {
   // The host is registered.
   const proto::HostRecord& get_record(const std::string& name) const;
 
-  // These three describe the last report, which is empty while the host is down.
-  const proto::HostReport& get_report(const std::string& name) const;
-  const proto::OwnedVolumeReport* find_owned_volume(const std::string& name, VolumeId volume) const;
-  bool is_unsettled(const std::string& name, VolumeId volume) const;
-  // True if the member's host has restarted and lacks its replica, as after an undetected rollback.
-  bool is_replica_missing(const proto::Member& member) const;
+  // Empty for a host that is down or unknown.
+  const ReportedState& get_reported_state(const std::string& name) const;
 
   // Polls the host sooner than the regular interval would.
   void request_report(const std::string& name);
@@ -57,10 +52,9 @@ class HostMonitor {
   void start_leading();
   // Calls `done` once each host that is not silent has answered a new poll, or failed it.
   void poll_all_hosts(Callback<void()> done);
-  // True while many hosts are falling silent or returning. The cause is then usually this
-  // instance: its network, its load, or its queue of TLS handshakes. The table shows an arbitrary
-  // part of the fleet as down, and steps planned from it would add to the load.
-  bool is_reachability_changing() const;
+  // True while many hosts are falling silent or returning. The table then shows an arbitrary part
+  // of the fleet as down, and steps planned from it would add to the load.
+  bool is_reachability_changing() const { return silence_.is_changing(loop_.get_time()); }
   // Records a policy that the caller has just written.
   void merge_policy(const std::string& name, metadata::Versioned<proto::HostPolicy> policy);
 
@@ -79,17 +73,10 @@ class HostMonitor {
   }
 
  private:
-  struct OwnedVolume {
-    proto::OwnedVolumeReport report;
-    std::string encoding;  // Of `report`. Comparing it touches far less memory.
-  };
-
   struct Host {
     explicit Host(EventLoop& loop) : poll_timer(loop) {}
 
-    proto::HostReport report;  // Without the volumes, which are in the next two.
-    std::map<VolumeId, OwnedVolume> owned_volumes;
-    std::set<VolumeId> unsettled_volumes;
+    ReportedState state;
     std::optional<Instant> down_since;
     bool is_silent = false;  // The last poll timed out, so commands do not wait for another.
     bool is_report_requested = false;
@@ -113,13 +100,11 @@ class HostMonitor {
   void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
   void poll_host_if_down(const std::string& name, Callback<void()> done);
   void schedule_poll(const std::string& name, Duration delay);
-  Duration draw_poll_delay();
+  Duration draw_poll_delay() const;
   // Fills `parsed_report_`, and fails unless it matches the host's record.
   absl::Status parse_report(const std::string& name, Bytes encoding);
   void apply_poll_result(const std::string& name, Instant send_time, absl::Status status,
                          Bytes encoding);
-  // Makes `parsed_report_` the host's report.
-  void replace_report(Host& host);
 
   EventLoop& loop_;
   KeyValueStore& store_;
@@ -131,10 +116,7 @@ class HostMonitor {
   proto::HostReport parsed_report_;
   uint64_t poll_count_ = 0;
   Duration poll_interval_;
-  int silent_host_count_ = 0;
-  // Of the latest series of changes during which many hosts were silent.
-  Instant first_change_time_;
-  std::optional<Instant> last_change_time_;
+  SilenceTracker silence_;
   std::list<SnapshotRead> snapshot_reads_;
   metadata::RecordCache<proto::HostRecord> records_;
   metadata::RecordCache<proto::HostPolicy> policies_;

@@ -135,6 +135,12 @@ bool HostView::is_copy_blocked(const proto::Member& member) const {
   return member.role() == proto::ROLE_INCOMING && store != nullptr && store->is_copy_blocked;
 }
 
+bool HostView::is_replica_missing(const proto::Member& member) const {
+  return can_serve(member) && boot_count != member.boot_count() &&
+         !std::ranges::binary_search(replicas, ReplicaId(member.replica_id()), {},
+                                     &ReplicaView::id);
+}
+
 uint64_t HostView::get_replica_bytes(ReplicaId replica) const {
   const auto found = std::ranges::lower_bound(replicas, replica, {}, &ReplicaView::id);
   return found != replicas.end() && found->id == replica ? found->live_bytes : 0;

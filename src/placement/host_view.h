@@ -97,6 +97,8 @@ struct HostView {
   }
   bool can_serve(const proto::Member& member) const;
   bool is_copy_blocked(const proto::Member& member) const;
+  // True if the host has restarted and lacks the replica, as after an undetected rollback.
+  bool is_replica_missing(const proto::Member& member) const;
   // Returns zero for a replica that the host has not reported.
   uint64_t get_replica_bytes(ReplicaId replica) const;
 

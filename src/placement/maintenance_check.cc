@@ -20,12 +20,13 @@ const char* describe_outage(const VolumeLayout& layout, const MemberView& member
 // which the owner's last report predates the restart.
 bool is_current_copy(Context context, const proto::VolumeRecord& record, const MemberView& member) {
   const VolumeId volume(record.id());
-  if (!member.is_online_full() || context.monitor.is_unsettled(member.host->name, volume) ||
-      (record.opened_epoch() != 0 && context.monitor.is_replica_missing(*member.entry))) {
+  if (!member.is_online_full() ||
+      context.monitor.get_reported_state(member.host->name).is_unsettled(volume) ||
+      (record.opened_epoch() != 0 && member.host->is_replica_missing(*member.entry))) {
     return false;
   }
   if (!record.has_attachment()) return !record.needs_repair();
-  const auto* report = context.monitor.find_owned_volume(record.attachment().host(), volume);
+  const auto* report = context.find_owner_report(record);
   const auto* state = find_member_state(report, *member.entry);
   return state != nullptr && state->is_complete() && report->epoch() == record.epoch();
 }

@@ -71,8 +71,7 @@ VolumeController::~VolumeController() { admission_.set_copies(id_, {}); }
 
 Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   const proto::VolumeRecord& record = volume.record;
-  const proto::OwnedVolumeReport* report =
-      context_.monitor.find_owned_volume(record.attachment().host(), id_);
+  const proto::OwnedVolumeReport* report = context_.find_owner_report(record);
   const VolumeLayout layout(record, context_.hosts, report, update_history(record, report));
   condition_ = assess_condition(layout);
   // An admitted copy that the record does not list yet is planned again, and keeps its turn.
@@ -212,9 +211,10 @@ bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& reco
   const bool needs_repair =
       record.needs_repair() ||
       std::ranges::any_of(record.members(), [&](const proto::Member& member) {
-        return context_.monitor.is_unsettled(member.host(), id_) ||
-               (record.opened_epoch() != 0 && context_.monitor.is_replica_missing(member)) ||
-               (member.role() == proto::ROLE_INCOMING && is_reachable(member, context_.hosts));
+        const HostView& host = context_.hosts.get_host(member.host());
+        return context_.monitor.get_reported_state(member.host()).is_unsettled(id_) ||
+               (record.opened_epoch() != 0 && host.is_replica_missing(member)) ||
+               (member.role() == proto::ROLE_INCOMING && host.can_serve(member));
       });
   if (!needs_repair) {
     internal_attachment_count_ = 0;

@@ -97,7 +97,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     const std::string owner = status.owner();
     if (owner.empty() || !context_.hosts.get_host(owner).is_up) return done_(std::move(status));
     context_.monitor.call_host(
-        owner, rpc::kGetHostReport, proto::Empty(), kReadCountsTimeout,
+        owner, rpc::kGetHostReport, {}, kReadCountsTimeout,
         [self = shared_from_this(), status = std::move(status)](auto result) mutable {
           const auto report = std::move(result).value_or(proto::HostReport());
           for (const proto::OwnedVolumeReport& owned : report.owned_volumes()) {

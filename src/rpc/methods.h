@@ -25,6 +25,7 @@ class HostDetachRequest;
 class HostMigrationRequest;
 class HostReadiness;
 class HostReport;
+class HostReportRequest;
 class HostUpdateRequest;
 class InspectReplicaRequest;
 class InspectReplicaResponse;
@@ -99,7 +100,7 @@ inline constexpr Method<proto::PrepareHandoverRequest, proto::PrepareHandoverRes
 inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{{8, "release", kHosts}};
 
 // Placement service to host.
-inline constexpr Method<proto::Empty, proto::HostReport> kGetHostReport{{32, "get host report", kAdministrators}};
+inline constexpr Method<proto::HostReportRequest, proto::HostReport> kGetHostReport{{32, "get host report", kAdministrators}};
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kAdministrators}};
 inline constexpr Method<proto::HostAttachRequest, proto::AttachmentInfo> kHostAttach{{34, "attach", kAdministrators}};
 inline constexpr Method<proto::HostDetachRequest, proto::Empty> kHostDetach{{35, "detach", kAdministrators}};

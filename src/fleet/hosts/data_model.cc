@@ -43,7 +43,8 @@ void DataModel::add_host(const std::string& name, const std::string& domain, int
 void DataModel::set_host_online(const std::string& name, bool is_online) {
   ModelledHost& host = hosts_.at(name);
   if (std::exchange(host.is_online, is_online) == is_online) return;
-  for (auto& [other_name, other] : hosts_) ++other.version;
+  for (auto& [other_name, other] : hosts_) ++other.owner_version;
+  ++host.storage_version;
   const Instant now = loop_.get_time();
   const Duration downtime = now - std::exchange(host.change_time, now);
   if (!is_online) return;
@@ -64,7 +65,8 @@ void DataModel::set_host_online(const std::string& name, bool is_online) {
 
 void DataModel::fail_store(StoreId store) {
   stores_.at(store).is_failed = true;
-  for (auto& [name, host] : hosts_) ++host.version;
+  ++stores_.at(store).host->storage_version;
+  for (auto& [name, host] : hosts_) ++host.owner_version;
 }
 
 void DataModel::delete_replica(ReplicaId id) {
@@ -73,7 +75,7 @@ void DataModel::delete_replica(ReplicaId id) {
   const ModelledReplica replica = replicas_.extract(id).mapped();
   replica.store->live_bytes -= replica.stored_bytes;
   replica.store->host->replicas.erase(id);
-  ++replica.store->host->version;
+  ++replica.store->host->storage_version;
 }
 
 const proto::VolumeRecord* DataModel::find_record(VolumeId volume) const {
@@ -120,12 +122,12 @@ void DataModel::create_replica(const proto::VolumeRecord& record, const proto::M
                                                .missing_bytes = record.size_bytes() - stored_bytes};
   store.live_bytes += stored_bytes;
   store.host->replicas.emplace(member.replica_id());
-  ++store.host->version;
+  ++store.host->storage_version;
 }
 
 void DataModel::notify_owner(const proto::VolumeRecord& record) {
   if (!record.has_attachment()) return;
-  ++hosts_.at(record.attachment().host()).version;
+  ++hosts_.at(record.attachment().host()).owner_version;
   events_.on_member_progress(record);
 }
 
@@ -199,7 +201,7 @@ void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
   target.filled_bytes += byte_count;
   target.stored_bytes += added_bytes;
   store.live_bytes += added_bytes;
-  ++store.host->version;
+  ++store.host->storage_version;
   copied_bytes_ += byte_count;
   if (target.missing_bytes != 0) return;
   target.is_unconfirmed = false;

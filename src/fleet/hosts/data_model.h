@@ -25,8 +25,8 @@ struct ModelledHost {
   Instant change_time;  // Of `is_online`.
   std::vector<StoreId> stores;
   std::set<ReplicaId> replicas;
-  // Rises with each change of its stores, its replicas, or the members of the volumes that it owns.
-  uint64_t version = 0;
+  uint64_t storage_version = 0;  // Rises with each change of its stores or replicas.
+  uint64_t owner_version = 0;    // Rises with each change of a member of a volume that it owns.
 };
 
 struct ModelledStore {

@@ -30,7 +30,8 @@ std::vector<std::string> SimulatedFleet::list_guests(const std::string& name) co
 void SimulatedFleet::advance_owner(const proto::VolumeRecord& record) {
   const auto host = running_hosts_.find(record.attachment().host());
   if (host == running_hosts_.end()) return;
-  if (SimulatedOwner* owner = host->second->find_owner(VolumeId(record.id()))) owner->advance();
+  if (SimulatedOwner* owner = host->second->find_owner(VolumeId(record.id())))
+    owner->advance_record();
 }
 
 }  // namespace remora::fleet

@@ -3,14 +3,11 @@
 #include "base/check.h"
 #include "fleet/hosts/host_reports.h"
 #include "metadata/keys.h"
+#include "metadata/report_digest.h"
 #include "metadata/volume_settings.h"
 
 namespace remora::fleet {
 namespace {
-
-// As in StoreBoot.
-constexpr Duration kWatermarkInterval = 10s;
-constexpr size_t kMaxTombstonesPerTransaction = 100;
 
 absl::Status make_not_owned_error(const std::string& host, VolumeId volume) {
   return absl::FailedPreconditionError(
@@ -32,8 +29,7 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
                .channels = channels_,
                .directory = directory_,
                .host_name = record_.name(),
-               .stores = stores_},
-      watermark_timer_(io.loop) {
+               .stores = stores_} {
   const std::string& name = record_.name();
   add_handlers();
   listener_ =
@@ -51,23 +47,10 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
           refresh_volume(VolumeId(*metadata::parse_trailing_id(change.key)), is_boot);
         }
       });
-  tombstone_watch_ =
-      io.key_values.watch(metadata::get_tombstone_prefix(name), [this](const WatchUpdate& update) {
-        for (const KeyValue& change : update.changes) {
-          if (change.revision == 0) continue;
-          const ReplicaId id(*metadata::parse_trailing_id(change.key));
-          data_.delete_replica(id);
-          obsolete_tombstones_.insert(id);
-        }
-        if (watermark_timer_.is_running() && !obsolete_tombstones_.empty()) write_watermark();
-      });
-  write_watermark();
+  registration_.emplace(io.loop, io.key_values, data, record_);
 }
 
-SimulatedHost::~SimulatedHost() {
-  peers_.erase(record_.name());
-  data_.set_host_online(record_.name(), false);
-}
+SimulatedHost::~SimulatedHost() { peers_.erase(record_.name()); }
 
 SimulatedOwner* SimulatedHost::find_owner(VolumeId volume) const {
   const auto found = owners_.find(volume);
@@ -83,8 +66,8 @@ std::vector<std::string> SimulatedHost::list_guests() const {
 }
 
 void SimulatedHost::add_handlers() {
-  server_.add_handler(rpc::kGetHostReport, [this](const auto&, rpc::Responder responder) {
-    responder.reply({.body = view_text(encode_report())});
+  server_.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
+    responder.reply({.body = view_text(encode_report(request.known_digest()))});
   });
   server_.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
     const auto response = inspect_replica(data_, ReplicaId(request.replica().replica_id()));
@@ -241,25 +224,33 @@ void SimulatedHost::start_takeover(const proto::Attachment& identity, const Vers
 
 SimulatedOwner& SimulatedHost::open_owner(const proto::Attachment& identity,
                                           const VersionedVolume& volume) {
-  report_version_.reset();
+  owner_version_.reset();
   return *(owners_[VolumeId(volume.record.id())] = std::make_unique<SimulatedOwner>(
-               context_, data_, identity, volume, [this] { report_version_.reset(); }));
+               context_, data_, identity, volume, [this] { owner_version_.reset(); }));
 }
 
 void SimulatedHost::close_owner(VolumeId volume) {
   owners_.erase(volume);
-  report_version_.reset();
+  owner_version_.reset();
 }
 
-// Without the cache, a fleet's polls would occupy most of its thread.
-const std::string& SimulatedHost::encode_report() {
-  const uint64_t version = data_.get_hosts().at(record_.name()).version;
-  if (std::exchange(report_version_, version) == version) return report_;
-  proto::HostReport report = make_host_report(data_, record_.name());
-  for (const auto& [volume, owner] : owners_) {
-    if (owner->get_epoch() != Epoch()) *report.add_owned_volumes() = owner->make_report();
+// Without the caches, a fleet's polls would occupy most of its thread.
+std::string SimulatedHost::encode_report(uint64_t known_digest) {
+  const ModelledHost& host = data_.get_hosts().at(record_.name());
+  if (std::exchange(storage_version_, host.storage_version) != host.storage_version) {
+    storage_encoding_ = make_host_report(data_, record_.name()).SerializeAsString();
   }
-  return report_ = report.SerializeAsString();
+  if (std::exchange(owner_version_, host.owner_version) != host.owner_version) {
+    owner_report_.Clear();
+    for (const auto& [volume, owner] : owners_) {
+      if (owner->get_epoch() != Epoch()) *owner_report_.add_owned_volumes() = owner->make_report();
+    }
+    metadata::abbreviate_report(owner_report_, 0);
+  }
+  proto::HostReport abbreviated;
+  abbreviated.set_owned_volumes_digest(owner_report_.owned_volumes_digest());
+  const bool is_known = known_digest == abbreviated.owned_volumes_digest();
+  return storage_encoding_ + (is_known ? abbreviated : owner_report_).SerializeAsString();
 }
 
 void SimulatedHost::reply_with_epoch(VolumeId volume, rpc::Responder& responder) const {
@@ -295,38 +286,6 @@ void SimulatedHost::refresh_volume(VolumeId id, bool is_boot) {
                             close_owner(id);
                           }
                         }));
-}
-
-void SimulatedHost::write_watermark() {
-  watermark_timer_.cancel();
-  // Without writes of guests, the log position stays.
-  if (is_registered_ && obsolete_tombstones_.empty() &&
-      data_.get_rates().change_bytes_per_second == 0) {
-    return watermark_timer_.start(kWatermarkInterval, [this] { write_watermark(); });
-  }
-  const std::string& name = record_.name();
-  proto::StoreWatermark watermark;
-  watermark.set_store_id(record_.store_ids(0));
-  watermark.set_boot_count(record_.boot_count());
-  Transaction transaction{
-      .puts = {{metadata::get_watermark_key(name), metadata::encode_value(watermark)}}};
-  if (!is_registered_) {
-    transaction.puts.push_back({metadata::get_host_key(name), metadata::encode_value(record_)});
-  }
-  std::vector<ReplicaId> tombstones(obsolete_tombstones_.begin(), obsolete_tombstones_.end());
-  tombstones.resize(std::min(tombstones.size(), kMaxTombstonesPerTransaction));
-  for (const ReplicaId id : tombstones) {
-    transaction.deletes.push_back(metadata::get_tombstone_key(name, id));
-  }
-  io_.key_values.commit(std::move(transaction), lifetime_.guard([=, this](const auto& result) {
-    if (result.ok()) {
-      if (!std::exchange(is_registered_, true)) data_.set_host_online(record_.name(), true);
-      for (const ReplicaId id : tombstones) obsolete_tombstones_.erase(id);
-    }
-    const bool is_urgent = !is_registered_ || !obsolete_tombstones_.empty();
-    watermark_timer_.start(is_urgent ? kRetryDelay : kWatermarkInterval,
-                           [this] { write_watermark(); });
-  }));
 }
 
 }  // namespace remora::fleet

@@ -3,11 +3,11 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "fleet/hosts/data_model.h"
 #include "fleet/hosts/simulated_owner.h"
+#include "fleet/hosts/simulated_registration.h"
 #include "rpc/server.h"
 
 namespace remora::fleet {
@@ -62,13 +62,12 @@ class SimulatedHost {
                       ClaimKind kind, rpc::Responder responder);
   SimulatedOwner& open_owner(const proto::Attachment& identity, const VersionedVolume& volume);
   void close_owner(VolumeId volume);
-  const std::string& encode_report();
+  std::string encode_report(uint64_t known_digest);
   void reply_with_epoch(VolumeId volume, rpc::Responder& responder) const;
   SimulatedOwner* find_remote_owner(const std::string& host, VolumeId volume) const;
   proto::Attachment make_identity(bool is_internal) const;
 
   void refresh_volume(VolumeId id, bool is_boot);
-  void write_watermark();
 
   HostIo io_;
   DataModel& data_;
@@ -83,15 +82,15 @@ class SimulatedHost {
   std::unique_ptr<Listener> listener_;
   std::map<VolumeId, std::unique_ptr<SimulatedOwner>> owners_;
   std::map<VolumeId, std::string> prepared_sources_;
-  std::set<ReplicaId> obsolete_tombstones_;
-  std::string report_;
-  std::optional<uint64_t> report_version_;  // Of the ModelledHost, while `report_` is valid.
-  bool is_registered_ = false;
+  // The two parts of the report, each with the ModelledHost's version while it is valid.
+  std::string storage_encoding_;
+  std::optional<uint64_t> storage_version_;
+  proto::HostReport owner_report_;
+  std::optional<uint64_t> owner_version_;
   bool has_loaded_attachments_ = false;
-  Timer watermark_timer_;  // Not running during a write.
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> attachment_watch_;
-  std::unique_ptr<KeyValueStore::Watch> tombstone_watch_;
+  std::optional<SimulatedRegistration> registration_;
 };
 
 }  // namespace remora::fleet

@@ -13,7 +13,7 @@ SimulatedOwner::SimulatedOwner(HostContext& host, const DataModel& data, proto::
       identity_(std::move(identity)),
       writer_(host, std::move(volume), [this, on_change = std::move(on_change)]() mutable {
         on_change();
-        advance();
+        advance_record();
       }) {}
 
 void SimulatedOwner::start_takeover(ClaimKind kind, StatusCallback done) {
@@ -36,7 +36,7 @@ void SimulatedOwner::start_handover() {
   submit_change([](auto& record) { record_handover(record, kModelledCommitPoint); },
                 [this](const absl::Status& /*status*/) {
                   writer_.require_epoch(epoch_);
-                  advance();
+                  advance_record();
                 });
 }
 
@@ -101,7 +101,7 @@ void SimulatedOwner::update_settings(const proto::VolumeUpdate& update, StatusCa
       std::move(done));
 }
 
-void SimulatedOwner::advance() {
+void SimulatedOwner::advance_record() {
   const auto is_member_promotable = std::bind_front(&SimulatedOwner::is_promotable, this);
   if (!is_serving_ || !writer_.is_idle() || writer_.is_superseded()) return;
   if (!can_prune_ends() && std::ranges::none_of(get_record().members(), is_member_promotable)) {
@@ -137,7 +137,8 @@ proto::OwnedVolumeReport SimulatedOwner::make_report() const {
     state.set_is_complete(replica->missing_bytes == 0);
     if (!state.is_complete() && member.role() != proto::ROLE_SPARE) report.set_is_settled(false);
   }
-  // An owner is not stalled before its first syncs, which create the replicas.
+  // An owner is neither settled nor stalled before its first syncs, which create the replicas.
+  if (online_count == 0) report.set_is_settled(false);
   report.set_is_stalled(online_count > 0 && online_count < kCopyCount);
   return report;
 }

@@ -30,7 +30,7 @@ class SimulatedOwner {
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
   void update_settings(const proto::VolumeUpdate& update, StatusCallback done);
   // Promotes complete incoming members, and prunes the epoch ends that every member has applied.
-  void advance();
+  void advance_record();
   // `done` runs after the swaps that were submitted earlier.
   void await_swaps(StatusCallback done);
 

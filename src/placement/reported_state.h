@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/callback.h"
+#include "base/types.h"
+#include "proto/host_control.pb.h"
+
+namespace remora::placement {
+
+// The parts of one host's last report that HostView omits. Performs no I/O.
+class ReportedState {
+ public:
+  using StoreReports = google::protobuf::RepeatedPtrField<proto::StoreReport>;
+  // The flag is true if the host has begun to list the volume as unsettled.
+  using ChangeCallback = Callback<void(VolumeId, bool)>;
+
+  // Calls `on_change` for each volume whose state has changed. `report` omits its owned volumes
+  // only if it has get_digest(), and loses its read counts. An empty one clears the state.
+  void apply_report(proto::HostReport& report, ChangeCallback& on_change);
+
+  const StoreReports& get_stores() const { return stores_; }
+  // HostReport.owned_volumes_digest.
+  uint64_t get_digest() const { return digest_; }
+  const proto::OwnedVolumeReport* find_owned_volume(VolumeId volume) const;
+  bool is_unsettled(VolumeId volume) const { return unsettled_volumes_.contains(volume); }
+
+ private:
+  struct OwnedVolume {
+    proto::OwnedVolumeReport report;
+    std::string encoding;  // Of `report`. Comparing it touches far less memory.
+  };
+
+  void replace_owned_volumes(proto::HostReport& report, ChangeCallback& on_change);
+
+  StoreReports stores_;
+  uint64_t digest_ = 0;
+  std::map<VolumeId, OwnedVolume> owned_volumes_;
+  std::set<VolumeId> unsettled_volumes_;
+};
+
+}  // namespace remora::placement
