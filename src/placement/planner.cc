@@ -32,6 +32,7 @@ class Planner {
                          : kAdmissionPercent) {}
 
   Plan make_plan(const std::optional<BalanceMove>& move) && {
+    plan_.is_urgent = layout_.is_stalled() || is_repair_;
     if (layout_.is_stalled()) plan_stall_spares();
     if (!plan_.has_step()) plan_copy();
     if (!plan_.has_step() && !plan_.copy && move) plan_move(*move);

@@ -35,6 +35,7 @@ struct Plan {
   std::optional<ReplicaId> removal;
   std::optional<Copy> copy;       // A copy that the volume needs.
   bool is_copy_admitted = false;  // The step starts `copy`, or prepares its start.
+  bool is_urgent = false;         // Writes wait, or fewer than three copies are live.
   // What may change the plan, besides the volume's own hosts.
   bool needs_domain = false;  // A further domain in service.
   bool needs_host = false;    // Any other host.

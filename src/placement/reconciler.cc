@@ -11,13 +11,15 @@ constexpr Duration kPostponedBatchDelay = 100ms;
 }  // namespace
 
 Reconciler::Entry::Entry(Reconciler& reconciler, VolumeId volume)
-    : controller(reconciler.context_, reconciler.admission_, volume, reconciler.replacement_delay_,
+    : controller(reconciler.context_, reconciler.admission_, reconciler.pacer_, volume,
+                 reconciler.replacement_delay_,
                  [&reconciler, volume] { reconciler.request_run(volume); }) {}
 
 Reconciler::Reconciler(Context context, Duration replacement_delay)
     : context_(context),
       replacement_delay_(replacement_delay),
       admission_(context.hosts),
+      pacer_(context.loop, [this] { schedule_batch(); }),
       batch_timer_(context.loop) {}
 
 void Reconciler::start() {
@@ -90,13 +92,21 @@ void Reconciler::run_batch() {
   if (context_.monitor.is_reachability_changing()) {
     return batch_timer_.start(kPostponedBatchDelay, [this] { run_batch(); });
   }
-  for (int count = 0; count < kMaxVolumesPerBatch && !runnable_volumes_.empty(); ++count) {
-    run_volume(runnable_volumes_.extract(runnable_volumes_.begin()).value(), false);
+  int run_count = 0;
+  while (const std::optional<VolumeId> volume = take_runnable_volume()) {
+    run_volume(*volume, false);
+    if (++run_count == kMaxVolumesPerBatch) return schedule_batch();
   }
-  if (!runnable_volumes_.empty()) return schedule_batch();
   is_planned_ = true;
   for (Callback<void()>& waiter : std::exchange(planning_waiters_, {})) waiter();
   admit_copies();
+}
+
+// The volumes that wait for the pacer come first, so that no other takes their slot.
+std::optional<VolumeId> Reconciler::take_runnable_volume() {
+  if (const std::optional<VolumeId> volume = pacer_.take_next_volume()) return volume;
+  if (runnable_volumes_.empty()) return std::nullopt;
+  return runnable_volumes_.extract(runnable_volumes_.begin()).value();
 }
 
 void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {

@@ -66,12 +66,14 @@ class Reconciler {
   void request_run(VolumeId volume);
   void schedule_batch();
   void run_batch();
+  std::optional<VolumeId> take_runnable_volume();
   void run_volume(VolumeId volume, bool may_start_copy);
   void admit_copies();
 
   Context context_;
   Duration replacement_delay_;
   CopyAdmission admission_;
+  StepPacer pacer_;
   std::map<VolumeId, Entry> entries_;
   // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
   std::multiset<VolumeId> suspended_volumes_;

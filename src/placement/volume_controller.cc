@@ -54,10 +54,12 @@ VolumeCondition assess_condition(const VolumeLayout& layout) {
 
 }  // namespace
 
-VolumeController::VolumeController(Context context, CopyAdmission& admission, VolumeId id,
-                                   Duration replacement_delay, Callback<void()> request_run)
+VolumeController::VolumeController(Context context, CopyAdmission& admission, StepPacer& pacer,
+                                   VolumeId id, Duration replacement_delay,
+                                   Callback<void()> request_run)
     : context_(context),
       admission_(admission),
+      pacer_(pacer),
       id_(id),
       request_run_(std::move(request_run)),
       tracker_(replacement_delay),
@@ -96,7 +98,7 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
 
   if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
     wait_reason_ = fmt::format("the owner, host {}, is down", owner);
-    if (may_change_attachment) attach_internally(volume);
+    if (may_change_attachment && pacer_.request_slot(id_)) attach_internally(volume);
     return {};
   }
   if (!member_call_.is_ready(volume.revision)) return {};
@@ -108,12 +110,15 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     requested_copy_ = std::exchange(plan.copy, std::nullopt);
     if (plan.starts_copy()) requested_copy_->target = plan.additions.front().host;
   }
+  const auto has_slot = [&] { return plan.is_urgent || pacer_.request_slot(id_); };
   if (!record.has_attachment()) {
-    if (may_change_attachment && needs_internal_attachment(record, plan)) attach_internally(volume);
+    if (may_change_attachment && needs_internal_attachment(record, plan) && has_slot()) {
+      attach_internally(volume);
+    }
   } else if (plan.has_step()) {
-    change_members(volume, layout, plan);
+    if (has_slot()) change_members(volume, layout, plan);
     return {};
-  } else if (may_change_attachment && !plan.copy && is_settled(record, report)) {
+  } else if (may_change_attachment && !plan.copy && is_settled(record, report) && has_slot()) {
     detach_internally(volume);
   }
   return plan;
@@ -273,6 +278,7 @@ void VolumeController::call_host(CallState& call, Revision revision, const std::
                                  const Request& request) {
   call.is_pending = true;
   call.sent_revision = revision;
+  call.step = pacer_.start_step();
   auto handle_reply = [this, &call, name = method.name](const absl::StatusOr<Response>& response) {
     if (!response.ok()) {
       spdlog::info("volume {:016x}: {} failed: {}", id_.value(), name,
@@ -296,6 +302,7 @@ void VolumeController::read_outcome(CallState& call) {
 
 void VolumeController::finish_call(CallState& call, bool has_record_changed) {
   call.is_pending = false;
+  pacer_.finish_step(call.step);
   if (has_record_changed) {
     call.failure_count = 0;
   } else {

@@ -7,6 +7,7 @@
 #include "placement/context.h"
 #include "placement/member_tracker.h"
 #include "placement/planner.h"
+#include "placement/step_pacer.h"
 
 namespace remora::placement {
 
@@ -27,12 +28,13 @@ struct VolumeCondition {
 class VolumeController {
  public:
   // `request_run` asks for a later call of run().
-  VolumeController(Context context, CopyAdmission& admission, VolumeId id,
+  VolumeController(Context context, CopyAdmission& admission, StepPacer& pacer, VolumeId id,
                    Duration replacement_delay, Callback<void()> request_run);
   ~VolumeController();
 
   // Starts at most one action. A step that starts a copy is sent only if `may_start_copy`.
-  // Returns the plan, which is empty if no step can be sent now.
+  // An action that is not urgent needs a slot of the pacer; an admitted copy keeps its admission
+  // while it waits for one. Returns the plan, which is empty if no step can be sent now.
   Plan run(const VersionedVolume& volume, bool may_start_copy);
 
   // The next run starts this move if the planner accepts it, and otherwise forgets it.
@@ -58,6 +60,7 @@ class VolumeController {
 
     bool is_pending = false;
     Revision sent_revision = 0;
+    StepPacer::StepId step = 0;
     int failure_count = 0;
     absl::Status last_status;
     Timer retry_timer;
@@ -82,6 +85,7 @@ class VolumeController {
 
   Context context_;
   CopyAdmission& admission_;
+  StepPacer& pacer_;
   VolumeId id_;
   Callback<void()> request_run_;
   MemberTracker tracker_;

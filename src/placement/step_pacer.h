@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/types.h"
+#include "io/event_loop.h"
+
+namespace remora::placement {
+
+// Limits the background steps in flight, and queues the volumes that wait for a slot.
+//
+// Commands share the leader's thread, the hosts and etcd with these steps, and none of those has
+// priorities. One drain can request thousands of steps at once; with this limit a command queues
+// behind only a few. See journal/step-pacing.md.
+class StepPacer {
+ public:
+  using StepId = uint64_t;
+
+  static constexpr size_t kSlotCount = 4;
+  // A longer step presumably waits for a silent host, and no longer occupies a slot.
+  static constexpr Duration kSlotTimeout = 250ms;
+
+  // `on_free_slot` runs when take_next_volume() may have a result.
+  StepPacer(EventLoop& loop, Callback<void()> on_free_slot)
+      : loop_(loop), on_free_slot_(std::move(on_free_slot)) {}
+
+  // Returns true if a slot is free. Otherwise queues `volume`, unless it is queued already.
+  bool request_slot(VolumeId volume);
+  // Returns the volume that has waited longest, if a slot is free.
+  std::optional<VolumeId> take_next_volume();
+
+  // Occupies a slot. An urgent step calls this without a request, and may exceed kSlotCount.
+  StepId start_step();
+  // Does nothing if the step's slot has timed out.
+  void finish_step(StepId step);
+
+ private:
+  bool has_free_slot() const { return slot_timers_.size() < kSlotCount; }
+
+  EventLoop& loop_;
+  Callback<void()> on_free_slot_;
+  std::map<StepId, Timer> slot_timers_;
+  StepId last_step_ = 0;
+  std::deque<VolumeId> queue_;
+  std::set<VolumeId> queued_volumes_;
+};
+
+}  // namespace remora::placement
