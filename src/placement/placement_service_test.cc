@@ -24,6 +24,34 @@ TEST_F(PlacementServiceTest, CommandsSeeNewHostsAndEarlierCommandsDespiteWatchLa
   EXPECT_THAT(create_volume("db", "host0").ToString(), HasSubstr("is draining"));
 }
 
+TEST_F(PlacementServiceTest, ShowDescribesTheCurrentRecordDespiteWatchLag) {
+  add_hosts(4);
+  add_guest("db", "host0");
+  scheduler.run_for(1s);
+  get_store().get_options().watch_lag = {30s, 30s};
+  change_volume(get_record("db").id(), [](auto& record) { record.clear_attachment(); });
+  EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->owner(), "");
+
+  const metadata::VersionedVolume deleted = read_volume(get_record("db").id());
+  proto::VolumeRecord namesake = deleted.record;
+  namesake.set_id(1);
+  ASSERT_TRUE(etcd.commit(metadata::make_volume_transaction(deleted, nullptr)).ok());
+  ASSERT_TRUE(etcd.commit(metadata::make_volume_transaction({}, &namesake)).ok());
+  EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->volume_id(), 1);
+}
+
+TEST_F(PlacementServiceTest, ShowReachesAHostThatHasJustRestartedDespiteWatchLag) {
+  add_hosts(4);
+  add_guest("db", "host0");
+  stop_host("host1");
+  scheduler.run_for(3s);
+  get_store().get_options().watch_lag = {30s, 30s};
+  start_host("host1");
+  stop_host("host2");
+  start_host("host2");
+  EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->min_durable_copies(), 3);
+}
+
 TEST_F(PlacementServiceTest, CreatesThreeFullMembersAndASpare) {
   add_hosts(5);
   ASSERT_TRUE(create_volume("db", "host4").ok());

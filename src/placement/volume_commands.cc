@@ -176,16 +176,12 @@ void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
 }
 
 void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, StatusReply done) {
-  auto inspect = [this](VersionedVolume volume, StatusReply done) {
-    auto add_wait_reason = [this, id = VolumeId(volume.record.id())](proto::VolumeStatus status,
-                                                                     StatusReply done) {
-      if (status.wait_reason().empty()) status.set_wait_reason(reconciler_.get_wait_reason(id));
-      done(std::move(status));
-    };
-    inspect_volume(context_, std::move(volume.record),
-                   on_success(std::move(done), add_wait_reason));
+  auto add_wait_reason = [this](proto::VolumeStatus status, StatusReply done) {
+    if (status.wait_reason().empty())
+      status.set_wait_reason(reconciler_.get_wait_reason(VolumeId(status.volume_id())));
+    done(std::move(status));
   };
-  read_settled_volume(context_, request.name(), on_success(std::move(done), inspect));
+  inspect_volume(context_, request.name(), on_success(std::move(done), add_wait_reason));
 }
 
 void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,

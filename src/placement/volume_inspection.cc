@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <memory>
-#include <vector>
+#include <optional>
 
+#include "placement/attachment_commands.h"
 #include "placement/continuation.h"
 #include "placement/volume_health.h"
 
@@ -26,25 +27,55 @@ bool have_same_members(const proto::VolumeRecord& left, const proto::VolumeRecor
 // 3. so the other members, asked last, report whatever the spares no longer had.
 class Inspection : public std::enable_shared_from_this<Inspection> {
  public:
-  Inspection(Context context, proto::VolumeRecord record, ResultCallback<proto::VolumeStatus> done)
-      : context_(context), record_(std::move(record)), done_(std::move(done)) {}
+  Inspection(Context context, std::string name, ResultCallback<proto::VolumeStatus> done)
+      : context_(context), name_(std::move(name)), done_(std::move(done)) {}
 
+  // The read at the end confirms a cached record, which saves one at the start.
   void start() {
-    ++attempt_count_;
-    inspections_.clear();
-    run_in_parallel(
-        record_.members(),
-        [this](const proto::Member& member, const auto& finish) { reach_member(member, finish); },
-        [self = shared_from_this()] { self->inspect_spares(); });
+    const VersionedVolume* cached = context_.catalog.find_volume(name_);
+    if (cached == nullptr || cached->record.has_successor()) return read_record();
+    record_ = cached->record;
+    cached_revision_ = cached->revision;
+    inspect_members();
   }
 
  private:
+  void read_record() {
+    cached_revision_.reset();
+    read_settled_volume(context_, name_, [self = shared_from_this()](auto volume) {
+      if (!volume.ok()) return self->done_(volume.status());
+      self->record_ = std::move(volume->record);
+      self->inspect_members();
+    });
+  }
+
+  void inspect_members() {
+    ++attempt_count_;
+    inspections_.clear();
+    run_in_parallel(record_.members(), std::bind_front(&Inspection::reach_member, this),
+                    [self = shared_from_this()] { self->inspect_spares(); });
+  }
+
+  // A failure other than a timeout may mean that the host has just restarted.
   void reach_member(const proto::Member& member, Callback<void()> done) {
-    context_.monitor.refresh_host(
-        member.host(), [this, &member, done = std::move(done)](const auto& /*result*/) mutable {
-          if (!context_.hosts.get_host(member.host()).can_serve(member)) return done();
-          inspect_member(member, std::move(done));
-        });
+    if (!is_reachable(member)) return refresh_member(member, std::move(done));
+    inspect_member(member, [this, &member, done = std::move(done)](const auto& status) mutable {
+      if (status.ok() || absl::IsDeadlineExceeded(status)) return done();
+      inspections_.erase(ReplicaId(member.replica_id()));
+      refresh_member(member, std::move(done));
+    });
+  }
+
+  void refresh_member(const proto::Member& member, Callback<void()> done) {
+    context_.monitor.refresh_host(member.host(), [this, &member, done = std::move(done)](
+                                                     const auto& /*result*/) mutable {
+      if (!is_reachable(member)) return done();
+      inspect_member(member, [done = std::move(done)](const auto& /*status*/) mutable { done(); });
+    });
+  }
+
+  bool is_reachable(const proto::Member& member) const {
+    return context_.hosts.get_host(member.host()).can_serve(member);
   }
 
   void inspect_spares() {
@@ -61,36 +92,45 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
         [this, is_spare](const proto::Member& member, const auto& finish) {
           const bool is_selected = (member.role() == proto::ROLE_SPARE) == is_spare &&
                                    inspections_.contains(ReplicaId(member.replica_id()));
-          is_selected ? inspect_member(member, finish) : finish();
+          if (!is_selected) return finish();
+          inspect_member(member, [finish](const auto& /*status*/) { finish(); });
         },
         std::move(done));
   }
 
-  void inspect_member(const proto::Member& member, Callback<void()> done) {
+  void inspect_member(const proto::Member& member, StatusCallback done) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() = metadata::make_replica_address(VolumeId(record_.id()), member);
     context_.monitor.call_host(
         member.host(), rpc::kInspectReplica, request, kInspectTimeout,
         [this, id = ReplicaId(member.replica_id()), done = std::move(done)](auto result) mutable {
-          if (result.ok() || absl::IsNotFound(result.status())) {
+          const absl::Status status = result.status();
+          if (status.ok() || absl::IsNotFound(status)) {
             inspections_[id] = std::move(result).value_or(proto::InspectReplicaResponse());
           } else {
             inspections_.erase(id);
           }
-          done();
+          done(status);
         });
   }
 
   void finish_if_unchanged() {
     context_.catalog.read_volume(VolumeId(record_.id()), [self = shared_from_this()](auto volume) {
-      if (!volume.ok()) return self->done_(volume.status());
-      const bool is_unchanged = have_same_members(self->record_, volume->record);
-      self->record_ = std::move(volume->record);
-      if (!is_unchanged && self->attempt_count_ < kMaxAttempts) return self->start();
-      auto status = compute_volume_status(self->record_, self->inspections_, self->commit_point_);
-      if (!status.ok()) return self->done_(std::move(status));
-      self->finish_with_read_counts(*std::move(status));
+      self->handle_final_record(std::move(volume));
     });
+  }
+
+  void handle_final_record(absl::StatusOr<VersionedVolume> volume) {
+    if (cached_revision_ &&
+        (volume.ok() ? volume->revision != *cached_revision_ : absl::IsNotFound(volume.status()))) {
+      return read_record();
+    }
+    if (!volume.ok()) return done_(volume.status());
+    const bool is_unchanged = have_same_members(record_, volume->record);
+    record_ = std::move(volume->record);
+    if (!is_unchanged && attempt_count_ < kMaxAttempts) return inspect_members();
+    auto status = compute_volume_status(record_, inspections_, commit_point_);
+    status.ok() ? finish_with_read_counts(*std::move(status)) : done_(status.status());
   }
 
   void finish_with_read_counts(proto::VolumeStatus status) {
@@ -111,8 +151,10 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   }
 
   Context context_;
-  proto::VolumeRecord record_;
+  std::string name_;
   ResultCallback<proto::VolumeStatus> done_;
+  proto::VolumeRecord record_;
+  std::optional<Revision> cached_revision_;  // Set while `record_` is from the cache.
   Inspections inspections_;
   Sequence commit_point_;
   int attempt_count_ = 0;
@@ -120,9 +162,9 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
 }  // namespace
 
-void inspect_volume(Context context, proto::VolumeRecord record,
+void inspect_volume(Context context, const std::string& name,
                     ResultCallback<proto::VolumeStatus> done) {
-  std::make_shared<Inspection>(context, std::move(record), std::move(done))->start();
+  std::make_shared<Inspection>(context, name, std::move(done))->start();
 }
 
 }  // namespace remora::placement
