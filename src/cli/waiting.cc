@@ -1,5 +1,6 @@
 #include "cli/waiting.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "cli/output.h"
@@ -7,7 +8,10 @@
 namespace remora::cli {
 namespace {
 
-constexpr Duration kPollInterval = 200ms;
+// A poll costs the leader milliseconds, and dozens of commands may wait for hours. So the interval
+// is a tenth of the time that has passed, within these bounds.
+constexpr Duration kMinPollInterval = 200ms;
+constexpr Duration kMaxPollInterval = 2s;
 constexpr Duration kMinPrintInterval = 1s;
 
 }  // namespace
@@ -33,7 +37,8 @@ absl::Status poll_until_done(std::optional<Duration> timeout,
       printed_progress = *progress;
       next_print_time = now + kMinPrintInterval;
     }
-    std::this_thread::sleep_for(kPollInterval);
+    const Duration interval = std::clamp((now - start) / 10, kMinPollInterval, kMaxPollInterval);
+    std::this_thread::sleep_for(timeout ? std::min(interval, start + *timeout - now) : interval);
   }
 }
 

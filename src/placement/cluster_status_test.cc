@@ -67,6 +67,20 @@ TEST_F(ClusterStatusTest, DrainReportsBytesRateAndTheStuckVolume) {
   EXPECT_TRUE(get_status().drains(1).is_complete());
 }
 
+TEST_F(ClusterStatusTest, ManyDrainsAreAllListedAndCurrentWithinSeconds) {
+  constexpr int kDrainCount = 30;
+  add_hosts(kDrainCount + 4);
+  add_guest("db", "host0");
+  for (int index = 0; index < kDrainCount; ++index) drain_host(fmt::format("host{}", index));
+  EXPECT_THAT(get_status().drains(), SizeIs(kDrainCount));
+  scheduler.run_for(5s);
+  EXPECT_THAT(get_status().drains(0).stuck_volumes(0).reason(), HasSubstr("still attached"));
+  ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, "db").ok());
+  scheduler.run_for(5s);
+  EXPECT_THAT(get_status().drains(),
+              ::testing::Each(::testing::Property(&proto::DrainStatus::is_complete, true)));
+}
+
 TEST_F(ClusterStatusTest, DrainResumesWhenCapacityIsFreed) {
   add_hosts(4, 100 * kGiB);
   add_guest("db", "host0", 45 * kGiB);

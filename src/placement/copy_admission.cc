@@ -37,8 +37,9 @@ void CopyAdmission::set_copies(VolumeId volume, std::vector<Copy> copies) {
   if (copies.empty() && !entries_.contains(volume)) return;
   std::vector<Charge> charges = list_charges(copies);
   Entry& entry = entries_[volume];
-  if (charges != entry.charges) ++change_count_;
   for (const Charge& charge : entry.charges) {
+    if (std::ranges::count(charges, charge) < std::ranges::count(entry.charges, charge))
+      ++release_count_;
     (*charge.table)[charge.name][charge.purpose] -= charge.shares;
   }
   for (const Copy& copy : entry.copies) {

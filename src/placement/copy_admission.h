@@ -47,8 +47,8 @@ class CopyAdmission {
 
   // Calls visit(volume, copy) for each copy, by ascending volume.
   void visit_copies(absl::FunctionRef<void(VolumeId, const Copy&)> visit) const;
-  // Increases whenever a volume's copies change, which may admit a waiting copy.
-  uint64_t get_change_count() const { return change_count_; }
+  // Increases whenever a copy stops counting against a limit, which may admit a waiting copy.
+  uint64_t get_release_count() const { return release_count_; }
 
  private:
   using Shares = std::array<int, proto::CopyPurpose_ARRAYSIZE>;
@@ -78,7 +78,7 @@ class CopyAdmission {
   SharesByName target_domains_;
   SharesByName source_hosts_;
   SharesByName source_domains_;
-  uint64_t change_count_ = 0;
+  uint64_t release_count_ = 0;
 };
 
 }  // namespace remora::placement

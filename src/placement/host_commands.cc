@@ -11,6 +11,8 @@ namespace {
 using ReadinessReply = ResultCallback<proto::HostReadiness>;
 
 constexpr size_t kHostsPerSlice = 8;
+// With more drains, `status` shows their last samples instead of visiting their volumes.
+constexpr size_t kMaxVisitedDrainCount = 8;
 
 proto::HostPolicy make_policy(bool is_draining, bool is_retiring) {
   proto::HostPolicy policy;
@@ -156,10 +158,13 @@ void HostCommands::get_cluster_status(const proto::Empty& /*request*/,
     for (const proto::ClusterStatus::Host& host : status->hosts()) {
       if (host.is_draining()) draining_hosts.push_back(host.name());
     }
+    const bool uses_samples = draining_hosts.size() > kMaxVisitedDrainCount;
     visit_in_slices(
         context_.loop, lifetime_, std::move(draining_hosts), 1,
-        [this, status](const std::string& name) {
-          *status->add_drains() = progress_.describe_drain(context_.hosts.get_host(name));
+        [this, status, uses_samples](const std::string& name) {
+          const HostView& host = context_.hosts.get_host(name);
+          *status->add_drains() = uses_samples ? progress_.describe_sampled_drain(host)
+                                               : progress_.describe_drain(host);
         },
         [status, done = std::move(done)]() mutable { done(std::move(*status)); });
   });

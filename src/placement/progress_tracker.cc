@@ -1,12 +1,13 @@
 #include "placement/progress_tracker.h"
 
-#include "placement/continuation.h"
 #include "placement/volume_reasons.h"
 
 namespace remora::placement {
 namespace {
 
 constexpr Duration kSampleInterval = 1s;
+// A drain's sample takes milliseconds. This bounds their share of the thread.
+constexpr Duration kDrainSampleSpacing = 45ms;
 
 // Returns the bytes to copy before the volume's member on the draining `host` can be removed.
 uint64_t get_drain_bytes(const VolumeLayout& layout, const HostView& host) {
@@ -26,15 +27,28 @@ uint64_t get_drain_bytes(const VolumeLayout& layout, const HostView& host) {
 }  // namespace
 
 ProgressTracker::ProgressTracker(Context context, const Reconciler& reconciler)
-    : context_(context), reconciler_(reconciler), timer_(context.loop) {
-  timer_.start(kSampleInterval, [this] { take_samples(); });
+    : context_(context),
+      reconciler_(reconciler),
+      sample_timer_(context.loop),
+      drain_timer_(context.loop) {
+  sample_timer_.start(kSampleInterval, [this] { take_samples(); });
 }
 
 proto::DrainStatus ProgressTracker::describe_drain(const HostView& host) const {
   const ProgressMeter empty_meter;
-  const auto found = drain_meters_.find(host.name);
-  const ProgressMeter& meter = found == drain_meters_.end() ? empty_meter : found->second;
-  const RemainingBytes remaining = measure_drain(host, meter.get_last_sample());
+  const auto found = drains_.find(host.name);
+  const ProgressMeter& meter = found == drains_.end() ? empty_meter : found->second.meter;
+  return make_drain_status(host, meter, measure_drain(host, meter.get_last_sample()));
+}
+
+proto::DrainStatus ProgressTracker::describe_sampled_drain(const HostView& host) const {
+  const auto found = drains_.find(host.name);
+  return found == drains_.end() ? describe_drain(host) : found->second.sampled_status;
+}
+
+proto::DrainStatus ProgressTracker::make_drain_status(const HostView& host,
+                                                      const ProgressMeter& meter,
+                                                      const RemainingBytes& remaining) const {
   proto::DrainStatus status;
   status.set_host(host.name);
   *status.mutable_progress() = meter.make_progress(remaining);
@@ -86,19 +100,26 @@ void ProgressTracker::take_samples() {
   for (size_t purpose = 0; purpose < sets.size(); ++purpose) {
     copy_meters_[purpose].add_sample(context_.loop.get_time(), std::move(sets[purpose].remaining));
   }
-  std::erase_if(drain_meters_, [this](const auto& entry) {
+  std::erase_if(drains_, [this](const auto& entry) {
     return !context_.hosts.get_host(entry.first).is_draining;
   });
-  std::vector<const HostView*> draining_hosts;
+  sample_timer_.start(kSampleInterval, [this] { take_samples(); });
+  if (!unsampled_hosts_.empty()) return;
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
-    if (host.is_draining) draining_hosts.push_back(&host);
+    if (host.is_draining) unsampled_hosts_.push_back(&host);
   }
-  visit_in_slices(
-      context_.loop, lifetime_, std::move(draining_hosts), 1,
-      [this](const HostView* host) {
-        drain_meters_[host->name].add_sample(context_.loop.get_time(), measure_drain(*host, {}));
-      },
-      [this] { timer_.start(kSampleInterval, [this] { take_samples(); }); });
+  sample_next_drain();
+}
+
+void ProgressTracker::sample_next_drain() {
+  if (unsampled_hosts_.empty()) return;
+  const HostView& host = *unsampled_hosts_.back();
+  unsampled_hosts_.pop_back();
+  drain_timer_.start(kDrainSampleSpacing, [this] { sample_next_drain(); });
+  if (!host.is_draining) return;
+  Drain& drain = drains_[host.name];
+  drain.meter.add_sample(context_.loop.get_time(), measure_drain(host, {}));
+  drain.sampled_status = make_drain_status(host, drain.meter, drain.meter.get_last_sample());
 }
 
 RemainingBytes ProgressTracker::measure_drain(const HostView& host,

@@ -4,7 +4,7 @@ namespace remora::placement {
 namespace {
 
 // Bounds the time for which a command, such as a migration, waits for the event loop.
-constexpr int kMaxVolumesPerBatch = 64;
+constexpr int kMaxVolumesPerBatch = 16;
 constexpr int kMaxAdmissionChecksPerBatch = 512;
 constexpr Duration kPostponedBatchDelay = 100ms;
 
@@ -117,7 +117,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   volumes_needing_domain_.erase(volume);
   volumes_by_risk_[condition.risk].erase(volume);
   attached_volume_count_ -= condition.has_guest ? 1 : 0;
-  const uint64_t previous_change_count = admission_.get_change_count();
+  const uint64_t previous_release_count = admission_.get_release_count();
 
   if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
     entry.controller.set_suspended(suspended_volumes_.contains(volume));
@@ -132,7 +132,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   } else {
     entries_.erase(volume);
   }
-  needs_admission_ |= admission_.get_change_count() != previous_change_count;
+  needs_admission_ |= admission_.get_release_count() != previous_release_count;
 }
 
 // Continues a pass over the queue, from the most urgent purpose. Only the volumes whose sources and
