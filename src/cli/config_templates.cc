@@ -11,12 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void add_tls_files(ConfigWriter& writer, const std::string& key_prefix, const TlsFiles& tls) {
-  writer.add_path(key_prefix + "ca_file", tls.ca_path);
-  writer.add_path(key_prefix + "certificate_file", tls.certificate_path);
-  writer.add_path(key_prefix + "key_file", tls.key_path);
-}
-
 void add_etcd_settings(ConfigWriter& writer, const ClusterConfig& cluster) {
   writer.add_strings("etcd_endpoints", cluster.etcd_endpoints);
   add_tls_files(writer, "etcd_", cluster.etcd_tls);
@@ -27,6 +21,12 @@ std::string get_peer_url(const std::string& address) {
 }
 
 }  // namespace
+
+void add_tls_files(ConfigWriter& writer, const std::string& key_prefix, const TlsFiles& tls) {
+  writer.add_path(key_prefix + "ca_file", tls.ca_path);
+  writer.add_path(key_prefix + "certificate_file", tls.certificate_path);
+  writer.add_path(key_prefix + "key_file", tls.key_path);
+}
 
 std::string get_etcd_peer_address(const std::string& client_address) {
   return replace_address_port(client_address, get_address_port(client_address) + 1);

@@ -20,6 +20,8 @@ struct HostSettings {
   std::filesystem::path socket_directory;
 };
 
+void add_tls_files(ConfigWriter& writer, const std::string& key_prefix, const TlsFiles& tls);
+
 // Each returns the content of the file at `path`, which uses the certificates in `directory`. The
 // caller may add optional keys. `socket_path` may be empty.
 ConfigWriter make_client_config(const ClusterDirectory& directory,

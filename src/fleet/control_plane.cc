@@ -1,11 +1,10 @@
 #include "fleet/control_plane.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/config.h"
+#include "cli/config_templates.h"
 #include "etcd/access_control.h"
-#include "os/files.h"
 #include "os/subprocess.h"
 
 namespace remora::fleet {
@@ -15,13 +14,11 @@ constexpr size_t kEtcdMemberCount = 3;
 constexpr size_t kInstanceCount = 2;
 constexpr int kFirstPlacementPort = 7399;
 constexpr Duration kCommandTimeout = 60s;
-// An accelerated run would otherwise keep the writes of many modelled hours. A fleet's default of
-// 5 minutes has passed in less than this at every useful acceleration.
-constexpr const char* kCompactionOption = "--auto-compaction-retention=10s";
 
-std::string format_tls_settings(const TlsFiles& files) {
-  return fmt::format("ca_file = {:?}\ncertificate_file = {:?}\nkey_file = {:?}\n", files.ca_path,
-                     files.certificate_path, files.key_path);
+cli::ConfigWriter start_config(const std::filesystem::path& path, const TlsFiles& files) {
+  cli::ConfigWriter writer(path, path.parent_path());
+  cli::add_tls_files(writer, "", files);
+  return writer;
 }
 
 uint64_t get_peak_memory_bytes(pid_t pid) {
@@ -38,7 +35,8 @@ ControlPlane::ControlPlane(const FleetOptions& options)
     : options_(options),
       // The last two restore etcd's defaults.
       etcd_(kEtcdMemberCount,
-            {kCompactionOption, "--heartbeat-interval=100", "--election-timeout=1000"}),
+            {fmt::format("--auto-compaction-retention={}s", options.compaction_interval_s),
+             "--heartbeat-interval=100", "--election-timeout=1000"}),
       placement_files_(
           etcd_.get_authority().issue({cli::kPlacementName, PeerRole::kAdministrator, {}})),
       cli_(get_sibling_program("remora"), directory_.get_path(""), kCommandTimeout) {}
@@ -56,16 +54,18 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
       enable_etcd_access_control(etcd_.get_endpoints(), administrator, host_names));
   std::vector<std::string> addresses;
   for (size_t index = 0; index < kInstanceCount; ++index) {
-    REMORA_RETURN_IF_ERROR(create_file(
-        directory_.get_path(fmt::format("placement{}.toml", index)),
-        fmt::format(
-            "listen_address = {:?}\netcd_endpoints = {}\nreplacement_delay_seconds = {}\n{}",
-            addresses.emplace_back(get_instance_address(etcd_, index)), etcd_.get_endpoints(),
-            options_.get_replacement_delay().count(), format_tls_settings(placement_files_))));
+    cli::ConfigWriter writer =
+        start_config(directory_.get_path(fmt::format("placement{}.toml", index)), placement_files_);
+    writer.add_string("listen_address", addresses.emplace_back(get_instance_address(etcd_, index)));
+    writer.add_strings("etcd_endpoints", etcd_.get_endpoints());
+    writer.add_seconds("replacement_delay_seconds",
+                       std::chrono::round<Duration>(options_.get_replacement_delay()));
+    REMORA_RETURN_IF_ERROR(writer.create_file());
   }
-  REMORA_RETURN_IF_ERROR(create_file(
-      directory_.get_path(cli::kClientConfigName),
-      fmt::format("placement_endpoints = {}\n{}", addresses, format_tls_settings(administrator))));
+  cli::ConfigWriter writer =
+      start_config(directory_.get_path(cli::kClientConfigName), administrator);
+  writer.add_strings("placement_endpoints", addresses);
+  REMORA_RETURN_IF_ERROR(writer.create_file());
   REMORA_RETURN_IF_ERROR(launch_instance(0));
   REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
   REMORA_RETURN_IF_ERROR(client.find_leader());

@@ -14,6 +14,19 @@ std::vector<std::string> make_host_names(const FleetOptions& options) {
   return names;
 }
 
+std::vector<std::string> list_domain_hosts(const FleetOptions& options, int domain_index) {
+  const std::vector<std::string> names = make_host_names(options);
+  std::vector<std::string> hosts;
+  for (int index = domain_index; index < options.host_count; index += options.domain_count) {
+    hosts.push_back(names[index]);
+  }
+  return hosts;
+}
+
+DataRates get_data_rates(double acceleration) {
+  return {kCopyBytesPerSecond * acceleration, kChangeBytesPerSecond * acceleration};
+}
+
 HostThread::HostThread(const FleetOptions& options, const TestCluster& etcd)
     : listen_address_(etcd.get_ip_address() + ":0"),
       reactor_(Reactor::create({.poll_duration = Duration::zero()}).value()) {
@@ -25,9 +38,7 @@ HostThread::HostThread(const FleetOptions& options, const TestCluster& etcd)
     host.network = create_network(*reactor_, host.files).value();
   }
   key_values_ = connect_etcd(*reactor_, etcd.get_endpoints(), hosts_.begin()->second.files);
-  fleet_.emplace(*reactor_, *key_values_,
-                 DataRates{kCopyBytesPerSecond * options.acceleration,
-                           kChangeBytesPerSecond * options.acceleration});
+  fleet_.emplace(*reactor_, *key_values_, get_data_rates(options.acceleration));
   for (int index = 0; index < options.host_count; ++index) {
     fleet_->get_data().add_host(names[index], fmt::format("rack{}", index % options.domain_count),
                                 kStoresPerHost,

@@ -15,6 +15,9 @@ namespace remora::fleet {
 // Returns the names of the hosts. Host `index` is in domain `index % domain_count`.
 std::vector<std::string> make_host_names(const FleetOptions& options);
 
+std::vector<std::string> list_domain_hosts(const FleetOptions& options, int domain_index);
+DataRates get_data_rates(double acceleration);
+
 // Runs the simulated hosts on one reactor thread. As real hosts do, each has its own certificate,
 // TLS listener and etcd connections. Thread-safe.
 class HostThread {

@@ -25,6 +25,12 @@ absl::Status LatencyProbe::measure(const std::string& name,
   return status;
 }
 
+absl::Status LatencyProbe::measure_command(const std::string& name,
+                                           const std::vector<std::string>& arguments) {
+  return measure(name,
+                 [&] { return testbed_.get_control_plane().get_cli().run_command(arguments); });
+}
+
 Json LatencyProbe::summarize() {
   const std::scoped_lock lock(mutex_);
   Json summary = Json::object();
@@ -52,18 +58,34 @@ void LatencyProbe::sample_rpcs(const std::stop_token& stop_token) {
 }
 
 void LatencyProbe::sample_commands(const std::stop_token& stop_token) {
-  const bench::Cluster& cli = testbed_.get_control_plane().get_cli();
   for (size_t index = 0; !stop_token.stop_requested(); ++index) {
-    measure("show_cli", [&] {
-      return cli.run_command({"volume", "show", choose_volume(index)});
-    }).IgnoreError();
-    measure("status_cli", [&] { return cli.run_command({"status"}); }).IgnoreError();
+    measure_command("show_cli", {"volume", "show", choose_volume(index)}).IgnoreError();
+    measure_command("status_cli", {"status"}).IgnoreError();
     std::this_thread::sleep_for(kCommandInterval);
   }
 }
 
 std::string LatencyProbe::choose_volume(size_t sample_index) const {
   return Testbed::get_volume_name(sample_index * kVolumeStride % testbed_.get_volume_count());
+}
+
+absl::StatusOr<Json> observe_control_plane(
+    Testbed& testbed, absl::FunctionRef<absl::Status(LatencyProbe&)> workload) {
+  ControlPlane& control_plane = testbed.get_control_plane();
+  LatencyProbe probe(testbed);
+  const Clock::time_point start_time = Clock::now();
+  const uint64_t initial_bytes = testbed.get_copied_bytes();
+  const Seconds initial_cpu_time = control_plane.get_leader_cpu_time();
+  REMORA_ASSIGN_OR_RETURN(const Revision first_revision, testbed.get_hosts().read_etcd_revision());
+  REMORA_RETURN_IF_ERROR(workload(probe));
+  REMORA_ASSIGN_OR_RETURN(const Revision last_revision, testbed.get_hosts().read_etcd_revision());
+  const Seconds cpu_time = control_plane.get_leader_cpu_time() - initial_cpu_time;
+  const Seconds duration = Clock::now() - start_time;
+  return Json{
+      {"etcd_writes_per_second", std::round((last_revision - first_revision) / duration.count())},
+      {"leader_core_share", bench::round_to_thousandths(cpu_time / duration)},
+      {"copied_tib", convert_to_tib(testbed.get_copied_bytes() - initial_bytes)},
+      {"latencies", probe.summarize()}};
 }
 
 }  // namespace remora::fleet

@@ -18,6 +18,8 @@ class LatencyProbe {
 
   // Runs `command`, and records its latency under `name`.
   absl::Status measure(const std::string& name, absl::FunctionRef<absl::Status()> command);
+  // The same for a whole run of the CLI.
+  absl::Status measure_command(const std::string& name, const std::vector<std::string>& arguments);
   // For each name: count, failure_count, p50_ms, p99_ms and max_ms.
   Json summarize();
 
@@ -37,5 +39,10 @@ class LatencyProbe {
   std::jthread rpc_thread_;
   std::jthread command_thread_;
 };
+
+// Reports the latencies, etcd's writes, the leader's share of a core and the copied bytes while
+// `workload` runs.
+absl::StatusOr<Json> observe_control_plane(Testbed& testbed,
+                                           absl::FunctionRef<absl::Status(LatencyProbe&)> workload);
 
 }  // namespace remora::fleet

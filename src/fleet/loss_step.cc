@@ -5,14 +5,9 @@ namespace {
 
 // Each loss has its own victims: a device of host0, host1, or the domain of host2.
 std::vector<std::string> list_lost_hosts(const FleetOptions& options, Loss loss) {
-  const std::vector<std::string> names = make_host_names(options);
   if (loss == Loss::kDevice) return {};
-  if (loss == Loss::kHost) return {names[1]};
-  std::vector<std::string> lost_hosts;
-  for (int index = 2; index < options.host_count; index += options.domain_count) {
-    lost_hosts.push_back(names[index]);
-  }
-  return lost_hosts;
+  if (loss == Loss::kHost) return {make_host_names(options)[1]};
+  return list_domain_hosts(options, 2);
 }
 
 // Spreads the guests of `lost_hosts` evenly over the other hosts.

@@ -16,6 +16,10 @@ using Step = std::function<absl::StatusOr<Json>(Testbed&)>;
 
 std::map<std::string, Step> make_steps() {
   std::map<std::string, Step> steps = {{"quiet", run_quiet_step}, {"commands", run_command_step}};
+  // Spares do not return to a drained host, so a repetition takes another domain.
+  steps["drain-latency"] = [domain = 0](Testbed& testbed) mutable {
+    return run_drain_latency_step(testbed, domain++);
+  };
   for (const std::string& method : bench::kPatchMethods) {
     steps[method] = [method](Testbed& testbed) { return run_patch_step(testbed, method); };
   }
@@ -60,8 +64,9 @@ absl::Status run_steps(const FleetOptions& options, const std::vector<std::strin
   }
   Testbed testbed(options);
   REMORA_RETURN_IF_ERROR(run_step(testbed, "start", run_start_step));
+  const std::map<std::string, Step> steps = make_steps();
   for (const std::string& name : names) {
-    REMORA_RETURN_IF_ERROR(run_step(testbed, name, make_steps().at(name)));
+    REMORA_RETURN_IF_ERROR(run_step(testbed, name, steps.at(name)));
   }
   return absl::OkStatus();
 }
@@ -78,6 +83,8 @@ void add_options(CLI::App& app, FleetOptions& options) {
       ->check(CLI::Range(1, 1'000'000));
   app.add_option("--min-replacement-delay", options.min_replacement_delay_s, "In real seconds")
       ->check(CLI::Range(0, 3600));
+  app.add_option("--compaction-interval", options.compaction_interval_s, "Of etcd, in real seconds")
+      ->check(CLI::Range(1, 3600));
   app.add_option("--failovers", options.failover_count, "Leaders killed in each step but a loss")
       ->check(CLI::Range(0, 100));
   app.add_option("--seed", options.seed, "Of the volume sizes");

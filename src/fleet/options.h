@@ -32,6 +32,8 @@ struct FleetOptions {
   int volumes_per_host = 48;
   double acceleration = 100;  // Modelled seconds per second.
   double min_replacement_delay_s = 0;
+  // With a deployment's 5 minutes, an accelerated run keeps the writes of many modelled hours.
+  int compaction_interval_s = 10;
   int failover_count = 0;
   uint64_t seed = 1;
   double timeout_s = 3600;

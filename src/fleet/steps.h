@@ -13,6 +13,9 @@ absl::StatusOr<Json> run_quiet_step(Testbed& testbed);
 // Times the commands that list, change, back up and recover volumes. It must be the last step,
 // because simulated hosts do not take their attachments back after a recovery.
 absl::StatusOr<Json> run_command_step(Testbed& testbed);
+// Drains one batch of hosts at once and migrates their first guests, without acceleration. Then
+// undrains them. The batch begins with the domain that has the index `first_domain`.
+absl::StatusOr<Json> run_drain_latency_step(Testbed& testbed, int first_domain);
 // Patches every host with the example orchestrator. `method` is one of bench::kPatchMethods.
 absl::StatusOr<Json> run_patch_step(Testbed& testbed, const std::string& method);
 // Guests on lost hosts restart elsewhere at once. What is lost does not return.

@@ -111,16 +111,22 @@ absl::Status Testbed::create_volumes() {
 absl::Status Testbed::call_concurrently(
     size_t call_count, absl::FunctionRef<absl::Status(cli::PlacementClient&, size_t)> call) {
   std::atomic<size_t> next_index = 0;
-  const auto run_client = [&]() -> absl::Status {
+  return run_concurrently(kClientCount, [&](size_t /*thread_index*/) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, control_plane_.connect_client());
     for (size_t index = next_index++; index < call_count; index = next_index++) {
       if (is_interrupted()) return absl::CancelledError("interrupted");
       REMORA_RETURN_IF_ERROR(call(client, index));
     }
     return absl::OkStatus();
-  };
-  std::vector<std::future<absl::Status>> results(kClientCount);
-  for (auto& result : results) result = std::async(std::launch::async, run_client);
+  });
+}
+
+absl::Status run_concurrently(size_t thread_count,
+                              absl::FunctionRef<absl::Status(size_t)> function) {
+  std::vector<std::future<absl::Status>> results(thread_count);
+  for (size_t index = 0; index < thread_count; ++index) {
+    results[index] = std::async(std::launch::async, function, index);
+  }
   absl::Status status;
   for (auto& result : results) status.Update(result.get());
   return status;

@@ -51,6 +51,10 @@ class Testbed {
   std::optional<HostThread> hosts_;
 };
 
+// Calls function(index) on `thread_count` threads, and returns the first error.
+absl::Status run_concurrently(size_t thread_count,
+                              absl::FunctionRef<absl::Status(size_t)> function);
+
 // The live bytes of the fullest online host, over the mean.
 double compute_fullest_host_ratio(const DataModel& data);
 double convert_to_tib(uint64_t byte_count);
