@@ -28,6 +28,10 @@ class Leader {
     return monitor_.is_loaded() && catalog_.is_loaded() && maintenance_.is_loaded();
   }
 
+  StepPacer::Priority prioritize_command() const {
+    return reconciler_.get_pacer().prioritize_command();
+  }
+
   template <class Commands>
   Commands& get_commands() {
     return std::get<Commands&>(

@@ -96,25 +96,27 @@ class PlacementService::Instance {
   void add_command(const rpc::Method<Request, Response>& method,
                    void (Commands::*command)(const Request&, ResultCallback<Response>)) {
     Request::GetDescriptor();  // The first use of reflection is too slow for a migration's pause.
-    server_.add_handler(
-        method, [this, method, command](const Request& request, rpc::Responder responder) {
-          if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
-          // The caches may be wrong. A prepared migration's switchover does not depend on them.
-          if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
-            return responder.fail(store_.get_status());
-          }
-          std::optional<placement::CommandEvent> event;
-          if (method.roles != rpc::kReaders && !is_repetition(request)) {
-            event.emplace(event_log_.get_recorder(), responder.get_caller_name(),
-                          get_command_name(method, request), request);
-          }
-          (leader_->get_commands<Commands>().*command)(
-              request, [responder = std::move(responder),
-                        event = std::move(event)](absl::StatusOr<Response> result) mutable {
-                send_result(responder, result);
-                if (event) event->record_outcome(result.status());
-              });
-        });
+    server_.add_handler(method, [this, method, command](const Request& request,
+                                                        rpc::Responder responder) {
+      if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
+      // The caches may be wrong. A prepared migration's switchover does not depend on them.
+      if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
+        return responder.fail(store_.get_status());
+      }
+      std::optional<placement::CommandEvent> event;
+      if (method.roles != rpc::kReaders && !is_repetition(request)) {
+        event.emplace(event_log_.get_recorder(), responder.get_caller_name(),
+                      get_command_name(method, request), request);
+      }
+      // A guest waits for a hypervisor's command.
+      auto priority = method.roles == rpc::kHypervisors ? leader_->prioritize_command() : nullptr;
+      (leader_->get_commands<Commands>().*command)(
+          request, [responder = std::move(responder), priority = std::move(priority),
+                    event = std::move(event)](absl::StatusOr<Response> result) mutable {
+            send_result(responder, result);
+            if (event) event->record_outcome(result.status());
+          });
+    });
   }
 
   template <class Response>

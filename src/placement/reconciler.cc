@@ -69,7 +69,8 @@ bool Reconciler::start_move(VolumeId volume, const BalanceMove& move) {
 }
 
 std::string Reconciler::get_wait_reason(VolumeId volume) const {
-  return entries_.contains(volume) ? entries_.at(volume).controller.get_wait_reason() : "";
+  const auto found = entries_.find(volume);
+  return found == entries_.end() ? "" : found->second.controller.get_wait_reason();
 }
 
 Reconciler::Entry& Reconciler::get_entry(VolumeId volume) {

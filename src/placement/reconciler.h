@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <set>
@@ -51,6 +53,7 @@ class Reconciler {
   }
   const VolumesByRisk& get_volumes_by_risk() const { return volumes_by_risk_; }
   int get_attached_volume_count() const { return attached_volume_count_; }
+  const StepPacer& get_pacer() const { return pacer_; }
   const CopyAdmission& get_admission() const { return admission_; }
   const CopyQueue& get_waiting_copies() const { return copy_queue_; }
 
@@ -74,7 +77,7 @@ class Reconciler {
   Duration replacement_delay_;
   CopyAdmission admission_;
   StepPacer pacer_;
-  std::map<VolumeId, Entry> entries_;
+  absl::node_hash_map<VolumeId, Entry> entries_;  // Never iterated.
   // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
   std::multiset<VolumeId> suspended_volumes_;
   std::set<VolumeId> runnable_volumes_;

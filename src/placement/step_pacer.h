@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -18,14 +19,20 @@ namespace remora::placement {
 class StepPacer {
  public:
   using StepId = uint64_t;
+  using Priority = std::shared_ptr<const void>;
 
-  static constexpr size_t kSlotCount = 4;
+  static constexpr size_t kSlotCount = 8;
+  // While a command has priority. Not zero, because commands may overlap without end.
+  static constexpr size_t kReducedSlotCount = 1;
   // A longer step presumably waits for a silent host, and no longer occupies a slot.
   static constexpr Duration kSlotTimeout = 250ms;
 
   // `on_free_slot` runs when take_next_volume() may have a result.
   StepPacer(EventLoop& loop, Callback<void()> on_free_slot)
       : loop_(loop), on_free_slot_(std::move(on_free_slot)) {}
+
+  // Reduces the slots until the result, which may outlive this object, is destroyed.
+  Priority prioritize_command() const { return priority_; }
 
   // Returns true if a slot is free. Otherwise queues `volume`, unless it is queued already.
   bool request_slot(VolumeId volume);
@@ -38,10 +45,13 @@ class StepPacer {
   void finish_step(StepId step);
 
  private:
-  bool has_free_slot() const { return slot_timers_.size() < kSlotCount; }
+  bool has_free_slot() const {
+    return slot_timers_.size() < (priority_.use_count() > 1 ? kReducedSlotCount : kSlotCount);
+  }
 
   EventLoop& loop_;
   Callback<void()> on_free_slot_;
+  Priority priority_ = std::make_shared<bool>();
   std::map<StepId, Timer> slot_timers_;
   StepId last_step_ = 0;
   std::deque<VolumeId> queue_;

@@ -30,6 +30,22 @@ TEST(StepPacerTest, GivesFreeSlotsToWaitingVolumesInOrder) {
   EXPECT_EQ(pacer.take_next_volume(), std::nullopt);
 }
 
+TEST(StepPacerTest, ReducesTheSlotsUntilEveryPrioritizedCommandHasEnded) {
+  sim::Scheduler scheduler(1);
+  sim::Process process(scheduler, "placement");
+  StepPacer pacer(process, [] {});
+  std::vector commands{pacer.prioritize_command(), pacer.prioritize_command()};
+  size_t step_count = 0;
+  const auto fill_slots = [&] {
+    for (; pacer.request_slot(VolumeId(1)); ++step_count) pacer.start_step();
+    return step_count;
+  };
+  commands.pop_back();
+  EXPECT_EQ(fill_slots(), StepPacer::kReducedSlotCount);
+  commands.pop_back();
+  EXPECT_EQ(fill_slots(), StepPacer::kSlotCount);
+}
+
 // Every volume has its guest on host0, and a member on each of host0 to host3. The swaps of host0
 // are slower than a slot's timeout.
 class PacedStepsTest : public ServiceFixture {
