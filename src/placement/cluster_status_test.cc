@@ -73,10 +73,10 @@ TEST_F(ClusterStatusTest, ManyDrainsAreAllListedAndCurrentWithinSeconds) {
   add_guest("db", "host0");
   for (int index = 0; index < kDrainCount; ++index) drain_host(fmt::format("host{}", index));
   EXPECT_THAT(get_status().drains(), SizeIs(kDrainCount));
-  scheduler.run_for(5s);
+  scheduler.run_for(7s);
   EXPECT_THAT(get_status().drains(0).stuck_volumes(0).reason(), HasSubstr("still attached"));
   ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, "db").ok());
-  scheduler.run_for(5s);
+  scheduler.run_for(7s);
   EXPECT_THAT(get_status().drains(),
               ::testing::Each(::testing::Property(&proto::DrainStatus::is_complete, true)));
 }

@@ -6,12 +6,14 @@ namespace remora::placement {
 
 const HostView& HostTable::get_host(const std::string& name) const {
   static const HostView kUnknownHost;
-  const auto found = hosts_.find(name);
-  return found == hosts_.end() ? kUnknownHost : found->second;
+  const auto found = hosts_by_name_.find(name);
+  return found == hosts_by_name_.end() ? kUnknownHost : *found->second;
 }
 
 void HostTable::update_host(const std::string& name, absl::FunctionRef<void(HostView&)> update) {
-  HostView& host = hosts_[name];
+  HostView*& entry = hosts_by_name_[name];
+  if (entry == nullptr) entry = &hosts_[name];
+  HostView& host = *entry;
   remove_from_indexes(host);
   host.name = name;
   update(host);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
@@ -42,6 +43,7 @@ class HostTable {
   void remove_from_indexes(const HostView& host);
 
   std::map<std::string, HostView> hosts_;
+  absl::flat_hash_map<std::string, HostView*> hosts_by_name_;  // Faster; never iterated.
   // These two cover the hosts in service.
   std::map<std::pair<double, std::string_view>, const HostView*> hosts_by_load_;
   std::map<std::string, int> host_count_by_domain_;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kSampleInterval = 1s;
 // A drain's sample takes milliseconds. This bounds their share of the thread.
-constexpr Duration kDrainSampleSpacing = 45ms;
+constexpr Duration kDrainSampleSpacing = 90ms;
 
 // Returns the bytes to copy before the volume's member on the draining `host` can be removed.
 uint64_t get_drain_bytes(const VolumeLayout& layout, const HostView& host) {

@@ -13,7 +13,7 @@ namespace remora::placement {
 
 // Describes drains and copies. What remains is derived at each call from the records and reports,
 // except that a drain's bytes come from its last sample. Each drain is sampled once a second, or
-// less often if there are more than 20. A new leader rebuilds the rates within seconds.
+// less often if there are more than 12. A new leader rebuilds the rates within seconds.
 class ProgressTracker {
  public:
   ProgressTracker(Context context, const Reconciler& reconciler);
