@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kStepInterval = 10ms;
 // Keeps the steps of thousands of fills from occupying the thread.
 constexpr Duration kStepIntervalPerFill = 50us;
+// A host's report follows a fill in this many steps. Rebuilding it for each poll would occupy the
+// thread too.
+constexpr uint64_t kReportedStepCount = 256;
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -201,7 +204,10 @@ void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
   target.filled_bytes += byte_count;
   target.stored_bytes += added_bytes;
   store.live_bytes += added_bytes;
-  ++store.host->storage_version;
+  const uint64_t step_bytes = std::max<uint64_t>(fill.record->size_bytes() / kReportedStepCount, 1);
+  if (target.missing_bytes == 0 || target.missing_bytes % step_bytes + byte_count >= step_bytes) {
+    ++store.host->storage_version;
+  }
   copied_bytes_ += byte_count;
   if (target.missing_bytes != 0) return;
   target.is_unconfirmed = false;
