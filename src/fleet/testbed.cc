@@ -76,9 +76,24 @@ absl::StatusOr<Clock::time_point> Testbed::wait_until_converged() {
     const uint64_t previous_bytes = std::exchange(copied_bytes, get_copied_bytes());
     if (copied_bytes != previous_bytes) copy_time = Clock::now();
     if (Clock::now() - copy_time < settle_time) return absl::UnavailableError("copies still run");
-    return hosts_->call([](SimulatedFleet& fleet) { return check_convergence(fleet.get_data()); });
+    return check_convergence();
   }));
   return copy_time;
+}
+
+// In one call, the check of a large fleet would block the hosts for longer than a poll's timeout.
+absl::Status Testbed::check_convergence() {
+  const std::set<VolumeId> volumes =
+      hosts_->call([](SimulatedFleet& fleet) { return fleet.get_data().get_volumes(); });
+  for (const VolumeId volume : volumes) {
+    REMORA_RETURN_IF_ERROR(hosts_->call(
+        [&](SimulatedFleet& fleet) { return check_volume_convergence(fleet.get_data(), volume); }));
+  }
+  for (const std::string& host : make_host_names(options_)) {
+    REMORA_RETURN_IF_ERROR(hosts_->call(
+        [&](SimulatedFleet& fleet) { return check_host_convergence(fleet.get_data(), host); }));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Testbed::attach_volumes(const std::vector<proto::AttachVolumeRequest>& requests) {

@@ -34,14 +34,15 @@ class Testbed {
   // Repeats `check` until it succeeds. After the timeout, returns its last error.
   absl::Status wait_until(absl::FunctionRef<absl::Status()> check,
                           Seconds interval = kCheckInterval);
-  // Waits until check_convergence() holds and nothing has been copied for longer than the planner
-  // delays any step. Returns when the last byte was copied.
+  // Waits until every volume and host has converged, and nothing has been copied for longer than
+  // the planner delays any step. Returns when the last byte was copied.
   absl::StatusOr<Clock::time_point> wait_until_converged();
 
   // Attaches volumes from many threads, as that many hypervisors would.
   absl::Status attach_volumes(const std::vector<proto::AttachVolumeRequest>& requests);
 
  private:
+  absl::Status check_convergence();
   absl::Status create_volumes();
   absl::Status call_concurrently(
       size_t call_count, absl::FunctionRef<absl::Status(cli::PlacementClient&, size_t)> call);

@@ -16,6 +16,14 @@ using ::testing::HasSubstr;
 
 constexpr uint64_t kVolumeBytes = 1000 * kMiB;
 
+absl::Status check_convergence(const DataModel& data) {
+  absl::Status status;
+  for (const VolumeId id : data.get_volumes()) status.Update(check_volume_convergence(data, id));
+  for (const auto& [name, host] : data.get_hosts())
+    status.Update(check_host_convergence(data, name));
+  return status;
+}
+
 // Hosts 0 to 5 have their own domains, and host 6 shares that of host 0.
 class DataModelTest : public ::testing::Test {
  protected:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/status_macros.h"
 #include "placement/host_view.h"
 
 namespace remora::fleet {
@@ -59,26 +58,6 @@ bool has_space_for_local_copy(const DataModel& data, const proto::VolumeRecord& 
       });
 }
 
-absl::Status check_volume_convergence(const DataModel& data, const proto::VolumeRecord& record) {
-  std::vector<std::string> domains;
-  bool has_local_copy = false;
-  for (const proto::Member& member : record.members()) {
-    domains.push_back(data.get_hosts().at(member.host()).domain);
-    has_local_copy |=
-        member.role() == proto::ROLE_FULL && member.host() == record.attachment().host();
-  }
-  if (list_copy_domains(data, record).size() != kCopyCount ||
-      data.count_replicas(record, &ModelledReplica::is_online_copy) != kCopyCount ||
-      data.count_replicas(record, &ModelledReplica::is_online) != kCopyCount + 1 ||
-      record.members_size() != kCopyCount + 1) {
-    return make_violation(record, "does not have exactly three online copies and a spare");
-  }
-  if (count_distinct(domains) != domains.size()) return make_violation(record, "shares a domain");
-  return has_local_copy || !has_space_for_local_copy(data, record)
-             ? absl::OkStatus()
-             : make_violation(record, "has no local copy");
-}
-
 }  // namespace
 
 absl::Status check_record_change(const DataModel& data, const proto::VolumeRecord& previous,
@@ -119,21 +98,37 @@ absl::Status check_stopped_host(const DataModel& data, const std::string& host,
   return absl::OkStatus();
 }
 
-absl::Status check_convergence(const DataModel& data) {
-  for (const VolumeId volume : data.get_volumes()) {
-    REMORA_RETURN_IF_ERROR(check_volume_convergence(data, *data.find_record(volume)));
+absl::Status check_volume_convergence(const DataModel& data, VolumeId volume) {
+  const proto::VolumeRecord& record = *data.find_record(volume);
+  std::vector<std::string> domains;
+  bool has_local_copy = false;
+  for (const proto::Member& member : record.members()) {
+    domains.push_back(data.get_hosts().at(member.host()).domain);
+    has_local_copy |=
+        member.role() == proto::ROLE_FULL && member.host() == record.attachment().host();
   }
-  for (const auto& [name, host] : data.get_hosts()) {
-    for (const ReplicaId id : host.replicas) {
-      const ModelledReplica& replica = *data.find_replica(id);
-      const proto::VolumeRecord* record = data.find_record(replica.volume);
-      if (!replica.is_online()) continue;
-      if (record == nullptr || metadata::find_member(*record, id) == nullptr) {
-        return absl::InternalError(fmt::format("{} holds the unlisted replica {:016x}", name, id));
-      }
-      if (replica.store->live_bytes > replica.store->capacity_bytes) {
-        return absl::InternalError(fmt::format("a store of {} exceeds its capacity", name));
-      }
+  if (list_copy_domains(data, record).size() != kCopyCount ||
+      data.count_replicas(record, &ModelledReplica::is_online_copy) != kCopyCount ||
+      data.count_replicas(record, &ModelledReplica::is_online) != kCopyCount + 1 ||
+      record.members_size() != kCopyCount + 1) {
+    return make_violation(record, "does not have exactly three online copies and a spare");
+  }
+  if (count_distinct(domains) != domains.size()) return make_violation(record, "shares a domain");
+  return has_local_copy || !has_space_for_local_copy(data, record)
+             ? absl::OkStatus()
+             : make_violation(record, "has no local copy");
+}
+
+absl::Status check_host_convergence(const DataModel& data, const std::string& name) {
+  for (const ReplicaId id : data.get_hosts().at(name).replicas) {
+    const ModelledReplica& replica = *data.find_replica(id);
+    const proto::VolumeRecord* record = data.find_record(replica.volume);
+    if (!replica.is_online()) continue;
+    if (record == nullptr || metadata::find_member(*record, id) == nullptr) {
+      return absl::InternalError(fmt::format("{} holds the unlisted replica {:016x}", name, id));
+    }
+    if (replica.store->live_bytes > replica.store->capacity_bytes) {
+      return absl::InternalError(fmt::format("a store of {} exceeds its capacity", name));
     }
   }
   return absl::OkStatus();

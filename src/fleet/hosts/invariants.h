@@ -14,9 +14,10 @@ absl::Status check_record_change(const DataModel& data, const proto::VolumeRecor
 // on it still has `min_copy_count` online complete copies and three online members.
 absl::Status check_stopped_host(const DataModel& data, const std::string& host, int min_copy_count);
 
-// Every volume has exactly three online complete copies in three domains, one on its guest's host
-// if that has the space, and an online spare in a fourth. No online store holds another replica or
-// exceeds its capacity.
-absl::Status check_convergence(const DataModel& data);
+// The volume has exactly three online complete copies in three domains, one on its guest's host if
+// that has the space, and an online spare in a fourth.
+absl::Status check_volume_convergence(const DataModel& data, VolumeId volume);
+// No online store of the host holds a replica that no record lists, or exceeds its capacity.
+absl::Status check_host_convergence(const DataModel& data, const std::string& name);
 
 }  // namespace remora::fleet
