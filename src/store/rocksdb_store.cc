@@ -82,6 +82,7 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
   void close(Callback<void()> done) override {
     update_thread_.submit_task([this, done = lifetime_.guard(std::move(done))]() mutable {
       database_.reset();
+      options_ = {};  // They share the block cache.
       malloc_trim(0);
       post_(std::move(done));
     });
@@ -183,7 +184,7 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
   }
 
   std::unique_ptr<rocksdb::DB> database_;
-  const rocksdb::Options options_;
+  rocksdb::Options options_;
   PostFunction post_;
   Lifetime lifetime_;
   std::atomic<size_t> lookup_thread_count_ = 1;

@@ -1,5 +1,6 @@
 #include "store/rocksdb_store.h"
 
+#include <malloc.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -106,6 +107,29 @@ TEST_F(RocksDbStoreTest, ClosesDuringACheckpointAndReleasesTheDatabase) {
   EXPECT_TRUE(open_rocksdb_map_database(directory / "map", disk->get_size_bytes(), {}).ok());
   open();
   EXPECT_EQ(store->get_usage().live_bytes, live_bytes);
+}
+
+TEST_F(RocksDbStoreTest, ClosedDatabaseHasFreedItsBlockCache) {
+  const auto post = [this](Callback<void()> callback) { reactor->post(std::move(callback)); };
+  const auto stop = [this](const auto&... /*status*/) { reactor->stop(); };
+  const auto database = open_rocksdb_map_database(directory / "cached", kGiB, post).value();
+  const size_t initial_bytes = mallinfo2().uordblks;
+  std::vector<std::string> keys(1000);
+  database->update(
+      [&](MapReader&, MapBatch& batch) {
+        for (std::string& key : keys) {
+          key = std::to_string(batch.changes.size());
+          batch.changes.push_back({MapBatch::Kind::kPut, key, std::string(16 * kKiB, 'x')});
+        }
+        return absl::OkStatus();
+      },
+      stop);
+  reactor->run();
+  database->read([&](MapReader& reader) { return reader.find_rows(keys).status(); }, stop);
+  reactor->run();
+  database->close(stop);
+  reactor->run();
+  EXPECT_LT(mallinfo2().uordblks, initial_bytes + (4 * kMiB));
 }
 
 TEST_F(RocksDbStoreTest, KeepsDataAcrossRestarts) {
