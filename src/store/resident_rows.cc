@@ -10,9 +10,14 @@ constexpr uint32_t kSegmentsPerGroup = 256;
 constexpr size_t kChangesPerRow = 32;
 constexpr size_t kAlwaysWrittenRowCount = 3;
 
+uint32_t get_slot(uint32_t owner, uint32_t index) {
+  return (owner + index) % ResidentRows::kJournalSlotCount;
+}
+
 }  // namespace
 
-absl::Status ResidentRows::load_rows(MapReader& reader, uint64_t segment_count) {
+absl::Status ResidentRows::load_rows(MapReader& reader, uint64_t checkpoint_number,
+                                     uint64_t segment_count) {
   proto::ChunkGroup message;
   absl::Status status =
       scan_table(reader, Table::kChunkGroup, std::nullopt, message, [&](const RowKey& key) {
@@ -24,7 +29,7 @@ absl::Status ResidentRows::load_rows(MapReader& reader, uint64_t segment_count) 
         return absl::OkStatus();
       });
   if (status.ok()) status = load_segments(reader, segment_count);
-  if (status.ok()) status = load_journal(reader, segment_count);
+  if (status.ok()) status = load_journal(reader, checkpoint_number, segment_count);
   return status.ok() ? load_replicas(reader) : status;
 }
 
@@ -50,35 +55,37 @@ absl::Status ResidentRows::load_segments(MapReader& reader, uint64_t segment_cou
   return status;
 }
 
-absl::Status ResidentRows::load_journal(MapReader& reader, uint64_t segment_count) {
-  std::vector<proto::CheckpointJournal> journals(kJournalSlotCount);
-  for (uint32_t slot = 0; slot < kJournalSlotCount; ++slot) {
-    absl::Status status = read_row(reader, {Table::kJournal, slot}, journals[slot]);
+absl::Status ResidentRows::load_journal(MapReader& reader, uint64_t checkpoint_number,
+                                        uint64_t segment_count) {
+  proto::CheckpointJournal journal;
+  // The slots of the checkpoints from `journal`'s to the last, whose rows have its changes.
+  Slots current_slots = Slots().set();
+  for (uint32_t distance = 1; distance <= kJournalSlotCount; ++distance) {
+    const uint32_t slot = (checkpoint_number + distance) % kJournalSlotCount;
+    const RowKey key{Table::kJournal, slot};
+    journal.Clear();
+    absl::Status status = read_row(reader, key, journal);
+    if (status.ok()) status = replay_journal(key, journal, current_slots, segment_count);
     if (!status.ok()) return status;
-    written_slots_[slot] = journals[slot].checkpoint_number() != 0;
-  }
-  std::ranges::sort(journals, {}, &proto::CheckpointJournal::checkpoint_number);
-  for (const proto::CheckpointJournal& journal : journals) {
-    const RowKey key{Table::kJournal,
-                     static_cast<uint32_t>(journal.checkpoint_number() % kJournalSlotCount)};
-    if (absl::Status status = replay_journal(key, journal, segment_count); !status.ok())
-      return status;
+    written_slots_[slot] = journal.checkpoint_number() != 0;
+    current_slots.reset(slot);
     changed_chunks_.clear();
     changed_segments_.clear();
   }
   return absl::OkStatus();
 }
 
-// Marks the rows as changed again, since they may lack these changes.
+// Marks the rows that lack these changes as changed again.
 absl::Status ResidentRows::replay_journal(const RowKey& key,
                                           const proto::CheckpointJournal& journal,
-                                          uint64_t segment_count) {
+                                          Slots current_slots, uint64_t segment_count) {
   if (journal.segment_differences_size() != journal.live_blocks_size())
     return make_malformed_row_error(key);
   uint64_t segment = 0;
   for (int index = 0; index < journal.live_blocks_size(); ++index) {
     segment += journal.segment_differences(index);
     if (segment >= segment_count) return make_malformed_row_error(key);
+    if (current_slots[get_slot(segment / kSegmentsPerGroup, 0)]) continue;
     set_segment_blocks(segment, journal.live_blocks(index));
   }
   for (const proto::CheckpointJournal::Replica& replica : journal.replicas()) {
@@ -88,6 +95,7 @@ absl::Status ResidentRows::replay_journal(const RowKey& key,
     ChunkIndex chunk;
     for (int index = 0; index < replica.chunk_differences_size(); ++index) {
       chunk = chunk + replica.chunk_differences(index);
+      if (current_slots[get_slot(replica.key(), get_group(chunk))]) continue;
       set_summary(replica.key(), chunk, decode_summary(summaries, index));
     }
   }
@@ -153,7 +161,7 @@ void ResidentRows::add_replica_blocks(ReplicaKey replica_key, int64_t difference
 }
 
 void ResidentRows::mark_dirty(Table table, uint32_t owner, uint32_t index) {
-  dirty_rows_.at((owner + index) % kJournalSlotCount).emplace(table, owner, index);
+  dirty_rows_.at(get_slot(owner, index)).emplace(table, owner, index);
 }
 
 void ResidentRows::write_rows(MapBatch& batch, uint64_t checkpoint_number) {

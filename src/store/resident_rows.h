@@ -21,8 +21,9 @@ class ResidentRows {
   static constexpr uint32_t kJournalSlotCount = 64;
   using Groups = absl::btree_map<std::pair<ReplicaKey, GroupIndex>, std::unique_ptr<ChunkGroup>>;
 
-  // `segment_count` bounds the segments that rows may name.
-  absl::Status load_rows(MapReader& reader, uint64_t segment_count);
+  // `checkpoint_number` is the last one written. `segment_count` bounds the segments that rows may
+  // name.
+  absl::Status load_rows(MapReader& reader, uint64_t checkpoint_number, uint64_t segment_count);
   // Adds the changes since the last call. Checkpoint numbers are consecutive, and between two calls
   // the chunks and the segments are set in ascending order.
   void write_rows(MapBatch& batch, uint64_t checkpoint_number);
@@ -39,11 +40,12 @@ class ResidentRows {
   void add_replica_blocks(ReplicaKey replica_key, int64_t difference);
 
  private:
+  using Slots = std::bitset<kJournalSlotCount>;
   using DirtyRow = std::tuple<Table, uint32_t, uint32_t>;
 
-  absl::Status load_journal(MapReader& reader, uint64_t segment_count);
+  absl::Status load_journal(MapReader& reader, uint64_t checkpoint_number, uint64_t segment_count);
   absl::Status replay_journal(const RowKey& key, const proto::CheckpointJournal& journal,
-                              uint64_t segment_count);
+                              Slots current_slots, uint64_t segment_count);
   absl::Status load_segments(MapReader& reader, uint64_t segment_count);
   absl::Status load_replicas(MapReader& reader);
   absl::Status count_replica_blocks(MapReader& reader);
@@ -60,7 +62,7 @@ class ResidentRows {
   // Since the last checkpoint, ascending.
   std::vector<std::pair<ReplicaKey, ChunkIndex>> changed_chunks_;
   std::vector<SegmentIndex> changed_segments_;
-  std::bitset<kJournalSlotCount> written_slots_;
+  Slots written_slots_;
   std::array<absl::btree_set<DirtyRow>, kJournalSlotCount> dirty_rows_;
   std::vector<SegmentIndex> version_one_segments_;  // Whose rows are to be deleted.
 };

@@ -37,7 +37,9 @@ class ResidentRowsTest : public testing::Test {
 
   void reload_rows() {
     rows = {};
-    run_update([&](MapReader& reader, MapBatch&) { return rows.load_rows(reader, kSegmentCount); });
+    run_update([&](MapReader& reader, MapBatch&) {
+      return rows.load_rows(reader, checkpoint_number, kSegmentCount);
+    });
   }
 
   // Changes about one value in `stride`, a quarter of them to nothing.

@@ -14,7 +14,7 @@ absl::Status read_checkpoint(MapReader& reader, uint64_t max_segment_count,
     checkpoint.replicas.emplace_back(key.owner, replica);
     return absl::OkStatus();
   }));
-  status.Update(checkpoint.rows.load_rows(reader, max_segment_count));
+  status.Update(checkpoint.rows.load_rows(reader, checkpoint.header.number(), max_segment_count));
   return status;
 }
 
