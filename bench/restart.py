@@ -1,36 +1,66 @@
 """Measures how long planned restarts stall a guest's writes (docs/upgrade.md).
 
-Run it from the repository root: /usr/bin/python3 -m bench.restart [--volumes COUNT]
+Run it from the repository root: /usr/bin/python3 -m bench.restart [--volumes COUNT] [--store DIR]
 The cluster is in $TMPDIR. Prints one JSON object per restart; `max_us` is the stall.
 """
 
 import argparse
 import json
-import os
-import signal
+import re
+import shutil
 import subprocess
+import tempfile
 import time
+from contextlib import ExitStack
+from pathlib import Path
 
-from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, run_cluster
-from tests.support.guest import connect_nbd
+from tests.support.cluster import BUILD_DIRECTORY, GIB, MIB, Cluster, run_cluster
+from tests.support.etcd import run_dev_etcdctl
+from tests.support.guest import BLOCK_BYTES, connect_nbd
 from tests.support.volume import Volume
 
+OWNER_HOST = "host0"
 SIZE_MIB = 64
-LOAD_DURATION_S = 3
+STORE_CAPACITY_BYTES = 36 * 1024 * GIB
 
 
-def measure_restart(cluster: Cluster, socket_path: str, host: str, method: str, rate: int) -> None:
-    pid = cluster.get_processes()[host]["pid"]
+def copy_store(source: Path, destination: Path) -> None:
+    """Makes a data directory from the map and the blocks that remora-store-bench has saved."""
+    shutil.copytree(source / "map", destination / "map")
+    with (source / "blocks").open("rb") as blocks, (destination / "log").open("wb") as log:
+        while offset_line := blocks.readline():
+            log.seek(int(offset_line))
+            log.write(blocks.read(BLOCK_BYTES))
+        log.truncate(STORE_CAPACITY_BYTES)
+
+
+def replace_store(cluster: Cluster, directory: Path) -> None:
+    # A deletion explains why etcd lacks the store's volumes, and no watermark admits any store.
+    Volume(cluster, "deleted", MIB).run("delete")
+    cluster.kill(OWNER_HOST)
+    run_dev_etcdctl(cluster, "administrator",
+                    f"del /remora/v1/watermarks/{OWNER_HOST}").check_returncode()
+    path = Path(cluster.get_processes()[OWNER_HOST]["config_path"])
+    text = path.read_text()
+    for key, value in ("data_directory", directory), ("capacity", STORE_CAPACITY_BYTES):
+        text = re.sub(f"(?m)^{key} = .*", f'{key} = "{value}"', text)
+    path.write_text(text)
+    cluster.restart(OWNER_HOST)
+
+
+def measure_restart(cluster: Cluster, socket_path: str, host: str, method: str,
+                    options: argparse.Namespace) -> None:
     with subprocess.Popen(
             [BUILD_DIRECTORY / "remora-vhost-load", socket_path, f"--size-mib={SIZE_MIB}",
-             f"--rate={rate}", "--depth=1024", f"--duration={LOAD_DURATION_S}"],
+             f"--rate={options.rate}", "--depth=1024", f"--duration={options.duration}"],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
         assert load.stderr is not None and load.stderr.readline() == b"measuring\n"
         time.sleep(1)
         if method == "reload":
-            os.kill(pid, signal.SIGHUP)
+            cluster.reload(host)
         else:
             cluster.restart(host)
+        assert load.poll() is None, "the restart outlasted the load; raise --duration"
         result = json.loads(load.communicate()[0])
     rounded = {name: round(value) for name, value in result.items()}
     print(json.dumps({"host": host, "method": method} | rounded), flush=True)
@@ -39,19 +69,28 @@ def measure_restart(cluster: Cluster, socket_path: str, host: str, method: str, 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--volumes", type=int, default=1, help="attached to the restarted host")
+    parser.add_argument("--store", type=Path, help="of 36 TiB, from remora-store-bench --host "
+                        f"{OWNER_HOST}; the restarted host gets a copy, which is made beside it")
     parser.add_argument("--rate", type=int, default=20_000, help="writes per second, on one volume")
+    parser.add_argument("--duration", type=int, default=3, help="seconds of load per restart")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    with run_cluster("--nodes 4") as cluster:
+    with ExitStack() as stack:
+        if options.store:
+            directory = Path(stack.enter_context(
+                tempfile.TemporaryDirectory(dir=options.store.absolute().parent)))
+            copy_store(options.store, directory)
+        cluster = stack.enter_context(run_cluster("--nodes 4"))
+        if options.store:
+            replace_store(cluster, directory)
         volumes = [Volume(cluster, f"db{index}", SIZE_MIB * MIB)
                    for index in range(options.volumes)]
-        attachments = [volume.run("attach", "--host host0") for volume in volumes]
+        attachments = [volume.run("attach", f"--host {OWNER_HOST}") for volume in volumes]
         idle_handles = [connect_nbd(attachment["nbd_uri"]) for attachment in attachments]
         member_host = volumes[-1].get_remote_hosts()[0]
         for host, method in options.repeats * [
-                ("host0", "restart"), ("host0", "reload"), (member_host, "restart")]:
-            measure_restart(cluster, attachments[-1]["vhost_user_socket"], host, method,
-                            options.rate)
+                (OWNER_HOST, "restart"), (OWNER_HOST, "reload"), (member_host, "restart")]:
+            measure_restart(cluster, attachments[-1]["vhost_user_socket"], host, method, options)
         for handle in idle_handles:
             handle.pread(512, 0)
 

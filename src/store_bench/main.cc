@@ -17,7 +17,12 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(uint64_t{1}, remora::kBlocksPerChunk));
   add_size("--map-cache", options.store.map_cache_bytes, "As map_cache in a host's configuration");
   add_size("--segment", options.store.segment_bytes, "The segment size of a new store");
+  add_size("--checkpoint-interval", options.store.checkpoint_interval_bytes,
+           "Log bytes between checkpoints, for a store that is scaled down");
+  app.add_option("--host", options.store.host_name, "The host that may open the store");
   app.add_option("--seconds", options.write_seconds, "How long to write at random offsets");
+  app.add_option("--rate", options.write_rate, "At most this many writes per second")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--crash", options.crashes, "End with a full log instead of a checkpoint");
   app.add_flag("--cold", options.drops_page_cache, "First drop the map from the page cache");
   CLI11_PARSE(app, argc, argv);

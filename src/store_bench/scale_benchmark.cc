@@ -184,6 +184,9 @@ class ScaleBenchmark {
     for (; convert_to_seconds(reactor_->get_time() - start) < options_.write_seconds;
          count += kBatchBlocks) {
       write_random_batch();
+      while (count > options_.write_rate * convert_to_seconds(reactor_->get_time() - start)) {
+        run_for(1ms);
+      }
     }
     const Counters after;
     const double guest_bytes = count * kBlockBytes;

@@ -1,6 +1,7 @@
 // Measures one store's map at scale. docs/store.md describes the method.
 #pragma once
 
+#include <limits>
 #include <string>
 
 #include "store/store_options.h"
@@ -15,6 +16,7 @@ struct BenchmarkOptions {
   // A new store gets this many blocks at the start of each chunk.
   uint64_t filled_chunk_blocks = kBlocksPerChunk;
   double write_seconds = 0;
+  double write_rate = std::numeric_limits<double>::infinity();  // Per second.
   bool crashes = false;
   bool drops_page_cache = false;
   StoreOptions store{.host_name = "bench", .is_thin = false};
