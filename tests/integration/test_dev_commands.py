@@ -156,3 +156,9 @@ def test_every_command_has_help():
         for verb in verbs.split():
             assert verb in run_tool(program, group, "--help")
             assert f"{group} {verb}" in run_tool(program, group, verb, "--help")
+
+
+def test_capacity_above_the_free_space_is_refused_before_it_is_written(tmp_path):
+    with pytest.raises(CommandError, match="500TiB exceeds 97% of"):
+        Cluster(tmp_path / "cluster").run("dev up --nodes 3 --preallocate --capacity 500TiB")
+    assert not list(tmp_path.glob("cluster/data/host*/log"))
