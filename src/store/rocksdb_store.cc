@@ -9,8 +9,8 @@
 #include <latch>
 
 #include "base/status_macros.h"
+#include "base/worker_pool.h"
 #include "store/rocksdb_options.h"
-#include "store/worker_pool.h"
 
 namespace remora {
 namespace {

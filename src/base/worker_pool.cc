@@ -1,4 +1,4 @@
-#include "store/worker_pool.h"
+#include "base/worker_pool.h"
 
 namespace remora {
 
