@@ -31,7 +31,10 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options)
 }
 
 Reactor::Reactor(ReactorOptions options, FileDescriptor epoll, FileDescriptor wakeup)
-    : epoll_(std::move(epoll)), wakeup_(std::move(wakeup)), polling_policy_(options.poll_duration) {
+    : epoll_(std::move(epoll)),
+      wakeup_(std::move(wakeup)),
+      polling_policy_(options.poll_duration),
+      saturation_detector_(options.saturation_duration) {
   control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN, &wakeup_);
 }
 
@@ -104,6 +107,13 @@ void Reactor::add_poller(Poller& poller) { pollers_.push_back(&poller); }
 
 void Reactor::remove_poller(Poller& poller) { std::ranges::replace(pollers_, &poller, nullptr); }
 
+void Reactor::run_on_worker(Callback<void()> task, Callback<void()> done) {
+  worker_.submit_task([this, task = std::move(task), done = std::move(done)]() mutable {
+    task();
+    post(std::move(done));
+  });
+}
+
 void Reactor::run_iteration() {
   const Duration timeout = prepare_wait();
   has_polled_event_ = run_pollers(/*is_before_sleep=*/timeout > Duration::zero());
@@ -120,10 +130,13 @@ Duration Reactor::prepare_wait() {
     if (!core_monitor_.ensure_unshared_core(now)) polling_policy_.suspend_polling(now);
     if (now - last_sleep_time_ > kHugePagePollingDuration) Buffer::use_huge_pages();
     // An iteration that handled events is followed by a check for more, without a yield.
-    if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
+    const bool is_idle = ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks();
+    saturation_detector_.record_iteration(now, is_idle);
+    if (is_idle) sched_yield();
     return Duration::zero();
   }
   core_monitor_.discard_sample();
+  saturation_detector_.record_iteration(now, /*is_idle=*/true);
   last_sleep_time_ = now;
   if (has_queued_callbacks()) return Duration::zero();
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());

@@ -10,10 +10,12 @@
 #include <span>
 #include <vector>
 
+#include "base/worker_pool.h"
 #include "io/event_loop.h"
 #include "reactor/core_monitor.h"
 #include "reactor/file_descriptor.h"
 #include "reactor/polling_policy.h"
+#include "reactor/saturation_detector.h"
 #include "reactor/timer_queue.h"
 
 namespace remora {
@@ -22,6 +24,8 @@ struct ReactorOptions {
   // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
   // Otherwise the thread that creates the reactor also gets a short time slice.
   Duration poll_duration = 1ms;
+  // How long it polls and always finds work before it counts as saturated. With zero it always is.
+  Duration saturation_duration = 2ms;
 };
 
 // One iteration handles pollers, ready descriptors, expired timers, deferred callbacks until none
@@ -75,6 +79,10 @@ class Reactor final : public EventLoop {
   void schedule_flush(FlushPhase phase, Callback<void()> callback);
   void add_poller(Poller& poller);
   void remove_poller(Poller& poller);
+  // Whether bulk work should move to the worker.
+  bool is_saturated() const { return saturation_detector_.is_saturated(); }
+  // Runs `task` on the reactor's one worker thread, which starts on first use, then defers `done`.
+  void run_on_worker(Callback<void()> task, Callback<void()> done);
 
  private:
   using CallbackQueue = std::vector<Callback<void()>>;
@@ -97,6 +105,7 @@ class Reactor final : public EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   PollingPolicy polling_policy_;
+  SaturationDetector saturation_detector_;
   CoreMonitor core_monitor_;
   Instant last_sleep_time_;  // The start of the last iteration that did not poll.
   std::array<epoll_event, 64> event_storage_{};
@@ -111,6 +120,7 @@ class Reactor final : public EventLoop {
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex posted_mutex_;
   CallbackQueue posted_;
+  WorkerPool worker_{"reactor-worker", 1};  // Its tasks call post(), so it is destroyed first.
 };
 
 }  // namespace remora

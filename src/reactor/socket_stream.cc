@@ -8,11 +8,8 @@
 namespace remora {
 namespace {
 
-// The most that one iteration receives, and the most that it sends.
-constexpr size_t kBatchBytes = 256 * kKiB;
 // A guest's data is copied for each member, and those copies should stay in the core's cache.
 constexpr size_t kUnixReceiveBytes = 64 * kKiB;
-constexpr size_t kBatchSegmentCount = kBatchBytes / OutputQueue::kSegmentBytes;
 constexpr size_t kMaxShortOutputBytes = 32 * kKiB;
 constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 
@@ -33,6 +30,7 @@ SocketStream::SocketStream(Reactor& reactor, State state) : reactor_(reactor) {
 
 SocketStream::~SocketStream() {
   if (!socket_.is_open()) return;
+  finish_background_send();
   output_state_ = OutputState::kIdle;
   while (output_state_ == OutputState::kIdle && get_queued_bytes() > 0) send_output();
   close_socket();
@@ -42,10 +40,7 @@ SocketStream::State SocketStream::extract_state() {
   reactor_.remove_descriptor(socket_.get(), *this);
   State state{.socket = std::move(socket_)};
   if (input_.get_size_bytes() > 0) append_bytes(input_.share_contents().bytes(), state.input);
-  for (iovec vector{}; !socket_output_.gather_segments({&vector, 1}).empty();) {
-    state.output.append(static_cast<const char*>(vector.iov_base), vector.iov_len);
-    socket_output_.consume(vector.iov_len);
-  }
+  state.output = socket_output_.extract_contents();
   return state;
 }
 
@@ -92,7 +87,7 @@ void SocketStream::resume_input() {
 void SocketStream::adopt_connection(Connection connection) {
   socket_ = std::move(connection.socket);
   peer_ = std::move(connection.peer);
-  if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl), socket_output_);
+  if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl));
   // An NBD client that has shut down only its output still expects replies. A Unix socket reports
   // a full close as EPOLLHUP, whereas TCP cannot tell the two apart.
   watched_events_ = tls_ ? EPOLLIN | EPOLLRDHUP : EPOLLIN;
@@ -103,13 +98,14 @@ void SocketStream::adopt_connection(Connection connection) {
 
 void SocketStream::handle_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
+    finish_background_send();
     receive_until_closed();
     return;
   }
   if ((events & EPOLLOUT) != 0 && output_state_ == OutputState::kBlocked) {
     schedule_flush(Reactor::FlushPhase::kBulkOutput);
   }
-  if (is_input_paused_) {
+  if (is_input_paused_ || background_sender_.is_running()) {
     update_watched_events(/*should_watch_input=*/false);
   } else if ((events & EPOLLIN) != 0) {
     receive_input();
@@ -149,7 +145,7 @@ void SocketStream::receive_input() {
   } else if (size_bytes < 0) {
     if (errno != EAGAIN) status = absl::UnavailableError(std::generic_category().message(errno));
   } else if (tls_) {
-    status = tls_->decrypt(ciphertext.bytes().first(size_bytes), input_);
+    status = tls_->decrypt(ciphertext.bytes().first(size_bytes), input_, socket_output_);
   } else {
     input_.commit_space(size_bytes);
   }
@@ -178,7 +174,12 @@ void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
 }
 
 void SocketStream::flush_output(Reactor::FlushPhase phase) {
-  if (phase == Reactor::FlushPhase::kShortOutput && get_queued_bytes() > kMaxShortOutputBytes) {
+  const bool is_bulk = get_queued_bytes() > kMaxShortOutputBytes;
+  if (is_bulk && tls_ && socket_output_.get_size_bytes() == 0 && reactor_.is_saturated()) {
+    start_background_send(*tls_);
+    return;
+  }
+  if (is_bulk && phase == Reactor::FlushPhase::kShortOutput) {
     schedule_flush(Reactor::FlushPhase::kBulkOutput);
     return;
   }
@@ -197,30 +198,43 @@ void SocketStream::send_output() {
     abort_output();
     return;
   }
-  // The extra segment holds the overhead of the TLS records.
-  std::array<iovec, kBatchSegmentCount + 1> vector_storage{};
-  const std::span<iovec> vectors = socket_output_.gather_segments(vector_storage);
-  size_t batch_bytes = 0;
-  for (const iovec& vector : vectors) batch_bytes += vector.iov_len;
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const ssize_t sent_bytes = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  if (sent_bytes < 0 && errno != EAGAIN) {
+  const SendResult result = send_batch(socket_.get(), socket_output_);
+  if (result == SendResult::kFailed) {
     abort_output();
-    return;
+  } else {
+    output_state_ = result == SendResult::kComplete ? OutputState::kIdle : OutputState::kBlocked;
   }
-  socket_output_.consume(std::max<ssize_t>(sent_bytes, 0));
-  output_state_ =
-      std::cmp_equal(sent_bytes, batch_bytes) ? OutputState::kIdle : OutputState::kBlocked;
 }
 
 absl::Status SocketStream::encrypt_output(TlsSession& tls) {
-  std::array<iovec, kBatchSegmentCount> vectors{};
-  for (const iovec& vector : unencrypted_output_.gather_segments(vectors)) {
-    absl::Status status = tls.encrypt({static_cast<std::byte*>(vector.iov_base), vector.iov_len});
-    if (!status.ok()) return status;
-    unencrypted_output_.consume(vector.iov_len);
+  std::array<iovec, kBatchSegmentCount> vector_storage{};
+  const std::span<iovec> vectors = unencrypted_output_.gather_segments(vector_storage);
+  absl::Status status = tls.encrypt(vectors, socket_output_);
+  unencrypted_output_.consume(count_bytes(vectors));
+  return status;
+}
+
+void SocketStream::start_background_send(TlsSession& tls) {
+  background_sender_.start(reactor_, tls, socket_.get(), unencrypted_output_,
+                           lifetime_.guard([this] {
+                             finish_background_send();
+                             // The next flush may lend the session to the worker again, before any
+                             // event is handled.
+                             update_watched_events(/*should_watch_input=*/!is_input_paused_);
+                             if (!is_input_paused_ && !is_delivery_scheduled_) receive_input();
+                           }));
+}
+
+void SocketStream::finish_background_send() {
+  if (!background_sender_.is_running()) return;
+  const BackgroundSender::Result result = background_sender_.finish();
+  if (result.has_failed) {
+    abort_output();
+    return;
   }
-  return absl::OkStatus();
+  unencrypted_output_.consume(result.plaintext_bytes);
+  socket_output_.append(view_text(result.unsent_ciphertext));
+  schedule_flush(Reactor::FlushPhase::kShortOutput);
 }
 
 // The input side reports the failure, after the data and the TLS alert that the peer sent first.

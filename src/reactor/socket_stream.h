@@ -5,6 +5,7 @@
 #include "io/network.h"
 #include "reactor/connection.h"
 #include "reactor/reactor.h"
+#include "reactor/socket_output.h"
 #include "reactor/stream_buffers.h"
 #include "reactor/tls_session.h"
 
@@ -12,7 +13,8 @@ namespace remora {
 
 // A Stream on a socket, with or without TLS. Each iteration receives once and sends once, up to a
 // fixed size, so a stream with bulk traffic delays the others by a bounded time.
-// The kernel holds no pointer to its memory, so it can be destroyed at any time.
+// A saturated reactor leaves the encryption and sending of bulk output to its worker. The stream
+// can be destroyed at any time: it waits for the worker, and the kernel has no pointer into it.
 class SocketStream final : public Stream, private Reactor::DescriptorHandler {
  public:
   // What another process needs to continue a stream without TLS.
@@ -46,8 +48,8 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
  private:
   enum class OutputState : uint8_t {
     kIdle,
-    kFlushScheduled,
-    kBlocked,  // Until the socket is connected or writable.
+    kFlushScheduled,  // Or left to `background_sender_`.
+    kBlocked,         // Until the socket is connected or writable.
     kClosed,
   };
 
@@ -66,6 +68,9 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   // Sends one batch. Sets the output state to kIdle if the socket accepted all of it.
   void send_output();
   absl::Status encrypt_output(TlsSession& tls);
+  void start_background_send(TlsSession& tls);
+  // Blocks if the worker has not finished yet.
+  void finish_background_send();
   void abort_output();
   void discard_output();
 
@@ -87,6 +92,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   OutputState output_state_ = OutputState::kBlocked;
 
   std::optional<TlsSession> tls_;
+  BackgroundSender background_sender_;
   Lifetime lifetime_;  // Reset when the stream closes.
 };
 

@@ -8,6 +8,12 @@
 
 namespace remora {
 
+size_t count_bytes(std::span<const iovec> vectors) {
+  size_t size_bytes = 0;
+  for (const iovec& vector : vectors) size_bytes += vector.iov_len;
+  return size_bytes;
+}
+
 MutableBytes InputBuffer::reserve_space(size_t size_bytes) {
   if (storage_.size() - end_offset_ < size_bytes) {
     const size_t content_bytes = get_size_bytes();
@@ -74,6 +80,14 @@ void OutputQueue::consume(size_t size_bytes) {
     size_bytes -= consumed_bytes;
     if (first.begin_offset == first.end_offset) segments_.pop_front();
   }
+}
+
+std::string OutputQueue::extract_contents() {
+  std::string contents;
+  for (iovec vector{}; !gather_segments({&vector, 1}).empty(); consume(vector.iov_len)) {
+    contents.append(static_cast<const char*>(vector.iov_base), vector.iov_len);
+  }
+  return contents;
 }
 
 }  // namespace remora

@@ -3,11 +3,15 @@
 
 #include <sys/uio.h>
 
+#include <string>
+
 #include "base/buffer.h"
 #include "base/ring_buffer.h"
 #include "base/types.h"
 
 namespace remora {
+
+size_t count_bytes(std::span<const iovec> vectors);
 
 // Contiguous, so that a handler can parse messages in place.
 class InputBuffer {
@@ -35,9 +39,12 @@ class OutputQueue {
   void append(Bytes bytes);
   // Keeps a reference to a large buffer. Copies a small one, so that segments stay large.
   void append_buffer(const Buffer& buffer);
-  // Describes the first segments in a prefix of `vectors`, and returns that prefix.
+  // Describes the first segments in a prefix of `vectors`, and returns that prefix. Those bytes
+  // keep their addresses until they are consumed.
   std::span<iovec> gather_segments(std::span<iovec> vectors) const;
   void consume(size_t size_bytes);
+  // Consumes everything, and returns a copy.
+  std::string extract_contents();
   size_t get_size_bytes() const { return size_bytes_; }
 
  private:

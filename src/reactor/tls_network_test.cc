@@ -63,6 +63,8 @@ FileDescriptor connect_unix_socket(const std::string& path) {
 
 class NetworkTest : public testing::Test {
  protected:
+  explicit NetworkTest(ReactorOptions options = {}) : reactor(*Reactor::create(options)) {}
+
   Network::AcceptCallback make_acceptor() {
     return [this](std::unique_ptr<Stream> stream) { server.attach_stream(std::move(stream)); };
   }
@@ -79,7 +81,7 @@ class NetworkTest : public testing::Test {
   std::string socket_path = directory.get_path("sockets/socket");
   TestAuthority authority;
   TlsFiles client_files = authority.issue({.name = "client", .role = PeerRole::kHypervisor});
-  std::unique_ptr<Reactor> reactor = *Reactor::create();
+  std::unique_ptr<Reactor> reactor;
   std::unique_ptr<Network> network =
       create_network(*reactor, authority.issue({.name = "server", .role = PeerRole::kHost}))
           .value();
@@ -231,12 +233,15 @@ TEST_F(NetworkTest, ListenerSurvivesDescriptorExhaustion) {
   EXPECT_TRUE(run_until(*reactor, [&] { return server.stream != nullptr; }));
 }
 
-enum class Transport : uint8_t { kTls, kUnix };
+enum class Transport : uint8_t { kTls, kTlsOnWorker, kUnix };
 
 class StreamTest : public NetworkTest, public testing::WithParamInterface<Transport> {
  protected:
+  StreamTest()
+      : NetworkTest({.saturation_duration = GetParam() == Transport::kTlsOnWorker ? 0h : 1h}) {}
+
   void SetUp() override {
-    if (GetParam() == Transport::kTls) {
+    if (GetParam() != Transport::kUnix) {
       client.attach_stream(client_network->connect(listener->get_address(), "server"));
       ASSERT_TRUE(run_until(*reactor, [&] { return client.stream->get_peer().name == "server"; }));
     } else {
@@ -300,6 +305,31 @@ TEST_P(StreamTest, DestructionSendsQueuedOutput) {
   EXPECT_EQ(server.input, "last");
 }
 
+TEST_P(StreamTest, DestructionAfterFlushOfBulkOutputKeepsItsOrder) {
+  const std::string text = make_random_text(40 * kKiB);
+  client.write_text(text);
+  run_for(*reactor, 0s);
+  client.write_text("last");
+  client.stream.reset();
+  wait_for_close(server);
+  EXPECT_TRUE(server.input == text + "last");
+}
+
+TEST_P(StreamTest, ReceivesWhileOutputNeverDrains) {
+  const std::string text = make_random_text(64 * kKiB);
+  // Each iteration queues bulk output before its flush.
+  const auto run_iteration = [&] {
+    if (client.stream->get_queued_bytes() < kMiB) client.write_text(text);
+    run_for(*reactor, 0s);
+    server.input.clear();
+  };
+  run_iteration();
+  server.write_text("reply");
+  const Instant deadline = reactor->get_time() + 60s;
+  while (client.input.empty() && reactor->get_time() < deadline) run_iteration();
+  EXPECT_EQ(client.input, "reply");
+}
+
 TEST_P(StreamTest, DeliversBacklogAndCloseInOneIteration) {
   server.stream->pause_input();
   const std::string text = make_random_text(32 * kKiB);
@@ -344,7 +374,8 @@ TEST_P(StreamTest, HandlerMayDestroyStreamsThatHavePendingEvents) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TlsAndUnix, StreamTest,
-                         testing::Values(Transport::kTls, Transport::kUnix));
+                         testing::Values(Transport::kTls, Transport::kTlsOnWorker,
+                                         Transport::kUnix));
 
 }  // namespace
 }  // namespace remora

@@ -16,28 +16,31 @@ absl::Status make_tls_error() {
 
 }  // namespace
 
-TlsSession::TlsSession(OpenSslPointer<SSL> ssl, OutputQueue& output)
-    : ssl_(std::move(ssl)), output_(output) {
+TlsSession::TlsSession(OpenSslPointer<SSL> ssl) : ssl_(std::move(ssl)) {
   BIO* bio = BIO_new(get_bio_method());
   REMORA_CHECK(bio != nullptr);
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
 }
 
-absl::Status TlsSession::encrypt(Bytes plaintext) {
-  records_since_key_update_ += divide_rounding_up(plaintext.size(), kMaxRecordBytes);
-  if (records_since_key_update_ > kRecordsPerKey) {
-    records_since_key_update_ = 0;
-    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return make_tls_error();
-  }
-  size_t written_bytes = 0;
-  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &written_bytes) != 1) {
-    return make_tls_error();
+absl::Status TlsSession::encrypt(std::span<const iovec> plaintext, OutputQueue& output) {
+  output_ = &output;
+  for (const iovec& vector : plaintext) {
+    records_since_key_update_ += divide_rounding_up(vector.iov_len, kMaxRecordBytes);
+    if (records_since_key_update_ > kRecordsPerKey) {
+      records_since_key_update_ = 0;
+      if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return make_tls_error();
+    }
+    size_t written_bytes = 0;
+    if (SSL_write_ex(ssl_.get(), vector.iov_base, vector.iov_len, &written_bytes) != 1) {
+      return make_tls_error();
+    }
   }
   return absl::OkStatus();
 }
 
-absl::Status TlsSession::decrypt(Bytes ciphertext, InputBuffer& plaintext) {
+absl::Status TlsSession::decrypt(Bytes ciphertext, InputBuffer& plaintext, OutputQueue& output) {
+  output_ = &output;
   input_ = ciphertext;
   while (!input_.empty()) {
     // There is space for every record, so OpenSSL retains no plaintext.
@@ -59,7 +62,7 @@ const BIO_METHOD* TlsSession::get_bio_method() {
     REMORA_CHECK(method != nullptr);
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* written) {
       auto* session = static_cast<TlsSession*>(BIO_get_data(bio));
-      session->output_.append(std::as_bytes(std::span(data, size)));
+      session->output_->append(std::as_bytes(std::span(data, size)));
       *written = size;
       return 1;
     });
