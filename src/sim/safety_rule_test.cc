@@ -207,6 +207,24 @@ TEST_P(SafetyRuleTest, CommitPointDoesNotApplyTheTailOfAnEarlierEpoch) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, MemberThatAnswersTheSealLateGetsTheRecordBeforeAnyWrite) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Host& claimant = *first_peer;
+  owner->get_process().crash();
+  spare->get_process().pause();
+  ASSERT_TRUE(run_command(Command::kForcedAttach, claimant));
+  for (int count = 0; count < 16; ++count) {
+    ASSERT_FALSE(run_request(claimant, RequestKind::kWrite, 1ms));
+  }
+
+  // A sync that followed these writes would arrive after the first one's acknowledgement.
+  get_fabric().get_options() = {.latency = {5ms, 5ms}, .window_bytes = 2 * kBlockBytes};
+  spare->get_process().resume();
+  EXPECT_TRUE(wait_for_write(1s));
+  get_fabric().get_options() = {};
+  check_recovery_after_healing();
+}
+
 TEST_P(SafetyRuleTest, TakeoverDoesNotWaitForAStoreThatItsHostReportsAsLost) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   // The claimant's host records show no loss, as after one within the boot that a member records.
