@@ -19,7 +19,7 @@ void CheckpointTrigger::start_if_due() {
   if (!is_due_ || is_paused_) return;
   timer_.cancel();
   requested_delay_ = Duration::max();
-  work_blocks_ = replayed_blocks_ = 0;
+  work_blocks_ = 0;
   is_due_ = false;
   is_paused_ = true;
   start_checkpoint_();

@@ -1,17 +1,16 @@
 #pragma once
 
 #include "io/event_loop.h"
-#include "store/geometry.h"
 
 namespace remora::store {
 
 // Decides when the next checkpoint starts. It is paused at first, and again from each start.
 class CheckpointTrigger {
  public:
-  CheckpointTrigger(EventLoop& loop, Duration delay, const Geometry& geometry,
+  CheckpointTrigger(EventLoop& loop, Duration delay, uint64_t interval_blocks,
                     Callback<void()> start_checkpoint)
       : delay_(delay),
-        geometry_(geometry),
+        interval_blocks_(interval_blocks),
         start_checkpoint_(std::move(start_checkpoint)),
         timer_(loop) {}
 
@@ -20,14 +19,8 @@ class CheckpointTrigger {
   void note_reclaimable_space() { request_within(delay_ / 20); }
   // Counts blocks to replay and map entries to merge.
   void add_work(uint64_t block_count) {
-    replayed_blocks_ += block_count;
-    if (replayed_blocks_ >= geometry_.replay_limit_blocks) request_checkpoint();
-    add_unlogged_work(block_count);
-  }
-  // Counts blocks that are written outside the log.
-  void add_unlogged_work(uint64_t block_count) {
     work_blocks_ += block_count;
-    if (work_blocks_ >= geometry_.checkpoint_interval_blocks) request_checkpoint();
+    if (work_blocks_ >= interval_blocks_) request_checkpoint();
   }
   // The checkpoint starts after this call has returned.
   void request_checkpoint() { request_within(Duration::zero()); }
@@ -41,12 +34,11 @@ class CheckpointTrigger {
   void start_if_due();
 
   Duration delay_;
-  Geometry geometry_;
+  uint64_t interval_blocks_;
   Callback<void()> start_checkpoint_;
   Timer timer_;
   Duration requested_delay_ = Duration::max();  // The shortest since the last start.
   uint64_t work_blocks_ = 0;
-  uint64_t replayed_blocks_ = 0;  // Included in `work_blocks_`.
   bool is_due_ = false;
   bool is_paused_ = true;
 };

@@ -24,14 +24,10 @@ absl::StatusOr<Geometry> make_geometry(uint64_t disk_bytes, uint64_t segment_byt
         fmt::format("a capacity of {} bytes is less than {} segments of {} bytes", disk_bytes,
                     kMinSegmentCount, segment_bytes));
   }
-  const uint64_t replay_bytes = std::min(options.checkpoint_interval_bytes, disk_bytes / 64);
-  // Each checkpoint of a large store rewrites many summaries, so the two blocks that cleaning moves
-  // for each one written at 80% full do not start one. Free space is kept in multiples of this.
-  const uint64_t interval_bytes = std::clamp(disk_bytes / 1024, replay_bytes, 3 * replay_bytes);
+  const uint64_t interval_bytes = std::min(options.checkpoint_interval_bytes, disk_bytes / 64);
   return Geometry{.segment_blocks = segment_bytes / kBlockBytes,
                   .segment_count = disk_bytes / segment_bytes,
                   .checkpoint_interval_blocks = divide_rounding_up(interval_bytes, kBlockBytes),
-                  .replay_limit_blocks = divide_rounding_up(replay_bytes, kBlockBytes),
                   .is_thin = options.is_thin};
 }
 

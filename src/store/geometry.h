@@ -22,10 +22,7 @@ inline constexpr uint64_t kDataReserveSegments = 6;
 struct Geometry {
   uint64_t segment_blocks = 0;
   uint64_t segment_count = 0;
-  // A checkpoint starts after this many blocks of the log, fills and cleaning together.
   uint64_t checkpoint_interval_blocks = 0;
-  // Or after this many of the log alone, which a crash replays.
-  uint64_t replay_limit_blocks = 0;
   bool is_thin = true;
 
   Address get_address(SegmentIndex segment, uint64_t offset_blocks = 0) const {

@@ -6,7 +6,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                                  const Geometry& geometry, const StoreOptions& options)
     : geometry(geometry),
       device(loop, disk, database),
-      trigger(loop, options.checkpoint_delay, geometry,
+      trigger(loop, options.checkpoint_delay, geometry.checkpoint_interval_blocks,
               [this] { checkpointer.start_checkpoint(); }),
       segments(geometry,
                [this] {

@@ -22,7 +22,7 @@ struct StoreOptions {
   // Used when the store is formatted: a multiple of kBlockBytes, at least kMinSegmentBytes. Zero
   // selects 512 KiB to 32 MiB by the disk's size.
   uint64_t segment_bytes = 0;
-  // A checkpoint starts after this much of the log, or 1/64 of the disk if that is less. It bounds
+  // A checkpoint starts after this much was written, or 1/64 of the disk if that is less. It bounds
   // the replay after a crash and the memory for recent map changes.
   uint64_t checkpoint_interval_bytes = 128 * kMiB;
   // A checkpoint also starts this long after a mutation, and 20 times sooner if that frees space.
