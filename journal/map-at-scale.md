@@ -41,12 +41,33 @@ CPU per write fell to 1 µs where the merger's cache holds the working set. Beyo
 up to 24 runs and applies patches, and costs 17 to 19 µs, against 13 to 26 before. The profile is flat:
 `malloc` leads with 6%, and compaction has 10% of the process's samples.
 
-A crash of a 36 TiB store is recovered in about 5 s: 2 s to load the summaries and the journal, and the
-rest to replay and merge up to 230 MiB of log. Reading 4,096 pages at a time instead of 512 changed
-nothing measurable. Accepting writes before that merge needs a second log nonce, and is not built.
+## Opening after a crash
 
-A planned restart waits for the kernel to free the old process's memory. Closing the stores while
-guests still run on other members would hide that, and is not built.
+A 36 TiB store first took 4.5 to 5.8 s at a load average of 60 to 100. Most of that was the machine: the
+same code took 1.9 to 2.4 s when it was quiet, and 37% of one profile was the VM's first touch of memory.
+Reading 4,096 pages at a time instead of 512 changed nothing measurable. Accepting writes before the first
+checkpoint needs a second log nonce, and is not built.
+
+Half of the journal's entries are already in rows that were written later. Skipping them, and parsing one
+journal row at a time, gave 2.41 to 2.73 s against 2.61 to 2.93 s in five alternating runs on 14 busy cores,
+and a peak of 674 against 739 MiB. Three quiet runs were inconclusive: 1.66, 1.81, 3.09 against 2.32, 1.89, 2.35.
+
+## Fewer checkpoints under cleaning
+
+A checkpoint rewrites a 64th of the summaries whatever caused it, and cleaning causes two thirds of them at
+80% full. Doubling the interval would double the replay too. Moved blocks are not replayed, so commit `330e10a`
+let a large store write three intervals between checkpoints, of which one may be log. Map bytes per byte,
+with chunks and interval both scaled down 64 times:
+
+| Load | One interval | Three |
+|---|---|---|
+| 1,500 writes/s | 0.192, 0.157; 0.230 when the machine could not hold the rate | 0.150, 0.154; 0.168 likewise |
+| Saturated, 4,000 to 9,000 writes/s | 0.130, 0.169, 0.175 | 0.121, 0.132, 0.228 |
+| Saturated, four processes on 14 cores | 0.299, 0.303 | 0.372, 0.379 |
+
+It was reverted. The best case would bring the model from 0.26 to about 0.22, still a miss. Once writes outrun
+cleaning, checkpoints follow each other, down to 43 writes each, and the interval no longer matters. Pacing
+those is the next thing to try.
 
 ## Wrong guesses
 

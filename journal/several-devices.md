@@ -38,3 +38,23 @@ Seed 73840 exchanged two mounts, damaged one device, and failed a write of the o
 damaged one was formatted at the intact store's old path, so that store was declared lost and later erased.
 A store is now lost only when every directory is in service without it. The cost: while one directory of a
 host cannot be opened, the replicas of another that was replaced wait for the replacement delay.
+
+## Mounts after a loss of etcd
+
+The mount points were only in etcd. A host that then booted without its mount formatted the directory
+below it, and the recovery took volumes whose replicas were all hidden that way for deleted. Once mounted,
+such a store was readmitted if its boot count happened to be higher, and otherwise erased.
+
+| Option | Result |
+|---|---|
+| Format nothing while the metadata is frozen | An empty etcd is not frozen until someone notices, and a wiped host must still answer. |
+| Record the mount points in a local file | Needs a directory outside every data directory, which no configuration has. |
+| **Wait for a mount that `/etc/fstab` lists, and let the recovery wait for that host** | Needs no state, and also covers the first start. Misses mounts made otherwise. |
+| **Never erase an unlisted store whose replicas all predate the generation** | Covers those too, at the cost of an operator's step. |
+
+## Beside version 0.1.0
+
+Its seal counts members instead of hosts, which only makes it wait longer. But it reads one store id per
+host and takes the others for lost, so it drops the extra reply that covers an undetected rollback, and can
+lose an acknowledged write. A host with several directories therefore creates no store while such a host
+is registered. A host that joins with 0.1.0 afterwards is not refused.
