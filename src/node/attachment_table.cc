@@ -123,7 +123,7 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
 }
 
 void AttachmentTable::release_leases(Callback<void()> done) {
-  const auto release_lease = [](const auto& entry, auto finish) {
+  const auto release_lease = [](const auto& entry, const auto& finish) {
     Owner* owner = entry.second.attachment->get_owner();
     if (owner == nullptr) return finish();
     owner->release_lease([finish](const absl::Status&) { finish(); });

@@ -214,7 +214,7 @@ void Node::finish_start(const absl::Status& status) {
 void Node::stop(Callback<void()> done) {
   is_stopping_ = true;
   on_stopped_ = std::move(done);
-  const auto write_checkpoint = [](const auto& entry, auto finish) {
+  const auto write_checkpoint = [](const auto& entry, const auto& finish) {
     if (entry.second == nullptr) return finish();
     entry.second->write_checkpoint([finish](const absl::Status&) { finish(); });
   };

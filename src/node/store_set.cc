@@ -164,7 +164,7 @@ void StoreSet::close_stores(Callback<void()> done) {
   watermark_ = make_watermark();
   for (auto& [id, store] : stores_) store = nullptr;
   on_change_();
-  const auto close_store = [](Slot& slot, auto finish) {
+  const auto close_store = [](Slot& slot, const auto& finish) {
     slot.retry_timer.cancel();
     if (slot.store == nullptr) return finish();
     slot.failure = absl::UnavailableError("the host is stopping");
