@@ -11,7 +11,7 @@ VAES instructions. In a profile at peak load it took 16% of that thread, and abo
 |---|---|---|
 | OpenSSL 3.0 | 3.2 GB/s | |
 | Kernel TLS | Not measured | The test kernel lacks it, and Debian 12's kernel has no VAES code either. |
-| Threads for TLS and sockets | Not built | Adds a hop to each write, and polling threads to the CPU per write. |
+| Threads for TLS and sockets | Not built | Adds a hop to each write, and polling threads to the CPU per write. Later built for a saturated reactor: [owner-throughput.md](owner-throughput.md). |
 | A record layer of our own over intel-ipsec-mb | 11.0 GB/s | Would also save two copies, but key updates and alerts would be ours. |
 | **An OpenSSL provider over intel-ipsec-mb** | The same cipher | The protocol stays OpenSSL's. |
 
