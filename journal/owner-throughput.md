@@ -22,7 +22,7 @@ say otherwise.
 
 ## Method
 
-One build gave 39,000 to 76,000 writes/s in different runs, so runs cannot show a gain of 10%. A
+One build gave 30,000 to 76,000 writes/s in different runs, so runs cannot show a gain of 10%. A
 temporary build switched between variants every 80 ms, in a shuffled order and in all daemons at once,
 and counted completions per variant, without the first 20 ms of each period. That repeats within about 2%
 for 4 KiB requests, and 10% for 1 MiB writes. Each gain below is one such run of 2 to 12 s.
@@ -37,9 +37,9 @@ on the owner's core during the load:
 | Condition | Runs | Mean writes/s |
 |---|---|---|
 | A fixed arithmetic loop takes 120 to 130 µs | 6 | 77,400 |
-| It takes over 155 µs | 9 | 60,600 |
+| It takes over 155 µs | 9 | 62,500 |
 | The guest's core is near | 6 | 72,800 |
-| It is far | 24 | 64,600 |
+| It is far | 24 | 65,200 |
 
 My guess had been the distance alone. A guest kernel sees neither, so the daemon cannot correct them.
 
@@ -80,7 +80,7 @@ An `SSL` object cannot be read and written by two threads. Instead of a lock, th
 session to the worker, and receives once each time it gets it back. The worker does not poll, and uses
 40 to 80% of a core at peak.
 
-A TLS record layer of our own would save about 14% of the sending thread with 1 MiB writes, by the
+A TLS record layer of our own would save about 14% of the owner's time with 1 MiB writes, by the
 profile. It was not built, for the reasons of [tls-cipher.md](tls-cipher.md).
 
 ## Before and after
