@@ -35,8 +35,8 @@ add_subdirectory(src/sim)
 add_subdirectory(src/fleet/hosts)
 
 # The real world: system calls, threads and clocks.
-add_subdirectory(src/reactor)
 add_subdirectory(src/os)
+add_subdirectory(src/reactor)
 add_subdirectory(src/frontend/vhost_user_blk)
 add_subdirectory(src/frontend/exporter)
 add_subdirectory(src/etcd)

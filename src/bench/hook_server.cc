@@ -45,9 +45,6 @@ std::string receive_packet(int socket) {
 }  // namespace
 
 HookServer::HookServer(Handler handler) : handler_(std::move(handler)), listener_(open_socket()) {
-  std::string directory = "/tmp/remora-hook-XXXXXX";  // $TMPDIR may be too long for a socket.
-  REMORA_CHECK(mkdtemp(directory.data()) != nullptr);
-  directory_ = directory;
   REMORA_CHECK(bind_or_connect(bind, listener_.get(), get_socket_path()));
   REMORA_CHECK(listen(listener_.get(), SOMAXCONN) == 0);
   thread_ = std::thread([this] { accept_calls(); });
@@ -56,7 +53,6 @@ HookServer::HookServer(Handler handler) : handler_(std::move(handler)), listener
 HookServer::~HookServer() {
   shutdown(listener_.get(), SHUT_RDWR);
   thread_.join();
-  std::filesystem::remove_all(directory_);
 }
 
 void HookServer::accept_calls() {

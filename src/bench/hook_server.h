@@ -3,14 +3,14 @@
 
 #include <absl/status/status.h>
 
-#include <filesystem>
 #include <functional>
 #include <string>
 #include <string_view>
 #include <thread>
 #include <vector>
 
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
+#include "os/temporary_directory.h"
 
 namespace remora::bench {
 
@@ -27,14 +27,14 @@ class HookServer {
   HookServer(const HookServer&) = delete;
   HookServer& operator=(const HookServer&) = delete;
 
-  std::string get_socket_path() const { return directory_ / "hook.sock"; }
+  std::string get_socket_path() const { return directory_.get_path("hook.sock"); }
 
  private:
   void accept_calls();
   void serve_call(int socket);
 
   Handler handler_;
-  std::filesystem::path directory_;
+  TemporaryDirectory directory_{"/tmp"};  // $TMPDIR may be too long for a socket.
   FileDescriptor listener_;
   std::thread thread_;
 };

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "bench/load_scenario.h"
+#include "os/temporary_directory.h"
 
 namespace remora::bench {
 namespace {
@@ -67,14 +68,7 @@ class SessionTest : public ::testing::Test {
     std::ofstream(image_path).close();
     std::filesystem::resize_file(image_path, kVolumeBytes);
     server.emplace(image_path, socket_path);
-    target = {.uri = server->get_uri(), .state_path = directory + "/state"};
-  }
-  ~SessionTest() override { std::filesystem::remove_all(directory); }
-
-  static std::string make_directory() {
-    std::string path = ::testing::TempDir() + "bench_test.XXXXXX";
-    REMORA_CHECK(mkdtemp(path.data()) != nullptr);
-    return path;
+    target = {.uri = server->get_uri(), .state_path = directory.get_path("state")};
   }
 
   static Json finish_session(Session& session, absl::Status status) {
@@ -120,9 +114,9 @@ class SessionTest : public ::testing::Test {
     EXPECT_THAT(report.at("error").get<std::string>(), HasSubstr(message));
   }
 
-  const std::string directory = make_directory();
-  const std::string image_path = directory + "/image";
-  const std::string socket_path = directory + "/socket";
+  const TemporaryDirectory directory;
+  const std::string image_path = directory.get_path("image");
+  const std::string socket_path = directory.get_path("socket");
   SessionOptions options = {.timeout = kTimeout, .is_polling = false, .is_quiet = true};
   std::optional<NbdServer> server;
   Target target;
@@ -196,7 +190,7 @@ TEST_F(SessionTest, CountsArrivalsDuringAPauseAndContinuesOnAnotherServer) {
   VirtualMachine& machine = start_machine(session, {.write_rate = 2000});
   const Clock::time_point stop_time = Clock::now();
   machine.pause();
-  server.emplace(image_path, directory + "/other_socket");
+  server.emplace(image_path, directory.get_path("other_socket"));
   std::this_thread::sleep_for(kPause);
   ASSERT_TRUE(machine.replace_connection(*session.connect(server->get_uri())).ok());
   machine.resume();

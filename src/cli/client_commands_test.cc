@@ -2,13 +2,14 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "cli/config.h"
 #include "cli/dev_setup.h"
 #include "cli/host_commands.h"
-#include "cli/test_directory.h"
 #include "cli/volume_commands.h"
+#include "os/temporary_directory.h"
 #include "proto/host_control.pb.h"
 #include "reactor/tls_network.h"
 #include "rpc/server.h"
@@ -45,12 +46,11 @@ class ClientCommandsTest : public testing::Test {
 
   PlacementClient connect_client(Duration retry_period = 60s) {
     const TlsFiles tls = cluster_.get_tls_files(kAdministratorName);
-    directory_.write_file(
-        kClientConfigName,
-        fmt::format("placement_endpoints = ['{}', '{}']\nca_file = '{}'\n"
-                    "certificate_file = '{}'\nkey_file = '{}'",
-                    follower_listener_->get_address(), leader_listener_->get_address(), tls.ca_path,
-                    tls.certificate_path, tls.key_path));
+    std::ofstream(directory_.get_path(kClientConfigName)) << fmt::format(
+        "placement_endpoints = ['{}', '{}']\nca_file = '{}'\n"
+        "certificate_file = '{}'\nkey_file = '{}'",
+        follower_listener_->get_address(), leader_listener_->get_address(), tls.ca_path,
+        tls.certificate_path, tls.key_path);
     thread_ = std::thread([this] { reactor_->run(); });
     return PlacementClient::create(directory_.get_path(), retry_period).value();
   }
@@ -70,7 +70,7 @@ class ClientCommandsTest : public testing::Test {
     return network_->listen("127.0.0.1:0", accept).value();
   }
 
-  TestDirectory directory_;
+  TemporaryDirectory directory_;
   DevCluster cluster_ = create_dev_cluster(directory_.get_path(), {.node_count = 3}).value();
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::unique_ptr<Network> network_ =

@@ -3,7 +3,9 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "cli/test_directory.h"
+#include <fstream>
+
+#include "os/temporary_directory.h"
 
 namespace remora::cli {
 namespace {
@@ -26,13 +28,14 @@ key_file = "host7.key"
 class ConfigTest : public testing::Test {
  protected:
   absl::StatusOr<NodeConfig> load_node_text(const std::string& text) const {
-    return load_node_config(directory_.write_file("node.toml", text));
+    std::ofstream(directory_.get_path("node.toml")) << text;
+    return load_node_config(directory_.get_path("node.toml"));
   }
 
   const std::filesystem::path& get_path() const { return directory_.get_path(); }
 
  private:
-  TestDirectory directory_;
+  TemporaryDirectory directory_;
 };
 
 TEST_F(ConfigTest, ResolvesPathsFromTheFileAndKeepsDefaults) {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/test_directory.h"
 #include "os/files.h"
+#include "os/temporary_directory.h"
 
 namespace remora::cli {
 namespace {
@@ -23,7 +23,7 @@ class DevCommandsTest : public testing::Test {
   const fs::path& get_path() const { return directory_.get_path(); }
 
  private:
-  TestDirectory directory_;
+  TemporaryDirectory directory_;
 };
 
 TEST_F(DevCommandsTest, WipeEmptiesOnlyTheNamedHost) {

@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "cli/daemon_config.h"
-#include "cli/test_directory.h"
+#include "os/temporary_directory.h"
 
 namespace remora::cli {
 namespace {
@@ -13,7 +15,7 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 TEST(DevSetupTest, OptionsReachTheConfigurationOfAMovedDirectory) {
-  const TestDirectory parent;
+  const TemporaryDirectory parent;
   const fs::path original = parent.get_path() / "original";
   const fs::path moved = parent.get_path() / "a \"b\"";
   fs::create_directory(original);
@@ -46,7 +48,7 @@ TEST(DevSetupTest, OptionsReachTheConfigurationOfAMovedDirectory) {
 }
 
 TEST(DevSetupTest, DeepDirectoryGetsShortSocketPaths) {
-  const TestDirectory parent;
+  const TemporaryDirectory parent;
   const fs::path directory = parent.get_path() / std::string(100, 'd');
   fs::create_directory(directory);
   ASSERT_TRUE(create_dev_cluster(directory, {.node_count = 3}).ok());
@@ -57,7 +59,7 @@ TEST(DevSetupTest, DeepDirectoryGetsShortSocketPaths) {
 }
 
 TEST(DevSetupTest, InvalidOptionsLeaveTheDirectoryEmpty) {
-  const TestDirectory directory;
+  const TemporaryDirectory directory;
   const std::vector<std::pair<DevOptions, std::string>> cases{
       {{}, "requires --nodes"},
       {{.node_count = 2}, "at least 3 hosts"},
@@ -75,16 +77,16 @@ TEST(DevSetupTest, InvalidOptionsLeaveTheDirectoryEmpty) {
 }
 
 TEST(DevSetupTest, RefusesADirectoryWithOtherFiles) {
-  const TestDirectory directory;
-  directory.write_file("notes.txt", "");
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path("notes.txt")) << "";
   EXPECT_THAT(create_dev_cluster(directory.get_path(), {.node_count = 3}).status().ToString(),
               HasSubstr("it contains notes.txt"));
 }
 
 TEST(DevSetupTest, RefusesAManifestWithAForeignSocketDirectory) {
-  const TestDirectory directory;
-  directory.write_file("dev.toml",
-                       "node_count = 3\nexternal_socket_directory = \"/tmp/remora-1/..\"");
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path("dev.toml"))
+      << "node_count = 3\nexternal_socket_directory = \"/tmp/remora-1/..\"";
   EXPECT_THAT(DevCluster::open(directory.get_path()).status().ToString(),
               HasSubstr("dev.toml:2: external_socket_directory"));
 }

@@ -13,8 +13,8 @@
 #include "base/status_macros.h"
 #include "cli/daemon_config.h"
 #include "os/files.h"
+#include "os/system_error.h"
 #include "reactor/sockets.h"
-#include "reactor/system_error.h"
 
 namespace remora::cli {
 namespace {

@@ -19,7 +19,7 @@
 #include "cli/supervision.h"
 #include "os/files.h"
 #include "os/subprocess.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora::cli {
 namespace {

@@ -13,8 +13,8 @@
 
 #include "cli/supervision.h"
 #include "io/event_loop.h"
+#include "os/descriptor_passing.h"
 #include "os/process.h"
-#include "reactor/descriptor_passing.h"
 
 namespace remora::cli {
 

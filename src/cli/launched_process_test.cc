@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "cli/supervision.h"
-#include "cli/test_directory.h"
 #include "os/files.h"
+#include "os/temporary_directory.h"
 
 namespace remora::cli {
 namespace {
@@ -45,7 +45,7 @@ class ProcessTest : public testing::Test {
   }
 
  private:
-  TestDirectory directory_;
+  TemporaryDirectory directory_;
 };
 
 TEST_F(ProcessTest, KilledProcessIsGoneBeforeItIsReaped) {
@@ -95,7 +95,7 @@ TEST_F(ProcessTest, ProcessThatIsNeverReadyTimesOut) {
 }
 
 TEST(SupervisionTest, PassesTheStoredDescriptorToTheNextProcess) {
-  const TestDirectory directory;
+  const TemporaryDirectory directory;
   const std::filesystem::path socket_path = directory.get_path() / "notify";
   const auto socket = NotificationSocket::create(socket_path).value();
   ASSERT_TRUE(create_file(directory.get_path() / "state", "stored").ok());

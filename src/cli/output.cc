@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora::cli {
 namespace {

@@ -11,7 +11,7 @@
 #include "base/status_macros.h"
 #include "os/files.h"
 #include "os/subprocess.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora::cli {
 namespace {

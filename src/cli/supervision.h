@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "reactor/descriptor_passing.h"
+#include "os/descriptor_passing.h"
 
 namespace remora::cli {
 

@@ -6,7 +6,7 @@
 
 #include <fstream>
 
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora {
 namespace {

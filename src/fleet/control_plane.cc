@@ -39,7 +39,7 @@ ControlPlane::ControlPlane(const FleetOptions& options)
              "--heartbeat-interval=100", "--election-timeout=1000"}),
       placement_files_(
           etcd_.get_authority().issue({cli::kPlacementName, PeerRole::kAdministrator, {}})),
-      cli_(get_sibling_program("remora"), directory_.get_path(""), kCommandTimeout) {}
+      cli_(get_sibling_program("remora"), directory_.get_path().string(), kCommandTimeout) {}
 
 ControlPlane::~ControlPlane() {
   for (size_t index = 0; index < kInstanceCount; ++index) {
@@ -69,12 +69,12 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
   REMORA_RETURN_IF_ERROR(launch_instance(0));
   REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
   REMORA_RETURN_IF_ERROR(client.find_leader());
-  spdlog::info("the cluster directory is {}", directory_.get_path(""));
+  spdlog::info("the cluster directory is {}", directory_.get_path().string());
   return launch_instance(1);
 }
 
 absl::StatusOr<cli::PlacementClient> ControlPlane::connect_client() const {
-  return cli::PlacementClient::create(directory_.get_path(""), kCommandTimeout);
+  return cli::PlacementClient::create(directory_.get_path().string(), kCommandTimeout);
 }
 
 absl::StatusOr<Seconds> ControlPlane::measure_failover(const std::string& volume_name) {
@@ -117,12 +117,12 @@ Seconds ControlPlane::get_leader_cpu_time() {
 absl::Status ControlPlane::launch_instance(size_t index) {
   const std::string name = fmt::format("placement{}", index);
   const std::filesystem::path log_directory =
-      options_.log_directory.empty() ? directory_.get_path("") : options_.log_directory;
+      options_.log_directory.empty() ? directory_.get_path().string() : options_.log_directory;
   REMORA_ASSIGN_OR_RETURN(
       const auto process,
       cli::LaunchedProcess::launch({.arguments = {get_sibling_program("remora"), "placement",
                                                   "--config", directory_.get_path(name + ".toml")},
-                                    .working_directory = directory_.get_path(""),
+                                    .working_directory = directory_.get_path().string(),
                                     .lock_path = directory_.get_path(name + ".lock"),
                                     .log_path = log_directory / (name + ".log")}));
   return process.wait_until_ready(kCommandTimeout);

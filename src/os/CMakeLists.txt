@@ -1,1 +1,1 @@
-remora_library(os DEPENDS remora_reactor)
+remora_library(os DEPENDS remora_io)

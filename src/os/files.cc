@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "base/status_macros.h"
-#include "reactor/durable_file.h"
-#include "reactor/system_error.h"
+#include "os/durable_file.h"
+#include "os/system_error.h"
 
 namespace remora {
 

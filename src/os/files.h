@@ -7,7 +7,7 @@
 #include <string>
 
 #include "io/event_loop.h"
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace remora {
 

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include "os/durable_file.h"
 #include "os/files.h"
-#include "reactor/durable_file.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora {
 

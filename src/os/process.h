@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace remora {
 

@@ -15,9 +15,9 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
-#include "reactor/durable_file.h"
+#include "os/durable_file.h"
+#include "os/system_error.h"
 #include "reactor/openssl.h"
-#include "reactor/system_error.h"
 
 namespace remora {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "io/network.h"
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
 #include "reactor/openssl.h"
 
 namespace remora {

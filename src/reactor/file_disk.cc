@@ -10,9 +10,9 @@
 
 #include "base/status_macros.h"
 #include "base/types.h"
-#include "reactor/durable_file.h"
+#include "os/durable_file.h"
+#include "os/system_error.h"
 #include "reactor/ring_disk.h"
-#include "reactor/system_error.h"
 
 namespace remora {
 namespace {

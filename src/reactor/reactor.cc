@@ -10,7 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/check.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora {
 namespace {

@@ -12,8 +12,8 @@
 
 #include "base/worker_pool.h"
 #include "io/event_loop.h"
+#include "os/file_descriptor.h"
 #include "reactor/core_monitor.h"
-#include "reactor/file_descriptor.h"
 #include "reactor/polling_policy.h"
 #include "reactor/saturation_detector.h"
 #include "reactor/timer_queue.h"

@@ -10,7 +10,7 @@
 
 #include "base/check.h"
 #include "base/types.h"
-#include "reactor/durable_file.h"
+#include "os/durable_file.h"
 
 namespace remora {
 namespace {

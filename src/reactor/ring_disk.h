@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "io/disk.h"
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
 #include "reactor/reactor.h"
 
 namespace remora {

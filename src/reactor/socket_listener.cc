@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "os/system_error.h"
 #include "reactor/sockets.h"
-#include "reactor/system_error.h"
 
 namespace remora {
 namespace {

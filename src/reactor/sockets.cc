@@ -14,7 +14,7 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace remora {
 

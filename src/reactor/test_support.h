@@ -3,31 +3,14 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-#include <filesystem>
 #include <functional>
 
 #include "base/check.h"
+#include "os/temporary_directory.h"
 #include "reactor/certificates.h"
 #include "reactor/reactor.h"
 
 namespace remora {
-
-class TemporaryDirectory {
- public:
-  explicit TemporaryDirectory(const std::string& parent = testing::TempDir())
-      : path_(parent + "/remora-XXXXXX") {
-    REMORA_CHECK(mkdtemp(path_.data()) != nullptr);
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  std::string get_path(const std::string& name) const { return path_ + "/" + name; }
-
- private:
-  std::string path_;
-};
 
 class TestAuthority {
  public:

@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "base/status_macros.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora::vhost {
 namespace {

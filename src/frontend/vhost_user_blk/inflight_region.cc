@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 
 #include "base/status_macros.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora::vhost {
 

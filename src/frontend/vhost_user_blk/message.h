@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "frontend/vhost_user_blk/protocol.h"
-#include "reactor/descriptor_passing.h"
+#include "os/descriptor_passing.h"
 
 namespace remora::vhost {
 

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/types.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora::vhost {
 namespace {

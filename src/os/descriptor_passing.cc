@@ -1,11 +1,11 @@
-#include "reactor/descriptor_passing.h"
+#include "os/descriptor_passing.h"
 
 #include <sys/socket.h>
 
 #include <array>
 
 #include "base/check.h"
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace remora {
 

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "reactor/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace remora {
 

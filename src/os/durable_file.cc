@@ -1,4 +1,4 @@
-#include "reactor/durable_file.h"
+#include "os/durable_file.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -7,7 +7,7 @@
 
 #include <filesystem>
 
-#include "reactor/system_error.h"
+#include "os/system_error.h"
 
 namespace remora {
 
