@@ -42,6 +42,15 @@ add_subdirectory(src/frontend/exporter)
 add_subdirectory(src/etcd)
 add_subdirectory(src/http)
 add_subdirectory(src/monitoring)
+
+# The program `remora`.
+add_subdirectory(src/cli/common)
+add_subdirectory(src/cli/config)
+add_subdirectory(src/cli/client)
+add_subdirectory(src/cli/daemon)
+add_subdirectory(src/cli/libvirt)
+add_subdirectory(src/cli/setup)
+add_subdirectory(src/cli/dev)
 add_subdirectory(src/cli)
 
 # Benchmarks.

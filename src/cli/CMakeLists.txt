@@ -1,9 +1,5 @@
 # CLI11, nlohmann-json and toml++ are used as headers only, so `remora` loads no library for them.
-remora_library(cli DEPENDS remora_etcd remora_exporter remora_monitoring remora_node remora_os
-                           remora_placement remora_reactor remora_recovery)
-# Static, since a shared library would delay every command's start.
-find_library(PUGIXML_LIBRARY libpugixml.a REQUIRED)
-target_link_libraries(remora_cli PRIVATE ${PUGIXML_LIBRARY})
+remora_library(cli DEPENDS remora_cli_dev remora_cli_libvirt remora_cli_setup remora_recovery)
 target_compile_definitions(remora_cli PRIVATE REMORA_VERSION="${PROJECT_VERSION}")
 
 add_executable(remora main.cc)

@@ -9,9 +9,9 @@
 #include <functional>
 #include <string>
 
-#include "cli/config_file.h"
-#include "cli/output.h"
-#include "cli/placement_client.h"
+#include "cli/client/placement_client.h"
+#include "cli/common/output.h"
+#include "cli/config/config_file.h"
 #include "metadata/names.h"
 
 namespace remora::cli {

@@ -7,16 +7,16 @@
 #include <memory>
 
 #include "base/status_macros.h"
+#include "cli/client/event_commands.h"
+#include "cli/client/status_command.h"
 #include "cli/command_definition.h"
-#include "cli/config_check.h"
-#include "cli/daemons.h"
+#include "cli/daemon/config_check.h"
+#include "cli/daemon/daemons.h"
 #include "cli/dev_command_line.h"
-#include "cli/event_commands.h"
 #include "cli/host_command_line.h"
-#include "cli/libvirt_hook.h"
+#include "cli/libvirt/libvirt_hook.h"
 #include "cli/metadata_commands.h"
 #include "cli/setup_command_line.h"
-#include "cli/status_command.h"
 #include "cli/volume_command_line.h"
 
 namespace remora::cli {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <variant>
 
-#include "cli/output.h"
+#include "cli/common/output.h"
 
 namespace remora::cli {
 

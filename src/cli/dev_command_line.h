@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command_definition.h"
-#include "cli/dev_commands.h"
+#include "cli/dev/dev_commands.h"
 
 namespace remora::cli {
 

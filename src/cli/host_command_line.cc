@@ -1,6 +1,6 @@
 #include "cli/host_command_line.h"
 
-#include "cli/maintenance_commands.h"
+#include "cli/client/maintenance_commands.h"
 
 namespace remora::cli {
 namespace {

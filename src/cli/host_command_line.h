@@ -1,8 +1,8 @@
 // Defines the `remora host` commands and their options.
 #pragma once
 
+#include "cli/client/host_commands.h"
 #include "cli/command_definition.h"
-#include "cli/host_commands.h"
 
 namespace remora::cli {
 

@@ -5,11 +5,11 @@
 #include <memory>
 
 #include "base/status_macros.h"
-#include "cli/addresses.h"
-#include "cli/cluster_commands.h"
-#include "cli/daemon_config.h"
-#include "cli/join_commands.h"
-#include "cli/sizes.h"
+#include "cli/common/addresses.h"
+#include "cli/common/sizes.h"
+#include "cli/config/daemon_config.h"
+#include "cli/setup/cluster_commands.h"
+#include "cli/setup/join_commands.h"
 
 namespace remora::cli {
 namespace {

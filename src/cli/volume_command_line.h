@@ -1,8 +1,8 @@
 #pragma once
 
+#include "cli/client/image_commands.h"
+#include "cli/client/volume_list_commands.h"
 #include "cli/command_definition.h"
-#include "cli/image_commands.h"
-#include "cli/volume_list_commands.h"
 
 namespace remora::cli {
 

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cli/config.h"
-#include "cli/config_templates.h"
+#include "cli/config/config.h"
+#include "cli/config/config_templates.h"
 #include "etcd/access_control.h"
 #include "os/subprocess.h"
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "bench/cluster.h"
-#include "cli/launched_process.h"
-#include "cli/placement_client.h"
+#include "cli/client/placement_client.h"
+#include "cli/dev/launched_process.h"
 #include "etcd/test_cluster.h"
 #include "fleet/options.h"
 

@@ -1,0 +1,2 @@
+remora_library(cli_client DEPENDS remora_cli_config
+               TEST_DEPENDS remora_cli_dev)

@@ -1,0 +1,193 @@
+// The client commands against scripted placement instances, over real TLS connections.
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <fstream>
+#include <thread>
+
+#include "cli/client/host_commands.h"
+#include "cli/client/volume_commands.h"
+#include "cli/config/config.h"
+#include "cli/dev/dev_setup.h"
+#include "os/temporary_directory.h"
+#include "proto/host_control.pb.h"
+#include "reactor/tls_network.h"
+#include "rpc/server.h"
+
+namespace remora::cli {
+namespace {
+
+using testing::HasSubstr;
+
+// The first endpoint is never the leader. Tests add the second's handlers before connect_client().
+class ClientCommandsTest : public testing::Test {
+ protected:
+  ClientCommandsTest() {
+    reject_as_follower(rpc::kListHosts);
+    reject_as_follower(rpc::kSetHostDraining);
+    reject_as_follower(rpc::kShowVolume);
+    reject_as_follower(rpc::kMigrateVolume);
+    reject_as_follower(rpc::kVerifyVolume);
+  }
+
+  ~ClientCommandsTest() override {
+    reactor_->stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  rpc::Server& get_leader() { return leader_; }
+
+  template <class Request, class Response>
+  void reply_as_leader(const rpc::Method<Request, Response>& method, const Response& response) {
+    leader_.add_handler(method, [response](const Request&, rpc::Responder responder) {
+      responder.reply(response);
+    });
+  }
+
+  PlacementClient connect_client(Duration retry_period = 60s) {
+    const TlsFiles tls = cluster_.get_tls_files(kAdministratorName);
+    std::ofstream(directory_.get_path(kClientConfigName)) << fmt::format(
+        "placement_endpoints = ['{}', '{}']\nca_file = '{}'\n"
+        "certificate_file = '{}'\nkey_file = '{}'",
+        follower_listener_->get_address(), leader_listener_->get_address(), tls.ca_path,
+        tls.certificate_path, tls.key_path);
+    thread_ = std::thread([this] { reactor_->run(); });
+    return PlacementClient::create(directory_.get_path(), retry_period).value();
+  }
+
+ private:
+  template <class Request, class Response>
+  void reject_as_follower(const rpc::Method<Request, Response>& method) {
+    follower_.add_handler(method, [](const Request&, rpc::Responder responder) {
+      responder.fail(absl::UnavailableError("not the leader"));
+    });
+  }
+
+  std::unique_ptr<Listener> listen_for(rpc::Server& server) {
+    const auto accept = [&server](std::unique_ptr<Stream> stream) {
+      server.accept(std::move(stream));
+    };
+    return network_->listen("127.0.0.1:0", accept).value();
+  }
+
+  TemporaryDirectory directory_;
+  DevCluster cluster_ = create_dev_cluster(directory_.get_path(), {.node_count = 3}).value();
+  std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
+  std::unique_ptr<Network> network_ =
+      create_network(*reactor_, cluster_.get_tls_files(kPlacementName)).value();
+  rpc::Server follower_;
+  rpc::Server leader_;
+  std::unique_ptr<Listener> follower_listener_ = listen_for(follower_);
+  std::unique_ptr<Listener> leader_listener_ = listen_for(leader_);
+  std::thread thread_;
+};
+
+proto::ListHostsResponse make_host_list(bool is_draining, uint32_t replica_count) {
+  proto::ListHostsResponse response;
+  proto::HostStatus& host = *response.add_hosts();
+  host.set_name("host0");
+  host.set_is_draining(is_draining);
+  host.set_replica_count(replica_count);
+  host.mutable_drain()->mutable_progress()->set_remaining_volume_count(replica_count);
+  if (replica_count > 0) host.mutable_drain()->add_stuck_volumes()->set_reason("is attached here");
+  return response;
+}
+
+TEST_F(ClientCommandsTest, IdempotentRequestIsResentUntilALeaderAnswers) {
+  get_leader().add_handler(rpc::kMigrateVolume,
+                           [call_count = 0](const auto& request, rpc::Responder responder) mutable {
+                             if (++call_count < 3)
+                               return responder.fail(absl::UnavailableError("electing"));
+                             proto::AttachmentInfo info;
+                             info.set_nbd_uri(request.name() + "@" + request.host());
+                             info.set_epoch(call_count);
+                             responder.reply(info);
+                           });
+  PlacementClient client = connect_client();
+  EXPECT_EQ(
+      migrate_volume(client, {.name = "db", .host = "host1"}).value().json.dump(),
+      R"({"name":"db","owner":"host1","epoch":3,"nbd_uri":"db@host1","vhost_user_socket":null})");
+}
+
+TEST_F(ClientCommandsTest, ErrorNamesTheCauseAtEachEndpoint) {
+  get_leader().add_handler(rpc::kShowVolume, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::UnavailableError("etcd is down"));
+  });
+  PlacementClient client = connect_client(Duration::zero());
+  EXPECT_THAT(show_volume(client, {.name = "db"}).status().ToString(),
+              testing::ContainsRegex("not the leader .*127.0.0.1.*etcd is down .*127.0.0.1"));
+}
+
+TEST_F(ClientCommandsTest, DeletionIsNotResentAfterALostReply) {
+  const auto call_count = std::make_shared<std::atomic<int>>();
+  get_leader().add_handler(rpc::kListHosts, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::NotFoundError("unknown host"));
+  });
+  get_leader().add_handler(rpc::kDeleteVolume,
+                           [call_count](const auto&, rpc::Responder) { ++*call_count; });
+  PlacementClient client = connect_client();
+  EXPECT_THAT(delete_volume(client, {.name = "db"}).status().ToString(),
+              HasSubstr("may have been applied"));
+  EXPECT_EQ(*call_count, 1);
+}
+
+TEST_F(ClientCommandsTest, ShowsADetachedVolumeWithoutItsSpareAmongReplicaHosts) {
+  proto::VolumeStatus volume;
+  volume.set_size_bytes(kMaxVolumeBytes);
+  for (const auto& [host, role] : {std::pair{"a", proto::ROLE_FULL},
+                                   {"b", proto::ROLE_FULL},
+                                   {"b", proto::ROLE_INCOMING},
+                                   {"c", proto::ROLE_SPARE}}) {
+    auto& member = *volume.add_members();
+    member.set_host(host);
+    member.set_role(role);
+    member.set_is_reachable(true);
+    member.set_completeness(0.99999);
+  }
+  reply_as_leader(rpc::kShowVolume, volume);
+  PlacementClient client = connect_client();
+  const Output output = show_volume(client, {.name = "db"}).value();
+  EXPECT_TRUE(output.json["owner"].is_null());
+  EXPECT_EQ(output.json["size_bytes"].dump(), "17592186044416");
+  EXPECT_EQ(output.json["replica_hosts"].dump(), R"(["a","b"])");
+  EXPECT_EQ(output.json["members"][3]["role"], "spare");
+  EXPECT_THAT(output.text, HasSubstr("HOST  ROLE      REACHABLE  COMPLETE  FILLED  DAMAGED CHUNKS\n"
+                                     "a     full      yes        99.9%     0 B     0\n"));
+}
+
+TEST_F(ClientCommandsTest, VerificationFailsWithItsProblems) {
+  proto::VerifyVolumeResponse response;
+  response.add_problems("block 7 differs");
+  reply_as_leader(rpc::kVerifyVolume, response);
+  PlacementClient client = connect_client();
+  const Output output = verify_volume(client, {.name = "db"}).value();
+  EXPECT_THAT(output.status.ToString(), HasSubstr("block 7 differs"));
+  EXPECT_EQ(output.json["is_consistent"], false);
+  EXPECT_EQ(output.json["problems"].dump(), R"(["block 7 differs"])");
+}
+
+TEST_F(ClientCommandsTest, DrainWaitsThroughAnOutage) {
+  reply_as_leader(rpc::kSetHostDraining, {});
+  get_leader().add_handler(rpc::kListHosts,
+                           [call_count = 0](const auto&, rpc::Responder responder) mutable {
+                             if (++call_count == 2)
+                               return responder.fail(absl::UnavailableError("restarting"));
+                             responder.reply(make_host_list(true, call_count < 4 ? 1 : 0));
+                           });
+  PlacementClient client = connect_client(Duration::zero());
+  testing::internal::CaptureStderr();
+  EXPECT_TRUE(drain_host(client, {.name = "host0", .waits = true}).ok());
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::ContainsRegex("1 volume and .*is attached here.*restarting"));
+}
+
+TEST_F(ClientCommandsTest, DrainStopsWaitingOnceTheHostIsUndrained) {
+  reply_as_leader(rpc::kSetHostDraining, {});
+  reply_as_leader(rpc::kListHosts, make_host_list(false, 0));
+  PlacementClient client = connect_client();
+  EXPECT_THAT(drain_host(client, {.name = "host0", .waits = true}).status().ToString(),
+              HasSubstr("was undrained"));
+}
+
+}  // namespace
+}  // namespace remora::cli

@@ -1,0 +1,106 @@
+#include "cli/client/host_commands.h"
+
+#include <fmt/core.h>
+
+#include "base/status_macros.h"
+#include "cli/client/progress_output.h"
+#include "cli/client/waiting.h"
+#include "cli/common/sizes.h"
+#include "proto/host_control.pb.h"
+
+namespace remora::cli {
+namespace {
+
+absl::Status set_host_draining(PlacementClient& client, const std::string& host, bool is_draining) {
+  proto::SetHostDrainingRequest request;
+  request.set_host(host);
+  request.set_is_draining(is_draining);
+  return client.call_idempotent(rpc::kSetHostDraining, request).status();
+}
+
+absl::Status wait_until_drained(PlacementClient& client, const HostArguments& arguments) {
+  return poll_until_done(arguments.timeout, [&]() -> absl::StatusOr<std::string> {
+    REMORA_ASSIGN_OR_RETURN(const proto::HostStatus host, client.get_host_status(arguments.name));
+    if (!host.is_draining()) return absl::AbortedError("host " + host.name() + " was undrained");
+    return host.replica_count() == 0 ? "" : format_drain(host.drain());
+  });
+}
+
+Json make_stores_json(const proto::HostStatus& host) {
+  Json stores = Json::array();
+  for (const proto::StoreReport& store : host.stores()) {
+    stores.push_back({{"id", store.id() == 0 ? Json() : Json(fmt::format("{:016x}", store.id()))},
+                      {"path", store.path()},
+                      {"failure", make_string_or_null(store.failure())},
+                      {"is_missing", store.is_missing()},
+                      {"capacity_bytes", store.capacity_bytes()},
+                      {"live_bytes", store.live_bytes()}});
+  }
+  return stores;
+}
+
+Json make_host_json(const proto::HostStatus& host) {
+  return {{"name", host.name()},
+          {"domain", host.domain()},
+          {"is_up", host.is_up()},
+          {"is_draining", host.is_draining()},
+          {"store_failure", make_string_or_null(host.store_failure())},
+          {"capacity_bytes", host.capacity_bytes()},
+          {"live_bytes", host.live_bytes()},
+          {"replica_count", host.replica_count()},
+          {"attached_volumes", host.attached_volumes()},
+          {"drain_wait_reasons", host.drain_wait_reasons()},
+          {"drain", host.has_drain() ? make_drain_json(host.drain()) : Json()},
+          {"is_retiring", host.is_retiring()},
+          {"maintenance", make_maintenance_json(host.maintenance())},
+          {"stores", make_stores_json(host)}};
+}
+
+std::string format_stores(const proto::HostStatus& host, bool includes_healthy) {
+  std::string text;
+  for (const proto::StoreReport& store : host.stores()) {
+    if (store.failure().empty() && !includes_healthy) continue;
+    const std::string usage = fmt::format("{} of {} used", format_size(store.live_bytes()),
+                                          format_size(store.capacity_bytes()));
+    text += fmt::format("{}: store {}: {}\n", host.name(), store.path(),
+                        store.failure().empty() ? usage : store.failure());
+  }
+  return text;
+}
+
+}  // namespace
+
+CommandResult drain_host(PlacementClient& client, const HostArguments& arguments) {
+  REMORA_RETURN_IF_ERROR(set_host_draining(client, arguments.name, true));
+  if (arguments.waits) REMORA_RETURN_IF_ERROR(wait_until_drained(client, arguments));
+  return Output{{{"name", arguments.name}, {"is_draining", true}},
+                fmt::format("Host {} is {}.\n", arguments.name,
+                            arguments.waits ? "drained and holds no replica" : "draining")};
+}
+
+CommandResult undrain_host(PlacementClient& client, const HostArguments& arguments) {
+  REMORA_RETURN_IF_ERROR(set_host_draining(client, arguments.name, false));
+  return Output{{{"name", arguments.name}, {"is_draining", false}},
+                fmt::format("Host {} is not draining.\n", arguments.name)};
+}
+
+CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const auto response, client.list_hosts(arguments.name));
+  Json hosts = Json::array();
+  Table rows{{"HOST", "DOMAIN", "STATE", "USED", "CAPACITY", "REPLICAS", "ATTACHED"}};
+  std::string notes;
+  for (const proto::HostStatus& host : response.hosts()) {
+    hosts.push_back(make_host_json(host));
+    rows.push_back(
+        {host.name(), host.domain(),
+         format_host_state(host, host.replica_count() == 0, !host.store_failure().empty()),
+         format_size(host.live_bytes()), format_size(host.capacity_bytes()),
+         std::to_string(host.replica_count()), std::to_string(host.attached_volumes_size())});
+    notes += format_stores(host, /*includes_healthy=*/!arguments.name.empty());
+    if (host.has_drain() && host.replica_count() != 0) notes += format_drain(host.drain()) + "\n";
+  }
+  return Output{{{"hosts", std::move(hosts)}},
+                format_table(rows) + (notes.empty() ? "" : "\n" + notes)};
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,34 @@
+// The `remora host` commands. docs/cli.md lists their JSON fields.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/client/placement_client.h"
+#include "cli/common/output.h"
+
+namespace remora::cli {
+
+// A number that is zero selects the service's default.
+struct HostArguments {
+  std::string name;
+  bool waits = false;
+  std::optional<Duration> timeout;  // Of a wait.
+  // For `host maintenance`.
+  bool ends_maintenance = false;
+  bool allows_attached_volumes = false;
+  Duration max_downtime{};
+  // For `host plan`.
+  std::vector<std::string> planned_hosts;
+  int max_batch_size = 0;
+  int max_volumes_per_host = 0;
+};
+
+// If `arguments.waits`, reports progress on stderr. It then outlasts an outage of
+// the placement service, and fails if the host is undrained meanwhile.
+CommandResult drain_host(PlacementClient& client, const HostArguments& arguments);
+CommandResult undrain_host(PlacementClient& client, const HostArguments& arguments);
+CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments);
+
+}  // namespace remora::cli

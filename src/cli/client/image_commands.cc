@@ -1,0 +1,203 @@
+#include "cli/client/image_commands.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <fmt/core.h>
+
+#include <csignal>
+#include <random>
+
+#include "base/status_macros.h"
+#include "cli/client/progress_bar.h"
+#include "cli/client/qemu_img.h"
+#include "cli/common/sizes.h"
+#include "os/interrupt.h"
+#include "os/partial_file.h"
+#include "proto/host_control.pb.h"
+#include "proto/volumes.pb.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The command may be suspended while its volume is deleted and the name reused, so its requests
+// carry these ids.
+struct Transfer {
+  uint64_t id;
+  uint64_t volume_id;
+};
+
+void defer_termination_signals() { install_interrupt_handler({SIGINT, SIGTERM, SIGHUP, SIGPIPE}); }
+
+// Returns an empty string if neither the option nor the extension names a format.
+std::string get_stated_format(const ImageArguments& arguments) {
+  if (!arguments.format.empty()) return arguments.format;
+  const fs::path extension = fs::path(arguments.path).extension();
+  return extension == ".qcow2" || extension == ".raw" ? extension.string().substr(1) : "";
+}
+
+// A guest can write any header to its raw image, so the content never selects another format.
+absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
+  const fs::file_status file = fs::status(arguments.path);
+  if (!fs::is_regular_file(file) && !fs::is_block_file(file)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} {}", arguments.path,
+                    fs::exists(file) ? "is not a file or a block device" : "does not exist"));
+  }
+  const std::string format = get_stated_format(arguments);
+  REMORA_ASSIGN_OR_RETURN(ImageInfo image, inspect_image(fs::absolute(arguments.path), format));
+  if (format.empty() && image.format != "raw") {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has a {} header, which a raw image can also contain; pass --format qcow2 "
+                    "or --format raw, or convert it with qemu-img",
+                    arguments.path, image.format));
+  }
+  if (!image.referenced_file.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} refers to the file '{}'; if you trust it, merge them with qemu-img convert",
+                    arguments.path, absl::CHexEscape(image.referenced_file)));
+  }
+  return image;
+}
+
+absl::StatusOr<std::string> attach_for_transfer(PlacementClient& client,
+                                                const ImageArguments& arguments,
+                                                const Transfer& transfer) {
+  proto::AttachVolumeRequest request;
+  request.set_name(arguments.name);
+  request.set_host(arguments.host);
+  request.set_volume_id(transfer.volume_id);
+  request.set_transfer_id(transfer.id);
+  REMORA_ASSIGN_OR_RETURN(const auto info, client.call_idempotent(rpc::kAttachVolume, request));
+  return info.nbd_uri();
+}
+
+// Leaves any other attachment alone.
+absl::Status detach_transfer(PlacementClient& client, const std::string& name, uint64_t id) {
+  proto::DetachVolumeRequest request;
+  request.set_name(name);
+  request.set_transfer_id(id);
+  return client.call_idempotent(rpc::kDetachVolume, request).status();
+}
+
+absl::Status copy_image(const std::string& title, const ImageArguments& arguments,
+                        const std::vector<std::string>& conversion) {
+  ProgressBar bar(title);
+  absl::Status status = convert_image(conversion, [&](double fraction) {
+    bar.set_fraction(fraction);
+    return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
+  });
+  if (status.ok()) bar.set_fraction(1);
+  if (!absl::StrContains(status.message(), "Failed to connect")) return status;
+  return absl::FailedPreconditionError(
+      fmt::format("{}\nRun the command on the machine of host {}, with access to its sockets.",
+                  std::string(status.message()), arguments.host));
+}
+
+absl::Status fill_volume(PlacementClient& client, const ImageArguments& arguments,
+                         const ImageInfo& image, const Transfer& transfer) {
+  REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
+  REMORA_RETURN_IF_ERROR(copy_image("Importing", arguments,
+                                    {"-f", image.format, "-O", "raw", "-n", "--target-is-zero",
+                                     "-W", fs::absolute(arguments.path), uri}));
+  proto::VolumeUpdate update;
+  update.set_name(arguments.name);
+  update.set_volume_id(transfer.volume_id);
+  update.set_finishes_import(true);
+  return client.call_idempotent(rpc::kFinishImport, update).status();
+}
+
+absl::Status discard_volume(PlacementClient& client, const std::string& name,
+                            const Transfer& transfer) {
+  REMORA_RETURN_IF_ERROR(detach_transfer(client, name, transfer.id));
+  proto::NamedVolumeRequest request;
+  request.set_name(name);
+  request.set_volume_id(transfer.volume_id);
+  return client.call_once(rpc::kDeleteVolume, request).status();
+}
+
+// Its error assumes that the copy has succeeded.
+absl::Status finish_transfer(PlacementClient& client, const std::string& name,
+                             const Transfer& transfer) {
+  const absl::Status status = detach_transfer(client, name, transfer.id);
+  if (status.ok()) return absl::OkStatus();
+  return absl::UnknownError(
+      fmt::format("the copy is complete, but volume '{}' is still attached: {}", name,
+                  std::string(status.message())));
+}
+
+Output describe_transfer(const ImageArguments& arguments, const std::string& format,
+                         uint64_t size_bytes, const char* pattern) {
+  return {{{"name", arguments.name},
+           {"path", arguments.path},
+           {"format", format},
+           {"size_bytes", size_bytes}},
+          fmt::format(fmt::runtime(pattern), arguments.name, format_size(size_bytes), format,
+                      arguments.path)};
+}
+
+Transfer make_transfer(const proto::VolumeStatus& volume) {
+  std::random_device device;
+  return {std::uniform_int_distribution<uint64_t>(1)(device), volume.volume_id()};
+}
+
+}  // namespace
+
+CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_source(arguments));
+  defer_termination_signals();
+  proto::CreateVolumeRequest request;
+  request.set_name(arguments.name);
+  request.set_size_bytes(image.size_bytes);
+  request.set_host(arguments.host);
+  request.set_is_importing(true);
+  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_once(rpc::kCreateVolume, request));
+
+  const Transfer transfer = make_transfer(volume);
+  absl::Status status = fill_volume(client, arguments, image, transfer);
+  if (status.ok()) {
+    REMORA_RETURN_IF_ERROR(finish_transfer(client, arguments.name, transfer));
+    return describe_transfer(arguments, image.format, image.size_bytes,
+                             "Imported volume {} ({}) from the {} image {}.\n");
+  }
+  if (const absl::Status cleanup = discard_volume(client, arguments.name, transfer);
+      !cleanup.ok() && !absl::IsNotFound(cleanup)) {
+    print_diagnostic(fmt::format("remora: detach and delete volume {}, which remains: {}",
+                                 arguments.name, std::string(cleanup.message())));
+  }
+  return status;
+}
+
+CommandResult export_volume(PlacementClient& client, const ImageArguments& arguments) {
+  std::string format = get_stated_format(arguments);
+  if (format.empty()) format = "raw";
+  defer_termination_signals();
+  REMORA_ASSIGN_OR_RETURN(const auto file,
+                          PartialFile::create(arguments.path, arguments.may_overwrite));
+  proto::NamedVolumeRequest request;
+  request.set_name(arguments.name);
+  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kShowVolume, request));
+  if (volume.is_importing() || !volume.owner().empty()) {
+    return absl::FailedPreconditionError(
+        volume.is_importing()
+            ? fmt::format("the import of volume '{}' has not finished", arguments.name)
+            : fmt::format("volume '{}' is attached to host '{}'; detach it first, so that the "
+                          "image is consistent",
+                          arguments.name, volume.owner()));
+  }
+
+  const Transfer transfer = make_transfer(volume);
+  const absl::StatusOr<std::string> uri = attach_for_transfer(client, arguments, transfer);
+  absl::Status status =
+      uri.ok() ? copy_image("Exporting", arguments,
+                            {"-f", "raw", "-O", format, *uri, file->get_temporary_path()})
+               : uri.status();
+  if (status.ok()) status = file->publish();
+  status.Update(finish_transfer(client, arguments.name, transfer));
+  REMORA_RETURN_IF_ERROR(status);
+  return describe_transfer(arguments, format, volume.size_bytes(),
+                           "Exported volume {} ({}) to the {} image {}.\n");
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,130 @@
+#include "cli/client/placement_client.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/status_macros.h"
+#include "reactor/tls_network.h"
+
+namespace remora::cli {
+namespace {
+
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kRelayPingTimeout = 1s;
+
+std::string describe_cause(const absl::Status& status, const std::string& address) {
+  std::string message(status.message());
+  if (message.find(address) != std::string::npos) return message;
+  return fmt::format("{} (placement endpoint {})", message, address);
+}
+
+// A user of the socket need not be able to read the key, so the command then waits for the socket.
+absl::Status describe_tls_failure(const absl::Status& status, const std::string& socket_path) {
+  if (socket_path.empty()) return status;
+  const std::string message(status.message());
+  if (access(socket_path.c_str(), W_OK) == 0 || errno != EACCES) {
+    return absl::UnavailableError(message);
+  }
+  return absl::PermissionDeniedError(
+      fmt::format("this user may not open the socket {}, and {}", socket_path, message));
+}
+
+}  // namespace
+
+absl::StatusOr<PlacementClient> PlacementClient::create(
+    const std::filesystem::path& cluster_directory, Duration retry_period) {
+  PlacementClient client;
+  REMORA_ASSIGN_OR_RETURN(client.config_,
+                          load_client_config(cluster_directory / kClientConfigName));
+  client.retry_period_ = retry_period;
+  REMORA_ASSIGN_OR_RETURN(client.reactor_, Reactor::create({.poll_duration = Duration::zero()}));
+  if (const std::string& path = client.config_.socket_path; !path.empty()) {
+    auto open_stream = [&reactor = *client.reactor_, path] { return connect_unix(reactor, path); };
+    client.endpoints_.push_back(
+        {.address = path,
+         .uses_tls = false,
+         .channel = std::make_unique<rpc::Channel>(*client.reactor_, kPlacementName, open_stream)});
+  }
+  for (const std::string& address : client.config_.placement_endpoints) {
+    client.endpoints_.push_back({.address = address});
+  }
+  return client;
+}
+
+absl::Status PlacementClient::initialize_tls() {
+  if (network_) return absl::OkStatus();
+  absl::StatusOr<std::unique_ptr<Network>> network = create_network(*reactor_, config_.tls);
+  if (!network.ok()) return describe_tls_failure(network.status(), config_.socket_path);
+  network_ = *std::move(network);
+  for (Endpoint& endpoint : endpoints_) {
+    if (!endpoint.uses_tls) continue;
+    auto open_stream = [&network = *network_, address = endpoint.address] {
+      return network.connect(address, kPlacementName);
+    };
+    endpoint.channel = std::make_unique<rpc::Channel>(*reactor_, kPlacementName, open_stream);
+  }
+  return absl::OkStatus();
+}
+
+// A request must not wait in the socket of a paused daemon, which would forward it on resuming,
+// long after this command has used another endpoint.
+absl::Status PlacementClient::ping_relay() {
+  absl::Status result;
+  endpoints_[current_index_].channel->call_raw(
+      {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kRelayPingTimeout,
+      [&](const absl::Status& status, rpc::Payload) {
+        if (!status.ok()) result = absl::UnavailableError(status.message());
+        reactor_->stop();
+      });
+  reactor_->run();
+  return result;
+}
+
+absl::Status PlacementClient::find_leader() {
+  // No host may have this name, so the cost of the call does not depend on the cluster's size.
+  const absl::Status status = list_hosts(kPlacementName).status();
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
+absl::StatusOr<proto::ListHostsResponse> PlacementClient::list_hosts(const std::string& host) {
+  proto::ListHostsRequest request;
+  request.set_host(host);
+  return call_idempotent(rpc::kListHosts, request);
+}
+
+absl::StatusOr<proto::HostStatus> PlacementClient::get_host_status(const std::string& host) {
+  REMORA_ASSIGN_OR_RETURN(const auto response, list_hosts(host));
+  if (response.hosts().empty()) return absl::NotFoundError("unknown host " + host);
+  return response.hosts(0);
+}
+
+absl::Status PlacementClient::retry_while_unavailable(
+    const std::function<absl::Status()>& attempt) {
+  const Instant deadline = reactor_->get_time() + retry_period_;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    std::vector<std::string> causes;
+    while (causes.size() < endpoints_.size()) {
+      absl::Status status = attempt();
+      if (!absl::IsUnavailable(status)) return status;
+      causes.push_back(describe_cause(status, endpoints_[current_index_].address));
+      current_index_ = (current_index_ + 1) % endpoints_.size();
+    }
+    if (reactor_->get_time() >= deadline) {
+      return absl::UnavailableError(absl::StrJoin(causes, "; "));
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+absl::Status PlacementClient::annotate_unknown_outcome(const absl::Status& status) {
+  if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
+  return {status.code(), std::string(status.message()) +
+                             "; the request may have been applied, so check with `volume show`"};
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,98 @@
+// Blocking calls to the placement service's leader.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status_macros.h"
+#include "cli/config/config.h"
+#include "proto/admin.pb.h"
+#include "reactor/reactor.h"
+#include "rpc/channel.h"
+
+namespace remora::cli {
+
+class PlacementClient {
+ public:
+  // Longer than an election.
+  static constexpr Duration kRetryPeriod = 5s;
+  // Longer than the service's own timeouts, whose errors are more specific.
+  static constexpr Duration kCallTimeout = 120s;
+
+  // Reads client.toml in `cluster_directory`. Does not connect yet. If the file names a socket,
+  // that is the first endpoint, and TLS is initialized only once it has failed.
+  static absl::StatusOr<PlacementClient> create(const std::filesystem::path& cluster_directory,
+                                                Duration retry_period = kRetryPeriod);
+
+  // While the call fails with kUnavailable, resends it to each endpoint in turn: at least once to
+  // each, and until the retry period has passed.
+  template <class Request, class Response>
+  absl::StatusOr<Response> call_idempotent(const rpc::Method<Request, Response>& method,
+                                           const Request& request,
+                                           Duration timeout = kCallTimeout) {
+    absl::StatusOr<Response> response;
+    REMORA_RETURN_IF_ERROR(retry_while_unavailable([&] {
+      response = call_current_endpoint(method, request, timeout);
+      return response.status();
+    }));
+    return response;
+  }
+
+  // Sends `request` at most once. A lost connection does not tell whether a request was applied, so
+  // the leader is found beforehand.
+  template <class Request, class Response>
+  absl::StatusOr<Response> call_once(const rpc::Method<Request, Response>& method,
+                                     const Request& request) {
+    REMORA_RETURN_IF_ERROR(find_leader());
+    absl::StatusOr<Response> response = call_current_endpoint(method, request, kCallTimeout);
+    if (!response.ok()) return annotate_unknown_outcome(response.status());
+    return response;
+  }
+
+  // Selects the leader's endpoint with a read-only call.
+  absl::Status find_leader();
+  // Lists all hosts if `host` is empty.
+  absl::StatusOr<proto::ListHostsResponse> list_hosts(const std::string& host);
+  // Fails with kNotFound if `host` has never registered.
+  absl::StatusOr<proto::HostStatus> get_host_status(const std::string& host);
+
+ private:
+  struct Endpoint {
+    std::string address;
+    bool uses_tls = true;
+    std::unique_ptr<rpc::Channel> channel;  // With TLS, null until initialize_tls().
+  };
+
+  PlacementClient() = default;
+
+  template <class Request, class Response>
+  absl::StatusOr<Response> call_current_endpoint(const rpc::Method<Request, Response>& method,
+                                                 const Request& request, Duration timeout) {
+    REMORA_RETURN_IF_ERROR(endpoints_[current_index_].uses_tls ? initialize_tls() : ping_relay());
+    absl::StatusOr<Response> response;
+    endpoints_[current_index_].channel->call(method, request, timeout,
+                                             [&](absl::StatusOr<Response> reply) {
+                                               response = std::move(reply);
+                                               reactor_->stop();
+                                             });
+    reactor_->run();
+    return response;
+  }
+
+  absl::Status initialize_tls();
+  absl::Status ping_relay();
+  absl::Status retry_while_unavailable(const std::function<absl::Status()>& attempt);
+  static absl::Status annotate_unknown_outcome(const absl::Status& status);
+
+  ClientConfig config_;
+  std::unique_ptr<Reactor> reactor_;
+  std::unique_ptr<Network> network_;
+  std::vector<Endpoint> endpoints_;
+  size_t current_index_ = 0;
+  Duration retry_period_{};
+};
+
+}  // namespace remora::cli

@@ -1,0 +1,64 @@
+#include "cli/client/progress_output.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include "cli/common/sizes.h"
+
+namespace remora::cli {
+
+std::string format_progress(const proto::Progress& progress) {
+  std::string text =
+      fmt::format("{} and {} left", format_count(progress.remaining_volume_count(), "volume"),
+                  format_size(progress.remaining_bytes()));
+  if (!progress.has_remaining_seconds()) return text;
+  return fmt::format("{}, {}/s, about {}", text, format_size(progress.bytes_per_second()),
+                     absl::FormatDuration(absl::Seconds(progress.remaining_seconds())));
+}
+
+std::string format_volume_reasons(const VolumeReasons& reasons, uint32_t total_count) {
+  std::string text;
+  for (const proto::VolumeReason& entry : reasons) {
+    text += fmt::format("\n  volume {}: {}", entry.volume(), entry.reason());
+  }
+  if (std::cmp_greater(total_count, reasons.size())) {
+    text += fmt::format("\n  and {} more", total_count - reasons.size());
+  }
+  return text;
+}
+
+std::string format_drain(const proto::DrainStatus& drain) {
+  return fmt::format("{}: {}{}", drain.host(), format_progress(drain.progress()),
+                     format_volume_reasons(drain.stuck_volumes(), drain.stuck_volume_count()));
+}
+
+Json make_progress_json(const proto::Progress& progress) {
+  return {{"remaining_volume_count", progress.remaining_volume_count()},
+          {"remaining_bytes", progress.remaining_bytes()},
+          {"bytes_per_second", progress.bytes_per_second()},
+          {"remaining_seconds",
+           progress.has_remaining_seconds() ? Json(progress.remaining_seconds()) : Json()}};
+}
+
+Json make_volume_reasons_json(const VolumeReasons& reasons) {
+  Json json = Json::array();
+  for (const proto::VolumeReason& entry : reasons) {
+    json.push_back({{"volume", entry.volume()}, {"reason", entry.reason()}});
+  }
+  return json;
+}
+
+Json make_drain_json(const proto::DrainStatus& drain) {
+  Json json{{"host", drain.host()}, {"is_complete", drain.is_complete()}};
+  json.update(make_progress_json(drain.progress()));
+  json["stuck_volume_count"] = drain.stuck_volume_count();
+  json["stuck_volumes"] = make_volume_reasons_json(drain.stuck_volumes());
+  return json;
+}
+
+Json make_maintenance_json(proto::MaintenanceState state) {
+  if (state == proto::MAINTENANCE_STATE_NONE) return {};
+  return state == proto::MAINTENANCE_STATE_GRANTED ? "granted" : "requested";
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,11 @@
+// `remora status`. docs/cli.md lists its JSON fields.
+#pragma once
+
+#include "cli/client/placement_client.h"
+#include "cli/common/output.h"
+
+namespace remora::cli {
+
+CommandResult show_status(PlacementClient& client);
+
+}  // namespace remora::cli

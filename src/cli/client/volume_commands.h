@@ -1,0 +1,32 @@
+// The `remora volume` commands. docs/cli.md lists their JSON fields.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/client/placement_client.h"
+#include "cli/common/output.h"
+
+namespace remora::cli {
+
+// Each command uses the fields that its options set.
+struct VolumeArguments {
+  std::string name;
+  std::string host;
+  uint64_t size_bytes = 0;
+  bool is_forced = false;
+  std::optional<uint64_t> iops;
+  std::optional<uint64_t> bytes_per_second;
+};
+
+CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult delete_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult attach_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult detach_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult prepare_migration(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult migrate_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult abort_migration(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult show_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult verify_volume(PlacementClient& client, const VolumeArguments& arguments);
+
+}  // namespace remora::cli

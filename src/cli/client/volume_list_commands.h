@@ -1,0 +1,28 @@
+// The `remora volume` commands that print summaries: list, resize and limit.
+#pragma once
+
+#include <string>
+
+#include "cli/client/volume_commands.h"
+
+namespace remora::cli {
+
+// An empty string selects every volume.
+struct VolumeFilter {
+  std::string name_prefix;
+  std::string owner;
+  std::string member_host;
+  std::string state;  // One of list_state_names().
+  bool is_degraded = false;
+};
+
+std::vector<std::string> list_state_names();
+Json make_limits_json(const proto::IoLimits& limits);
+// Returns an empty string if there is no limit.
+std::string format_limits(const proto::IoLimits& limits);
+
+CommandResult list_volumes(PlacementClient& client, const VolumeFilter& filter);
+CommandResult resize_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult limit_volume(PlacementClient& client, const VolumeArguments& arguments);
+
+}  // namespace remora::cli

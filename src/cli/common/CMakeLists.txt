@@ -1,0 +1,1 @@
+remora_library(cli_common DEPENDS remora_os)

@@ -1,0 +1,47 @@
+#include "cli/common/output.h"
+
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "os/system_error.h"
+
+namespace remora::cli {
+namespace {
+
+absl::Status print_output(const Output& output, bool is_json) {
+  // A path can hold bytes that are not UTF-8, which JSON cannot represent.
+  const std::string text =
+      is_json ? output.json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"
+              : output.text;
+  if (std::fputs(text.c_str(), stdout) == EOF || std::fflush(stdout) == EOF) {
+    return make_errno_status("the command ran, but writing to stdout failed");
+  }
+  return output.status;
+}
+
+}  // namespace
+
+Json make_string_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+std::string format_count(uint64_t count, const char* noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+int print_result(const CommandResult& result, bool is_json) {
+  const absl::Status status = result.ok() ? print_output(*result, is_json) : result.status();
+  if (status.ok()) return EXIT_SUCCESS;
+  print_error(status);
+  return EXIT_FAILURE;
+}
+
+void print_diagnostic(const std::string& message) {
+  static_cast<void>(std::fputs((message + "\n").c_str(), stderr));
+}
+
+void print_error(const absl::Status& status) {
+  print_diagnostic("remora: " + std::string(status.message()));
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,212 @@
+#include "cli/daemon/daemons.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "base/status_macros.h"
+#include "cli/config/daemon_config.h"
+#include "cli/daemon/command_relay.h"
+#include "cli/daemon/daemon_monitoring.h"
+#include "cli/daemon/file_data_directory.h"
+#include "cli/daemon/supervision.h"
+#include "etcd/etcd_store.h"
+#include "frontend/exporter/socket_exporter.h"
+#include "monitoring/host_content.h"
+#include "monitoring/placement_content.h"
+#include "os/process.h"
+#include "reactor/tls_network.h"
+
+namespace remora::cli {
+namespace {
+
+// While it exists, SIGTERM and SIGINT stop `reactor`. Afterwards they end the process at once.
+class SignalHandler {
+ public:
+  explicit SignalHandler(Reactor& reactor) {
+    stopped_reactor = &reactor;
+    set_termination_handler(handle_signal);
+  }
+  SignalHandler(const SignalHandler&) = delete;
+  SignalHandler& operator=(const SignalHandler&) = delete;
+  ~SignalHandler() {
+    set_termination_handler(SIG_DFL);
+    set_reloadable(false);
+  }
+
+  // Whether SIGHUP stops the reactor too, or is ignored, as it then still is after exec().
+  static void set_reloadable(bool is_reloadable) {
+    std::signal(SIGHUP, is_reloadable ? handle_signal : SIG_IGN);
+  }
+  static bool is_termination_requested() { return has_termination_signal; }
+
+ private:
+  static void set_termination_handler(void (*handler)(int)) {
+    for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, handler);
+  }
+  static void handle_signal(int signal_number) {
+    if (signal_number != SIGHUP) has_termination_signal = true;
+    stopped_reactor.load()->stop();
+  }
+
+  static inline std::atomic<Reactor*> stopped_reactor;
+  static inline std::atomic<bool> has_termination_signal;
+};
+
+// What every daemon has. Objects that use it are destroyed first.
+class Daemon {
+ public:
+  static absl::StatusOr<std::unique_ptr<Daemon>> create(const std::string& name,
+                                                        const DaemonConfig& config,
+                                                        ReactorOptions reactor_options) {
+    reserve_descriptor_table();
+    // Both conditions are handled as errors of the write that caused them.
+    for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
+    spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+    spdlog::set_level(spdlog::level::from_str(config.log_level));
+    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
+    spdlog::info("starting remora {} with pid {}", REMORA_VERSION, getpid());
+
+    REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(reactor_options));
+    auto daemon = std::make_unique<Daemon>(std::move(reactor));
+    REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls));
+    daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls);
+    for (const std::string& path : config.relayed_client_paths) {
+      REMORA_ASSIGN_OR_RETURN(daemon->relays_.emplace_back(), CommandRelay::start(path));
+    }
+    return daemon;
+  }
+
+  explicit Daemon(std::unique_ptr<Reactor> reactor)
+      : reactor_(std::move(reactor)), signal_handler_(*reactor_) {}
+
+  Reactor& get_reactor() { return *reactor_; }
+  Network& get_network() { return *network_; }
+  KeyValueStore& get_etcd() { return *etcd_; }
+
+  // Reports readiness if `status` is OK. Otherwise run() returns it.
+  void finish_start(absl::Status status) {
+    if (status.ok()) {
+      spdlog::info("ready");
+      // After a reload in a dev cluster, no command waits for this.
+      if (const absl::Status result = notify_readiness(); !result.ok()) {
+        spdlog::warn(std::string(result.message()));
+      }
+    }
+    start_status_ = status;
+    if (!status.ok()) reactor_->stop();
+  }
+
+  absl::Status run() {
+    reactor_->run();
+    if (SignalHandler::is_termination_requested()) spdlog::info("stopping on a signal");
+    return start_status_;
+  }
+
+ private:
+  std::unique_ptr<Reactor> reactor_;
+  SignalHandler signal_handler_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<KeyValueStore> etcd_;
+  std::vector<std::unique_ptr<CommandRelay>> relays_;
+  absl::Status start_status_;
+};
+
+// Returns after a termination signal, or after SIGHUP if the configuration is still valid.
+absl::Status run_until_stop_or_reload(Daemon& daemon, const std::filesystem::path& config_path) {
+  SignalHandler::set_reloadable(true);
+  while (true) {
+    REMORA_RETURN_IF_ERROR(daemon.run());
+    if (SignalHandler::is_termination_requested()) break;
+    const absl::Status status = load_node_config(config_path).status();
+    if (status.ok()) {
+      spdlog::info("reloading on a signal");
+      break;
+    }
+    spdlog::error("refusing to reload: {}", std::string(status.message()));
+  }
+  SignalHandler::set_reloadable(false);
+  return absl::OkStatus();
+}
+
+// A failure costs only the connections, like a crash.
+SuspendedExports receive_connections(const FileDescriptor& inherited) {
+  if (!inherited.is_open()) return {};
+  absl::StatusOr<SuspendedExports> exports = unpack_exports(inherited);
+  if (exports.ok()) return *std::move(exports);
+  spdlog::error("cannot continue the guests' connections: {}",
+                std::string(exports.status().message()));
+  return {};
+}
+
+// Returns the descriptor for the next daemon, or null. Unless this is a reload, the supervisor
+// keeps it.
+SharedDescriptor pass_connections(SuspendedExports exports) {
+  if (exports.empty()) return nullptr;
+  const absl::StatusOr<SharedDescriptor> descriptor = pack_exports(std::move(exports));
+  const absl::Status status = descriptor.ok() && SignalHandler::is_termination_requested()
+                                  ? store_descriptor(*descriptor)
+                                  : descriptor.status();
+  if (status.ok()) return *descriptor;
+  spdlog::warn("closing the guests' connections: {}", std::string(status.message()));
+  return nullptr;
+}
+
+}  // namespace
+
+absl::Status run_node(const std::filesystem::path& config_path) {
+  // Stays open, so that no other thread uses its number when a reload replaces it.
+  const FileDescriptor inherited = take_inherited_descriptor();
+  // The link no longer names the path once an upgrade has replaced the file.
+  const std::string program_path = std::filesystem::read_symlink("/proc/self/exe");
+  REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
+  // A second daemon would otherwise count a boot, and take the attachments of the first.
+  REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon,
+                          Daemon::create(config.node.host_name, config.daemon, {}));
+  Reactor& reactor = daemon->get_reactor();
+  std::filesystem::create_directories(config.socket_directory);
+  SocketExporter exporter(reactor, config.socket_directory, receive_connections(inherited));
+  std::vector<std::unique_ptr<DataDirectory>> directories;
+  std::vector<DataDirectory*> directory_pointers;
+  for (const DeviceConfig& device : config.devices) {
+    directories.push_back(create_file_data_directory(reactor, device, config.store));
+    directory_pointers.push_back(directories.back().get());
+  }
+  Node node(reactor, daemon->get_network(), daemon->get_etcd(), directory_pointers, exporter,
+            config.node);
+  using enum Node::StartKind;
+  node.start(inherited.is_open() ? kPlannedRestart : kBoot, [&](const absl::Status& status) {
+    exporter.take_suspended();  // Closes the connections of attachments that have ended.
+    daemon->finish_start(status);
+  });
+  const auto monitoring_server =
+      start_monitoring(reactor, config.daemon,
+                       monitoring::create_host_content([&] { return node.get_statistics(); }));
+  REMORA_RETURN_IF_ERROR(run_until_stop_or_reload(*daemon, config_path));
+
+  exporter.prepare_restart([&] { node.stop([&] { reactor.stop(); }); });
+  reactor.run();  // Another termination signal ends this too.
+  const SharedDescriptor connections = pass_connections(exporter.take_suspended());
+  spdlog::info("stopped");
+  if (SignalHandler::is_termination_requested()) return absl::OkStatus();
+  return execute_program({program_path, "node", "--config", config_path}, connections);
+}
+
+absl::Status run_placement(const std::filesystem::path& config_path) {
+  REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon,
+                                                            {.poll_duration = Duration::zero()}));
+  PlacementService service(daemon->get_reactor(), daemon->get_network(), daemon->get_etcd(),
+                           config.placement);
+  const auto monitoring_server = start_monitoring(
+      daemon->get_reactor(), config.daemon,
+      monitoring::create_placement_content(daemon->get_reactor(), daemon->get_network(),
+                                           daemon->get_etcd(), config.placement.listen_address));
+  daemon->finish_start(service.start());
+  return daemon->run();
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,20 @@
+// The production DataDirectory: a data file, or a link to a block device, and a RocksDB map.
+#pragma once
+
+#include <memory>
+
+#include "cli/config/daemon_config.h"
+#include "node/data_directory.h"
+#include "reactor/reactor.h"
+
+namespace remora::cli {
+
+// Its blocking calls, which take an hour to write out a large file and never return on a hung
+// device, run on a thread of its own. Opening creates the directory if it does not exist.
+std::unique_ptr<DataDirectory> create_file_data_directory(Reactor& reactor, DeviceConfig device,
+                                                          StoreOptions options);
+
+// Fails if a process has one of the data files open, and does not exit within 2 s.
+absl::Status check_host_is_stopped(const NodeConfig& config);
+
+}  // namespace remora::cli

@@ -1,0 +1,21 @@
+// `remora libvirt-hook`, which libvirt runs through integrations/libvirt/remora. See docs/qemu.md.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cli/common/output.h"
+
+namespace remora::cli {
+
+struct LibvirtHookArguments {
+  std::string operation;  // migrate, prepare, started or release.
+  std::string link_directory = "/run/remora-libvirt";
+};
+
+// Reads the domain's XML from stdin. Prints nothing, since libvirt would parse it as new XML.
+// For a domain without remora disks, it neither reads `cluster_directory` nor contacts the cluster.
+CommandResult run_libvirt_hook(const std::filesystem::path& cluster_directory,
+                               const LibvirtHookArguments& arguments);
+
+}  // namespace remora::cli

@@ -1,0 +1,97 @@
+#include "cli/libvirt/libvirt_links.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "cli/libvirt/libvirt_xml.h"
+#include "os/files.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kClaimFileName = "domain";
+// libvirt runs `prepare` right after `migrate`, but other hooks may run in between.
+constexpr Duration kIncomingMarkLifetime = 10s;
+
+// QEMU's user must be able to follow the links. The sockets' own permissions guard the data.
+void create_searchable_directory(const fs::path& path) {
+  fs::create_directory(path);
+  fs::permissions(path, fs::perms::owner_all | fs::perms::group_exec | fs::perms::others_exec);
+}
+
+// `uri` is nbd+unix:///NAME?socket=PATH, with PATH percent-encoded.
+std::string get_nbd_socket(std::string_view uri) {
+  std::string path;
+  for (size_t index = uri.find('=') + 1; index < uri.size(); index += uri[index] == '%' ? 3 : 1) {
+    path += uri[index] == '%' ? absl::HexStringToBytes(std::string(uri.substr(index + 1, 2)))
+                              : std::string(1, uri[index]);
+  }
+  return path;
+}
+
+void replace_link(const fs::path& path, const std::string& target) {
+  fs::remove(path);
+  if (!target.empty()) fs::create_symlink(target, path);
+}
+
+}  // namespace
+
+absl::Status LibvirtLinks::claim_volume(const std::string& volume) const {
+  create_searchable_directory(directory_);
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(directory_));
+  const fs::path claim_path = directory_ / volume / kClaimFileName;
+  if (!fs::exists(claim_path)) {
+    create_searchable_directory(directory_ / volume);
+    return create_file(claim_path, domain_uuid_);
+  }
+  REMORA_ASSIGN_OR_RETURN(const std::string claimant, read_file(claim_path));
+  if (claimant == domain_uuid_) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} is in use by domain {} on this host", volume, claimant));
+}
+
+void LibvirtLinks::link_sockets(const std::string& volume,
+                                const proto::AttachmentInfo& attachment) const {
+  replace_link(directory_ / volume / kNbdLinkName, get_nbd_socket(attachment.nbd_uri()));
+  replace_link(directory_ / volume / kVhostUserLinkName, attachment.vhost_user_socket());
+}
+
+void LibvirtLinks::remove_claim(const std::string& volume) const {
+  const auto lock = lock_file(directory_);
+  fs::remove_all(directory_ / volume);
+}
+
+std::vector<std::string> LibvirtLinks::list_claimed_volumes() const {
+  std::vector<std::string> volumes;
+  if (!fs::exists(directory_)) return volumes;
+  for (const fs::path& path : fs::directory_iterator(directory_)) {
+    if (read_file(path / kClaimFileName).value_or("") == domain_uuid_) {
+      volumes.push_back(path.filename());
+    }
+  }
+  std::ranges::sort(volumes);
+  return volumes;
+}
+
+absl::Status LibvirtLinks::mark_incoming() const {
+  create_searchable_directory(directory_);
+  remove_incoming_mark();
+  return create_file(get_mark_path(), "");
+}
+
+bool LibvirtLinks::has_recent_incoming_mark() const {
+  return fs::exists(get_mark_path()) &&
+         fs::file_time_type::clock::now() - fs::last_write_time(get_mark_path()) <
+             kIncomingMarkLifetime;
+}
+
+bool LibvirtLinks::remove_incoming_mark() const { return fs::remove(get_mark_path()); }
+
+fs::path LibvirtLinks::get_mark_path() const { return directory_ / (".incoming-" + domain_uuid_); }
+
+}  // namespace remora::cli

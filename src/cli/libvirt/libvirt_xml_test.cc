@@ -1,0 +1,67 @@
+#include "cli/libvirt/libvirt_xml.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+namespace remora::cli {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kUuid = "0f8fad5b-d9cb-469f-a165-70867728950e";
+
+absl::StatusOr<LibvirtDomain> parse_devices(const std::string& devices) {
+  return parse_libvirt_domain(
+      fmt::format("<domain><uuid>{}</uuid><devices>{}</devices></domain>", kUuid, devices),
+      "/run/links");
+}
+
+std::string make_disk(const std::string& socket) {
+  return fmt::format("<disk type='vhostuser'><source type='unix' path='{}'/></disk>", socket);
+}
+
+TEST(LibvirtXmlTest, FindsTheVolumesOfBothKindsOfDisk) {
+  const auto domain =
+      parse_devices(make_disk("/run//links/log/vhost-user") +
+                    "<disk type='network'><source protocol='nbd'>"
+                    "<host transport='unix' socket='/run/links/db.1/nbd'/></source></disk>");
+  ASSERT_TRUE(domain.ok()) << domain.status();
+  EXPECT_EQ(domain->uuid, kUuid);
+  EXPECT_THAT(domain->volumes, ElementsAre("db.1", "log"));
+}
+
+TEST(LibvirtXmlTest, IgnoresOtherDisksAndDevices) {
+  const auto domain = parse_devices(make_disk("/run/links2/db/vhost-user") +
+                                    make_disk("/run/links/../db/vhost-user") + make_disk("db/nbd") +
+                                    "<disk type='file'><source file='/run/links/db/nbd'/></disk>" +
+                                    "<channel><source path='/run/links/db/nbd'/></channel><!--" +
+                                    make_disk("/run/links/db/nbd") + "-->");
+  ASSERT_TRUE(domain.ok()) << domain.status();
+  EXPECT_THAT(domain->volumes, ElementsAre());
+}
+
+TEST(LibvirtXmlTest, RejectsMisspelledSocketsAndRepeatedVolumes) {
+  const std::pair<std::string, std::string> cases[] = {
+      {make_disk("/run/links/db"), "expected /run/links/VOLUME/nbd or"},
+      {make_disk("/run/links/db/vhost"), "has the socket /run/links/db/vhost;"},
+      {make_disk("/run/links/nbd"), "volume name"},
+      {make_disk("/run/links/a/b/nbd"), "volume name"},
+      {make_disk("/run/links/db/nbd") + make_disk("/run/links/db/vhost-user"),
+       "two disks use volume db"},
+      {"<disk>", "invalid at byte"}};
+  for (const auto& [devices, message] : cases) {
+    EXPECT_THAT(parse_devices(devices).status().ToString(), HasSubstr(message)) << devices;
+  }
+}
+
+TEST(LibvirtXmlTest, RejectsAUuidThatIsUnsafeAsAFileName) {
+  for (const char* xml :
+       {"<domain/>", "<domain><uuid>../../../../../../../../../../../../</uuid></domain>"}) {
+    EXPECT_THAT(parse_libvirt_domain(xml, "/run/links").status().ToString(),
+                HasSubstr("expected a UUID"));
+  }
+}
+
+}  // namespace
+}  // namespace remora::cli

@@ -1,0 +1,213 @@
+#include "cli/setup/join_commands.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/status_macros.h"
+#include "cli/config/daemon_config.h"
+#include "os/files.h"
+#include "os/system_error.h"
+#include "reactor/sockets.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr mode_t kPublicFileMode = 0644;
+constexpr fs::perms kPublicDirectoryMode{0755};
+
+// The state of one command, whose arguments have passed the checks that all daemons share.
+struct Join {
+  ClusterDirectory source;
+  ClusterDirectory target;
+  ClusterConfig config;
+  fs::path config_path;
+  uid_t user_id;
+  gid_t group_id;
+};
+
+// The process's umask would close new directories to the daemon's user.
+void create_public_directories(const fs::path& path) {
+  if (fs::exists(path)) return;
+  create_public_directories(path.parent_path());
+  fs::create_directory(path);
+  fs::permissions(path, kPublicDirectoryMode);
+}
+
+absl::Status check_same_cluster(const ClusterDirectory& source, const ClusterDirectory& target) {
+  if (!fs::exists(target.get_tls_files(kAuthorityName).certificate_path)) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const std::string source_name, source.read_cluster_name());
+  REMORA_ASSIGN_OR_RETURN(const std::string target_name, target.read_cluster_name());
+  if (source_name == target_name) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} belongs to {}, but the credentials are of {}",
+                  target.get_directory().string(), target_name, source_name));
+}
+
+absl::StatusOr<Join> prepare_join(const fs::path& directory, const JoinArguments& arguments,
+                                  const char* config_name) {
+  const ClusterDirectory source(
+      fs::weakly_canonical(fs::absolute(arguments.credentials_directory)));
+  const ClusterDirectory target(fs::weakly_canonical(fs::absolute(directory)));
+  const fs::path config_path = target.get_directory() / config_name;
+  if (fs::exists(config_path)) {
+    return absl::AlreadyExistsError(config_path.string() +
+                                    " exists; edit it, or delete it to join again");
+  }
+  if (fs::exists(target.get_tls_files(kAuthorityName).key_path)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} holds a certificate authority; unset REMORA_CLUSTER, or pass the machine's "
+                    "directory as --cluster",
+                    directory.string()));
+  }
+  REMORA_ASSIGN_OR_RETURN(ClusterConfig config,
+                          load_cluster_config(source.get_directory() / kClusterConfigName));
+  REMORA_RETURN_IF_ERROR(config.set_etcd_certificate(arguments.etcd_tls));
+  REMORA_RETURN_IF_ERROR(check_same_cluster(source, target));
+  // Fails if the address is in use, or is not this machine's.
+  REMORA_RETURN_IF_ERROR(open_tcp_listener(arguments.address).status());
+  const passwd* user = getpwnam(arguments.user.c_str());
+  if (user == nullptr) {
+    return absl::NotFoundError(
+        fmt::format("unknown user '{}'; install the package, or pass --user", arguments.user));
+  }
+  return Join{source, target, std::move(config), config_path, user->pw_uid, user->pw_gid};
+}
+
+absl::Status check_address_is_listed(const std::string& address,
+                                     const std::vector<std::string>& endpoints) {
+  if (std::ranges::count(endpoints, address) != 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--address {}: expected one of those given to `cluster init`: {}", address,
+                  absl::StrJoin(endpoints, ", ")));
+}
+
+absl::Status transfer_to_user(const Join& join, const fs::path& path) {
+  if (chown(path.c_str(), join.user_id, join.group_id) == 0) return absl::OkStatus();
+  return make_errno_status("cannot give {} to uid {}", path.string(), join.user_id);
+}
+
+// A directory that the user owns already may hold the data of an earlier installation.
+absl::Status create_data_directory(const Join& join, const fs::path& path) {
+  create_public_directories(path);
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0 || attributes.st_uid != join.user_id) {
+    REMORA_RETURN_IF_ERROR(check_directory_is_empty(path, "a data directory"));
+    REMORA_RETURN_IF_ERROR(transfer_to_user(join, path));
+  }
+  fs::permissions(path, fs::perms::owner_all);
+  return absl::OkStatus();
+}
+
+absl::Status create_store_directories(const Join& join, const HostSettings& host) {
+  std::set<fs::path> unique_paths;
+  for (const fs::path& path : host.data_directories) {
+    if (absl::StrContains(path.string(), ",/") && !fs::exists(path)) {
+      return absl::InvalidArgumentError("--data-directory " + path.string() +
+                                        ": expected one directory; repeat the option for each");
+    }
+    REMORA_RETURN_IF_ERROR(create_data_directory(join, path));
+    if (!unique_paths.insert(fs::canonical(path)).second) {
+      return absl::InvalidArgumentError("--data-directory " + path.string() + " is given twice");
+    }
+    if (!host.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(path, host.capacity_bytes));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status install_credentials(Join& join, const std::vector<std::string>& names) {
+  create_public_directories(join.target.get_certificate_directory());
+  for (const std::string& name : names) {
+    if (!fs::exists(join.source.get_tls_files(name).key_path)) {
+      return absl::NotFoundError(
+          fmt::format("{} has no credentials for {}", join.source.get_directory().string(), name));
+    }
+    REMORA_RETURN_IF_ERROR(join.target.copy_credentials(join.source, name));
+    REMORA_RETURN_IF_ERROR(transfer_to_user(join, join.target.get_tls_files(name).key_path));
+  }
+  return join.target.copy_etcd_authority(join.config);
+}
+
+CommandResult finish_join(const Join& join, const std::string& config_text,
+                          const std::string& unit) {
+  REMORA_RETURN_IF_ERROR(replace_file(join.config_path, config_text, kPublicFileMode));
+  return Output{{{"config_path", join.config_path.string()}, {"unit", unit}},
+                fmt::format("Wrote {}. Start the daemon with: systemctl enable --now {}\n",
+                            join.config_path.string(), unit)};
+}
+
+std::string add_header(const ConfigWriter& writer, const fs::path& path) {
+  return fmt::format("# /usr/share/remora/examples/{} describes every key.\n{}",
+                     path.filename().string(), writer.get_text());
+}
+
+CommandResult finish_daemon_join(const Join& join, const JoinArguments& arguments,
+                                 ConfigWriter writer, const std::string& unit) {
+  if (!arguments.http_address.empty()) writer.add_string("http_address", arguments.http_address);
+  return finish_join(join, add_header(writer, join.config_path), unit);
+}
+
+}  // namespace
+
+CommandResult join_etcd(const fs::path& directory, const JoinArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(Join join, prepare_join(directory, arguments, "etcd.env"));
+  REMORA_RETURN_IF_ERROR(check_address_is_listed(arguments.address, join.config.etcd_endpoints));
+  const fs::path data_directory = fs::absolute(arguments.etcd_data_directory);
+  REMORA_RETURN_IF_ERROR(install_credentials(join, {kEtcdName}));
+  REMORA_ASSIGN_OR_RETURN(
+      const std::string text,
+      format_etcd_environment(join.target, join.config, arguments.address, data_directory));
+  REMORA_RETURN_IF_ERROR(create_data_directory(join, data_directory));
+  return finish_join(join, text, "remora-etcd");
+}
+
+CommandResult join_placement(const fs::path& directory, const JoinArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(Join join, prepare_join(directory, arguments, "placement.toml"));
+  REMORA_RETURN_IF_ERROR(
+      check_address_is_listed(arguments.address, join.config.placement_endpoints));
+  REMORA_RETURN_IF_ERROR(install_credentials(join, {kPlacementName}));
+  const ConfigWriter writer =
+      make_placement_config(join.target, join.config_path, join.config, arguments.address);
+  return finish_daemon_join(join, arguments, writer, "remora-placement");
+}
+
+CommandResult join_host(const fs::path& directory, const JoinArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(Join join, prepare_join(directory, arguments, "node.toml"));
+  REMORA_ASSIGN_OR_RETURN(const auto names,
+                          join.source.list_certificates_with_role(PeerRole::kHost));
+  if (names.size() != 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has the credentials of {} hosts; expected the output of `cluster issue host`",
+        arguments.credentials_directory, names.size()));
+  }
+  const fs::path runtime_directory = fs::absolute(arguments.runtime_directory);
+  HostSettings host = arguments.host;
+  host.name = names.front();
+  host.listen_address = arguments.address;
+  host.socket_directory = runtime_directory / "guests";
+  REMORA_RETURN_IF_ERROR(validate_capacity(host.capacity_bytes));
+  REMORA_RETURN_IF_ERROR(validate_socket_directory(host.socket_directory));
+  for (fs::path& path : host.data_directories) path = fs::absolute(path);
+  REMORA_RETURN_IF_ERROR(create_store_directories(join, host));
+
+  const std::string client_name = host.name + std::string(kHypervisorSuffix);
+  REMORA_RETURN_IF_ERROR(install_credentials(join, {host.name, client_name}));
+  const fs::path client_path = join.target.get_directory() / kClientConfigName;
+  const ConfigWriter client = make_client_config(join.target, client_path, join.config, client_name,
+                                                 runtime_directory / "commands/hypervisor.sock");
+  REMORA_RETURN_IF_ERROR(
+      replace_file(client_path, add_header(client, client_path), kPublicFileMode));
+  ConfigWriter node = make_node_config(join.target, join.config_path, join.config, host);
+  node.add_paths("relayed_clients", {client_path});
+  return finish_daemon_join(join, arguments, node, "remora-node");
+}
+
+}  // namespace remora::cli

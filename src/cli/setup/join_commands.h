@@ -1,0 +1,32 @@
+// The `remora join` commands, which turn issued credentials into a machine's configuration.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cli/common/output.h"
+#include "cli/config/config_templates.h"
+
+namespace remora::cli {
+
+// Each command uses the fields that its options set.
+struct JoinArguments {
+  std::string credentials_directory;
+  std::string address;
+  std::string http_address;  // Empty selects the default.
+  std::string user = "remora";
+  TlsFiles etcd_tls;  // Only the certificate and the key, or neither.
+  std::string etcd_data_directory = "/var/lib/remora/etcd";
+  std::string runtime_directory = "/run/remora";
+  HostSettings host;  // Without the name, the address and the socket directory.
+};
+
+// Each adds one daemon's files to `directory`, and starts nothing. Keys and data directories then
+// belong to the daemon's user alone, and everything else is readable by all. The daemon's
+// configuration is written last and never overwritten, so a failed command can be repeated.
+CommandResult join_etcd(const std::filesystem::path& directory, const JoinArguments& arguments);
+CommandResult join_placement(const std::filesystem::path& directory,
+                             const JoinArguments& arguments);
+CommandResult join_host(const std::filesystem::path& directory, const JoinArguments& arguments);
+
+}  // namespace remora::cli
