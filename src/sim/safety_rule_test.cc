@@ -184,6 +184,19 @@ TEST_P(SafetyRuleTest, FillAddsNoCoverageForABlockThatItsSourceHasTrimmed) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, PromotedSpareIgnoresADelayedTrim) {
+  constexpr Duration kDelay = 20s;
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  get_fabric().stall_streams(owner->get_name(), spare->get_name(), kDelay);
+  ASSERT_TRUE(simulation->run_for(300ms));  // The owner sends a sync, with a trim.
+  get_fabric().abort_streams(owner->get_name(), spare->get_name());
+  simulation->get_operator().set_draining(second_peer->get_name(), true);
+  ASSERT_TRUE(cluster->run_until([&] { return get_role(*second_peer) == proto::ROLE_UNSPECIFIED; },
+                                 kDelay / 2));
+  ASSERT_TRUE(simulation->run_for(kDelay));
+  check_recovery_after_healing();
+}
+
 TEST_P(SafetyRuleTest, CommitPointDoesNotApplyTheTailOfAnEarlierEpoch) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   Host& claimant = *first_peer;
