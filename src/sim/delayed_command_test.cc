@@ -26,7 +26,10 @@ class DelayedCommandTest : public IdleClusterFixture {
     const uint64_t epoch = volume->record.epoch();
     Host& expected_owner = get_owner();
     ASSERT_TRUE(simulation->run_for(kDelay));
-    EXPECT_EQ(volume->record.epoch(), epoch);
+    // The ownership checker allows a command to take effect at any time.
+    if (volume->record.epoch() != epoch) {
+      cluster->environment.report_violation("delayed command changed the owner");
+    }
     EXPECT_TRUE(write_block(expected_owner));
   }
 };
