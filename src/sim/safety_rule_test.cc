@@ -14,27 +14,33 @@ TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
   host.get_process().crash();
   host.get_device().restore_snapshot({});
 
-  // A boot reads the generation, and reads and fences the old watermark. Its fourth request writes
-  // the new one, and is lost.
-  const uint64_t initial_count = client.get_request_count();
+  // The first request after the store has opened writes the new watermark, and is lost.
   host.start_daemon();
-  ASSERT_TRUE(
-      cluster->run_until([&] { return client.get_request_count() == initial_count + 3; }, 1s));
+  ASSERT_TRUE(cluster->run_until([&] { return host.get_device().get_store() != nullptr; }, 1s));
+  const uint64_t initial_count = client.get_request_count();
   client.get_options() = {.timeout = 1h, .lost_request_probability = 1};
-  ASSERT_TRUE(
-      cluster->run_until([&] { return client.get_request_count() == initial_count + 4; }, 1s));
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_request_count() > initial_count; }, 1s));
   client.get_options() = {};
   ASSERT_TRUE(simulation->run_for(5ms));
 
   // The placement service has not yet noticed the restart, so it asks for a local copy.
-  EXPECT_FALSE(run_command(Command::kMigrate, host));
-  ASSERT_TRUE(simulation->run_for(30s));
+  simulation->get_operator().send_command(Command::kPrepareMigration, *volume, host.get_name());
+  EXPECT_FALSE(cluster->run_until([&] { return get_role(host) != proto::ROLE_UNSPECIFIED; }, 1s));
+  stop_placement();  // It would remove a member on a store that the host's record lacks.
+  ASSERT_TRUE(simulation->run_for(5s));
   host.get_process().crash();
+  host.start_daemon();
+  ASSERT_TRUE(simulation->run_for(1s));
+  start_placement();
   check_recovery_after_healing();
 }
 
 TEST_P(SafetyRuleTest, OwnerThatReleasedItsLeaseServesNoRead) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  // The stop closes the owner's store. With a fifth member, a takeover leaves it another unsealed.
+  Host& fifth_member = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, fifth_member));
+  ASSERT_TRUE(simulation->run_for(1s));
   ASSERT_TRUE(write_block(*owner));
 
   // etcd applies the release, but the owner never hears of it, or of the takeover that follows.
@@ -42,7 +48,7 @@ TEST_P(SafetyRuleTest, OwnerThatReleasedItsLeaseServesNoRead) {
   owner->shut_down_daemon();
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.leaseless_epoch() != 0; }, 1s));
   owner->get_key_values().set_reachable(false);
-  partition_hosts({owner}, {first_peer, second_peer, spare});
+  partition_hosts({owner, second_peer}, {first_peer, spare, &fifth_member});
   simulation->get_operator().send_command(Command::kForcedAttach, *volume, first_peer->get_name());
   ASSERT_TRUE(cluster->run_until(
       [&] { return cluster->find_guest(*volume) != nullptr && &get_owner() == first_peer; },
