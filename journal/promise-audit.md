@@ -106,7 +106,8 @@ without a reply, and only after the abort. A second reviewer checked that change
 | A migration was released just before etcd and the owner were lost, and the recovered volume was detached. | 31514536 | As recovery.md states |
 | One host had a wipe, swapped mounts and a failing disk at once. Its intact store counted as lost, and was erased after the check for two other copies. | 11763605 | As devices.md states |
 
-The simulator still reports the last four, at about one seed in 230,000.
+On 103a73e the simulator still reported the last four, at about one seed in 230,000.
+[simulator.md](simulator.md#seeds-that-failed-on-documented-limits) says what became of each.
 
 Wrong guesses: the first fix of the erase check waited only if it had seen etcd fail, and seed 21102936
 needed no outage. Both regression tests at first passed without their fixes, and missed their windows.

@@ -108,16 +108,29 @@ schedule has changed. They show why random seeds miss these rules:
 
 ## Seeds stop detecting a rule
 
-The rule removals had last run in full on 0.1.0. On 0.2.0, two that the documentation listed as detected
-passed 20,000 seeds. Both rules are still needed, and now have a scenario.
+The rule removals had last run in full on 0.1.0. On 0.2.0, three that the documentation listed as detected
+passed 20,000 seeds. All three rules are still needed, and now have a scenario.
 
 | Rule | Why seeds miss it | Scripted schedule |
 |---|---|---|
 | `apply_own_epoch_only` | Probably because a member that answers a seal after the opening now gets no record before the epoch's ends. The window that remains is one that answers between the choice of the end and its swap. | That member's next reply is blocked, so it gets commit points but no end. |
 | `trim_cancels_fill` | Not established. The trim must fall between a slice's listing and its read, and needs a fourth full member. | The spare is the only source, and its throttle holds the slice for 5 s. |
+| `opening_stored_before_streaming` | The sync with the record follows the writes at once, so it arrives before their first acknowledgement unless the network holds it back. | 16 writes precede it through a window of 8 KiB. |
 
-`distrust_unconfirmed` first failed at seed 5,650, so the next reshuffle could have lost it too. It has
-a scenario as well.
+`distrust_unconfirmed` first failed at seed 5,650 and `promoted_refuses_trim` at 3,846, so the next
+reshuffle could have lost them too. They have scenarios as well.
+
+Scenarios decay too. A second run, on 4c38646, took 14 minutes with 8 jobs on a busy machine, without the
+two rules that no test detects. Four scenarios did not detect their rules:
+
+| Rule | Cause |
+|---|---|
+| `stop_before_lease_release` | A planned stop now closes the stores first, so the cut-off owner had no replica to read. |
+| `watermark_before_service` | The script counted the boot's etcd requests, and lost the wrong one. And a switchover no longer adds a replica. |
+| The two rules of `DelayedCommandTest` | It failed only an assertion, which does not count. |
+
+All four detect them again. In 2,000 seeds the fair share refused no request, so `SaturationTest` now
+makes it refuse some under the checkers.
 
 Each regression test was run with its fix reverted:
 
@@ -146,6 +159,8 @@ could fail CI's seeds. To see more of them, 72,000 seeds ran with a loss of etcd
 
 Rejected for the second case: postponing the loss of etcd until three hosts have stored each takeover.
 No seed would then lose etcd during a takeover, which is where the recovery's first defects were.
+With these changes 48,000 seeds with a loss each passed. The new case left about 0.2% of them without a
+verdict, far more than had failed.
 
 ## The Spin model
 

@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -48,6 +49,12 @@ def load_mutations() -> dict[str, Mutation]:
         )
         for name, table in tables.items()
     }
+
+
+def check_documentation(names: Iterable[str]) -> None:
+    text = (REPOSITORY_DIRECTORY / "docs" / "testing.md").read_text()
+    if missing_names := [name for name in names if f"`{name}`" not in text]:
+        sys.exit(f"docs/testing.md does not list these rules: {', '.join(missing_names)}")
 
 
 def configure_copy(directory: Path) -> None:
@@ -112,13 +119,14 @@ def main() -> None:
     mutations = load_mutations()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rules", nargs="*", metavar="RULE", help="default: all")
-    parser.add_argument("--check", action="store_true", help="only check that the edits apply")
+    parser.add_argument("--check", action="store_true", help="only check the edits and the docs")
     parser.add_argument("--seed-count", type=int, default=20000, help="the limit for each rule")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     if unknown_rules := set(arguments.rules) - set(mutations):
         parser.error(f"unknown rules: {', '.join(sorted(unknown_rules))}")
     if arguments.check:
+        check_documentation(mutations)
         return
 
     undetected_rules = []
