@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kEtcdMemberCount = 3;
 constexpr size_t kInstanceCount = 2;
 constexpr int kFirstPlacementPort = 7399;
-constexpr Duration kCommandTimeout = 60s;
+constexpr Duration kCommandTimeout = 150s;
 
 cli::ConfigWriter start_config(const std::filesystem::path& path, const TlsFiles& files) {
   cli::ConfigWriter writer(path, path.parent_path());

@@ -6,9 +6,9 @@
 namespace remora::fleet {
 namespace {
 
-// From each host. The first minute of a drain has the most steps.
-constexpr size_t kMigrationCount = 10;
-constexpr const char* kWaitSeconds = "55";
+// From each host. The first minutes of a drain have the most steps.
+constexpr size_t kMigrationCount = 20;
+constexpr const char* kWaitSeconds = "120";
 
 class DrainLatencyStep {
  public:
@@ -56,6 +56,9 @@ class DrainLatencyStep {
     std::vector<std::string> volumes =
         testbed_.get_hosts().call([&](SimulatedFleet& fleet) { return fleet.list_guests(host); });
     volumes.resize(std::min(volumes.size(), kMigrationCount));
+    REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client,
+                            testbed_.get_control_plane().connect_client());
+    REMORA_RETURN_IF_ERROR(client.find_leader());
     std::mt19937_64 random(options_.seed + index);
     REMORA_RETURN_IF_ERROR(cli_.run_command({"host", "drain", host}));
     REMORA_RETURN_IF_ERROR(testbed_.sleep_for(kMemoryCopyTime * index / sources_.size()));
@@ -63,15 +66,23 @@ class DrainLatencyStep {
     const std::jthread waiter([&] {
       cli_.run_command({"host", "drain", host, "--wait", "--timeout", kWaitSeconds}).IgnoreError();
     });
+    bool uses_cli = index % 2 == 0;
     for (const std::string& volume : volumes) {
       const std::string& destination = destinations_[random() % destinations_.size()];
-      REMORA_RETURN_IF_ERROR(probe.measure_command(
-          "prepare_cli", {"volume", "prepare-migration", volume, "--to", destination}));
-      REMORA_RETURN_IF_ERROR(testbed_.sleep_for(kMemoryCopyTime));
       REMORA_RETURN_IF_ERROR(
-          probe.measure_command("migrate_cli", {"volume", "migrate", volume, "--to", destination}));
+          uses_cli ? migrate_by_cli(probe, volume, destination)
+                   : probe.measure_migration(client, volume, destination, kMemoryCopyTime));
+      uses_cli = !uses_cli;
     }
     return absl::OkStatus();
+  }
+
+  absl::Status migrate_by_cli(LatencyProbe& probe, const std::string& volume,
+                              const std::string& destination) {
+    REMORA_RETURN_IF_ERROR(probe.measure_command(
+        "prepare_cli", {"volume", "prepare-migration", volume, "--to", destination}));
+    REMORA_RETURN_IF_ERROR(testbed_.sleep_for(kMemoryCopyTime));
+    return probe.measure_command("migrate_cli", {"volume", "migrate", volume, "--to", destination});
   }
 
   Testbed& testbed_;

@@ -14,10 +14,10 @@ LatencyProbe::LatencyProbe(Testbed& testbed)
       rpc_thread_(std::bind_front(&LatencyProbe::sample_rpcs, this)),
       command_thread_(std::bind_front(&LatencyProbe::sample_commands, this)) {}
 
-absl::Status LatencyProbe::measure(const std::string& name,
-                                   absl::FunctionRef<absl::Status()> command) {
+absl::Status LatencyProbe::measure_call(const std::string& name,
+                                        absl::FunctionRef<absl::Status()> call) {
   const Clock::time_point start_time = Clock::now();
-  absl::Status status = command();
+  absl::Status status = call();
   const Duration latency = Clock::now() - start_time;
   const std::scoped_lock lock(mutex_);
   samples_[name].latencies.record(latency);
@@ -27,8 +27,23 @@ absl::Status LatencyProbe::measure(const std::string& name,
 
 absl::Status LatencyProbe::measure_command(const std::string& name,
                                            const std::vector<std::string>& arguments) {
-  return measure(name,
-                 [&] { return testbed_.get_control_plane().get_cli().run_command(arguments); });
+  return measure_call(
+      name, [&] { return testbed_.get_control_plane().get_cli().run_command(arguments); });
+}
+
+absl::Status LatencyProbe::measure_migration(cli::PlacementClient& client,
+                                             const std::string& volume,
+                                             const std::string& destination,
+                                             Seconds memory_copy_time) {
+  proto::MigrateVolumeRequest request;
+  request.set_name(volume);
+  request.set_host(destination);
+  REMORA_RETURN_IF_ERROR(measure_call("prepare_rpc", [&] {
+    return client.call_idempotent(rpc::kPrepareMigration, request).status();
+  }));
+  REMORA_RETURN_IF_ERROR(testbed_.sleep_for(memory_copy_time));
+  return measure_call(
+      "migrate_rpc", [&] { return client.call_idempotent(rpc::kMigrateVolume, request).status(); });
 }
 
 Json LatencyProbe::summarize() {
@@ -50,7 +65,7 @@ void LatencyProbe::sample_rpcs(const std::stop_token& stop_token) {
   for (size_t index = 0; !stop_token.stop_requested(); ++index) {
     proto::NamedVolumeRequest request;
     request.set_name(choose_volume(index));
-    measure("show_rpc", [&] {
+    measure_call("show_rpc", [&] {
       return client.call_idempotent(rpc::kShowVolume, request).status();
     }).IgnoreError();
     std::this_thread::sleep_for(kRpcInterval);

@@ -16,10 +16,11 @@ class LatencyProbe {
  public:
   explicit LatencyProbe(Testbed& testbed);
 
-  // Runs `command`, and records its latency under `name`.
-  absl::Status measure(const std::string& name, absl::FunctionRef<absl::Status()> command);
-  // The same for a whole run of the CLI.
+  // Runs the CLI, and records its latency under `name`.
   absl::Status measure_command(const std::string& name, const std::vector<std::string>& arguments);
+  // Prepares and commits a migration, and records them as "prepare_rpc" and "migrate_rpc".
+  absl::Status measure_migration(cli::PlacementClient& client, const std::string& volume,
+                                 const std::string& destination, Seconds memory_copy_time);
   // For each name: count, failure_count, p50_ms, p99_ms and max_ms.
   Json summarize();
 
@@ -29,6 +30,7 @@ class LatencyProbe {
     int failure_count = 0;
   };
 
+  absl::Status measure_call(const std::string& name, absl::FunctionRef<absl::Status()> call);
   void sample_rpcs(const std::stop_token& stop_token);
   void sample_commands(const std::stop_token& stop_token);
   std::string choose_volume(size_t sample_index) const;

@@ -51,16 +51,8 @@ class PatchCycle final : public bench::Hypervisor {
                             testbed_.get_control_plane().connect_client());
     REMORA_RETURN_IF_ERROR(client.find_leader());
     for (const auto& [volume, destination] : destinations) {
-      proto::MigrateVolumeRequest request;
-      request.set_name(volume);
-      request.set_host(destination);
-      REMORA_RETURN_IF_ERROR(probe_.measure("prepare_rpc", [&] {
-        return client.call_idempotent(rpc::kPrepareMigration, request).status();
-      }));
-      REMORA_RETURN_IF_ERROR(testbed_.sleep_for(options_.convert_to_real_time(kMemoryCopyTime)));
-      REMORA_RETURN_IF_ERROR(probe_.measure("migrate_rpc", [&] {
-        return client.call_idempotent(rpc::kMigrateVolume, request).status();
-      }));
+      REMORA_RETURN_IF_ERROR(probe_.measure_migration(
+          client, volume, destination, options_.convert_to_real_time(kMemoryCopyTime)));
     }
     return absl::OkStatus();
   }

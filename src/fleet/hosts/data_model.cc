@@ -8,8 +8,11 @@ namespace remora::fleet {
 namespace {
 
 constexpr Duration kStepInterval = 10ms;
-// Keeps the steps of thousands of fills from occupying the thread.
-constexpr Duration kStepIntervalPerFill = 50us;
+// A step blocks every host for about 10 µs per fill. So the interval grows with each fill by the
+// time to copy this much, within these bounds.
+constexpr double kStepBytesPerFill = 128 * kKiB;
+constexpr Duration kMinStepIntervalPerFill = 50us;
+constexpr Duration kMaxStepIntervalPerFill = 1ms;
 // A host's report follows a fill in this many steps. Rebuilding it for each poll would occupy the
 // thread too.
 constexpr uint64_t kReportedStepCount = 256;
@@ -190,7 +193,11 @@ void DataModel::advance_fills() {
     copy_bytes(fill, static_cast<uint64_t>(share * host_bytes));
   }
   if (unfinished_fills_.empty()) return;
-  step_timer_.start(std::max(kStepInterval, kStepIntervalPerFill * std::ssize(fills)),
+  const std::chrono::duration<double> copy_time(kStepBytesPerFill /
+                                                std::max(rates_.copy_bytes_per_second, 1.0));
+  const Duration interval_per_fill = std::clamp(std::chrono::round<Duration>(copy_time),
+                                                kMinStepIntervalPerFill, kMaxStepIntervalPerFill);
+  step_timer_.start(std::max(kStepInterval, interval_per_fill * std::ssize(fills)),
                     [this] { advance_fills(); });
 }
 
