@@ -44,6 +44,12 @@ does it before it serves, and a repeated snapshot now skips the revisions that i
 - "A host has at most one live member" failed once in three drain batches. A destination chooses its
   store from the record that it read, and a spare was added on another of its stores before the
   preparation's swap. Owners and the planner count hosts, so the check does too.
+- "Every volume has a local copy" failed after a domain loss in a fleet that was then 77% full. In 5 of
+  30 repetitions one volume had none. Its host's stores were 71 to 80% full, so none was at the admission
+  limit, but the copy of 281 to 463 GiB would have taken each past it. The relaxed check is right.
+- Another of those runs left a volume in two domains, and there the check was right. Its repair had gone
+  to the guest's host, in a used domain, and the copy to a third domain was held to 80%. Such a copy now
+  has the repair's 90%.
 
 ## The harness as the bottleneck
 
@@ -98,7 +104,17 @@ every preparation above 120 ms began in the first 3 s. At 600 hosts the leader l
 of steps in that time, as the drains replace their spares. A preparation's swap presumably queues
 behind those, in etcd or on the simulated hosts' one thread; I did not separate the two. Pacing the
 steps should help, but needs priorities, because the same queue adds the spares that resume stalled
-writes.
+writes. [step-pacing.md](step-pacing.md) continues this.
+
+## Whole cycles at 1,000 hosts
+
+All three finished with version 0.2.0 too; the earlier attempts had only been stopped too soon.
+
+| Method | Last host patched, and copying ends | Copied | Real time | Prepare p99, saturated |
+|---|---|---|---|---|
+| `drain` | 659 h, 817 h | 37,123 TiB | 25 min | 2,533 ms |
+| `maintenance` | 107 h, 130 h | 10,577 TiB | 16 min | 621 ms |
+| `plan` | 36 h, 36 h | 211 TiB | 22 min | 780 ms |
 
 ## Separate machines
 
