@@ -7,7 +7,7 @@ namespace {
 
 // The successor fences this owner's records that are still on their way to a member, which leaves
 // that member a gap. So the handover waits this long for members that are slightly behind.
-constexpr Duration kHandoverDrainTimeout = 2ms;
+constexpr Duration kHandoverDrainTimeout = 500us;
 constexpr Duration kHandoverPollInterval = 50us;
 // A detach waits this long for the members to settle, which spares a later internal attachment.
 constexpr Duration kDetachSettleTimeout = 300ms;
