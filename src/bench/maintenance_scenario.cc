@@ -103,9 +103,7 @@ class MaintenanceScenario final : public Hypervisor {
       return report.status();
     }
     result.update(*report);
-    result.update({{"pause_p50_ms", to_milliseconds(pauses_.get_percentile(50))},
-                   {"pause_p99_ms", to_milliseconds(pauses_.get_percentile(99))},
-                   {"pause_max_ms", to_milliseconds(pauses_.get_maximum())}});
+    result.update(summarize_pauses(pauses_));
     for (const auto& [name, instance] : instances_) {
       REMORA_RETURN_IF_ERROR(session_.wait_until(
           name + " is local and has three complete copies", [&]() -> absl::StatusOr<bool> {

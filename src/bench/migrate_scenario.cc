@@ -46,11 +46,10 @@ absl::Status run_migrations(Session& session, std::vector<Instance>& instances,
       pauses.record(std::chrono::round<std::chrono::nanoseconds>(pause));
       pauses_ms.push_back(to_milliseconds(pause));
     }
-    session.get_result().update({{"migration_count", index},
-                                 {"pause_p50_ms", to_milliseconds(pauses.get_percentile(50))},
-                                 {"pause_p99_ms", to_milliseconds(pauses.get_percentile(99))},
-                                 {"pause_max_ms", to_milliseconds(pauses.get_maximum())},
-                                 {"pauses_ms", pauses_ms}});
+    Json& result = session.get_result();
+    result["migration_count"] = index;
+    result.update(summarize_pauses(pauses));
+    result["pauses_ms"] = pauses_ms;
     REMORA_RETURN_IF_ERROR(session.sleep_for(options.interval));
   }
   return absl::OkStatus();

@@ -163,4 +163,10 @@ absl::StatusOr<Seconds> migrate_instance(Session& session, Instance& instance,
   return pauses.front();
 }
 
+Json summarize_pauses(const Histogram& pauses) {
+  return {{"pause_p50_ms", to_milliseconds(pauses.get_percentile(50))},
+          {"pause_p99_ms", to_milliseconds(pauses.get_percentile(99))},
+          {"pause_max_ms", to_milliseconds(pauses.get_maximum())}};
+}
+
 }  // namespace remora::bench

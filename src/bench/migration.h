@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/histogram.h"
 #include "bench/session.h"
 
 namespace remora::bench {
@@ -37,5 +38,8 @@ struct Move {
 absl::StatusOr<std::vector<Seconds>> migrate_together(Session& session,
                                                       const std::vector<Move>& moves,
                                                       const MigrationOptions& options);
+
+// Returns the fields pause_p50_ms, pause_p99_ms and pause_max_ms.
+Json summarize_pauses(const Histogram& pauses);
 
 }  // namespace remora::bench
