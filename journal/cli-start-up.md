@@ -112,3 +112,19 @@ the hosts and 45 ms in their TLS handshakes. The first migration between two hos
 longer than later ones, because they connect inside the pause. This machine's preference for P-384 is
 about half of that. Preparing a migration takes etcd and the handshakes out of the pause, and switching
 over on the first write also the command.
+
+## Static libstdc++
+
+A profile of `volume migrate` had 7.5% of its time under `main`; the rest was loading and exiting. With
+a missing cluster directory, on 14 cores of a busy machine, two runs each:
+
+| Variant | Page faults | p50 alone, ms | Slowest of 48 at once, ms | Kept |
+|---|---|---|---|---|
+| Before | 487 | 8.8; 8.8 | 45; 47 | |
+| libstdc++, spdlog, fmt, liburing and IPSec_MB static | 404 | 5.9; 6.1 | 35; 34 | The first three |
+| OpenSSL static too | 367 | 4.6; 4.4 | 32; 31 | No: security updates |
+| An empty program | 51 | 1.2; 1.5 | 15; 16 | |
+
+The earlier trial of spdlog alone gained little because the shared libstdc++ stayed. A small `remora`
+that runs `volume migrate` itself and executes a second program for the rest would come closer to the
+empty program. I did not build it: a copy of `remora` alone would no longer work.

@@ -1,0 +1,85 @@
+# The pause when many VMs migrate at once
+
+## Problem
+
+With a host's 48 VMs moving together, the pause reached 52 ms with a prepared `volume migrate` and
+144 ms unprepared. One switchover by first write had a p99 of 10 to 12 ms, against a goal of 5.
+
+## Method
+
+Temporary timestamps at 14 steps, joined across processes, and `perf` restricted to the pauses. Unless
+stated, five hosts on 14 cores of a busy machine, one disk, and:
+
+```sh
+remora-bench migrate --vms 48 --count 4 --size 1MiB --write-rate 50 --read-rate 50 --polling off --mode M
+```
+
+The noise is large: one binary had a p50 of 53 ms on a busy machine and a near-identical one 72 ms on an
+idle one. Starting 48 empty programs at once takes 15 to 21 ms.
+
+An unprepared burst cost 1,630 ms of CPU time: etcd and its clients 610, the commands 460, the reactors
+400, TLS handshakes 77. After the changes it cost 640: 110, 300, 180 and 0.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| Hosts batch concurrent etcd requests | 570 requests in the pause became 130. A read took 2.5 ms instead of 25, a swap 4.5 instead of 20. p50 132 → 97 ms. |
+| The descriptor table grows before threads start | Removes stalls of 26 to 76 ms in the reactor and in the load generator. |
+| Hosts connect in advance | No handshake in the pause; they were 63 to 77 ms of CPU time. Its latency gain was not isolated. Costs 75 KiB per peer. |
+| [Static libstdc++](cli-start-up.md#static-libstdc) | 3 ms per command, 11 ms for the slowest of 48. |
+| The record follows a handover after 50 ms | p50 68 and 70 → 58 and 56 ms. |
+| The planner adds an unprepared migration's replica | p50 61 and 69 → 58 and 56 ms. |
+| The leader batches its reads | Not isolated. Before it, 192 preparations made a read take over 100 ms. |
+| The wait for a late member is 0.5 ms, not 2 | That step's p90 with 48 VMs was 0.7 to 1.4 ms, and is 0.6. One VM's p99 of the step was the whole 2 ms. |
+
+I took the stalls for disk latency at first, because commits seemed slow too. The reactor's wall time
+against its CPU time, and then stacks at `sched_switch`, showed `accept4` in `expand_files`, which waits
+for an RCU grace period if the process has threads.
+
+Batches are flat transactions. Nested ones would spare the retry after a conflict, but a failed flat
+transaction already returns every key, so it tells each caller its own outcome and doubles as a read.
+
+| Alternating runs, p50 / maximum in ms | 0.2.0 | After |
+|---|---|---|
+| Unprepared | 100 / 160; 106 / 157 | 77 / 104; 72 / 103 |
+| Prepared | 62 / 101; 66 / 104 | 46 / 60; 46 / 79 |
+
+On 32 idle cores, with sockets on tmpfs: unprepared 70 / 85, prepared 43 / 58, first write 15 / 28. So
+both modes with a command still miss 50 ms.
+
+## What remains
+
+- The slowest command reaches the placement service after 25 to 40 ms.
+- The destination's read of the record takes 5 to 9 ms in a burst. The leader could send its cached
+  record, and the source refuse any other revision. That moves the check against delayed commands, which
+  is too much risk for a tenth of the pause.
+- On ext4 without a journal, `bind` takes 250 µs in `recently_deleted`: 24 ms for 96 sockets. The
+  package's sockets are on tmpfs, so I left it.
+
+## One switchover at 20,000 writes/s
+
+It has three serial synced commits: the guest's last writes, the release, and the first write. The
+medians on disk are 0.46, 0.33 and 1.09 ms, and all other steps take 0.6 ms together.
+
+| 200 migrations, ms | p50 | p99 | Maximum |
+|---|---|---|---|
+| tmpfs | 1.3 | 2.6 | 2.7 |
+| Disk | 2.5 | 10.9 | 17.5 |
+| Disk, between two hosts that have copies | 1.9 | 9.1 | 48 |
+
+The slow pauses that I inspected coincide with commits of 3 to 24 ms on several hosts at once, also
+without copies. So the tail is the shared device's. I expected etcd's sync to cause it, but delaying the
+swap did not change the p99. Sending the first write behind an uncommitted release would save one
+commit of three, for a change to the rule that the handover's safety rests on.
+
+## 64 hosts
+
+The first run on 32 cores had a pause of p50 463 ms, nearly all in commits of 100 to 300 ms. Sixty
+stores with a `copy_rate_min` of 64 MiB/s each shared a disk of 900 MiB/s, so `dev up` now divides that
+rate. The next run, on 14 cores, had p50 60 ms and at most 188 ms.
+
+That gain did not last: two later runs had p50 1,762 ms (32 idle cores) and 1,300 ms (14 overloaded
+ones). Their writes were already slow before the drains, and the second wrote only 450 to 620 MiB/s,
+which suggests the disk's throttling after sustained writes. But the fair share and the copy throttle
+had also changed by then, and I did not separate the two causes.
