@@ -124,7 +124,10 @@ void StoreBoot::check_watermark() {
     if (absl::Status status = check_mount_point(); !status.ok()) return finish_boot(status);
     spdlog::warn("{}: store {:016x} is not in the host's watermark", directory_.get_path(),
                  stored.store_id);
-    if (has_missed_recovery_) {
+    // A corrupt store cannot record that a recovery has seen it.
+    const bool is_discarded =
+        std::ranges::count(context_.recorded.discarded_store_ids(), stored.store_id.value()) != 0;
+    if (has_missed_recovery_ && !is_discarded) {
       return refuse_erasure(
           "`remora metadata recover` has not seen it and must be repeated to find its volumes");
     }

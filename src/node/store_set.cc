@@ -120,6 +120,7 @@ void StoreSet::record_store(Slot& slot) {
 void StoreSet::remove_lost_stores() {
   // Mounts may have been exchanged, so a directory that is not in service may hold any store.
   if (!std::ranges::all_of(slots_, &Slot::store)) return;
+  watermark_.clear_discarded_store_ids();
   erase_messages(*watermark_.mutable_stores(), [&](const proto::StoreWatermark& store) {
     const bool is_lost = find_slot(store.store_id()) == nullptr;
     if (is_lost) spdlog::warn("store {:016x} is lost", store.store_id());
@@ -153,6 +154,7 @@ void StoreSet::format_store(StoreId id) {
     slot.is_opening = true;
     erase_messages(*watermark_.mutable_stores(),
                    [&](const auto& store) { return store.store_id() == id.value(); });
+    watermark_.add_discarded_store_ids(id.value());
     publish_stores([this, &slot] {
       slot.boot.format_store(std::bind_front(&StoreSet::handle_boot, this, std::ref(slot)));
     });

@@ -1,6 +1,7 @@
 // What a host does with the stores that it finds, or does not find, when it starts.
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
+#include "metadata/watermarks.h"
 #include "sim/scenario_fixture.h"
 
 namespace remora::sim {
@@ -189,6 +190,29 @@ TEST_P(BootScenarioTest, CorruptStoreIsKeptWhileAnotherCopyDoesNotAnswer) {
   ASSERT_NO_FATAL_FAILURE(corrupt_map(*peers[0]));
   EXPECT_FALSE(cluster->run_until([&] { return !is_corrupt(*peers[0]); }, 60s));
   cluster->environment.fabric.heal_partitions();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+// A corrupt store cannot record the recovery's seal, so it looks like one that the recovery missed.
+TEST_P(BootScenarioTest, FormatOfACorruptStoreResumesAfterARecoveryAndACrash) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  Host& host = *peers[0];
+  cluster->environment.fabric.block_link(host.get_name(), peers[1]->get_name());
+  ASSERT_NO_FATAL_FAILURE(corrupt_map(host));
+  MetadataLoss& metadata_loss = simulation->get_metadata_loss();
+  metadata_loss.restore_backup({});
+  metadata_loss.start_recovery();
+  ASSERT_TRUE(cluster->run_until([&] { return !metadata_loss.is_pending(); }, 60s));
+  ASSERT_TRUE(simulation->run_for(5s));
+  cluster->environment.fabric.heal_partitions();
+
+  const auto is_store_discarded = [&, key = metadata::get_watermark_key(host.get_name())] {
+    return metadata::decode_watermark(cluster->environment.etcd.read(key))->stores().empty();
+  };
+  ASSERT_FALSE(is_store_discarded());
+  ASSERT_TRUE(cluster->run_until(is_store_discarded, 60s));
+  host.get_process().crash();
+  host.start_daemon();
   EXPECT_TRUE(simulation->check_recovery());
 }
 
