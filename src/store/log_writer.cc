@@ -7,8 +7,6 @@
 namespace remora::store {
 namespace {
 
-// A commit that has room stays open, and grows, while this many are being written.
-constexpr size_t kMaxPartialCommits = 2;
 constexpr size_t kMaxSubmittedCommits = 8;
 constexpr size_t kMaxPendingCommits = 256;
 constexpr uint64_t kMaxCommitBlocks = 512 * kKiB / kBlockBytes;
@@ -151,7 +149,8 @@ void LogWriter::schedule_processing() {
 void LogWriter::submit_commits() {
   while (submitted_count_ < std::min(kMaxSubmittedCommits, commits_.size())) {
     if (has_open_commit_ && submitted_count_ + 1 == commits_.size()) {
-      if (submitted_count_ >= kMaxPartialCommits || waiters_.empty() ||
+      // A commit that has room grows while another is written; see journal/tail-latency.md.
+      if (submitted_count_ > 0 || waiters_.empty() ||
           waiters_.back().position <= cursor_.position) {
         return;
       }
