@@ -66,6 +66,11 @@ It saw only the latency of its own device. It now also compares the commit laten
 which includes the network. That has a unit test, but those drains were not repeated, and some of them
 were already near the minimum rate.
 
+Under overload the comparison is blind: a queue of 40 ms outlasts a window without copies, so both look
+alike, and the rate rose. A mean latency above 6 ms now counts as intolerable. Its gain was not measured
+by itself. The minimum stays 64 MiB/s, since 24 did not lower the p99 on one disk
+([tail-latency.md](tail-latency.md#commits-in-flight)), and it would slow repairs.
+
 ## Priority
 
 A store's throttle serves repair and catch-up first, then locality, then drains and balance. Strict

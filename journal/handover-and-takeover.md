@@ -41,3 +41,22 @@ The first design removes a spare or an incoming member when the invariant holds 
 sequence and chunk. The implementation requires three other complete full members for every removal.
 It is one rule instead of two, and the weaker one gains little: when a full member is dead, the
 others cannot show three copies without it in either case.
+
+## Commands that arrive late
+
+The [audit of 0.2.0](promise-audit.md) saw a stopped leader's `migrate` arrive after its retry and a later
+abort, and take the volume from its guest.
+
+| A request names | Verdict |
+|---|---|
+| A deadline | Needs synchronised clocks. |
+| The epoch that the leader saw | An abort before the switchover does not change it. |
+| The record's revision | Every change of members would refuse a command inside its pause. |
+| The epoch and the prepared successor (chosen) | Misses only a preparation that was made and cancelled after an unprepared request. |
+
+The client repeats a refused command, not the leader, because only the client knows that someone still waits.
+
+Two mistakes. A switchover right after its preparation named no successor, because the leader's cache
+lagged, and so needed etcd; the leader now rereads the record before it reports a preparation. And a
+claim that met a newer epoch first became an unforced attach. That advised `--force` to someone who had
+given it, and still attached a volume that had since been detached; it now fails and is repeated.

@@ -102,6 +102,53 @@ that needs 78 MiB/s caught up at 50 MiB/s at best. The credit is now 100 ms. On 
 that made no measurable difference (11,764 against 7,061 with 5 ms, typical second 6,373 against
 6,586); none of those runs had a long stall.
 
+## Commits in flight
+
+The floor probe is better with two commits in flight than with one, so the store began with two. But a
+disk without FUA runs one flush at a time. Both commits then end with the same flush, the first takes
+the whole backlog, and the second carries one write and a 4 KiB header.
+
+A drain of 384 MiB with four neighbours on an isolated VM, in three sittings of six shuffled rounds.
+Medians in µs, with each sitting separated by a slash. The probe's p99 was 1,597 / 4,070 / 985.
+
+| Variant | p50 during | p99 during | Typical second | Steady load alone, p50 and p99 |
+|---|---|---|---|---|
+| Two | 868 / 958 / 1,058 | 3,645 / 10,190 / 2,842 | 2,033 / 2,895 / 2,322 | 612 and 1,658; 679 and 2,134 |
+| **One** | 927 / 923 / 1,052 | 2,416 / 2,318 / 2,400 | 2,224 / 2,265 / 2,359 | 626 and 1,585; 643 and 2,236 |
+| Three | 995 | 3,358 | 2,539 | |
+| Two, the second after half a commit's time | 958 | 4,071 | 2,121 | 686 and 1,392 |
+| Two, as a write and then `fdatasync` | 1,372 | 2,973 | 2,887 | 841 and 4,210 |
+| Two, with fill slices of 32 KiB | 993 | 3,514 | 2,678 | |
+| Two, with a minimum copy rate of 24 MiB/s | 948 | 2,711 | 2,088 | |
+| Two, never hedging | 989 | 3,006 | 2,375 | |
+
+One commit has the same p50 and fewer bad runs. I expected two to win once each host has its own disk.
+On four 8-core VMs (512 MiB, no neighbours, six alternating runs) it lost every pair. In ms:
+
+| In flight | p99 before | p99 during | p50 during |
+|---|---|---|---|
+| Two | 28, 25, 12, 14, 13, 33 | 120, 211, 104, 128, 122, 336 | 24, 69, 14, 5.9, 5.2, 42 |
+| One | 31, 13, 68, 8.3, 7.6, 6.8 | 59, 32, 11, 43, 13, 67 | 5.5, 5.0, 3.0, 3.8, 3.2, 3.7 |
+
+The two variants were two clusters on the same machines. I did not find out why the gap is so large
+there; fewer commits also mean fewer packets for tunnels that are near saturation. The parent of 7878fd7
+has two. A device that completes synced writes in parallel and slowly, such as a network disk, should
+prefer two; none was measured.
+
+The separate `fdatasync` was meant to stop a rare inline flush on the reactor's thread. Waking io_uring's
+worker for every commit costs more.
+
+## Why the drain stays above the floor
+
+With five hosts on one disk, the disk is never idle: commits grow until they fill its time. A drain adds
+a fourth log, so each cycle is longer, whatever the copy rate: halving that changed nothing above. The probe
+with four members and a copy of 64 MiB/s has a p50 of 628 µs instead of 490.
+
+Two ways to avoid the fourth log were rejected without being built. Not sending the stream to the retiring
+member keeps every block on three hosts, but leaves two complete copies for the hours of a relocation.
+Sending the incoming member only writes to chunks that it has copied loses the local reads of new blocks,
+and needs coverage with a gap per skipped write.
+
 ## Fair share
 
 A quiet volume beside one that writes 4 KiB blocks at depth 256. Its write p50 / p99 in µs; alone they
@@ -113,6 +160,25 @@ were 540 / 1,250.
 | 32 KiB | 975 / 3,195; 791 / 1,819; 942 / 2,343 | 130 |
 
 A guarantee of 96 MiB/s instead of 128 helped a little more, but leaves the main job too little margin.
-The window is 64 KiB, between the two, because every store is shared in a real fleet and the window then
+The window was 64 KiB, between the two, because every store is shared in a real fleet and the window then
 limits each volume. The credit has a cost: after a stall of the disk, a saturating volume spends it in
 one burst, and the reactor's iteration takes 1 to 2 ms.
+
+That design left a quiet volume at nine times its own p99. I blamed those bursts, but the guarantee itself
+was the cause: when the shared disk delivers less than 3 × 128 MiB/s, a saturating volume always has
+credit, and queues its whole depth. Beside depth 384, medians of six runs; alone the p99 was 1.1 to 1.3 ms:
+
+| Variant | Write p50 / p99, µs | Read p99, µs | The other volume, MiB/s |
+|---|---|---|---|
+| Guarantee of 128 MiB/s, window 64 KiB (0.2.0), two sittings | 1,005 / 9,076; 997 / 7,684 | 3,211; 2,629 | 149; 147 |
+| 96 MiB/s, 32 KiB | 923 / 3,047 | 995 | 123 |
+| No guarantee, 64 KiB | 843 / 2,695 | 866 | 119 |
+| No guarantee, 128 KiB | 956 / 3,039 | 1,105 | 170 |
+| Credit only while nothing waits, window from the mean latency | 882 / 3,022 | 901 | 130 |
+| **The same with one commit in flight** | 866 / 2,342 | 878 | 134 |
+
+A fixed window would starve a database on a 3 ms network, so it is 96 MiB/s times the mean commit
+latency. A first version used the shortest latency instead, and measured 14,434 µs. I took that for a
+window that inflates itself, and changed the formula. The larger cause was a bug in both: the nanoseconds
+between two requests of a burst were enough credit to admit the next. The unit test's clock had stood still.
+So the two formulas were never compared fairly.
