@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <map>
 #include <optional>
 #include <set>
@@ -77,7 +75,7 @@ class Reconciler {
   Duration replacement_delay_;
   CopyAdmission admission_;
   StepPacer pacer_;
-  absl::node_hash_map<VolumeId, Entry> entries_;  // Never iterated.
+  std::map<VolumeId, Entry> entries_;  // Ordered, because destroying an entry has effects.
   // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
   std::multiset<VolumeId> suspended_volumes_;
   std::set<VolumeId> runnable_volumes_;
