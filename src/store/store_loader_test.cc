@@ -206,15 +206,15 @@ TEST_F(StoreLoaderTest, IdleLogIsAttestedOnce) {
 
 TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {
   write_commits(1);
-  // Two commits of equal size in flight, of which the first is torn.
+  // Two commits in flight, of which the first is torn. The large records fill the second.
   disk.get_options().latency = {1ms, 1ms};
-  for (const uint64_t block : {1, 2}) {
-    const RecordHeader header = make_header(block, 1, RecordKind::kData);
+  for (const uint64_t block : {1, 2, 32, 64, 96, 128}) {
+    const RecordHeader header = make_header(block, block < 32 ? 1 : 32, RecordKind::kData);
     ASSERT_EQ(append_record(get_replica(), header, [](IoError) {}), IoError::kNone);
     versions[header.first_block] = ++last_sequence;
     scheduler.run_for(10us);
   }
-  scheduler.run_for(2ms);
+  scheduler.run_for(1ms);
   disk.get_image().flip_bit(find_copies(1).at(0));
   restart();
   ASSERT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(2)));
