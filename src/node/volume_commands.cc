@@ -101,6 +101,8 @@ void VolumeCommands::detach_volume(const proto::HostDetachRequest& request,
     return responder.fail(absl::FailedPreconditionError(fmt::format(
         "volume {} is no longer attached to host {}", volume.record.name(), host_.host_name)));
   }
+  const absl::Status ownership_status = check_observed_ownership(request, volume.record);
+  if (!ownership_status.ok()) return responder.fail(ownership_status);
   attachment->await_serving([attachment, done = rpc::make_status_reply(std::move(responder))](
                                 const absl::Status& status) mutable {
     status.ok() ? attachment->get_owner()->get_closer().detach(std::move(done)) : done(status);
@@ -161,11 +163,14 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
   return attachment;
 }
 
-void VolumeCommands::cancel_migration(const proto::VolumeRequest& /*request*/,
+void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
                                       const metadata::VersionedVolume& volume,
                                       rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
+  const absl::Status ownership_status = check_observed_ownership(request, volume.record);
+  if (volume.record.has_successor() && !ownership_status.ok())
+    return responder.fail(ownership_status);
   attachment->await_serving([attachment, done = rpc::make_status_reply(std::move(responder))](
                                 const absl::Status& status) mutable {
     if (!status.ok()) return done(absl::AbortedError(status.message()));

@@ -24,7 +24,7 @@ class VolumeCommands {
                          const metadata::VersionedVolume& volume, rpc::Responder responder);
   void commit_migration(const proto::HostMigrationRequest& request,
                         const metadata::VersionedVolume& volume, rpc::Responder responder);
-  void cancel_migration(const proto::VolumeRequest& request,
+  void cancel_migration(const proto::HostCancelRequest& request,
                         const metadata::VersionedVolume& volume, rpc::Responder responder);
   void await_switchover(const proto::VolumeRequest& request,
                         const metadata::VersionedVolume& volume, rpc::Responder responder);

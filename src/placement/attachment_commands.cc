@@ -14,10 +14,18 @@ constexpr Duration kHandoverTimeout = 15s;
 // For calls whose failure the command can tolerate.
 constexpr Duration kOptionalCallTimeout = 1s;
 
+// Makes `request` valid only while the volume has the owner and the successor of `record`.
+template <class Request>
+Request bind_to_ownership(Request request, const proto::VolumeRecord& record) {
+  request.set_volume_id(record.id());
+  request.mutable_observed_ownership()->set_epoch(record.epoch());
+  request.mutable_observed_ownership()->set_successor_id(record.successor().attachment().id());
+  return request;
+}
+
 void call_detach(Context context, const proto::VolumeRecord& record, Duration timeout,
                  ResultCallback<proto::Empty> done) {
-  proto::HostDetachRequest request;
-  request.set_volume_id(record.id());
+  auto request = bind_to_ownership(proto::HostDetachRequest(), record);
   request.set_attachment_id(record.attachment().id());
   context.monitor.call_host(record.attachment().host(), rpc::kHostDetach, request, timeout,
                             std::move(done));
@@ -35,12 +43,8 @@ void request_ownership(Context context, const std::string& host,
                        const rpc::Method<Request, proto::AttachmentInfo>& method, Request request,
                        const proto::VolumeRecord& observed_record, Duration timeout,
                        ResultCallback<proto::AttachmentInfo> done) {
-  request.set_volume_id(observed_record.id());
-  request.mutable_observed_ownership()->set_epoch(observed_record.epoch());
-  request.mutable_observed_ownership()->set_successor_id(
-      observed_record.successor().attachment().id());
-  context.monitor.call_host(host, method, request, timeout,
-                            [done = std::move(done)](auto result) mutable {
+  context.monitor.call_host(host, method, bind_to_ownership(std::move(request), observed_record),
+                            timeout, [done = std::move(done)](auto result) mutable {
                               if (!absl::IsAborted(result.status())) return done(std::move(result));
                               done(absl::UnavailableError(result.status().message()));
                             });
@@ -289,8 +293,8 @@ void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, E
     return_to_source(volume.record, std::move(done));
   };
   context_.monitor.call_host(
-      record.attachment().host(), rpc::kHostCancelMigration, make_volume_request(record),
-      kHandoverTimeout,
+      record.attachment().host(), rpc::kHostCancelMigration,
+      bind_to_ownership(proto::HostCancelRequest(), record), kHandoverTimeout,
       [this, name = record.name(), revert_switchover, done = std::move(done)](auto result) mutable {
         if (!absl::IsAborted(result.status())) return done(std::move(result));
         read_settled_volume(context_, name, on_success(std::move(done), revert_switchover));

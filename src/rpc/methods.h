@@ -21,6 +21,7 @@ class FillRequest;
 class FillResponse;
 class ForwardedReadRequest;
 class HostAttachRequest;
+class HostCancelRequest;
 class HostDetachRequest;
 class HostMigrationRequest;
 class HostReadiness;
@@ -108,7 +109,7 @@ inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHos
 // Prepares first if needed. Returns once the destination serves I/O, before it updates the record.
 inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostCommitMigration{{37, "commit migration", kAdministrators}};
 // To the owner: revokes the preparation. Fails with kAborted if the owner has already released.
-inline constexpr Method<proto::VolumeRequest, proto::Empty> kHostCancelMigration{{38, "cancel migration", kAdministrators}};
+inline constexpr Method<proto::HostCancelRequest, proto::Empty> kHostCancelMigration{{38, "cancel migration", kAdministrators}};
 // To the successor: returns once the record shows any switchover that has begun.
 inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39, "await switchover", kAdministrators}};
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};

@@ -77,6 +77,30 @@ TEST_P(DelayedCommandTest, ClaimDoesNotUndoAMigration) {
   expect_unchanged_owner();
 }
 
+TEST_P(DelayedCommandTest, AbortDoesNotCancelALaterPreparation) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  ASSERT_TRUE(simulation->run_for(100ms));
+  ASSERT_NO_FATAL_FAILURE(send_delayed_command(Command::kAbortMigration, *owner));
+  ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *second_peer));
+  ASSERT_TRUE(simulation->run_for(100ms));
+  ASSERT_TRUE(volume->record.has_successor());
+  ASSERT_TRUE(simulation->run_for(kDelay));
+  EXPECT_TRUE(volume->record.has_successor());
+}
+
+TEST_P(DelayedCommandTest, DetachDoesNotUndoAnAbort) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(send_delayed_command(Command::kDetach, *owner));
+  ASSERT_TRUE(run_command(Command::kMigrate, *first_peer));
+  ASSERT_TRUE(run_command(Command::kAbortMigration, *first_peer));
+  ASSERT_TRUE(simulation->run_for(100ms));
+  ASSERT_TRUE(volume->has_guest());
+  ASSERT_TRUE(simulation->run_for(kDelay));
+  EXPECT_TRUE(volume->has_guest());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, DelayedCommandTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace
