@@ -3,6 +3,79 @@
 Each release was audited by a model that wrote none of its code. The result for operators is
 [docs/guarantees.md](../docs/guarantees.md).
 
+## Release 0.3.0
+
+The last commit checked is **a572080**. Recorded histories of 32 runs on separate machines had
+2.24 million successful requests and no violation. Reading the code found **two violations of promise 22**,
+which scripted scenarios confirmed and a572080 fixes. Neither lost data.
+
+### New promises of 0.3.0
+
+Promises 1 to 4, 6 to 12 and 14 to 21 were checked again by [the method of 0.2.0](#method), with upgrades
+from a8bd6db in place of 0.1.0, and these in addition:
+
+| # | Promise | Check |
+|---|---|---|
+| 22 | An attach, detach, migration or abort that reaches its host late does not undo a later one. | Histories across partitions and kills of the placement service; `DelayedCommandTest` |
+| 23 | Batched etcd requests behave like separate ones. | Concurrent commands on five volumes in every run; review |
+| 24 | A planned restart that closes its stores first still keeps promise 16. | The planned runs |
+| 25 | Encryption on the worker thread changes no stream. | A saturating load; a round with `saturation_duration` zero; review |
+
+### Runs of 0.3.0
+
+| Commit | The four runs | On all of them | Successful requests | Requests after a fence | Violations |
+|---|---|---|---|---|---|
+| 7878fd7 | Mixed; etcd losses; planned; upgrade | 3 partitions | 285,151 | 340,519 | 0 |
+| 7878fd7 | Mixed twice; etcd losses; upgrade | Power loss of all hosts 3 | 276,517 | 277,805 | 0 |
+| 7878fd7 | Planned; etcd snapshots; etcd and two hosts lost; maintenance | | 282,803 | 287,987 | 0 |
+| f706197, changed to be always saturated | Mixed; planned; four hosts stopped; no fault | | 277,302 | 324,295 | 0 |
+| f706197 | Mixed twice; etcd snapshots; upgrade | Power loss of all hosts 4, at 6,000 IOPS; 1 partition | 231,018 | 242,378 | 0 |
+| **a572080** | Planned; mixed; etcd snapshots; upgrade | 3 partitions | 294,345 | 341,092 | 0 |
+| **a572080** | Mixed twice; etcd losses; upgrade | Power loss of all hosts 3 | 297,538 | 288,662 | 0 |
+| **a572080** | etcd and two hosts lost; maintenance; four hosts stopped; no fault | | 299,484 | 396,317 | 0 |
+
+The first eight rounds had 343 planned restarts and reloads, 50 reboots under a grant, 40 recoveries of the
+metadata, and at least 37 disks that were wiped, rolled back or corrupted. Every run ended with three equal
+copies. No daemon exited by itself, and `remora-bench` saw no wrong read.
+
+| Promise | Result |
+|---|---|
+| 2, on a572080: writes acknowledged while four of six hosts were stopped; writes that waited and then succeeded | 0; 12 |
+| 6, on a572080: samples of `min_durable_copies` below 3, without faults | 0 of 369 |
+| 25, on f706197: wrong or failed requests of a saturating load | 0 of 3.79 million |
+
+Four clusters on shared hosts rarely used the worker thread. So the saturating load had a machine to itself:
+four hosts on tmpfs, two connections of depth 128, and 40 s during which the other three hosts were killed,
+paused and restarted. It ran on six machines. Each owner's worker woke at least 12,000 times.
+
+The simulator ran 30,000 seeds on 7878fd7 and 30,000 on a572080. None failed, and 13 had no verdict.
+
+### Findings of the review
+
+| Finding | Resolution |
+|---|---|
+| **A delayed `detach` ended a running guest's attachment**, after a migration and its abort had returned the volume to the same attachment. | a572080, with a scenario |
+| **A delayed `abort-migration` cancelled a later preparation.** | a572080, with a scenario |
+| A delayed resize or change of limits, and a command that reaches the placement service late, have no such check. By reading only. | guarantees.md states it. |
+| Since a572080, a `detach` that races with its owner's restart fails instead of being repeated, and an abort that races with a second preparation names the wrong cause. By reading only. | Not fixed |
+
+Nothing else was found in the changes to `src/replication`, `batching_store.cc`, `store_boot.cc`,
+`store_set.cc` and `socket_stream.cc`.
+
+**Seeds without a verdict.** 225e767 stays within its documented limit. 10ecfb9 leaves every acknowledged
+write checked up to the recovery, but is less strict than recovery.md in two ways:
+
+- It does not check that the one or two replicas which had stored a forced takeover were lost.
+- Seeds that lose etcd no longer inject read errors, although only an unreadable store at a recovery is a limit.
+
+An experiment ran 24,000 seeds of f706197, all with a loss of etcd and with read errors allowed. It kept the
+verdict if a replica had stored the takeover and no disk was damaged. That applied twice, and neither seed
+failed for that cause. Of the 68 seeds without a verdict, 47 had a takeover that no replica had stored.
+Four seeds did not converge, each because a store that the recovery had not seen was kept and not erased,
+as recovery.md states. So neither relaxation hid a defect in these seeds.
+
+Not covered: [the same as for 0.2.0](#not-covered), the kernel trace of syncs, and upgrades from 0.1.0.
+
 ## Release 0.2.0
 
 The last commit checked is **103a73e**. Recorded histories on separate machines had 4.37 million
