@@ -83,3 +83,6 @@ That gain did not last: two later runs had p50 1,762 ms (32 idle cores) and 1,30
 ones). Their writes were already slow before the drains, and the second wrote only 450 to 620 MiB/s,
 which suggests the disk's throttling after sustained writes. But the fair share and the copy throttle
 had also changed by then, and I did not separate the two causes.
+
+A later pair of runs with small volumes and a fixed copy rate clears those changes: pause p50 23 against
+35 ms for 0.2.0's code, and the database's p99 during the drains 53 against 826 ms.

@@ -162,6 +162,10 @@ No seed would then lose etcd during a takeover, which is where the recovery's fi
 With these changes 48,000 seeds with a loss each passed. The new case left about 0.2% of them without a
 verdict, far more than had failed.
 
+The rule for a lost forced takeover is wider than the manual's limit. It counts the replicas that stored
+the record, and not whether they survived, so it also excuses a recovery that ignores one or two intact
+ones. With three it does not, and acknowledged writes are checked in every case.
+
 ## The Spin model
 
 With a write and a lease in every epoch, the search passed 28 million states and 6 GB without
