@@ -43,3 +43,5 @@ The first kind fills 32 cores for 8.5 minutes. The second takes 13 minutes and l
 - `xargs -P` starts the lanes. A shell's background jobs would ignore SIGINT, and pass that on to the
   programs that the tests interrupt.
 - Below 16 cores the lanes run one after the other, as the stages did.
+
+A cold run with the four lanes took 681 s on 32 cores, without a compiler cache.

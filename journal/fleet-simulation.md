@@ -122,3 +122,11 @@ A guest's socket is local, so a checked VM cannot simply reconnect to another ma
 socket over TCP would have measured the forwarder. Each VM instead suspends its expected content to
 the end of its own volume, and the destination resumes it. That checks every read across the move, but
 measures no pause.
+
+## An unexplained stall
+
+Once, after a maintenance cycle of the integration test's fleet, the convergence check kept failing for 75 s
+while the leader showed every volume complete. Its message was lost, and 86 further cycles did not repeat it.
+Two causes fit: the model's etcd watch missed the last change of a record, or a full member stayed
+incomplete in the model. At its timeout `remora-fleet` names the volume's members: five point to the first
+cause, and four to the second.
