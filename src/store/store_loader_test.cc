@@ -206,9 +206,9 @@ TEST_F(StoreLoaderTest, IdleLogIsAttestedOnce) {
 
 TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {
   write_commits(1);
-  // Two commits in flight, of which the first is torn. The large records fill the second.
+  // Two commits in flight, of which the first is torn. The large record closes the second.
   disk.get_options().latency = {1ms, 1ms};
-  for (const uint64_t block : {1, 2, 32, 64, 96, 128}) {
+  for (const uint64_t block : {1, 2, 32}) {
     const RecordHeader header = make_header(block, block < 32 ? 1 : 32, RecordKind::kData);
     ASSERT_EQ(append_record(get_replica(), header, [](IoError) {}), IoError::kNone);
     versions[header.first_block] = ++last_sequence;
@@ -216,7 +216,11 @@ TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {
   }
   scheduler.run_for(1ms);
   disk.get_image().flip_bit(find_copies(1).at(0));
-  restart();
+  // The third commit is in flight, and would show that the first was durable.
+  const sim::DiskImage image = disk.get_image();
+  crash();
+  disk.get_image() = image;
+  ASSERT_EQ(open(), absl::OkStatus());
   ASSERT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(2)));
 
   last_sequence = Sequence(1);
