@@ -16,7 +16,7 @@ from tests.support.deployment import create_deployment, start_cluster
 from tests.support.etcd import run_etcdctl
 from tests.support.guest import create_filled_guest, run_load, run_tool
 from tests.support.volume import Volume
-from tests.support.waiting import TIMEOUT_S, wait_until
+from tests.support.waiting import TIMEOUT_S
 
 
 @pytest.fixture
@@ -100,9 +100,6 @@ def test_expired_certificate_is_refused_with_its_cause(deployment):
     assert result.returncode == 1 and "host0.crt has expired" in result.stderr
 
     deployment.administrator.run("cluster renew")
-    # Until its next poll, the placement service reports the killed process as up.
-    wait_until(lambda: not deployment.administrator.get_host("host0")["is_up"],
-               description="host0 to be down")
     distribute_certificates(deployment)
     deployment.start("host0")
     deployment.wait_until_up("host0")

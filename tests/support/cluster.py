@@ -20,6 +20,7 @@ BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("REMORA_BUILD_DIRECTORY"
 KIB, MIB, GIB = 2**10, 2**20, 2**30
 CHUNK_BYTES = 4 * MIB
 LOG_TAIL_LINE_COUNT = 25
+READY_MESSAGE = ": ready"
 CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|^panic:")
 
 Json = dict[str, Any]
@@ -88,9 +89,9 @@ class Cluster:
             self._stopped_names.discard(name)
 
     def reload(self, name: str) -> None:
-        ready_count = self.read_log(name).count(": ready")
+        ready_count = self.read_log(name).count(READY_MESSAGE)
         os.kill(self.get_processes()[name]["pid"], signal.SIGHUP)
-        wait_until(lambda: self.read_log(name).count(": ready") > ready_count,
+        wait_until(lambda: self.read_log(name).count(READY_MESSAGE) > ready_count,
                    description=f"{name} to be ready again")
 
     def start(self, options: str = "") -> None:

@@ -10,7 +10,8 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from tests.support.cluster import BUILD_DIRECTORY, CRASH_PATTERN, Cluster, CommandError
+from tests.support.cluster import (BUILD_DIRECTORY, CRASH_PATTERN, READY_MESSAGE, Cluster,
+                                   CommandError)
 from tests.support.waiting import wait_until
 
 # etcd compares a peer's source address with its certificate, and on loopback that is always this.
@@ -26,6 +27,7 @@ class Deployment:
         self.administrator = Cluster(directory / "administrator")
         self._commands: dict[str, list[str | Path]] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._log_offsets: dict[str, int] = {}  # Where the newest process's output starts.
         self._reservations: list[socket.socket] = []
 
     def reserve_address(self) -> str:
@@ -84,8 +86,14 @@ class Deployment:
         self.wait_until_up(name)
 
     def wait_until_up(self, host: str) -> None:
+        """Waits until the newest process is ready, and then until the placement service sees it.
+
+        Before that, `is_up` may describe a killed process, or one whose stores are not open.
+        """
         def is_up() -> bool:
             assert self._processes[host].poll() is None, self.read_log(host)
+            if READY_MESSAGE not in self.read_log(host)[self._log_offsets[host]:]:
+                return False
             with suppress(CommandError):
                 return bool(self.administrator.get_host(host)["is_up"])
             return False
@@ -95,6 +103,7 @@ class Deployment:
         """Without `command`, repeats the last one."""
         self._commands[name] = command or self._commands[name]
         with open(self.directory / f"{name}.log", "ab") as log:
+            self._log_offsets[name] = len(self.read_log(name))
             self._processes[name] = subprocess.Popen(self._commands[name], stdout=log, stderr=log)
 
     def send_signal(self, name: str, signal_number: int) -> None:
