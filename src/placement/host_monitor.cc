@@ -191,7 +191,15 @@ void HostMonitor::poll_host_if_down(const std::string& name, Callback<void()> do
   if (!is_registered(name) || table_.get_host(name).is_up || hosts_.at(name).is_silent) {
     return done();
   }
-  poll_host(name, kRefreshTimeout, std::move(done));
+  const auto get_revision = [this, key = metadata::get_host_key(name)] {
+    const auto* entry = records_.find(key);
+    return entry != nullptr ? entry->revision : 0;
+  };
+  // A new record discards the pending polls, so their completion says nothing about the host.
+  poll_host(name, kRefreshTimeout,
+            [=, this, revision = get_revision(), done = std::move(done)]() mutable {
+              get_revision() == revision ? done() : poll_host_if_down(name, std::move(done));
+            });
 }
 
 void HostMonitor::schedule_poll(const std::string& name, Duration delay) {

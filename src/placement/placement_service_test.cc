@@ -52,6 +52,19 @@ TEST_F(PlacementServiceTest, ShowReachesAHostThatHasJustRestartedDespiteWatchLag
   EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->min_durable_copies(), 3);
 }
 
+TEST_F(PlacementServiceTest, HostThatRewritesItsRecordDuringACommandIsNotReportedAsDown) {
+  add_hosts(4);
+  const auto rewrite_record = [this] {
+    const std::string key = metadata::get_host_key("host0");
+    ASSERT_TRUE(etcd.commit({.puts = {{key, etcd.read(key).value}}}).ok());
+  };
+  scheduler.run_for(1s);
+  fabric.stall_streams("host0", "placement0", 200ms);
+  rewrite_record();
+  scheduler.schedule(100ms, rewrite_record);
+  EXPECT_TRUE(get_host_status("host0").is_up());
+}
+
 TEST_F(PlacementServiceTest, CreatesThreeFullMembersAndASpare) {
   add_hosts(5);
   ASSERT_TRUE(create_volume("db", "host4").ok());
