@@ -39,6 +39,24 @@ damaged one was formatted at the intact store's old path, so that store was decl
 A store is now lost only when every directory is in service without it. The cost: while one directory of a
 host cannot be opened, the replicas of another that was replaced wait for the replacement delay.
 
+## A store that does not open
+
+The store used to format itself when its checkpoint or log failed verification, and the map database was
+deleted when RocksDB reported corruption. Neither asked for other copies. The boot check then found the new
+id missing from the watermark and formatted it a second time. A fault common to all three hosts would have
+erased every copy. Now the store fails with `kDataLoss` and changes nothing, and the node decides.
+
+| Check | Verdict |
+|---|---|
+| The boot's erase check, over the store's replicas | Impossible: the replicas and the store id are in the checkpoint. The volume records in etcd supply the list instead. |
+| Count every member whose store is not lost | Three damaged stores would count each other. |
+| Require two members that answer, as for a corrupt store | Two damaged stores of three would wait for each other for ever. |
+| Require one member that answers | Chosen. The format follows about 2 s after the boot. |
+
+Volumes that were never attached are skipped, because they have no replica that could answer. The check
+trusts etcd: a damaged store cannot notice that etcd has lost its volumes. A directory whose map has no
+checkpoint is still formatted at once, since an interrupted format looks the same.
+
 ## Mounts after a loss of etcd
 
 The mount points were only in etcd. A host that then booted without its mount formatted the directory

@@ -25,17 +25,17 @@ void CorruptStoreReplacer::check_next_store(StoreId previous_id) {
     return timer_.start(kCheckInterval, [this] { check_next_store(StoreId()); });
   }
   const StoreId id = corrupt->first;
-  check_replicas_are_redundant(host_.key_values, host_.host_name, *corrupt->second, kCopyCount - 1,
-                               lifetime_.guard(make_inspection_probe(host_.channels)),
-                               lifetime_.guard([this, id](const absl::Status& status) {
-                                 if (status.ok()) {
-                                   stores_.format_store(id);
-                                 } else {
-                                   spdlog::debug("corrupt store {:016x} is kept: {}", id,
-                                                 status.ToString());
-                                 }
-                                 check_next_store(id);
-                               }));
+  check_replicas_are_redundant(
+      host_.key_values, host_.host_name, list_replicas(*corrupt->second), kCopyCount - 1,
+      lifetime_.guard(make_inspection_probe(host_.channels)),
+      lifetime_.guard([this, id](const absl::Status& status) {
+        if (status.ok()) {
+          stores_.format_store(id);
+        } else {
+          spdlog::debug("corrupt store {:016x} is kept: {}", id, status.ToString());
+        }
+        check_next_store(id);
+      }));
 }
 
 }  // namespace remora

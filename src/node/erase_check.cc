@@ -14,15 +14,14 @@ constexpr Duration kInspectionTimeout = 2s;
 
 class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
  public:
-  EraseCheck(KeyValueStore& key_values, std::string host_name, Store& store, int required_count,
-             CopyProbe probe, StatusCallback done)
+  EraseCheck(KeyValueStore& key_values, std::string host_name, std::vector<ReplicaInfo> replicas,
+             int required_count, CopyProbe probe, StatusCallback done)
       : key_values_(key_values),
         host_name_(std::move(host_name)),
         required_count_(required_count),
         probe_(std::move(probe)),
-        done_(std::move(done)) {
-    for (const Replica* replica : store.get_replicas()) replicas_.push_back(replica->get_info());
-  }
+        done_(std::move(done)),
+        replicas_(std::move(replicas)) {}
 
   void check_next_replica() {
     if (replicas_.empty()) return done_(absl::OkStatus());
@@ -101,10 +100,17 @@ CopyProbe make_inspection_probe(rpc::HostChannels& channels) {
   };
 }
 
-void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name, Store& store,
-                                  int required_count, CopyProbe probe, StatusCallback done) {
-  std::make_shared<EraseCheck>(key_values, std::move(host_name), store, required_count,
-                               std::move(probe), std::move(done))
+std::vector<ReplicaInfo> list_replicas(Store& store) {
+  std::vector<ReplicaInfo> replicas;
+  for (const Replica* replica : store.get_replicas()) replicas.push_back(replica->get_info());
+  return replicas;
+}
+
+void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,
+                                  std::vector<ReplicaInfo> replicas, int required_count,
+                                  CopyProbe probe, StatusCallback done) {
+  std::make_shared<EraseCheck>(key_values, std::move(host_name), std::move(replicas),
+                               required_count, std::move(probe), std::move(done))
       ->check_next_replica();
 }
 

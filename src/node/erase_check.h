@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "io/key_value_store.h"
 #include "proto/records.pb.h"
@@ -19,11 +20,14 @@ CopyProbe make_watermark_probe(KeyValueStore& key_values, bool is_watermark_requ
 // Counts a member only if it answers now, from a store in service, and knows of no damaged block.
 CopyProbe make_inspection_probe(rpc::HostChannels& channels);
 
-// Fails with kFailedPrecondition if a replica in `store`, on `host_name`, is listed by a volume
+std::vector<ReplicaInfo> list_replicas(Store& store);
+
+// Fails with kFailedPrecondition if one of `replicas`, on `host_name`, is listed by a volume
 // that has copies on fewer than `required_count` other hosts. That happens when hosts start once
 // with empty data directories: each then returns with a store that etcd considers lost, and erasing
 // those would destroy every copy. Any other error comes from etcd. `done` may run inside the call.
-void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name, Store& store,
-                                  int required_count, CopyProbe probe, StatusCallback done);
+void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,
+                                  std::vector<ReplicaInfo> replicas, int required_count,
+                                  CopyProbe probe, StatusCallback done);
 
 }  // namespace remora

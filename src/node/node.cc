@@ -8,6 +8,7 @@
 #include "metadata/report_digest.h"
 #include "metadata/volume_settings.h"
 #include "node/corrupt_store_replacer.h"
+#include "node/damaged_store_replacer.h"
 #include "node/handover_service.h"
 #include "node/peer_connector.h"
 #include "node/statistics.h"
@@ -45,7 +46,8 @@ struct Node::Services {
              node.stores_.get_boot_count()},
         members(host, node.options_.copy_rates, server,
                 [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
-        replacer(host, node.stores_),
+        corrupt_store_replacer(host, node.stores_),
+        damaged_store_replacer(host, node.stores_),
         attachments(host, node.exporter_,
                     [&node] {
                       node.are_attachments_loaded_ = true;
@@ -82,7 +84,8 @@ struct Node::Services {
   PeerConnector connector;
   HostContext host;
   MemberService members;
-  CorruptStoreReplacer replacer;
+  CorruptStoreReplacer corrupt_store_replacer;
+  DamagedStoreReplacer damaged_store_replacer;
   AttachmentTable attachments;
   VolumeCommands commands;
 };

@@ -76,11 +76,22 @@ void StoreBoot::create_store() {
 
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
   store_ = nullptr;
+  is_damaged_ = false;
   directory_.open_store(mode, lifetime_.guard([this, mode](absl::StatusOr<Store*> store) {
+    if (mode == kRecover && absl::IsDataLoss(store.status())) return report_damage(store.status());
     if (!store.ok()) return finish_boot(store.status());
     store_ = *store;
     mode == kFormat || state_.is_empty ? count_boot() : check_metadata();
   }));
+}
+
+void StoreBoot::report_damage(const absl::Status& cause) {
+  if (absl::Status status = check_mount_point(); !status.ok()) return finish_boot(status);
+  is_damaged_ = true;
+  finish_boot(absl::DataLossError(
+      fmt::format("the store is damaged ({}). It is formatted once each of its volumes has a copy "
+                  "on another host that answers. To discard it sooner, empty the data directory",
+                  std::string(cause.message()))));
 }
 
 // The record is at least as new as a replica's copy, or else the last deletion is. A replica of
@@ -150,7 +161,7 @@ void StoreBoot::erase_store(int required_copy_count) {
   const bool waits_for_watermarks =
       absent_watermark_count_ * kRetryDelay < kWatermarkRewriteTimeout;
   check_replicas_are_redundant(
-      context_.key_values, context_.host_name, *store_, required_copy_count,
+      context_.key_values, context_.host_name, list_replicas(*store_), required_copy_count,
       make_watermark_probe(context_.key_values, waits_for_watermarks),
       lifetime_.guard([=, this](const absl::Status& check) {
         if (check.ok()) {

@@ -35,11 +35,13 @@ class StoreBoot {
   // Checks that etcd is not older than the records in the store, and waits for a recovery if it is.
   // Checks the store, counts the boot, and raises each replica's promised epoch to the recorded
   // one. Retries for as long as etcd is unavailable. A store with a corrupt map is returned out of
-  // service. Fails with kNotFound if the directory's file system is not mounted, and with
-  // kFailedPrecondition if an operator must decide; nothing was erased in either case.
+  // service. Fails with kNotFound if the directory's file system is not mounted, with kDataLoss if
+  // is_damaged(), and with kFailedPrecondition if an operator must decide; nothing was erased then.
   void open_store(ResultCallback<Store*> done);
   // The same with a new store in place of the open one.
   void format_store(ResultCallback<Store*> done);
+  // True if the directory holds a store that is too damaged to open.
+  bool is_damaged() const { return is_damaged_; }
   // Returns the open store, unless it has failed its check, or null.
   Store* get_unchecked_store() const { return store_; }
   // Valid once a store has been returned.
@@ -49,6 +51,7 @@ class StoreBoot {
   absl::Status check_mount_point() const;
   void create_store();
   void start_opening(DataDirectory::OpenMode mode);
+  void report_damage(const absl::Status& cause);
   void check_metadata();
   void check_watermark();
   void erase_store(int required_copy_count);
@@ -62,6 +65,7 @@ class StoreBoot {
   ResultCallback<Store*> done_;
   DataDirectory::State state_;
   Store* store_ = nullptr;
+  bool is_damaged_ = false;
   bool was_frozen_ = false;  // The metadata was, so the recorded watermark may be outdated.
   bool has_missed_recovery_ = false;  // All its replicas are from an earlier generation.
   size_t unchecked_count_ = 0;

@@ -161,6 +161,15 @@ void StoreSet::format_store(StoreId id) {
   }
 }
 
+void StoreSet::format_damaged_stores() {
+  for (Slot& slot : slots_) {
+    if (is_closed_ || !slot.boot.is_damaged()) continue;
+    spdlog::warn("{}: the damaged store is formatted again", slot.path);
+    slot.is_opening = true;
+    slot.boot.format_store(std::bind_front(&StoreSet::handle_boot, this, std::ref(slot)));
+  }
+}
+
 void StoreSet::close_stores(Callback<void()> done) {
   is_closed_ = true;
   watermark_ = make_watermark();
@@ -192,6 +201,10 @@ absl::StatusOr<std::vector<Store*>> StoreSet::list_unchecked_stores() const {
 
 bool StoreSet::is_settled() const {
   return unpublished_count_ == 0 && std::ranges::none_of(slots_, &Slot::is_opening);
+}
+
+bool StoreSet::has_damaged_store() const {
+  return std::ranges::any_of(slots_, &StoreBoot::is_damaged, &Slot::boot);
 }
 
 absl::Status StoreSet::check_configuration() const {

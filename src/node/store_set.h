@@ -30,6 +30,8 @@ class StoreSet {
   void start(StatusCallback done);
   // Declares a failed store lost, and formats its directory.
   void format_store(StoreId id);
+  // Formats each directory whose store is too damaged to open.
+  void format_damaged_stores();
   // Takes every store out of service for the rest of this boot, and closes those that were in it.
   // `on_change` runs inside the call, and never afterwards. `done` may run inside it too.
   void close_stores(Callback<void()> done);
@@ -42,6 +44,7 @@ class StoreSet {
   absl::StatusOr<std::vector<Store*>> list_unchecked_stores() const;
   // True if no directory is being opened, and get_stores() reflects all of them.
   bool is_settled() const;
+  bool has_damaged_store() const;
   // Not OK if no store is in service and one was refused, which is an error of configuration.
   absl::Status check_configuration() const;
   std::vector<proto::StoreReport> make_reports() const;

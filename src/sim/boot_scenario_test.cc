@@ -48,6 +48,14 @@ class BootScenarioTest : public ScenarioFixture {
     ASSERT_TRUE(cluster->run_until([&] { return is_corrupt(host); }, 60s));
   }
 
+  // Returns the intact store.
+  StorageSnapshot restart_with_damaged_checkpoint(Host& host) {
+    host.get_process().crash();
+    StorageSnapshot snapshot = host.get_device().take_snapshot();
+    for (auto& [key, value] : snapshot.map_rows) ++value.back();
+    return restart_with(host, std::move(snapshot));
+  }
+
   static bool is_corrupt(Host& host) {
     const Store* store = host.get_device().get_store();
     return store != nullptr && absl::IsDataLoss(store->get_health());
@@ -190,6 +198,27 @@ TEST_P(BootScenarioTest, CorruptStoreIsKeptWhileAnotherCopyDoesNotAnswer) {
   ASSERT_NO_FATAL_FAILURE(corrupt_map(*peers[0]));
   EXPECT_FALSE(cluster->run_until([&] { return !is_corrupt(*peers[0]); }, 60s));
   cluster->environment.fabric.heal_partitions();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, DamagedStoresAreFormattedOnlyOnceAnotherCopyAnswers) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  Host& owner = get_owner();
+  for (Host* peer : peers) {
+    peer->get_process().crash();
+    peer->get_device().set_mounted(false);
+  }
+  StorageSnapshot intact_store = restart_with_damaged_checkpoint(owner);
+  for (Host* peer : peers) {
+    peer->get_device().set_mounted(true);
+    restart_with_damaged_checkpoint(*peer);
+  }
+  const auto damaged_rows = peers[0]->get_device().take_snapshot().map_rows;
+  ASSERT_TRUE(simulation->run_for(60s));
+  for (const auto& host : cluster->hosts) ASSERT_EQ(get_store_id(*host), StoreId());
+  EXPECT_EQ(peers[0]->get_device().take_snapshot().map_rows, damaged_rows);
+
+  restart_with(owner, std::move(intact_store));
   EXPECT_TRUE(simulation->check_recovery());
 }
 

@@ -1,7 +1,5 @@
 #include "store/log_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/check.h"
 #include "store/log_replica.h"
 #include "store/store_components.h"
@@ -125,12 +123,9 @@ class LogStore final : public Store {
   }
 
   void handle_recovery_failure(const absl::Status& status) {
-    if (absl::IsDataLoss(status)) {
-      spdlog::error("the store is damaged and opens empty: {}", std::string(status.message()));
-    }
     const uint64_t disk_bytes = disk_.get_size_bytes();
     const absl::StatusOr<Geometry> geometry =
-        absl::IsDataLoss(status) || absl::IsNotFound(status)
+        absl::IsNotFound(status)
             ? make_geometry(disk_bytes, choose_segment_bytes(disk_bytes, options_), options_)
             : status;
     if (geometry.ok()) {

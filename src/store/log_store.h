@@ -11,13 +11,14 @@
 
 namespace remora {
 
-// Recovers the store on `disk` and `database`, or formats them if they are empty, damaged or do not
-// belong together. The result may be used once `done` has received OK, and destroyed at any time
+// Recovers the store on `disk` and `database`, or formats them if `database` has no checkpoint.
+// The result may be used once `done` has received OK, and destroyed at any time
 // outside the completions of its replicas, which is equivalent to a crash. `loop` and `disk` must
 // outlive it.
 //
 // Fails with kFailedPrecondition, and changes nothing, if the store belongs to another host, has
-// an unknown format version or is larger than `disk`.
+// an unknown format version or is larger than `disk`. Fails with kDataLoss, and changes nothing,
+// if the store is too damaged to open.
 //
 // Daemons pass open_rocksdb_map_database(), and simulations create_simulated_map_database().
 [[nodiscard]] std::unique_ptr<Store> open_store(EventLoop& loop, Disk& disk,

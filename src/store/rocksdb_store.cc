@@ -42,11 +42,23 @@ rocksdb::Status purge_range_tombstone(rocksdb::DB& database) {
   return database.CompactRange({}, /*begin=*/nullptr, /*end=*/nullptr);
 }
 
+// Without the file CURRENT, RocksDB would create a new database and delete the tables.
+absl::Status check_tables_have_manifest(const std::string& directory, rocksdb::Env& environment) {
+  std::vector<std::string> names;
+  REMORA_RETURN_IF_ERROR(convert_status(environment.GetChildren(directory, &names)));
+  const auto is_table = [](const std::string& name) { return name.ends_with(".sst"); };
+  if (std::ranges::count(names, "CURRENT") == 0 && std::ranges::any_of(names, is_table)) {
+    return absl::DataLossError("map database: the file CURRENT is missing");
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& directory,
                                                            const rocksdb::Options& options) {
   if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return absl::ErrnoToStatus(errno, "cannot create " + directory);
   }
+  REMORA_RETURN_IF_ERROR(check_tables_have_manifest(directory, *options.env));
   rocksdb::DB* opened = nullptr;
   REMORA_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &opened)));
   std::unique_ptr<rocksdb::DB> database(opened);
@@ -199,14 +211,8 @@ absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std
                                                                        uint64_t capacity_bytes,
                                                                        PostFunction post) {
   const rocksdb::Options options = make_rocksdb_options(capacity_bytes);
-  absl::StatusOr<std::unique_ptr<rocksdb::DB>> database = open_database(directory, options);
-  if (absl::IsDataLoss(database.status())) {
-    spdlog::error("replacing {}: {}", directory, std::string(database.status().message()));
-    REMORA_RETURN_IF_ERROR(destroy_rocksdb_map_database(directory));
-    database = open_database(directory, options);
-  }
-  if (!database.ok()) return database.status();
-  return std::make_unique<RocksDbMapDatabase>(*std::move(database), options, std::move(post));
+  REMORA_ASSIGN_OR_RETURN(auto database, open_database(directory, options));
+  return std::make_unique<RocksDbMapDatabase>(std::move(database), options, std::move(post));
 }
 
 absl::Status destroy_rocksdb_map_database(const std::string& directory) {

@@ -12,7 +12,7 @@ namespace remora {
 using PostFunction = std::function<void(Callback<void()>)>;
 
 // Opens or creates the database of a store of `capacity_bytes` in `directory`, and blocks
-// meanwhile. A corrupt database is replaced by an empty one.
+// meanwhile. Fails with kDataLoss if the database is corrupt.
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
                                                                        uint64_t capacity_bytes,
                                                                        PostFunction post);

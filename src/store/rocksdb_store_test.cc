@@ -203,7 +203,7 @@ TEST_F(RocksDbStoreTest, DeletionReturnsSpaceToFileSystem) {
   EXPECT_EQ(store->get_usage().live_bytes, 0);
 }
 
-TEST_F(RocksDbStoreTest, OpensEmptyAfterLossOfMapFiles) {
+TEST_F(RocksDbStoreTest, LossOfMapFilesIsDamageUntilTheMapIsDestroyed) {
   for (const std::string_view pattern : {"CURRENT", "MANIFEST", ".sst"}) {
     for (const bool truncates : {false, true}) {
       SCOPED_TRACE(testing::Message() << pattern << " truncates=" << truncates);
@@ -216,6 +216,11 @@ TEST_F(RocksDbStoreTest, OpensEmptyAfterLossOfMapFiles) {
         fs::remove(path);
         if (truncates) std::ofstream(path) << "garbage";
       }
+      for (int attempt = 0; attempt < 2; ++attempt) {
+        EXPECT_EQ(open_rocksdb_map_database(directory / "map", kGiB, {}).status().code(),
+                  absl::StatusCode::kDataLoss);
+      }
+      ASSERT_EQ(destroy_rocksdb_map_database(directory / "map"), absl::OkStatus());
       open();
       ASSERT_NE(store->get_watermark().store_id, store_id);
       ASSERT_TRUE(store->get_replicas().empty());

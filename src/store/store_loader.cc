@@ -20,7 +20,6 @@ absl::Status read_checkpoint(MapReader& reader, uint64_t max_segment_count,
 
 absl::Status check_pairing(const proto::Superblock& superblock,
                            const proto::StoreCheckpoint& checkpoint) {
-  if (checkpoint.number() == 0) return absl::DataLossError("the map database is missing");
   // A format clears the map database first, so no crash leads here. Each part may be intact.
   if (checkpoint.format_id() != superblock.format_id()) {
     return absl::FailedPreconditionError(
@@ -73,7 +72,7 @@ void StoreLoader::load_checkpoint(const absl::StatusOr<proto::Superblock>& super
 
 absl::Status StoreLoader::check_store(const absl::StatusOr<proto::Superblock>& superblock,
                                       const absl::Status& checkpoint_status) {
-  // Every reason to refuse takes precedence over damage, which leads to formatting.
+  // Every reason to refuse takes precedence over damage, which may lead to formatting.
   absl::Status status;
   for (const absl::Status& part : {superblock.status(), checkpoint_status}) {
     if (!absl::IsDataLoss(part)) status.Update(part);
@@ -85,9 +84,9 @@ absl::Status StoreLoader::check_store(const absl::StatusOr<proto::Superblock>& s
     status.Update(check_geometry());
   }
   if (header.number() != 0) status.Update(check_host_name("map database", header.host_name()));
-  if (!superblock.ok() && header.number() == 0) status.Update(absl::NotFoundError("empty store"));
-  status.Update(superblock.status());
   status.Update(checkpoint_status);
+  if (header.number() == 0) status.Update(absl::NotFoundError("the map database is empty"));
+  status.Update(superblock.status());
   status.Update(check_pairing(store_.superblock, header));
   return status;
 }

@@ -23,8 +23,8 @@ struct LoadedStore {
 // together and to this host. Changes nothing.
 class StoreLoader {
  public:
-  // `done` receives kNotFound for an empty store and kDataLoss for a damaged one. Other errors
-  // forbid formatting. It may destroy this object.
+  // `done` receives kNotFound for a store without a checkpoint and kDataLoss for a damaged one.
+  // It may destroy this object.
   StoreLoader(EventLoop& loop, Disk& disk, MapDatabase& database, const StoreOptions& options,
               ResultCallback<LoadedStore> done);
 

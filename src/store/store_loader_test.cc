@@ -25,15 +25,23 @@ class StoreLoaderTest : public StoreFixture {
     EXPECT_TRUE(store->get_replicas().empty());
   }
 
-  void expect_refusal(std::string_view cause) {
+  void expect_refusal(std::string_view cause,
+                      absl::StatusCode code = absl::StatusCode::kFailedPrecondition) {
     const uint64_t mutation_count = disk.get_counters().count_mutations();
     const auto rows = map_state.rows;
     const absl::Status status = open();
-    EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition);
+    EXPECT_EQ(status.code(), code);
     EXPECT_THAT(std::string(status.message()), HasSubstr(std::string(cause)));
     EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count);
     EXPECT_EQ(map_state.rows, rows);
     crash();
+  }
+
+  // The store stays unchanged until its map database is cleared.
+  void expect_damage() {
+    expect_refusal("", absl::StatusCode::kDataLoss);
+    map_state.rows.clear();
+    expect_new_empty_store();
   }
 
   SequenceSet get_received_sequences() {
@@ -63,7 +71,7 @@ TEST_F(StoreLoaderTest, RefusesStoreOfAnotherHost) {
 TEST_F(StoreLoaderTest, RefusesDataFileOfAnotherStoreOfTheHost) {
   crash();
   const sim::DiskImage other_image = std::exchange(disk.get_image(), {});
-  expect_new_empty_store();
+  expect_damage();
   crash();
   disk.get_image() = other_image;
   expect_refusal("belong to different stores");
@@ -94,7 +102,7 @@ TEST_F(StoreLoaderTest, UnreadableDiskIsNotFormatted) {
   EXPECT_EQ(store->get_watermark().store_id, store_id);
 }
 
-TEST_F(StoreLoaderTest, MissingMapDatabaseIsDamage) {
+TEST_F(StoreLoaderTest, StoreWithoutAMapDatabaseIsFormatted) {
   write_commits(1);
   crash();
   map_state.rows.clear();
@@ -106,7 +114,7 @@ TEST_F(StoreLoaderTest, MissingDataFileIsDamage) {
   restart();
   crash();
   disk.get_image() = {};
-  expect_new_empty_store();
+  expect_damage();
 }
 
 TEST_F(StoreLoaderTest, MapDatabaseOneCheckpointBehindIsDamage) {
@@ -115,7 +123,7 @@ TEST_F(StoreLoaderTest, MapDatabaseOneCheckpointBehindIsDamage) {
   restart();
   crash();
   map_state = snapshot;
-  expect_new_empty_store();
+  expect_damage();
 }
 
 TEST_F(StoreLoaderTest, DataFileOneCheckpointBehindIsDamage) {
@@ -124,7 +132,7 @@ TEST_F(StoreLoaderTest, DataFileOneCheckpointBehindIsDamage) {
   restart();
   crash();
   disk.get_image() = snapshot;
-  expect_new_empty_store();
+  expect_damage();
 }
 
 TEST_F(StoreLoaderTest, CorruptReplicaRowIsDamage) {
@@ -132,7 +140,7 @@ TEST_F(StoreLoaderTest, CorruptReplicaRowIsDamage) {
   restart();
   crash();
   ++map_state.rows.lower_bound("R")->second.back();
-  expect_new_empty_store();
+  expect_damage();
 }
 
 TEST_F(StoreLoaderTest, SurvivesLossOfEitherSuperblockSlot) {
@@ -155,7 +163,7 @@ TEST_F(StoreLoaderTest, CorruptHeaderOfDurableCommitIsDamage) {
     disk.get_image() = image;
     map_state = map_snapshot;
     disk.get_image().flip_bit(find_copies(index * kMaxTransferBlocks).at(0) - kBlockBytes + 60);
-    expect_new_empty_store();
+    expect_damage();
     crash();
   }
 }
@@ -185,7 +193,7 @@ TEST_F(StoreLoaderTest, CorruptHeaderOfLastCommitIsDamageAfterACleanShutdown) {
   close_store();
   crash();
   disk.get_image().flip_bit(find_copies(1).at(0) - kBlockBytes + 60);
-  expect_new_empty_store();
+  expect_damage();
 }
 
 TEST_F(StoreLoaderTest, CorruptAttestationAloneLosesNothing) {

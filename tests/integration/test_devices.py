@@ -195,6 +195,28 @@ def test_store_with_a_corrupt_map_page_is_replaced_without_an_operator(cluster):
     guest.check_content()
 
 
+@pytest.mark.cluster(nodes=3)
+def test_damaged_stores_are_kept_until_another_copy_answers(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run("volume create unwritten --size 1MiB")
+    hosts = cluster.get_host_names()
+    cluster.kill(*hosts)
+    paths = {host: cluster.get_data_directory(host) / "map/CURRENT" for host in hosts}
+    intact_content = paths["host1"].read_bytes()
+    for path in paths.values():
+        path.write_text("damaged")
+    cluster.restart(*hosts)
+    for host in hosts:
+        assert "the store is damaged" in cluster.get_host(host)["store_failure"]
+
+    paths["host1"].write_bytes(intact_content)
+    cluster.restart("host1")
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.volume.wait_until_converged()
+    assert "starts empty" not in cluster.read_log("host0")  # That would be a second format.
+
+
 def test_second_daemon_of_a_host_is_refused(cluster):
     guest = create_filled_guest(cluster, MIB)
     with pytest.raises(CommandError, match="is locked"):
