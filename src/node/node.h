@@ -44,6 +44,7 @@ class Node {
 
   // Empty before start() has read the host's watermark.
   const HostStores& get_stores() const { return stores_.get_stores(); }
+  std::vector<proto::StoreReport> make_store_reports() const { return stores_.make_reports(); }
 
   // Copies the counters. Fails with kUnavailable until the host answers requests.
   absl::StatusOr<proto::HostStatistics> get_statistics() const;
