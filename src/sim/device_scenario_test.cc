@@ -14,10 +14,14 @@ using testing::ElementsAre;
 class DeviceScenarioTest : public ScenarioFixture {
  protected:
   void start_hosts(size_t host_count, Duration replacement_delay = 1h) {
-    start_cluster(host_count, [&](Parameters& parameters) {
+    ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [&](Parameters& parameters) {
       parameters.host_replacement_delay = replacement_delay;
       parameters.min_device_count = parameters.max_device_count = 3;
-    });
+    }));
+    peer = list_hosts(proto::ROLE_FULL).at(0);
+    initial_stores = list_member_stores(*peer);
+    member_device = &get_member_device(*peer);
+    other_device = &peer->get_device(member_device == &peer->get_device(0) ? 1 : 0);
   }
 
   std::vector<StoreId> list_member_stores(const Host& host) const {
@@ -37,12 +41,9 @@ class DeviceScenarioTest : public ScenarioFixture {
     return metadata::find_store(metadata::decode_watermark(entry).value(), id.value()) != nullptr;
   }
 
-  // Wipes another device of `host`, and exchanges its path with that of `device`.
-  static void replace_path_with_empty_device(Host& host, Device& device) {
-    Device& empty_device = host.get_device(&device == &host.get_device(0) ? 1 : 0);
-    empty_device.mark_damaged();
-    empty_device.restore_snapshot({});
-    device.swap_paths(empty_device);
+  static void wipe_device(Device& device) {
+    device.mark_damaged();
+    device.restore_snapshot({});
   }
 
   static std::vector<StoreId> list_store_ids(const Host& host) {
@@ -51,115 +52,106 @@ class DeviceScenarioTest : public ScenarioFixture {
       ids.push_back(device->get_store()->get_watermark().store_id);
     return ids;
   }
+
+  // After start_hosts(): a host with a full member, other than the owner's, and two of its devices.
+  Host* peer = nullptr;
+  std::vector<StoreId> initial_stores;  // Of its members.
+  Device* member_device = nullptr;
+  Device* other_device = nullptr;
 };
 
 TEST_P(DeviceScenarioTest, CopyOnAFailedDeviceIsReplacedOnAnotherOfTheSameHost) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(3));
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  const std::vector<StoreId> old_stores = list_member_stores(host);
-  Device& device = get_member_device(host);
-  device.set_failure_probability(1);
+  member_device->set_failure_probability(1);
   ASSERT_TRUE(cluster->run_until(
       [&] {
-        return list_member_stores(host).size() == 1 && list_member_stores(host) != old_stores;
+        return list_member_stores(*peer).size() == 1 && list_member_stores(*peer) != initial_stores;
       },
       60s));
   EXPECT_TRUE(wait_for_write(5s));
 
   // The tombstone has waited for the failed store.
-  host.get_process().crash();
-  device.set_failure_probability(0);
-  host.start_daemon();
+  peer->get_process().crash();
+  member_device->set_failure_probability(0);
+  peer->start_daemon();
   EXPECT_TRUE(simulation->check_recovery());
 }
 
 TEST_P(DeviceScenarioTest, CopyOnAMissingDeviceIsReplacedOnlyAfterTheDelay) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(3, 30s));
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  const std::vector<StoreId> old_stores = list_member_stores(host);
-  Device& device = get_member_device(host);
-  host.get_process().crash();
-  device.set_mounted(false);
-  host.start_daemon();
-  const auto is_replaced = [&] { return list_member_stores(host) != old_stores; };
+  peer->get_process().crash();
+  member_device->set_mounted(false);
+  peer->start_daemon();
+  const auto is_replaced = [&] { return list_member_stores(*peer) != initial_stores; };
   EXPECT_FALSE(cluster->run_until(is_replaced, 25s));
   EXPECT_TRUE(cluster->run_until(is_replaced, 30s));
-  device.set_mounted(true);
+  member_device->set_mounted(true);
   EXPECT_TRUE(simulation->check_recovery());
 }
 
 TEST_P(DeviceScenarioTest, ReplacedDeviceCostsOnlyItsOwnStore) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(3));
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  const std::vector<StoreId> old_ids = list_store_ids(host);
-  Device& device = get_member_device(host);
-  host.get_process().crash();
-  device.mark_damaged();
-  device.restore_snapshot({});
-  host.start_daemon();
+  const std::vector<StoreId> old_ids = list_store_ids(*peer);
+  peer->get_process().crash();
+  wipe_device(*member_device);
+  peer->start_daemon();
   ASSERT_TRUE(simulation->check_recovery());
   for (size_t index = 0; index < old_ids.size(); ++index) {
-    EXPECT_EQ(list_store_ids(host)[index] == old_ids[index], &host.get_device(index) != &device);
+    EXPECT_EQ(list_store_ids(*peer)[index] == old_ids[index],
+              &peer->get_device(index) != member_device);
   }
 }
 
 TEST_P(DeviceScenarioTest, MissingStoreSurvivesAnotherStoreTakingItsPath) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(4));
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  const std::vector<StoreId> old_ids = list_store_ids(host);
-  const std::vector<StoreId> member_stores = list_member_stores(host);
-  Device& device = get_member_device(host);
-  device.swap_paths(host.get_device(&device == &host.get_device(0) ? 1 : 0));
+  const std::vector<StoreId> old_ids = list_store_ids(*peer);
+  member_device->swap_paths(*other_device);
   for (int boot = 0; boot < 2; ++boot) {
-    host.get_process().crash();
-    device.set_mounted(false);
-    host.start_daemon();
+    peer->get_process().crash();
+    member_device->set_mounted(false);
+    peer->start_daemon();
     ASSERT_TRUE(simulation->run_for(20s));
   }
-  device.set_mounted(true);
+  member_device->set_mounted(true);
   ASSERT_TRUE(simulation->check_recovery());
-  EXPECT_EQ(list_store_ids(host), old_ids);
-  EXPECT_EQ(list_member_stores(host), member_stores);
+  EXPECT_EQ(list_store_ids(*peer), old_ids);
+  EXPECT_EQ(list_member_stores(*peer), initial_stores);
 }
 
 TEST_P(DeviceScenarioTest, StoreIsNotLostWhileAnAbsentMountMayHoldIt) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(4));
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  const std::vector<StoreId> member_stores = list_member_stores(host);
-  Device& device = get_member_device(host);
-  host.get_process().crash();
-  replace_path_with_empty_device(host, device);
-  device.set_mounted(false);
-  host.start_daemon();
+  peer->get_process().crash();
+  wipe_device(*other_device);
+  member_device->swap_paths(*other_device);
+  member_device->set_mounted(false);
+  peer->start_daemon();
   ASSERT_TRUE(simulation->run_for(20s));
-  const bool was_lost = !is_in_watermark(host, member_stores.at(0));
-  device.set_mounted(true);
+  const bool was_lost = !is_in_watermark(*peer, initial_stores.at(0));
+  member_device->set_mounted(true);
   ASSERT_TRUE(simulation->run_for(5s));
-  if (was_lost && is_in_watermark(host, member_stores.at(0))) {
+  if (was_lost && is_in_watermark(*peer, initial_stores.at(0))) {
     cluster->environment.report_violation("lost store returned to service");
   }
   ASSERT_TRUE(simulation->check_recovery());
-  EXPECT_EQ(list_member_stores(host), member_stores);
+  EXPECT_EQ(list_member_stores(*peer), initial_stores);
 }
 
 TEST_P(DeviceScenarioTest, StoreIsNotLostWhileItFailsToOpenAtAnotherPath) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(4));
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  const std::vector<StoreId> member_stores = list_member_stores(host);
-  Device& device = get_member_device(host);
-  host.get_process().crash();
-  replace_path_with_empty_device(host, device);
-  device.set_failure_probability(1);
-  host.start_daemon();
+  peer->get_process().crash();
+  wipe_device(*other_device);
+  member_device->swap_paths(*other_device);
+  member_device->set_failure_probability(1);
+  peer->start_daemon();
   ASSERT_TRUE(simulation->run_for(20s));
-  if (!is_in_watermark(host, member_stores.at(0))) {
+  if (!is_in_watermark(*peer, initial_stores.at(0))) {
     cluster->environment.report_violation("intact store declared lost");
   }
-  host.get_process().crash();
-  device.set_failure_probability(0);
-  host.start_daemon();
+  peer->get_process().crash();
+  member_device->set_failure_probability(0);
+  peer->start_daemon();
   ASSERT_TRUE(simulation->check_recovery());
-  EXPECT_EQ(list_member_stores(host), member_stores);
+  EXPECT_EQ(list_member_stores(*peer), initial_stores);
 }
 
 TEST_P(DeviceScenarioTest, TwoLocalMembersWithoutSpaceDoNotRestartEachOther) {
@@ -212,22 +204,18 @@ TEST_P(DeviceScenarioTest, NoFurtherStoreIsCreatedWhileAHostRunsTheFirstVersion)
   const std::string key = metadata::get_host_key(old_host.name());
   KeyValueService& etcd = cluster->environment.etcd;
   ASSERT_TRUE(etcd.commit({.puts = {{key, metadata::encode_value(old_host)}}}).ok());
-  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
-  Device& member_device = get_member_device(host);
-  Device& new_device = host.get_device(&member_device == &host.get_device(0) ? 1 : 0);
-  host.get_process().crash();
-  new_device.mark_damaged();
-  new_device.restore_snapshot({});
-  host.start_daemon();
+  peer->get_process().crash();
+  wipe_device(*other_device);
+  peer->start_daemon();
   ASSERT_TRUE(simulation->run_for(5s));
-  EXPECT_NE(member_device.get_store(), nullptr);
-  if (new_device.get_store() != nullptr) {
+  EXPECT_NE(member_device->get_store(), nullptr);
+  if (other_device->get_store() != nullptr) {
     cluster->environment.report_violation("store created that version 0.1.0 takes for lost");
   }
 
-  host.get_process().crash();
+  peer->get_process().crash();
   ASSERT_TRUE(etcd.commit({.deletes = {key}}).ok());
-  host.start_daemon();
+  peer->start_daemon();
   EXPECT_TRUE(simulation->check_recovery());
 }
 
