@@ -152,7 +152,7 @@ could fail CI's seeds. To see more of them, 72,000 seeds ran with a loss of etcd
 | Case | Seeds | Decision |
 |---|---|---|
 | A released volume was detached by the recovery. | 31514536; one of the three | **A product fault**, fixed in fc02d26. The manual said that it needs a release within one round trip of the preparation. But a member has one sync running at a time, so any slow sync let the release overtake the record. Ordering the two had been rejected for a round trip in the pause. It needs none: the source waits, still serving, only for a sync that is already running. The checker's exemption is gone. |
-| A former owner returned. | 21707249, 41614330; one of the three | A limit: no surviving disk knew of the takeover. Waiting for three hosts would remove it, but then nobody could read a volume whose other hosts are lost. Such a seed now has no verdict. |
+| A former owner returned. | 21707249, 41614330; one of the three | A limit: no surviving disk knew of the takeover. Waiting for three hosts would remove it, but then nobody could read a volume whose other hosts are lost. Such a seed first got no verdict. |
 | A successor claimed in an etcd that was rolled back unnoticed, and the source's guest failed. | One of the three | The documented use of an outdated record. The monitor had assumed that no unforced claim has an effect before its seal. |
 | A store that was unreadable at the first boot after a recovery counted as lost. | 11846055 | A limit: without a watermark, a host cannot tell which stores it had. These seeds already omitted missing mounts and failing disks, but not read errors. |
 | An intact store was erased after a wipe, swapped mounts and a failing disk. | 11763605 | Not a limit. a95f162 had fixed it. |
@@ -162,9 +162,16 @@ No seed would then lose etcd during a takeover, which is where the recovery's fi
 With these changes 48,000 seeds with a loss each passed. The new case left about 0.2% of them without a
 verdict, far more than had failed.
 
-The rule for a lost forced takeover is wider than the manual's limit. It counts the replicas that stored
-the record, and not whether they survived, so it also excuses a recovery that ignores one or two intact
-ones. With three it does not, and acknowledged writes are checked in every case.
+That rule was wider than the manual's limit: it counted the replicas that stored the record, and not
+whether they survived. Dropping read errors from these seeds was too wide as well. Now the monitor asks the
+open stores for the record, lifts only the takeover's fence, and keeps the verdict. Read errors are back,
+and the simulated operator readmits a store as the manual says.
+
+| Seeds with a loss and read errors in each | Failed | Cause |
+|---|---|---|
+| 5,000, no readmission | 6 | A store that the recovery had not seen stayed out of service. |
+| 7,000, a restart with each read fault, which lasts until the faults stop | 11 | The operator missed a second host that reported later, and a store that the recovery had seen but that was unreadable before its host's first watermark. The manual now names the latter. |
+| 10,000 of the same, with 1,074 readmissions and 4 confirmed takeovers undone | 0 | |
 
 ## The Spin model
 

@@ -32,6 +32,7 @@ void Device::open_store(OpenMode mode, ResultCallback<Store*> done) {
     store_ = remora::open_store(
         process_, disk_, create_simulated_map_database(process_, map_state_), std::move(options),
         [this, done = std::move(done)](absl::Status status) mutable {
+          has_failed_to_open_ |= !status.ok();
           if (!status.ok()) return done(std::move(status));
           check_recovery();
           tracked_store_ = std::make_unique<TrackedStore>(process_, *store_, monitor_, is_full_);

@@ -32,6 +32,7 @@ class Device final : public DataDirectory {
   Store* get_store() {
     return tracked_store_ == nullptr || tracked_store_->is_closed() ? nullptr : store_.get();
   }
+  bool has_failed_to_open() const { return has_failed_to_open_; }
   SimulatedDisk& get_disk() { return disk_; }
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failure_probability(double probability);
@@ -63,6 +64,7 @@ class Device final : public DataDirectory {
   SimulatedMapState map_state_;
   bool is_full_ = false;
   bool is_mounted_ = true;
+  bool has_failed_to_open_ = false;
   size_t damage_count_ = 0;
   std::set<StoreId> used_store_ids_;  // Of the stores that have held replicas.
   std::unique_ptr<Store> store_;

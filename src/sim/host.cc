@@ -1,5 +1,7 @@
 #include "sim/host.h"
 
+#include <absl/strings/match.h>
+
 namespace remora::sim {
 namespace {
 
@@ -40,6 +42,7 @@ void Host::start_daemon() {
   if (node_ != nullptr || is_lost_) return;
   spdlog::info("{} starts in {}", get_name(), domain_);
   process_.restart();
+  last_start_status_ = absl::OkStatus();
   // The order in the configuration means nothing.
   std::vector<DataDirectory*> directories;
   for (const auto& device : devices_) {
@@ -55,6 +58,7 @@ void Host::start_daemon() {
                                  std::move(options));
   node_->start(std::exchange(next_start_kind_, Node::StartKind::kBoot),
                [this](absl::Status status) {
+                 last_start_status_ = status;
                  if (!status.ok()) return handle_start_failure(status);
                  is_ready_ = true;
                });
@@ -92,6 +96,16 @@ bool Host::is_in_service() const {
          std::ranges::all_of(node_->get_stores(), [](const auto& entry) {
            return entry.second != nullptr && entry.second->get_health().ok();
          });
+}
+
+bool Host::needs_readmission() const {
+  if (std::ranges::none_of(devices_, &Device::has_failed_to_open)) return false;
+  const auto is_refusal = [](absl::string_view failure) {
+    return absl::StrContains(failure, "etcd lists this store as lost");
+  };
+  return is_refusal(last_start_status_.message()) ||
+         (node_ != nullptr && std::ranges::any_of(node_->make_store_reports(), is_refusal,
+                                                  &proto::StoreReport::failure));
 }
 
 Device* Host::find_device(StoreId store_id) {

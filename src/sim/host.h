@@ -28,6 +28,8 @@ class Host {
   bool is_lost() const { return is_lost_; }
   // True if the daemon answers requests, and has a store in service on every device and no other.
   bool is_in_service() const;
+  // True if a store has failed to open, and the daemon now refuses one as lost.
+  bool needs_readmission() const;
   // The daemon runs.
   absl::StatusOr<proto::HostStatistics> get_statistics() const { return node_->get_statistics(); }
   // Null unless that store is open.
@@ -61,6 +63,7 @@ class Host {
   GuestExporter exporter_;
   bool is_lost_ = false;
   bool is_ready_ = false;
+  absl::Status last_start_status_;
   Node::StartKind next_start_kind_ = Node::StartKind::kBoot;
   std::unique_ptr<Node> node_;
 };

@@ -1,5 +1,6 @@
 #include "sim/metadata_loss.h"
 
+#include "base/check.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 
@@ -72,6 +73,22 @@ void MetadataLoss::start_recovery(bool is_killed) {
     recovery_.reset();
     finish_recovery(absl::CancelledError("it was killed"));
   });
+}
+
+void MetadataLoss::readmit_stores() {
+  if (!recovery_) return;
+  for (const auto& host : cluster_.hosts) {
+    if (host->is_lost() || !host->needs_readmission()) continue;
+    spdlog::info("the stores of {} are readmitted", host->get_name());
+    ++environment_.counters["host: store readmitted after a recovery"];
+    host->get_process().crash();
+    REMORA_CHECK(
+        environment_.etcd.commit({.deletes = {metadata::get_watermark_key(host->get_name())}})
+            .ok());
+    host->start_daemon();
+    is_pending_ = true;
+    start_recovery();
+  }
 }
 
 void MetadataLoss::finish_recovery(const absl::StatusOr<proto::RecoveryReport>& report) {

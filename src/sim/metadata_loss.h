@@ -21,7 +21,9 @@ class MetadataLoss {
   void restore_backup(const KeyValueService::Backup& backup);
   // Repeats the recovery until it succeeds. With `is_killed`, the first run is killed midway.
   void start_recovery(bool is_killed = false);
-  // True from a restore until the recovery has succeeded.
+  // Follows docs/recovery.md for stores that were unreadable while their host had no watermark.
+  void readmit_stores();
+  // True from a restore or readmission until the recovery has succeeded.
   bool is_pending() const { return is_pending_; }
 
  private:

@@ -28,6 +28,21 @@ class MetadataLossTest : public IdleClusterFixture {
   void force_attach(const Host& host) {
     simulation->get_operator().send_command(Command::kForcedAttach, *volume, host.get_name());
   }
+  // Forces the volume to `first_peer`, whose replica alone stores the opened record, and empties
+  // etcd.
+  void force_attach_that_one_host_stores() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+    const uint64_t epoch = volume->record.epoch();
+    force_attach(*first_peer);
+    ASSERT_TRUE(cluster->run_until([&] { return volume->record.opened_epoch() > epoch; }, 5s));
+    for (Host* host : {owner, second_peer, spare}) host->get_process().crash();
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_EQ(simulation->get_operator().get_pending_count(), 0);
+    ASSERT_EQ(simulation->get_operator().get_last_status(), absl::OkStatus());
+    first_peer->get_process().crash();
+    restore_backup({});
+    restart_cluster();
+  }
   // Faultless etcd requests keep the scripts' timing.
   void start_quiet_cluster(size_t host_count) {
     start_cluster(host_count, [](Parameters& parameters) { parameters.key_values = {}; });
@@ -197,6 +212,36 @@ TEST_P(MetadataLossTest, StoreThatTheRecoveryDidNotSeeIsNotErased) {
   }
   restart_from_snapshot(*first_peer, {});
   EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryIsReadmitted) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  restore_backup({});
+  first_peer->get_device().get_disk().get_options().read_failure_probability = 1;
+  restart_from_snapshot(*first_peer, first_peer->get_device().take_snapshot());
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(15s));
+  ASSERT_TRUE(write_block(*owner));
+
+  first_peer->get_process().crash();
+  first_peer->get_device().get_disk().get_options() = {};
+  check_recovery_after_healing();
+  EXPECT_EQ(cluster->environment.counters["host: store readmitted after a recovery"], 1);
+}
+
+TEST_P(MetadataLossTest, FormerOwnerReturnsWithItsDataIfTheOnlyRecordOfATakeoverIsLost) {
+  ASSERT_NO_FATAL_FAILURE(force_attach_that_one_host_stores());
+  first_peer->lose_host();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), owner);
+  check_recovery_after_healing();
+}
+
+TEST_P(MetadataLossTest, OneRecordOfATakeoverKeepsTheFormerOwnerFenced) {
+  ASSERT_NO_FATAL_FAILURE(force_attach_that_one_host_stores());
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), first_peer);
+  check_recovery_after_healing();
 }
 
 TEST_P(MetadataLossTest, SecondLossIsRecoveredWithTwoHostsLost) {

@@ -116,9 +116,9 @@ void enable_metadata_loss(Parameters& parameters) {
   std::erase(parameters.commands, Command::kDelete);
   std::erase(parameters.commands, Command::kResize);
   // Without its watermark, a host takes a store that it cannot open for lost (docs/recovery.md).
-  for (const Fault fault : {Fault::kMissingMount, Fault::kFailingDisk, Fault::kReadErrors}) {
-    std::erase(parameters.faults, fault);
-  }
+  // Unlike read errors, these faults are not limited to two stores.
+  std::erase(parameters.faults, Fault::kFailingDisk);
+  std::erase(parameters.faults, Fault::kMissingMount);
 }
 
 void draw_cluster_size(Random& random, Parameters& parameters) {

@@ -108,8 +108,8 @@ Sequence DurabilityChecker::find_durable_record(const GuestRequest& request,
 }
 
 bool DurabilityChecker::is_epoch_stored(Epoch epoch) const {
-  const auto knows_epoch = [&](const auto& entry) { return entry.second.known_epoch >= epoch; };
-  return std::ranges::count_if(replicas_, knows_epoch) >= kCopyCount;
+  const auto knows_epoch = [&](const auto& entry) { return entry.second >= epoch; };
+  return std::ranges::count_if(stored_epochs_, knows_epoch) >= kCopyCount;
 }
 
 bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk) {

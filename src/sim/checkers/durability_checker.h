@@ -38,12 +38,12 @@ class DurabilityChecker {
   // Called for each append. A sequence of an epoch always has the same record, and a new epoch
   // starts above every committed sequence.
   void observe_record(const RecordView& record);
-  // `replica` stores a volume record that knows of `epoch`. Three must, before a write of that
-  // epoch is acknowledged.
-  void observe_stored_record(ReplicaId replica, Epoch epoch) {
-    replicas_[replica].known_epoch = epoch;
+  // A replica on `host` stores a volume record that knows of `epoch`. Three hosts must, before a
+  // write of that epoch is acknowledged.
+  void observe_stored_record(const std::string& host, Epoch epoch) {
+    stored_epochs_[host] = std::max(stored_epochs_[host], epoch);
   }
-  // Returns whether three replicas have stored such a record, including any that are lost.
+  // Returns whether three hosts have stored such a record, including any that are lost.
   bool is_epoch_stored(Epoch epoch) const;
   void observe_commit_point(Sequence commit_point);
   void acknowledge_write(const GuestRequest& request);
@@ -62,7 +62,6 @@ class DurabilityChecker {
  private:
   struct ReplicaState {
     Holdings holdings;
-    Epoch known_epoch;
     std::vector<Sequence> drops;  // The `through` of each drop_through().
   };
   struct ObservedRecord {
@@ -81,6 +80,7 @@ class DurabilityChecker {
   Sequence commit_point_;
   Sequence observed_commit_point_;  // Ignores the record.
   std::map<ReplicaId, ReplicaState> replicas_;
+  std::map<std::string, Epoch> stored_epochs_;  // By host.
   std::map<Epoch, Sequence> first_sequences_;
   std::map<std::pair<Epoch, Sequence>, uint32_t> record_checksums_;
   std::vector<ObservedRecord> observed_records_;  // By time.

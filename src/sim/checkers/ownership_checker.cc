@@ -21,13 +21,12 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
   if (record_.has_attachment() && record_.opened_epoch() == record_.epoch()) {
     add_attachment(record_.attachment()).can_write = true;
   }
+  if (!is_rebuilt && record_.is_forced() && record_.epoch() > previous.epoch()) {
+    forced_claims_.emplace(record_.epoch(), min_writer_rank_);
+  }
   if (record_.attachment().id() == previous.attachment().id()) return;
   if (is_rebuilt) {
-    const auto revived = attachments_.find(AttachmentId(record_.attachment().id()));
-    if (revived != attachments_.end()) {
-      revived->second.has_failed = false;
-      revived->second.is_claim_undone = true;
-    }
+    restore_attachment(record_.attachment());
   } else if (!is_change_allowed(previous)) {
     environment_.report_violation(
         "attachment changed without a command: volume={} from={:016x} to={:016x}", record_.name(),
@@ -35,6 +34,29 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
   }
   const auto superseded = attachments_.find(AttachmentId(previous.attachment().id()));
   if (superseded != attachments_.end()) superseded->second.was_superseded = true;
+}
+
+std::optional<Epoch> OwnershipChecker::find_unopened_forced_epoch() const {
+  const auto claim = forced_claims_.upper_bound(Epoch(record_.opened_epoch()));
+  return claim == forced_claims_.end() ? std::nullopt : std::optional(claim->first);
+}
+
+void OwnershipChecker::undo_forced_takeover() {
+  const auto claim = forced_claims_.upper_bound(Epoch(record_.opened_epoch()));
+  if (const size_t rank = std::max(min_reader_rank_, claim->second); rank < min_writer_rank_) {
+    ++environment_.counters["record: confirmed takeover undone by a recovery"];
+    min_writer_rank_ = rank;
+  }
+  forced_claims_.erase(claim, forced_claims_.end());
+  // The replicas' record may still name the former owner as the successor.
+  restore_attachment(record_.successor().attachment());
+}
+
+void OwnershipChecker::restore_attachment(const proto::Attachment& attachment) {
+  const auto entry = attachments_.find(AttachmentId(attachment.id()));
+  if (entry == attachments_.end() || !entry->second.was_superseded) return;
+  entry->second.has_failed = false;
+  entry->second.is_claim_undone = true;
 }
 
 bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) const {

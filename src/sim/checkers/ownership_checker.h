@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -35,6 +36,10 @@ class OwnershipChecker {
   void observe_command(OwnershipCommand command, const std::string& host = "");
   // A record that a recovery has rebuilt may lack a change whose command had not finished.
   void handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt);
+  // Returns the first epoch above the record's opened one that a forced takeover has claimed.
+  std::optional<Epoch> find_unopened_forced_epoch() const;
+  // Lets the attachments that this takeover has ended serve again, unless a later one has written.
+  void undo_forced_takeover();
   void observe_release(const RecordHeader& release);
   Epoch get_last_release_epoch() const { return last_release_epoch_; }
   // An attach or migrate command has returned `id` as the owner.
@@ -67,6 +72,7 @@ class OwnershipChecker {
   bool has_command(OwnershipCommand command, const std::string& host = "") const {
     return commands_.contains({command, host});
   }
+  void restore_attachment(const proto::Attachment& attachment);
   bool is_change_allowed(const proto::VolumeRecord& previous) const;
 
   Environment& environment_;
@@ -76,6 +82,7 @@ class OwnershipChecker {
   Epoch last_release_epoch_;
   size_t min_reader_rank_ = 0;
   size_t min_writer_rank_ = 0;
+  std::map<Epoch, size_t> forced_claims_;  // `min_writer_rank_` at each claim.
 };
 
 }  // namespace remora::sim

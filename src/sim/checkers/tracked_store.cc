@@ -26,7 +26,7 @@ class TrackedStore::TrackedReplica final : public Replica {
   void set_label(std::string_view label) override {
     replica_.set_label(label);
     volume_.durability.observe_stored_record(
-        id_, get_last_writable_epoch(load_record(replica_).record()));
+        store_.process_.get_name(), get_last_writable_epoch(load_record(replica_).record()));
   }
   void grow(uint64_t chunk_count) override { replica_.grow(chunk_count); }
   void raise_promised_epoch(Epoch epoch) override { replica_.raise_promised_epoch(epoch); }
@@ -82,7 +82,7 @@ class TrackedStore::TrackedReplica final : public Replica {
   void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums, Bytes data,
                     Completion done) override {
     if (store_.is_full_ && !data.empty()) {
-      return store_.loop_.defer([done = std::move(done)]() mutable { done(IoError::kNoSpace); });
+      return store_.process_.defer([done = std::move(done)]() mutable { done(IoError::kNoSpace); });
     }
     replica_.write_blocks(runs, checksums, data, std::move(done));
   }
@@ -109,9 +109,9 @@ class TrackedStore::TrackedReplica final : public Replica {
   MonitoredVolume& volume_;
 };
 
-TrackedStore::TrackedStore(EventLoop& loop, Store& store, VolumeMonitor& monitor,
+TrackedStore::TrackedStore(Process& process, Store& store, VolumeMonitor& monitor,
                            const bool& is_full)
-    : loop_(loop), store_(store), monitor_(monitor), is_full_(is_full) {
+    : process_(process), store_(store), monitor_(monitor), is_full_(is_full) {
   for (Replica* replica : store.get_replicas()) track_replica(*replica);
 }
 

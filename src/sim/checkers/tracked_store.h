@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "sim/checkers/volume_monitor.h"
+#include "sim_io/process.h"
 #include "store/store.h"
 
 namespace remora::sim {
@@ -13,7 +14,7 @@ namespace remora::sim {
 class TrackedStore final : public Store {
  public:
   // `is_full` may change at any time. The arguments outlive this object.
-  TrackedStore(EventLoop& loop, Store& store, VolumeMonitor& monitor, const bool& is_full);
+  TrackedStore(Process& process, Store& store, VolumeMonitor& monitor, const bool& is_full);
   ~TrackedStore() override;
 
   StoreWatermark get_watermark() const override { return store_.get_watermark(); }
@@ -40,7 +41,7 @@ class TrackedStore final : public Store {
 
   Replica& track_replica(Replica& replica);
 
-  EventLoop& loop_;
+  Process& process_;
   Store& store_;
   VolumeMonitor& monitor_;
   const bool& is_full_;

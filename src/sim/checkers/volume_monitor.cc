@@ -32,22 +32,11 @@ bool is_claim_by_owner(const proto::VolumeRecord& record) {
          record.attachment().id() != record.successor().attachment().id();
 }
 
-// Returns whether `rebuilt` undoes a forced takeover that had opened its epoch or fenced a prepared
-// successor, and that fewer than three replicas had stored. docs/recovery.md does not cover that.
-bool is_forced_takeover_lost(const MonitoredVolume& volume, const proto::VolumeRecord& rebuilt) {
-  const auto epoch = volume.forced_epochs.upper_bound(Epoch(rebuilt.opened_epoch()));
-  if (epoch == volume.forced_epochs.end() || volume.durability.is_epoch_stored(*epoch))
-    return false;
-  const AttachmentId successor_id(rebuilt.successor().attachment().id());
-  return *epoch <= Epoch(volume.record.opened_epoch()) ||
-         (volume.ownership.can_read(successor_id) &&
-          volume.ownership.is_fenced(successor_id, /*is_write=*/true));
-}
-
 }  // namespace
 
-VolumeMonitor::VolumeMonitor(Environment& environment)
+VolumeMonitor::VolumeMonitor(Environment& environment, EpochProbe is_epoch_available)
     : environment_(environment),
+      is_epoch_available_(std::move(is_epoch_available)),
       observer_id_(environment.etcd.add_observer([this](const std::vector<KeyValue>& changes) {
         if (changes.empty()) handle_restore();
         for (const KeyValue& change : changes) {
@@ -108,9 +97,6 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
     if (is_claim_by_owner(next)) return;  // It has no effect until members accept it.
     return environment_.stop_without_verdict("an outdated record changed before the freeze");
   }
-  if (is_rebuilt && is_forced_takeover_lost(*volume, next)) {
-    return environment_.stop_without_verdict("every record of a forced takeover was lost");
-  }
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
   apply_record(*volume, std::move(next), is_rebuilt);
 }
@@ -128,16 +114,22 @@ proto::VolumeRecord VolumeMonitor::make_deleted_record(const MonitoredVolume& vo
 
 void VolumeMonitor::apply_record(MonitoredVolume& volume, proto::VolumeRecord next,
                                  bool is_rebuilt) {
-  if (next.is_forced() && volume.has_guest() && next.epoch() > volume.record.epoch()) {
-    volume.forced_epochs.emplace(next.epoch());
-  }
   volume.is_rolled_back = false;
   const proto::VolumeRecord previous = std::exchange(volume.record, std::move(next));
   count_transition(previous, volume.record);
   volume.data.grow(volume.record.size_bytes());
   volume.ownership.handle_record_change(previous, is_rebuilt);
+  if (is_rebuilt && is_forced_takeover_lost(volume)) volume.ownership.undo_forced_takeover();
   volume.durability.handle_record_change(is_rebuilt);
   if (on_change_ && !volume.is_deleted()) on_change_(volume);
+}
+
+// The limit in docs/recovery.md: fewer than three hosts had stored the takeover's record, and
+// their copies are lost.
+bool VolumeMonitor::is_forced_takeover_lost(const MonitoredVolume& volume) {
+  const std::optional<Epoch> epoch = volume.ownership.find_unopened_forced_epoch();
+  return epoch && !volume.durability.is_epoch_stored(*epoch) &&
+         !is_epoch_available_(VolumeId(volume.record.id()), *epoch);
 }
 
 void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,

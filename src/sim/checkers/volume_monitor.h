@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "sim/checkers/data_checker.h"
@@ -22,9 +21,8 @@ struct MonitoredVolume {
   bool is_deleted() const { return record.members().empty(); }
   bool has_guest() const { return record.has_attachment() && !record.attachment().is_internal(); }
 
-  proto::VolumeRecord record;     // Keeps only its id, name and size after deletion.
-  bool is_rolled_back = false;    // etcd has an older record than `record`, or none.
-  std::set<Epoch> forced_epochs;  // Of the claims that took the volume from a guest.
+  proto::VolumeRecord record;   // Keeps only its id, name and size after deletion.
+  bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
   DataChecker data;
   DurabilityChecker durability;
   OwnershipChecker ownership;
@@ -34,8 +32,10 @@ struct MonitoredVolume {
 class VolumeMonitor {
  public:
   using ChangeCallback = Callback<void(const MonitoredVolume&)>;
+  // Returns whether an open store has a record of the volume that opened the epoch or a later one.
+  using EpochProbe = Callback<bool(VolumeId, Epoch)>;
 
-  explicit VolumeMonitor(Environment& environment);
+  VolumeMonitor(Environment& environment, EpochProbe is_epoch_available);
   VolumeMonitor(const VolumeMonitor&) = delete;
   VolumeMonitor& operator=(const VolumeMonitor&) = delete;
   ~VolumeMonitor() { environment_.etcd.remove_observer(observer_id_); }
@@ -62,9 +62,11 @@ class VolumeMonitor {
   // Also checks that the volume had no guest.
   proto::VolumeRecord make_deleted_record(const MonitoredVolume& volume);
   void apply_record(MonitoredVolume& volume, proto::VolumeRecord next, bool is_rebuilt);
+  bool is_forced_takeover_lost(const MonitoredVolume& volume);
   void count_transition(const proto::VolumeRecord& previous, const proto::VolumeRecord& next);
 
   Environment& environment_;
+  EpochProbe is_epoch_available_;
   uint64_t observer_id_;
   std::map<VolumeId, std::unique_ptr<MonitoredVolume>> volumes_;
   std::map<std::string, MonitoredVolume*> volumes_by_name_;

@@ -15,6 +15,8 @@ constexpr VolumeId kVolume(1);
 constexpr AttachmentId kSource(10);
 constexpr AttachmentId kDestination(11);
 
+std::string get_host_name(uint64_t replica_id) { return fmt::format("host{}", replica_id); }
+
 // A volume with members 1 to 4, attached to host "a" in epoch 1.
 class VolumeMonitorTest : public ::testing::Test {
  protected:
@@ -25,7 +27,7 @@ class VolumeMonitorTest : public ::testing::Test {
     for (uint64_t id = 1; id <= 4; ++id) {
       proto::Member& member = *record.add_members();
       member.set_replica_id(id);
-      member.set_host(fmt::format("host{}", id));
+      member.set_host(get_host_name(id));
     }
     store_record();
     get_volume().ownership.observe_command(OwnershipCommand::kAttach, "a");
@@ -53,7 +55,7 @@ class VolumeMonitorTest : public ::testing::Test {
                                           .block_count = 1,
                                           .kind = RecordKind::kZero}});
     for (const uint64_t id : replica_ids) {
-      durability.observe_stored_record(ReplicaId(id), epoch);
+      durability.observe_stored_record(get_host_name(id), epoch);
       durability.add_holdings(ReplicaId(id), 0, {.records = {{epoch, {Sequence(1), Sequence(2)}}}});
     }
   }
@@ -71,7 +73,7 @@ class VolumeMonitorTest : public ::testing::Test {
     open_epoch(kDestination, "b");
     get_volume().ownership.confirm_owner(kDestination);
     for (const uint64_t id : replica_ids) {
-      get_volume().durability.observe_stored_record(ReplicaId(id), Epoch(record.epoch()));
+      get_volume().durability.observe_stored_record(get_host_name(id), Epoch(record.epoch()));
     }
     proto::Generation generation;
     generation.set_is_frozen(true);
@@ -80,9 +82,14 @@ class VolumeMonitorTest : public ::testing::Test {
     record = previous;
     store_record();
   }
+  void complete_source_write() {
+    OwnershipChecker& ownership = get_volume().ownership;
+    ownership.handle_success(kSource, true, ownership.is_fenced(kSource, true));
+  }
 
   Environment environment{1};
-  VolumeMonitor monitor{environment};
+  bool is_epoch_available = false;
+  VolumeMonitor monitor{environment, [this](VolumeId, Epoch) { return is_epoch_available; }};
   proto::VolumeRecord record;
 };
 
@@ -131,20 +138,26 @@ TEST_F(VolumeMonitorTest, RejectsAnOlderAttachmentAfterANewerOneWrote) {
   ownership.handle_success(kDestination, true, false);
   ownership.handle_success(kSource, true, was_fenced_before);
   EXPECT_EQ(environment.violation, "");
-  ownership.handle_success(kSource, true, ownership.is_fenced(kSource, true));
+  complete_source_write();
   EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));
 }
 
-TEST_F(VolumeMonitorTest, GivesNoVerdictIfARecoveryLacksATakeoverThatTwoReplicasStored) {
+TEST_F(VolumeMonitorTest, AcceptsAFormerOwnerIfBothHostsThatStoredTheTakeoverAreLost) {
   undo_forced_takeover({1, 2});
-  EXPECT_FALSE(environment.has_verdict);
+  complete_source_write();
+  EXPECT_EQ(environment.violation, "");
 }
 
-TEST_F(VolumeMonitorTest, RejectsAFormerOwnerIfThreeReplicasStoredTheTakeover) {
+TEST_F(VolumeMonitorTest, RejectsAFormerOwnerIfARecordOfTheTakeoverSurvives) {
+  is_epoch_available = true;
+  undo_forced_takeover({1, 2});
+  complete_source_write();
+  EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));
+}
+
+TEST_F(VolumeMonitorTest, RejectsAFormerOwnerIfThreeHostsStoredTheTakeover) {
   undo_forced_takeover({1, 2, 3});
-  OwnershipChecker& ownership = get_volume().ownership;
-  ownership.handle_success(kSource, true, ownership.is_fenced(kSource, true));
-  EXPECT_TRUE(environment.has_verdict);
+  complete_source_write();
   EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));
 }
 
