@@ -12,6 +12,7 @@ they list what the shipped version gets wrong.
 | Assumption | Source | What is true | Change |
 |---|---|---|---|
 | An iterator that ends with an OK status has visited every row. | RocksDB 7.8.3 `MergingIterator::SkipNextDeleted`; fix 11782 | It drops the error of the first block of a sorted run's later file. With one flipped byte, a scan returned 145 of 400 rows and OK. A map above 512 MiB would open without some chunk summaries or live-block counts. Compactions are unaffected in this version. | Scans ignore range deletions, which avoids that code. A format recreates the database, and an old tombstone is compacted away. |
+| An old range tombstone is always in a table whose smallest key is empty. | A test with RocksDB 7.8.3 | The leveled compaction of 0.1.0 splits a tombstone, and can drop its first part alone. Scans then returned 24 of 40 cleared rows. | The tables' `num_range_deletions` is checked too. |
 | A ring without an in-flight record can resume at its used index. | QEMU 7.2 `vmstate_vhost_user_blk`, `vhost_virtqueue_stop` | A migration finishes while the daemon is down, and leaves the record behind. A real guest's write never completed, and it logged `id 1 is not a head`: a freed descriptor had run again. | The ring is marked while it is out of order, and then refused. See below. |
 | Any error of a disk request means a failed device. | Linux 6.1 `io_rw_should_reissue`, `io_rw_done`; QEMU `block/io_uring.c` | `EAGAIN` and `EINTR` reach the completion queue. | They are repeated. No test provokes them. |
 | `log` is the device that it was before. | open(2) | A mounted device was formatted, a dangling link got a file, and two devices that exchanged names were both formatted. | `O_EXCL`, no `O_CREAT`, and parts of different stores are refused. |

@@ -34,12 +34,16 @@ std::string make_key_limit(std::string_view prefix) {
 }
 
 // Releases before 0.3.0 cleared a database with a range tombstone from the empty key, which no row
-// has. Scans ignore range tombstones.
-rocksdb::Status purge_range_tombstone(rocksdb::DB& database) {
+// has. The leveled compaction of 0.1.0 may have left only its later parts.
+bool has_range_tombstone(rocksdb::DB& database) {
   std::vector<rocksdb::LiveFileMetaData> tables;
   database.GetLiveFilesMetaData(&tables);
-  if (std::ranges::count(tables, "", &rocksdb::LiveFileMetaData::smallestkey) == 0) return {};
-  return database.CompactRange({}, /*begin=*/nullptr, /*end=*/nullptr);
+  if (std::ranges::count(tables, "", &rocksdb::LiveFileMetaData::smallestkey) != 0) return true;
+  rocksdb::TablePropertiesCollection properties;
+  // A damaged table is left to the read that needs it.
+  database.GetPropertiesOfAllTables(&properties).PermitUncheckedError();
+  return std::ranges::any_of(
+      properties, [](const auto& table) { return table.second->num_range_deletions != 0; });
 }
 
 // Without the file CURRENT, RocksDB would create a new database and delete the tables.
@@ -62,7 +66,11 @@ absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& di
   rocksdb::DB* opened = nullptr;
   REMORA_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &opened)));
   std::unique_ptr<rocksdb::DB> database(opened);
-  REMORA_RETURN_IF_ERROR(convert_status(purge_range_tombstone(*database)));
+  // Scans ignore range tombstones.
+  if (has_range_tombstone(*database)) {
+    REMORA_RETURN_IF_ERROR(
+        convert_status(database->CompactRange({}, /*begin=*/nullptr, /*end=*/nullptr)));
+  }
   return database;
 }
 

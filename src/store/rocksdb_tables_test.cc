@@ -30,8 +30,8 @@ class RocksDbTablesTest : public testing::Test {
     ASSERT_GE(tables.size(), 3);
   }
 
-  std::unique_ptr<rocksdb::DB> open_rocksdb() const {
-    rocksdb::Options options = make_rocksdb_options(kGiB);
+  std::unique_ptr<rocksdb::DB> open_rocksdb(
+      rocksdb::Options options = make_rocksdb_options(kGiB)) const {
     options.target_file_size_base = 12 * kKiB;
     rocksdb::DB* database = nullptr;
     REMORA_CHECK(rocksdb::DB::Open(options, path, &database).ok());
@@ -106,6 +106,34 @@ TEST_F(RocksDbTablesTest, RowsThatAnEarlierReleaseClearedStayDeleted) {
   open_rocksdb()->GetLiveFilesMetaData(&tables);
   ASSERT_EQ(tables.size(), 1);
   EXPECT_EQ(tables[0].smallestkey, "G1");
+}
+
+// Version 0.1.0 used leveled compaction, which splits a range tombstone and drops each part alone.
+TEST_F(RocksDbTablesTest, ClearedRowsStayDeletedIfOnlyALaterPartOfTheTombstoneRemains) {
+  write_tables();
+  rocksdb::Options options = make_rocksdb_options(kGiB);
+  options.compaction_style = rocksdb::kCompactionStyleLevel;
+  options.disable_auto_compactions = true;
+  std::unique_ptr<rocksdb::DB> database = open_rocksdb(options);
+  ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "", "\xff").ok());
+  std::erase_if(rows, [](const auto& row) { return row.first.ends_with('7'); });
+  for (const auto& [key, value] : rows) ASSERT_TRUE(database->Put({}, key, value).ok());
+  ASSERT_TRUE(database->Flush({}).ok());
+
+  rocksdb::CompactionOptions compaction;
+  compaction.compression = options.compression;
+  compaction.output_file_size_limit = 12 * kKiB;
+  rocksdb::ColumnFamilyMetaData metadata;
+  database->GetColumnFamilyMetaData(&metadata);
+  const std::string& flushed_table = metadata.levels.at(0).files.at(0).name;
+  ASSERT_TRUE(database->CompactFiles(compaction, {flushed_table}, options.num_levels - 2).ok());
+  const rocksdb::Slice first_key = rows.begin()->first;
+  ASSERT_TRUE(database->CompactRange({}, nullptr, &first_key).ok());
+  database.reset();
+
+  const RowMap found = scan_all_rows(*open_map()).value();
+  ASSERT_EQ(found.size(), rows.size());
+  EXPECT_EQ(found, rows);
 }
 
 TEST_F(RocksDbTablesTest, ClearingRemovesDamagedTables) {
