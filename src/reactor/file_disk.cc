@@ -8,11 +8,12 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/buffer.h"
 #include "base/status_macros.h"
 #include "base/types.h"
+#include "io/event_loop.h"
 #include "os/durable_file.h"
 #include "os/system_error.h"
-#include "reactor/ring_disk.h"
 
 namespace remora {
 namespace {
@@ -117,13 +118,6 @@ absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t 
   // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
   REMORA_RETURN_IF_ERROR(sync_file_and_directory(file, path));
   return file;
-}
-
-absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
-                                                uint64_t size_bytes, Allocation allocation) {
-  absl::StatusOr<FileDescriptor> file = open_disk_file(path, size_bytes, allocation, {});
-  if (!file.ok()) return file.status();
-  return RingDisk::create(reactor, *std::move(file), path, size_bytes);
 }
 
 }  // namespace remora

@@ -1,13 +1,12 @@
-// The production Disk: a file or block device, accessed through io_uring.
+// Creates, opens and locks the file or block device under a RingDisk.
 #pragma once
 
-#include <memory>
+#include <absl/status/statusor.h>
+
 #include <stop_token>
 #include <string>
 
-#include "io/disk.h"
 #include "os/file_descriptor.h"
-#include "reactor/reactor.h"
 
 namespace remora {
 
@@ -23,11 +22,5 @@ enum class Allocation : uint8_t {
 // Blocks, on any thread. `stop` abandons the writing of a new file.
 absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
                                               Allocation allocation, const std::stop_token& stop);
-
-// open_disk_file() and RingDisk::create(). Destroying the disk blocks until the kernel has finished
-// the operations that were submitted.
-absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
-                                                uint64_t size_bytes,
-                                                Allocation allocation = Allocation::kSparse);
 
 }  // namespace remora

@@ -22,6 +22,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   // `path` is for log messages.
   static absl::StatusOr<std::unique_ptr<Disk>> create(Reactor& reactor, FileDescriptor file,
                                                       std::string path, uint64_t size_bytes);
+  // Blocks until the kernel has finished the operations that were submitted.
   ~RingDisk() override;
 
   uint64_t get_size_bytes() const override { return size_bytes_; }

@@ -6,9 +6,12 @@
 #include <functional>
 
 #include "base/check.h"
+#include "base/status_macros.h"
 #include "os/temporary_directory.h"
 #include "reactor/certificates.h"
+#include "reactor/file_disk.h"
 #include "reactor/reactor.h"
+#include "reactor/ring_disk.h"
 
 namespace remora {
 
@@ -26,6 +29,12 @@ class TestAuthority {
   TemporaryDirectory directory_;
   AuthorityFiles files_{directory_.get_path("ca.pem"), directory_.get_path("ca.key")};
 };
+
+inline absl::StatusOr<std::unique_ptr<Disk>> open_disk(Reactor& reactor, const std::string& path,
+                                                       uint64_t size_bytes) {
+  REMORA_ASSIGN_OR_RETURN(auto file, open_disk_file(path, size_bytes, Allocation::kSparse, {}));
+  return RingDisk::create(reactor, std::move(file), path, size_bytes);
+}
 
 inline void run_for(Reactor& reactor, Duration duration) {
   Timer timer(reactor);

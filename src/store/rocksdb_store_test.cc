@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "reactor/file_disk.h"
+#include "reactor/test_support.h"
 #include "store/test_store.h"
 
 // RocksDB is not instrumented, so ThreadSanitizer does not see its atomic operations.
@@ -26,13 +26,7 @@ class RocksDbStoreTest : public testing::Test {
  protected:
   RocksDbStoreTest() {
     spdlog::set_level(spdlog::level::off);
-    fs::create_directory(directory);
     open();
-  }
-  ~RocksDbStoreTest() override {
-    store.reset();
-    disk.reset();
-    fs::remove_all(directory);
   }
 
   void open() {
@@ -74,16 +68,6 @@ class RocksDbStoreTest : public testing::Test {
     reactor->run();
   }
 
-  bool wait_until(absl::FunctionRef<bool()> condition) {
-    Timer timer(*reactor);
-    const Instant deadline = reactor->get_time() + 60s;
-    while (!condition() && reactor->get_time() < deadline) {
-      timer.start(10ms, [this] { reactor->stop(); });
-      reactor->run();
-    }
-    return condition();
-  }
-
   uint64_t get_allocated_bytes() const {
     struct stat status{};
     EXPECT_EQ(stat((directory / "data").c_str(), &status), 0);
@@ -91,8 +75,8 @@ class RocksDbStoreTest : public testing::Test {
   }
 
   std::unique_ptr<Reactor> reactor = Reactor::create().value();
-  fs::path directory =
-      fs::path(testing::TempDir()) / fmt::format("remora-store-{:x}", reactor->draw_random());
+  TemporaryDirectory temporary_directory;
+  fs::path directory = temporary_directory.get_path();
   std::unique_ptr<Disk> disk;
   std::unique_ptr<Store> store;
 };
@@ -196,10 +180,11 @@ TEST_F(RocksDbStoreTest, KeepsPatchedPagesAcrossCompactions) {
 TEST_F(RocksDbStoreTest, DeletionReturnsSpaceToFileSystem) {
   constexpr uint64_t kPoolBytes = 16 * kMiB;
   write_replica();
-  ASSERT_TRUE(wait_until([&] { return get_allocated_bytes() > kPoolBytes + (16 * kMiB); }));
+  ASSERT_TRUE(
+      run_until(*reactor, [&] { return get_allocated_bytes() > kPoolBytes + (16 * kMiB); }));
   store->delete_replica(kReplicaId, expect_success());
   reactor->run();
-  EXPECT_TRUE(wait_until([&] { return get_allocated_bytes() < kPoolBytes + (2 * kMiB); }));
+  EXPECT_TRUE(run_until(*reactor, [&] { return get_allocated_bytes() < kPoolBytes + (2 * kMiB); }));
   EXPECT_EQ(store->get_usage().live_bytes, 0);
 }
 
