@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "os/temporary_directory.h"
+
 namespace remora {
 namespace {
 
@@ -11,9 +13,6 @@ namespace fs = std::filesystem;
 
 class MountsTest : public testing::Test {
  protected:
-  MountsTest() { fs::create_directory(directory); }
-  ~MountsTest() override { fs::remove_all(directory); }
-
   // The arguments and the result are relative to `directory`. The result is empty if no mount is
   // absent.
   fs::path find_absent(const char* path, const char* expected, const char* mounted) const {
@@ -26,8 +25,8 @@ class MountsTest : public testing::Test {
         .lexically_relative(directory);
   }
 
-  const fs::path directory =
-      fs::canonical(testing::TempDir()) / ("remora-mounts-" + std::to_string(getpid()));
+  const TemporaryDirectory temporary_directory;
+  const fs::path directory = temporary_directory.get_path();
 };
 
 TEST_F(MountsTest, FindsAListedMountThatIsAbsent) {
