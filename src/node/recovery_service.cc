@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "metadata/keys.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/stored_record.h"
@@ -25,16 +26,6 @@ proto::Inventory::Replica describe_replica(const Replica& replica) {
   state.set_is_promoted(replica.is_promoted());
   return state;
 }
-
-struct PendingReply {
-  rpc::Responder responder;
-  proto::Inventory inventory;
-  int flush_count = 1;
-
-  void finish_flush() {
-    if (--flush_count == 0) responder.reply(inventory);
-  }
-};
 
 }  // namespace
 
@@ -65,11 +56,10 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
     spdlog::warn("fencing every epoch below generation {}", request.next_generation());
     guard_.require_generation(request.next_generation());
   }
-  const auto reply =
-      std::make_shared<PendingReply>(PendingReply{.responder = std::move(responder)});
-  proto::Inventory& inventory = reply->inventory;
+  proto::Inventory inventory;
   *inventory.mutable_host() = make_host_record_();
   inventory.set_generation(guard_.get_required_generation());
+  std::vector<Replica*> replicas;
   for (Store* store : *stores) {
     const uint64_t store_id = store->get_watermark().store_id.value();
     if (store->get_health().ok()) inventory.add_store_ids(store_id);
@@ -77,12 +67,17 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
       if (is_seal)
         replica->raise_promised_epoch(metadata::get_first_epoch(request.next_generation()));
       *inventory.add_replicas() = describe_replica(*replica);
-      // A replica that fails the flush serves nothing until a boot raises its promise again.
-      ++reply->flush_count;
-      replica->flush([reply](IoError /*error*/) { reply->finish_flush(); });
+      replicas.push_back(replica);
     }
   }
-  reply->finish_flush();
+  // A replica that fails the flush serves nothing until a boot raises its promise again.
+  const auto flush_replica = [](Replica* replica, const auto& finish) {
+    replica->flush([finish](IoError /*error*/) { finish(); });
+  };
+  run_in_parallel(replicas, flush_replica,
+                  [responder = std::move(responder), inventory = std::move(inventory)]() mutable {
+                    responder.reply(inventory);
+                  });
 }
 
 }  // namespace remora
