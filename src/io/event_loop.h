@@ -18,6 +18,10 @@ using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using WallTime = std::chrono::sys_time<Duration>;
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
+inline double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 class EventLoop {
  public:
   using TimerId = uint64_t;  // Never zero.

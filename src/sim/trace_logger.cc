@@ -14,7 +14,7 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
     const Process* process = scheduler_.get_running_process();
-    fmt::print("{:11.6f} {:<10} {}\n", std::chrono::duration<double>(scheduler_.get_time()).count(),
+    fmt::print("{:11.6f} {:<10} {}\n", convert_to_seconds(scheduler_.get_time()),
                process == nullptr ? "-" : process->get_name(), message.payload);
     flush_();  // A failed check aborts the process.
   }

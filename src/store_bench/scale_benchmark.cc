@@ -21,10 +21,6 @@ constexpr Epoch kEpoch(1);
 // Per commit. With more, the loop would not finish a checkpoint's slices before the next is due.
 constexpr uint64_t kBatchBlocks = 16;
 
-double convert_to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 double read_clock_seconds(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);

@@ -49,7 +49,7 @@ void ConfigWriter::add_size(std::string_view key, uint64_t size_bytes) {
 }
 
 void ConfigWriter::add_seconds(std::string_view key, Duration value) {
-  text_ += fmt::format("{} = {}\n", key, std::chrono::duration<double>(value).count());
+  text_ += fmt::format("{} = {}\n", key, convert_to_seconds(value));
 }
 
 void ConfigWriter::add_boolean(std::string_view key, bool value) {

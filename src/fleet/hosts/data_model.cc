@@ -17,10 +17,6 @@ constexpr Duration kMaxStepIntervalPerFill = 1ms;
 // thread too.
 constexpr uint64_t kReportedStepCount = 256;
 
-double convert_to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 }  // namespace
 
 DataModel::DataModel(EventLoop& loop, KeyValueStore& key_values, DataRates rates, Events events)

@@ -68,7 +68,7 @@ class DataModelTest : public ::testing::Test {
     const Duration start_time = scheduler.get_time();
     EXPECT_TRUE(scheduler.run_until(
         [&] { return data.find_replica(get_replica_id(volume, host))->missing_bytes == 0; }));
-    return std::chrono::duration<double>(scheduler.get_time() - start_time).count();
+    return convert_to_seconds(scheduler.get_time() - start_time);
   }
 
   absl::Status check_change(const Members& previous, const Members& current) const {
