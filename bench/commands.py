@@ -5,15 +5,16 @@ import dataclasses
 import json
 import shlex
 import subprocess
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from tests.support.waiting import wait_until
+
 MIB = 1 << 20
 GIB = 1 << 30
-WAIT_TIMEOUT_S = 600
-POLL_INTERVAL_S = 0.05
+# For copies and deletions, whose duration depends on the size of the volumes.
+DATA_TIMEOUT_S = 600
 
 
 class BenchmarkError(Exception):
@@ -43,14 +44,6 @@ def run_remora(program: Path, arguments: str, *suffix: object) -> Any:
     return json.loads(run_command(make_command(program, arguments, *suffix, "--json")))
 
 
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + WAIT_TIMEOUT_S
-    while not condition():
-        if time.monotonic() > deadline:
-            raise BenchmarkError(f"timeout after {WAIT_TIMEOUT_S} s waiting until {description}")
-        time.sleep(POLL_INTERVAL_S)
-
-
 @contextlib.contextmanager
 def run_nbd_server(command: Sequence[str], pid_path: Path) -> Iterator[int]:
     """Yields the PID of a server that creates `pid_path` once it accepts connections."""
@@ -58,7 +51,7 @@ def run_nbd_server(command: Sequence[str], pid_path: Path) -> Iterator[int]:
     with subprocess.Popen(command) as server:
         try:
             wait_until(lambda: pid_path.exists() or server.poll() is not None,
-                       f"{command[0]} is ready")
+                       description=f"{command[0]} to be ready")
             check_exit_status(command, server.returncode or 0)
             yield server.pid
         finally:

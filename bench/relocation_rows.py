@@ -7,11 +7,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from bench.commands import GIB, MIB, get_statistics, wait_until
+from bench.commands import DATA_TIMEOUT_S, GIB, MIB, get_statistics
 from bench.floors import Floors
 from bench.load_rows import HEADLINE_WRITE_RATE, make_latency_figures
 from bench.report import Figure
 from bench.systems import HOST_COUNT, NEIGHBOUR_BYTES, Remora
+from tests.support.waiting import wait_until
 
 THIN_VOLUME_BYTES = 500 * GIB
 
@@ -62,7 +63,7 @@ def measure_idle_relocation(run: RelocationRun) -> Iterator[Figure]:
         start_time = time.monotonic()
         guest.uri = remora.run_cli(f"volume migrate idle --to {destination}")["nbd_uri"]
         wait_until(lambda: float(remora.run_cli("volume show idle")["locality"]) >= 1,
-                   "locality is 1")
+                   description="a locality of 1", timeout_s=DATA_TIMEOUT_S)
         copy_time_s = time.monotonic() - start_time
         members = remora.run_cli("volume show idle")["members"]
     filled_bytes = sum(

@@ -10,8 +10,9 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from bench.commands import (GIB, MIB, Guest, make_command, run_command, run_nbd_server, run_remora,
-                            wait_until)
+from bench.commands import (DATA_TIMEOUT_S, GIB, MIB, Guest, make_command, run_command,
+                            run_nbd_server, run_remora)
+from tests.support.waiting import wait_until
 
 AGED_FULLNESS = 0.7
 COPY_COUNT = 3
@@ -106,12 +107,12 @@ class Remora(System):
     def wait_for_copies(self, name: str) -> None:
         wait_until(lambda: all(member["completeness"] >= 1 or member["role"] == "spare"
                                for member in self.run_cli(f"volume show {name}")["members"]),
-                   f"the copies of volume {name} are complete")
+                   description=f"complete copies of volume {name}", timeout_s=DATA_TIMEOUT_S)
 
     def wait_for_deletions(self) -> None:
         wait_until(lambda: all(host["replica_count"] == 0 and host["live_bytes"] < NEIGHBOUR_BYTES
                                for host in self.run_cli("host list")["hosts"]),
-                   "the space of deleted volumes is free")
+                   description="the space of deleted volumes", timeout_s=DATA_TIMEOUT_S)
 
 
 @dataclasses.dataclass

@@ -10,11 +10,11 @@ Value = TypeVar("Value")
 
 
 def wait_until(get_value: Callable[[], Value], predicate: Callable[[Value], object] = bool,
-               description: str = "a condition") -> Value:
+               description: str = "a condition", timeout_s: float = TIMEOUT_S) -> Value:
     """Returns the first result of get_value() that satisfies `predicate`."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while not predicate(value := get_value()):
         if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {TIMEOUT_S} s for {description}; last value: {value}")
+            raise TimeoutError(f"waited {timeout_s} s for {description}; last value: {value}")
         time.sleep(POLL_INTERVAL_S)
     return value
