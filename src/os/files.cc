@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -109,6 +111,14 @@ absl::Status create_private_directory(const std::filesystem::path& path) {
         "{} exists, and is not a directory of uid {} with mode 0700", path.string(), geteuid()));
   }
   return absl::OkStatus();
+}
+
+void spread_subdirectories(const std::filesystem::path& directory) {
+  const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  int flags = 0;
+  if (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_TOPDIR_FL;
+  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
 }
 
 }  // namespace remora

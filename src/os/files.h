@@ -46,4 +46,8 @@ absl::Status check_directory_is_empty(const std::filesystem::path& directory,
 // the parent may be writable by others.
 absl::Status create_private_directory(const std::filesystem::path& path);
 
+// Asks the file system to allocate new subdirectories of `directory` far apart, as `chattr +T`
+// does. It is only a hint, which most file systems reject.
+void spread_subdirectories(const std::filesystem::path& directory);
+
 }  // namespace remora

@@ -16,6 +16,7 @@
 #include "frontend/exporter/socket_exporter.h"
 #include "monitoring/host_content.h"
 #include "monitoring/placement_content.h"
+#include "os/disk_completion_core.h"
 #include "os/process.h"
 #include "reactor/tls_network.h"
 
@@ -62,6 +63,7 @@ class Daemon {
                                                         const DaemonConfig& config,
                                                         ReactorOptions reactor_options) {
     reserve_descriptor_table();
+    avoid_disk_completion_core();
     // Both conditions are handled as errors of the write that caused them.
     for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
     spdlog::set_default_logger(spdlog::stderr_logger_mt(name));

@@ -7,6 +7,7 @@
 #include "cli/client/placement_client.h"
 #include "cli/daemon/supervision.h"
 #include "etcd/access_control.h"
+#include "os/disk_completion_core.h"
 #include "os/files.h"
 
 namespace remora::cli {
@@ -28,6 +29,7 @@ absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const 
                         .notification_name = get_notification_name(name),
                         .inherited_descriptor = std::move(stored)};
   if (name == kEtcdName) {
+    avoid_disk_completion_core();  // The daemons do this themselves.
     options.arguments = {"etcd", "--config-file", cluster.get_config_path(name)};
   } else {
     options.arguments = {fs::read_symlink("/proc/self/exe"),
@@ -36,7 +38,11 @@ absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const 
   }
   fs::create_directories(options.working_directory);
   fs::create_directories(options.log_path.parent_path());
-  fs::create_directories(cluster.get_data_directory(name));
+  const fs::path data_directory = cluster.get_data_directory(name);
+  fs::create_directories(data_directory.parent_path());
+  // Stores whose inodes share a block wait for each other's syncs; see journal/tail-latency.md.
+  spread_subdirectories(data_directory.parent_path());
+  fs::create_directory(data_directory);
   return LaunchedProcess::launch(options);
 }
 
