@@ -18,7 +18,7 @@ void BackgroundQueue::start_requests() {
   const Instant now = loop_.get_time();
   while (!waiting_.empty()) {
     const uint64_t window_bytes =
-        kWindowBytes * (1 + ((now - waiting_.front().submit_time) / kGrowthInterval));
+        kMinCostBytes * (1 + ((now - waiting_.front().submit_time) / kGrowthInterval));
     if (now < idle_time_ && cost_in_flight_bytes_ >= window_bytes + extra_window_bytes_) return;
     Request request = std::move(waiting_.front());
     waiting_.pop_front();

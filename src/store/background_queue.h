@@ -14,10 +14,9 @@ namespace remora::store {
 // the oldest request: the producers set the rate, and the queue only removes their bursts.
 class BackgroundQueue {
  public:
-  // A smaller request costs the device about as much.
+  // A smaller request costs the device about as much. It is also the initial window.
   static constexpr uint64_t kMinCostBytes = 32 * kKiB;
-  static constexpr uint64_t kWindowBytes = 3 * kMinCostBytes;
-  // Each such wait adds kWindowBytes.
+  // Each such wait adds kMinCostBytes to the window.
   static constexpr Duration kGrowthInterval = 4ms;
   // There is no window once guests have been idle for this long.
   static constexpr Duration kIdleDelay = 100ms;

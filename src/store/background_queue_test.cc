@@ -46,10 +46,10 @@ TEST_F(BackgroundQueueTest, ExtraWindowAdmitsMoreRequests) {
 TEST_F(BackgroundQueueTest, WindowGrowsWithTheWaitOfTheOldestRequest) {
   queue.record_guest_request();
   submit_requests(32, kBlockBytes);
-  EXPECT_EQ(started_count, 3);
+  EXPECT_EQ(started_count, 1);
   scheduler.run_for(2 * BackgroundQueue::kGrowthInterval);
   queue.finish_request(kBlockBytes);
-  EXPECT_EQ(started_count, 1 + 9);
+  EXPECT_EQ(started_count, 1 + 3);
 }
 
 }  // namespace
