@@ -12,7 +12,7 @@
 namespace remora {
 namespace {
 
-constexpr size_t kMaxPassCount = 8;
+constexpr size_t kMaxPassCount = 32;
 constexpr uint64_t kMaxPassChunkCount = 65536;
 constexpr size_t kMaxHotChunkCount = 1024;
 constexpr uint64_t kSliceBytes = kMaxTransferBlocks * kBlockBytes;
