@@ -21,6 +21,7 @@ void print_failure(const absl::Status& status) {
 
 ExitStatus run_invocation(const Invocation& invocation) {
   reserve_descriptor_table();
+  reserve_heaps();
   install_interrupt_handler();
   Session session(invocation.session);
   const absl::Status status = invocation.run_scenario(session);

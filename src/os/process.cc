@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 #include <fstream>
 
 #include "base/status_macros.h"
+#include "base/types.h"
 #include "os/files.h"
 #include "os/system_error.h"
 
@@ -133,6 +135,12 @@ void reserve_descriptor_table() {
   constexpr int kDescriptorCount = 32768;  // 256 KiB of kernel memory.
   const int last_descriptor = std::min(kDescriptorCount, getdtablesize()) - 1;
   const FileDescriptor duplicate(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
+}
+
+void reserve_heaps() {
+  constexpr int kHeapBytes = 64 * kMiB;  // glibc's HEAP_MAX_SIZE. Untouched pages take no memory.
+  mallopt(M_TOP_PAD, kHeapBytes);
+  mallopt(M_MMAP_THRESHOLD, kHeapBytes / 2);
 }
 
 }  // namespace remora

@@ -61,4 +61,8 @@ void raise_descriptor_limit();
 // an RCU grace period, which takes 10 to 80 ms.
 void reserve_descriptor_table();
 
+// Makes malloc() map each thread's heap at its full size, and keep it. Otherwise each growth calls
+// mprotect(), which waits for mmap_lock behind every thread that is starting or ending.
+void reserve_heaps();
+
 }  // namespace remora

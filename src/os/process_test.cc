@@ -1,7 +1,10 @@
 #include "os/process.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <unistd.h>
+
+#include <thread>
 
 namespace remora {
 namespace {
@@ -14,6 +17,16 @@ TEST(ProcessTest, ReservesTheDescriptorTableWithoutKeepingADescriptor) {
   reserve_descriptor_table();
   EXPECT_GE(read_process_counter(getpid(), "status", "FDSize:"), 1024);
   EXPECT_EQ(count_open_descriptors(), open_count);
+}
+
+TEST(ProcessTest, ReservedHeapOfAThreadDoesNotGrow) {
+  reserve_heaps();
+  std::thread([] {
+    const std::string block(4096, 'x');  // Creates this thread's heap.
+    const size_t heap_bytes = mallinfo2().arena;
+    const std::vector<std::string> blocks(1024, block);
+    EXPECT_EQ(mallinfo2().arena, heap_bytes);
+  }).join();
 }
 
 }  // namespace
