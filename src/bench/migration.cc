@@ -66,11 +66,13 @@ class Migration {
     return absl::OkStatus();
   }
 
-  absl::Status check_outcome() {
-    if (connection_) {
-      REMORA_RETURN_IF_ERROR(check_source_is_fenced(session_, *std::move(connection_)));
-    }
-    // After a first write, the destination updates the volume record in the background.
+  absl::Status check_fencing() {
+    if (!connection_) return absl::OkStatus();
+    return check_source_is_fenced(session_, *std::move(connection_));
+  }
+
+  // After a first write, the destination updates the volume record in the background.
+  absl::Status wait_for_record() {
     return session_.wait_until("the owner is " + destination_, [&]() -> absl::StatusOr<bool> {
       REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
                               session_.get_cluster().get_volume(instance_.volume_name));
@@ -147,9 +149,11 @@ absl::StatusOr<std::vector<Seconds>> migrate_together(Session& session,
   migrations.reserve(moves.size());
   for (const Move& move : moves) migrations.emplace_back(session, move, options);
   for (const auto step :
-       {&Migration::prepare, &Migration::switch_over, &Migration::check_outcome}) {
+       {&Migration::prepare, &Migration::switch_over, &Migration::check_fencing}) {
     REMORA_RETURN_IF_ERROR(run_step(migrations, step));
   }
+  // Sequential: a hypervisor does not run these commands, and a burst of them occupies every core.
+  for (Migration& migration : migrations) REMORA_RETURN_IF_ERROR(migration.wait_for_record());
   std::vector<Seconds> pauses(migrations.size());
   std::ranges::transform(migrations, pauses.begin(), &Migration::get_pause);
   return pauses;

@@ -3,7 +3,7 @@ import random
 import nbd
 import pytest
 
-from tests.support.cluster import CHUNK_BYTES, MIB, CommandError
+from tests.support.cluster import BUILD_DIRECTORY, CHUNK_BYTES, MIB, CommandError
 from tests.support.guest import (assert_fenced, connect_nbd, create_filled_guest, run_load,
                                  run_tool)
 from tests.support.volume import Volume
@@ -181,3 +181,20 @@ def test_first_write_takes_over_from_a_dead_source(cluster):
     guest.connect(uri)
     guest.write(MIB)
     guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_benchmark_checks_concurrent_migrations_with_sequential_commands(cluster, tmp_path):
+    # The first volume, whose name ends in 0, is also polled by the benchmark's watcher thread.
+    wrapper_path = tmp_path / "remora"
+    wrapper_path.write_text(f"""#!/bin/bash
+        [[ $2 == show && $3 != *0 ]] || exec {BUILD_DIRECTORY}/remora "$@"
+        echo start >>$0.log
+        trap 'echo end >>$0.log' EXIT
+        {BUILD_DIRECTORY}/remora "$@"
+        """)
+    wrapper_path.chmod(0o700)
+    run_tool(BUILD_DIRECTORY / "remora-bench", "migrate", "--cluster", cluster.directory,
+             "--remora", wrapper_path, *"--vms 8 --count 1 --size 1MiB --write-rate 50".split(),
+             *"--read-rate 50 --warm-up 0 --memory-copy-time 0.1 --polling off".split())
+    assert "start\nstart" not in (tmp_path / "remora.log").read_text()
