@@ -35,6 +35,11 @@ absl::StatusOr<uint64_t> convert_size(const toml::node& node) {
 }
 
 absl::Status validate_path(const std::string& path) {
+  if (path.starts_with('~')) {
+    return absl::InvalidArgumentError(fmt::format(
+        "'~' is not expanded in '{0}'; expected an absolute path, or './{0}' for that literal name",
+        path));
+  }
   if (!path.empty() && path.find('\0') == std::string::npos) return absl::OkStatus();
   return absl::InvalidArgumentError("expected a non-empty path without NUL characters");
 }

@@ -104,6 +104,7 @@ TEST_F(ConfigTest, NamesTheLineAndTheExpectedForm) {
       {"10.0.0.7:7400", "10.0.0.7:65536", "listen_address: expected IP:PORT"},
       {"10.0.0.7:7400", "0.0.0.0:7400", "listen_address: expected an IP that other machines"},
       {"10.0.0.7:7400", "[::]:7400", "listen_address: expected an IP that other machines"},
+      {"data/../store", "~/store", "node.toml:4: data_directory: '~' is not expanded in '~/store'"},
       {"data/../store", "", "node.toml:4: data_directory: expected a non-empty path"},
       {R"("data/../store")", R"(["a", "b/../a/"])", "/a is listed twice"},
       {R"("data/../store")", "[]", "node.toml:4: data_directory: expected at least one path"},
