@@ -143,6 +143,15 @@ def test_refuses_a_directory_that_is_not_a_cluster(tmp_path):
     assert [path.name for path in tmp_path.iterdir()] == ["notes"]
 
 
+def test_command_says_how_to_start_a_stopped_cluster(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.run("dev init --nodes 3")
+    with pytest.raises(CommandError, match="(?s)cannot reach the placement service:.*"
+                       "Connection refused.*`remora dev up`") as error:
+        cluster.run("status")
+    assert "call to" not in str(error.value)
+
+
 def test_every_command_has_help():
     verbs_by_group = {
         "dev": "up down status kill pause resume restart wipe",

@@ -17,10 +17,27 @@ constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kRelayPingTimeout = 1s;
 
+// rpc::Channel puts the method's name and this before each error that is not the service's reply.
+constexpr std::string_view kChannelErrorMarker = "\" call to placement failed: ";
+
+bool is_channel_error(const absl::Status& status) {
+  return std::string(status.message()).find(kChannelErrorMarker) != std::string::npos;
+}
+
 std::string describe_cause(const absl::Status& status, const std::string& address) {
   std::string message(status.message());
+  if (is_channel_error(status))
+    message.erase(0, message.find(kChannelErrorMarker) + kChannelErrorMarker.size());
   if (message.find(address) != std::string::npos) return message;
   return fmt::format("{} (placement endpoint {})", message, address);
+}
+
+absl::Status make_unreachable_error(const std::vector<std::string>& causes) {
+  return absl::UnavailableError(
+      fmt::format("cannot reach the placement service:\n  {}\n"
+                  "If it is stopped, run `systemctl start remora-placement` on its machines, or "
+                  "`remora dev up` for a dev cluster",
+                  absl::StrJoin(causes, "\n  ")));
 }
 
 // A user of the socket need not be able to read the key, so the command then waits for the socket.
@@ -108,14 +125,18 @@ absl::Status PlacementClient::retry_while_unavailable(
   const Instant deadline = reactor_->get_time() + retry_period_;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     std::vector<std::string> causes;
+    bool has_reply = false;
     while (causes.size() < endpoints_.size()) {
       absl::Status status = attempt();
       if (!absl::IsUnavailable(status)) return status;
-      causes.push_back(describe_cause(status, endpoints_[current_index_].address));
+      const Endpoint& endpoint = endpoints_[current_index_];
+      has_reply |= endpoint.channel != nullptr && !is_channel_error(status);
+      causes.push_back(describe_cause(status, endpoint.address));
       current_index_ = (current_index_ + 1) % endpoints_.size();
     }
     if (reactor_->get_time() >= deadline) {
-      return absl::UnavailableError(absl::StrJoin(causes, "; "));
+      return has_reply ? absl::UnavailableError(absl::StrJoin(causes, "; "))
+                       : make_unreachable_error(causes);
     }
     std::this_thread::sleep_for(delay);
   }
