@@ -60,3 +60,27 @@ Two mistakes. A switchover right after its preparation named no successor, becau
 lagged, and so needed etcd; the leader now rereads the record before it reports a preparation. And a
 claim that met a newer epoch first became an unforced attach. That advised `--force` to someone who had
 given it, and still attached a volume that had since been detached; it now fails and is repeated.
+
+### Limits, and commands that reach the placement service late
+
+A late resize is harmless, because sizes only grow. A late change of limits did undo a later one. Comparing
+the observed limits would miss a later command that restores or keeps the old value, so the record has a
+`limits_version`, which even a command that changes nothing increments.
+
+The ownership check does not help if the request is late on its way to the placement service, which then
+decides it from a current record. In the simulator, a `migrate` that waited in a paused leader's socket moved
+the volume after its client had reported a failure.
+
+| Option | Verdict |
+|---|---|
+| A wall-clock deadline in each request | Clock skew would refuse every command, and earlier clients send none. |
+| A token from the service in each request | One more round trip in a migration's pause. |
+| Check that the client is still connected | The close arrives after the request, and `migrate` acts at once. |
+| Close a connection that was idle for 4.5 s, before reading from it | Chosen. A client gives up after 5 s of silence, sends keepalives until then, and a new connection needs a handshake. The wire format is unchanged. |
+
+A leader that is paused between two steps of a command still continues it.
+
+The ownership check made two races fail needlessly. A restart of the owner raises the epoch, so a `detach` was
+refused; the service now repeats it while the attachment's id is the same, which the client does not know. It
+does so for 3 s, within which the client still waits. An abort took every refusal for a
+switchover; it now compares the attachment and the successor.

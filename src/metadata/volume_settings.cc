@@ -42,8 +42,25 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   REMORA_RETURN_IF_ERROR(validate_io_limits(limits));
 
   record.set_size_bytes(size_bytes);
-  if (update.has_iops() || update.has_bytes_per_second()) *record.mutable_limits() = limits;
+  if (sets_limits(update)) *record.mutable_limits() = limits;
   if (update.finishes_import()) record.set_is_importing(false);
+  return absl::OkStatus();
+}
+
+bool sets_limits(const proto::VolumeUpdate& update) {
+  return update.has_iops() || update.has_bytes_per_second();
+}
+
+absl::Status apply_update_request(proto::VolumeRecord& record,
+                                  const proto::HostUpdateRequest& request) {
+  if (!sets_limits(request.update())) return apply_update(record, request.update());
+  if (request.has_observed_limits_version() &&
+      request.observed_limits_version() != record.limits_version()) {
+    return absl::AbortedError(
+        fmt::format("the limits of volume '{}' changed during the command", record.name()));
+  }
+  REMORA_RETURN_IF_ERROR(apply_update(record, request.update()));
+  record.set_limits_version(record.limits_version() + 1);
   return absl::OkStatus();
 }
 

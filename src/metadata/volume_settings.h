@@ -27,5 +27,10 @@ absl::Status validate_io_limits(const proto::IoLimits& limits);
 
 // Idempotent. Leaves `record` unchanged after an error.
 absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate& update);
+bool sets_limits(const proto::VolumeUpdate& update);
+// As apply_update(), but checks and increments `limits_version` if the update sets a limit. The
+// other settings change in one direction only, so a delayed request cannot undo a later one.
+absl::Status apply_update_request(proto::VolumeRecord& record,
+                                  const proto::HostUpdateRequest& request);
 
 }  // namespace remora::metadata

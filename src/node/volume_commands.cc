@@ -198,13 +198,15 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
       responder.finish(result.status());
     });
   };
-  attachment->await_serving([attachment, update = request.update(),
-                             done = std::move(reload_record)](const absl::Status& status) mutable {
-    if (!status.ok()) return done(status);
-    attachment->get_owner()->change_settings(
-        [update](proto::VolumeRecord& record) { return metadata::apply_update(record, update); },
-        std::move(done));
-  });
+  attachment->await_serving(
+      [attachment, request, done = std::move(reload_record)](const absl::Status& status) mutable {
+        if (!status.ok()) return done(status);
+        attachment->get_owner()->change_settings(
+            [request](proto::VolumeRecord& record) {
+              return metadata::apply_update_request(record, request);
+            },
+            std::move(done));
+      });
 }
 
 void VolumeCommands::change_members(const proto::ChangeMembersRequest& request,

@@ -13,6 +13,10 @@ constexpr Duration kAttachTimeout = 30s;
 constexpr Duration kHandoverTimeout = 15s;
 // For calls whose failure the command can tolerate.
 constexpr Duration kOptionalCallTimeout = 1s;
+// Longer than a restart of the owner's daemon, and shorter than a client waits for a silent
+// service.
+constexpr Duration kDetachRetryPeriod = 3s;
+constexpr Duration kDetachRetryDelay = 100ms;
 
 // Makes `request` valid only while the volume has the owner and the successor of `record`.
 template <class Request>
@@ -48,6 +52,13 @@ void request_ownership(Context context, const std::string& host,
                               if (!absl::IsAborted(result.status())) return done(std::move(result));
                               done(absl::UnavailableError(result.status().message()));
                             });
+}
+
+// Until an internal attachment has opened its epoch, the guest that it displaces can write.
+bool is_detached(const proto::VolumeRecord& record) {
+  const bool is_takeover_running =
+      record.has_attachment() && record.opened_epoch() < record.epoch();
+  return !has_guest(record) && !is_takeover_running;
 }
 
 absl::Status make_not_attached_error(const proto::VolumeRecord& record) {
@@ -159,21 +170,44 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
     if (!request.host().empty() && record.attachment().host() != request.host()) {
       return done(proto::Empty());
     }
-    // Until an internal attachment has opened its epoch, the guest that it displaces can write.
-    const bool is_takeover_running =
-        record.has_attachment() && record.opened_epoch() < record.epoch();
-    if (!has_guest(record) && !is_takeover_running) return done(proto::Empty());
-    done = reread_before(VolumeId(record.id()), std::move(done));
-    if (!request.is_forced()) {
-      return call_detach(context_, record, kHandoverTimeout, std::move(done));
-    }
-    call_detach(context_, record, kOptionalCallTimeout,
-                [this, record, done = std::move(done)](const auto& result) mutable {
-                  if (result.ok()) return done(result);
-                  fence_owner(record, std::move(done));
-                });
+    if (is_detached(record)) return done(proto::Empty());
+    detach_with_retries(record, request.is_forced(), context_.loop.get_time() + kDetachRetryPeriod,
+                        std::move(done));
   };
   read_settled_volume(context_, request.name(), on_success(std::move(done), detach));
+}
+
+// The client cannot repeat the command, because it might end a later attachment.
+void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record, bool is_forced,
+                                             Instant deadline, EmptyCallback done) {
+  auto handle_result = [=, this,
+                        done = std::move(done)](absl::StatusOr<proto::Empty> result) mutable {
+    if (result.ok()) return done(std::move(result));
+    auto retry = [=, this,
+                  done = std::move(done)](const absl::StatusOr<VersionedVolume>& volume) mutable {
+      if (!volume.ok() || context_.loop.get_time() >= deadline) return done(result);
+      if (is_detached(volume->record)) return done(proto::Empty());
+      if (volume->record.attachment().id() != record.attachment().id()) return done(result);
+      detach_with_retries(volume->record, is_forced, deadline, std::move(done));
+    };
+    context_.loop.start_timer(
+        context_.loop.get_time() + kDetachRetryDelay,
+        lifetime_.guard([this, name = record.name(), retry = std::move(retry)]() mutable {
+          read_settled_volume(context_, name, std::move(retry));
+        }));
+  };
+  attempt_detach(record, is_forced,
+                 reread_before<proto::Empty>(VolumeId(record.id()), std::move(handle_result)));
+}
+
+void AttachmentCommands::attempt_detach(const proto::VolumeRecord& record, bool is_forced,
+                                        EmptyCallback done) {
+  if (!is_forced) return call_detach(context_, record, kHandoverTimeout, std::move(done));
+  call_detach(context_, record, kOptionalCallTimeout,
+              [this, record, done = std::move(done)](const auto& result) mutable {
+                if (result.ok()) return done(result);
+                fence_owner(record, std::move(done));
+              });
 }
 
 // The guest is detached once the forced attachment is open. If that attachment does not end here,
@@ -282,23 +316,41 @@ void AttachmentCommands::list_attachments(const proto::NamedVolumeRequest& reque
 }
 
 void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done) {
-  auto revert_switchover = [this, epoch = record.epoch()](const VersionedVolume& volume,
-                                                          EmptyCallback done) {
-    if (volume.record.epoch() == epoch) {
-      return done(absl::AbortedError(fmt::format(
-          "the switchover of volume '{}' has begun, and the destination has not "
-          "recorded it yet; repeat the command, or use attach --force if that host is lost",
-          volume.record.name())));
-    }
-    return_to_source(volume.record, std::move(done));
+  auto resume = [this, record](const VersionedVolume& volume, EmptyCallback done) {
+    resume_abort(record, volume.record, std::move(done));
   };
   context_.monitor.call_host(
       record.attachment().host(), rpc::kHostCancelMigration,
       bind_to_ownership(proto::HostCancelRequest(), record), kHandoverTimeout,
-      [this, name = record.name(), revert_switchover, done = std::move(done)](auto result) mutable {
+      [this, name = record.name(), resume, done = std::move(done)](auto result) mutable {
         if (!absl::IsAborted(result.status())) return done(std::move(result));
-        read_settled_volume(context_, name, on_success(std::move(done), revert_switchover));
+        read_settled_volume(context_, name, on_success(std::move(done), resume));
       });
+}
+
+void AttachmentCommands::resume_abort(const proto::VolumeRecord& observed,
+                                      const proto::VolumeRecord& current, EmptyCallback done) {
+  const uint64_t successor_id = observed.successor().attachment().id();
+  if (!has_guest(current)) return done(make_not_attached_error(current));
+  if (current.has_successor() && current.successor().attachment().id() != successor_id) {
+    return done(
+        absl::AbortedError(fmt::format("a migration of volume '{}' to host '{}' was prepared "
+                                       "during the command, and is not aborted",
+                                       current.name(), current.successor().attachment().host())));
+  }
+  if (current.attachment().id() == successor_id) return return_to_source(current, std::move(done));
+  if (current.attachment().id() != observed.attachment().id()) {
+    return done(absl::AbortedError(
+        fmt::format("host '{}' became the owner of volume '{}' during the command",
+                    current.attachment().host(), current.name())));
+  }
+  if (!current.has_successor()) return done(proto::Empty());
+  // The source has restarted.
+  if (current.epoch() != observed.epoch()) return cancel_preparation(current, std::move(done));
+  done(absl::AbortedError(
+      fmt::format("the switchover of volume '{}' has begun, and the destination has not "
+                  "recorded it yet; repeat the command, or use attach --force if that host is lost",
+                  current.name())));
 }
 
 void AttachmentCommands::return_to_source(const proto::VolumeRecord& record, EmptyCallback done) {

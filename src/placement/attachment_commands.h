@@ -48,12 +48,18 @@ class AttachmentCommands {
 
   void attach_on_host(const VersionedVolume& volume, const proto::AttachVolumeRequest& request,
                       AttachmentCallback done);
+  void detach_with_retries(const proto::VolumeRecord& record, bool is_forced, Instant deadline,
+                           EmptyCallback done);
+  void attempt_detach(const proto::VolumeRecord& record, bool is_forced, EmptyCallback done);
   void fence_owner(const proto::VolumeRecord& record, EmptyCallback done);
   void read_and_migrate(const MigrationMethod& method, const proto::MigrateVolumeRequest& request,
                         AttachmentCallback done);
   void call_destination(const MigrationMethod& method, const proto::VolumeRecord& record,
                         const std::string& host, bool is_abort, AttachmentCallback done);
   void cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done);
+  // The owner has refused to cancel the preparation in `observed`.
+  void resume_abort(const proto::VolumeRecord& observed, const proto::VolumeRecord& current,
+                    EmptyCallback done);
   void return_to_source(const proto::VolumeRecord& record, EmptyCallback done);
   // Returns a callback that brings the cached record up to date, then calls `done`.
   template <class Response>
@@ -61,6 +67,7 @@ class AttachmentCommands {
 
   Context context_;
   Reconciler& reconciler_;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora::placement

@@ -7,6 +7,7 @@
 #include "metadata/generation_guard.h"
 #include "placement/command_event.h"
 #include "placement/event_log.h"
+#include "placement/expiring_stream.h"
 #include "placement/leader.h"
 #include "placement/leader_election.h"
 #include "rpc/server.h"
@@ -78,9 +79,10 @@ class PlacementService::Instance {
   }
 
   absl::Status start() {
-    auto listener = network_.listen(
-        options_.listen_address,
-        [this](std::unique_ptr<Stream> stream) { server_.accept(std::move(stream)); });
+    auto listener =
+        network_.listen(options_.listen_address, [this](std::unique_ptr<Stream> stream) {
+          server_.accept(placement::make_expiring_stream(loop_, std::move(stream)));
+        });
     if (!listener.ok()) return listener.status();
     listener_ = *std::move(listener);
     standby_ = create_leader();

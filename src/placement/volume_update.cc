@@ -25,6 +25,8 @@ absl::Status check_hosts_can_grow(Context context) {
   return absl::OkStatus();
 }
 
+absl::Status make_conflict_error() { return absl::AbortedError("its record keeps changing"); }
+
 // Reads the record and sends the update until the record shows it, so that an attempt with an
 // unknown outcome needs no special case.
 class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
@@ -34,7 +36,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
       : context_(context),
         lifetime_(lifetime),
         update_(std::move(update)),
-        done_(std::move(done)) {}
+        done_(std::move(done)),
+        needs_new_limits_version_(metadata::sets_limits(update_)) {}
 
   // The read also makes a prepared destination reload the record.
   void read_record() {
@@ -47,10 +50,13 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   void handle_record(const VersionedVolume& volume) {
     proto::VolumeRecord next = volume.record;
     absl::Status status = check_volume_id(next, update_.volume_id());
+    if (attempt_count_ == 0) initial_limits_version_ = next.limits_version();
+    if (next.limits_version() != initial_limits_version_) needs_new_limits_version_ = false;
     if (status.ok()) status = metadata::apply_update(next, update_);
     if (next.size_bytes() != volume.record.size_bytes()) status = check_hosts_can_grow(context_);
     if (!status.ok()) return done_(status);
-    if (next.SerializeAsString() == volume.record.SerializeAsString()) {
+    if (!needs_new_limits_version_ &&
+        next.SerializeAsString() == volume.record.SerializeAsString()) {
       return done_(summarize_volume(context_, next));
     }
     if (++attempt_count_ > kMaxAttemptCount || absl::IsDeadlineExceeded(last_failure_)) {
@@ -58,12 +64,15 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
                                                   next.name(), last_failure_.ToString())));
     }
     if (next.has_attachment()) return call_owner(next);
+    if (metadata::sets_limits(update_)) next.set_limits_version(volume.record.limits_version() + 1);
     // The internal attachment that follows passes the record to the replicas. The swap token stays,
     // because the last owner may still be resolving its detach.
     next.set_needs_repair(next.opened_epoch() != 0);
     context_.store.commit(metadata::make_volume_transaction(volume, &next),
                           lifetime_.guard([self = shared_from_this()](const auto& result) {
-                            self->handle_attempt(result.status());
+                            self->handle_attempt(result.ok() && !result->is_applied
+                                                     ? make_conflict_error()
+                                                     : result.status());
                           }));
   }
 
@@ -71,13 +80,15 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     proto::HostUpdateRequest request;
     request.set_volume_id(record.id());
     *request.mutable_update() = update_;
+    request.set_observed_limits_version(record.limits_version());
     context_.monitor.call_host(
         record.attachment().host(), rpc::kHostUpdateVolume, request, kOwnerTimeout,
         [self = shared_from_this()](const auto& result) { self->handle_attempt(result.status()); });
   }
 
   void handle_attempt(const absl::Status& status) {
-    last_failure_ = status.ok() ? absl::AbortedError("its record keeps changing") : status;
+    if (status.ok()) needs_new_limits_version_ = false;  // An owner before 0.3.0 keeps the version.
+    last_failure_ = status.ok() ? make_conflict_error() : status;
     read_record();
   }
 
@@ -85,6 +96,10 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   const Lifetime& lifetime_;
   proto::VolumeUpdate update_;
   ResultCallback<proto::VolumeSummary> done_;
+  // Even if the limits stay the same: only a new version stops an earlier command's delayed
+  // request.
+  bool needs_new_limits_version_;
+  uint64_t initial_limits_version_ = 0;
   int attempt_count_ = 0;
   absl::Status last_failure_;
 };

@@ -1,4 +1,8 @@
-// A command that reaches its host, or etcd, only after later commands have finished.
+// A command that reaches the placement service, its host or etcd only after later commands have
+// finished.
+#include <absl/functional/function_ref.h>
+#include <gmock/gmock.h>
+
 #include "sim/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -10,16 +14,30 @@ class DelayedCommandTest : public IdleClusterFixture {
 
   // Sends `command` from a leader that then crashes. It arrives at `host` after kDelay.
   void send_delayed_command(Command command, const Host& host) {
+    delay_request(
+        host, [&] { simulation->get_operator().send_command(command, *volume, host.get_name()); });
+  }
+
+  void delay_request(const Host& host, absl::FunctionRef<void()> send_command) {
     auto& placement = *cluster->placements.at(0);
     const std::string placement_name = placement.get_process().get_name();
     get_fabric().stall_streams(placement_name, host.get_name(), kDelay);
-    simulation->get_operator().send_command(command, *volume, host.get_name());
+    send_command();
     ASSERT_TRUE(simulation->run_for(200ms));
     get_fabric().abort_streams(placement_name, host.get_name());
     placement.get_process().crash();
     placement.start_service();
     ASSERT_TRUE(simulation->run_for(10s));
     ASSERT_EQ(&get_owner(), owner);
+  }
+
+  Process& get_placement() { return cluster->placements.at(0)->get_process(); }
+
+  // Returns the result of the command that completes last.
+  absl::Status wait_for_commands() {
+    const Operator& client = simulation->get_operator();
+    EXPECT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 20s));
+    return client.get_last_status();
   }
 
   void expect_unchanged_owner() {
@@ -99,6 +117,61 @@ TEST_P(DelayedCommandTest, DetachDoesNotUndoAnAbort) {
   ASSERT_TRUE(volume->has_guest());
   ASSERT_TRUE(simulation->run_for(kDelay));
   EXPECT_TRUE(volume->has_guest());
+}
+
+TEST_P(DelayedCommandTest, LimitDoesNotUndoALaterLimit) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Operator& client = simulation->get_operator();
+  // The second round's later command sets the limit that the volume already has.
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_NO_FATAL_FAILURE(delay_request(*owner, [&] { client.limit_volume(*volume, 100); }));
+    client.limit_volume(*volume, 5000);
+    ASSERT_EQ(wait_for_commands(), absl::OkStatus());
+    ASSERT_TRUE(simulation->run_for(kDelay));
+    EXPECT_EQ(volume->record.limits().iops(), 5000);
+  }
+}
+
+TEST_P(DelayedCommandTest, ResumedLeaderDropsAMigrationWhoseClientGaveUp) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  get_placement().pause();
+  simulation->get_operator().send_command(Command::kMigrate, *volume, first_peer->get_name());
+  ASSERT_FALSE(wait_for_commands().ok());
+  get_placement().resume();
+  expect_unchanged_owner();
+}
+
+TEST_P(DelayedCommandTest, LeaderDropsADelayedMigrationWhoseClientGaveUp) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  get_fabric().stall_streams("operator", get_placement().get_name(), kDelay);
+  simulation->get_operator().send_command(Command::kMigrate, *volume, first_peer->get_name());
+  ASSERT_FALSE(wait_for_commands().ok());
+  expect_unchanged_owner();
+}
+
+TEST_P(DelayedCommandTest, DetachOutlastsARestartOfTheOwner) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  owner->get_process().crash();
+  simulation->get_operator().send_command(Command::kDetach, *volume, owner->get_name());
+  ASSERT_TRUE(simulation->run_for(50ms * GetParam()));
+  owner->start_daemon();
+  EXPECT_EQ(wait_for_commands(), absl::OkStatus());
+  EXPECT_FALSE(volume->has_guest());
+}
+
+TEST_P(DelayedCommandTest, AbortNamesThePreparationThatOvertookIt) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  get_fabric().stall_streams(get_placement().get_name(), owner->get_name(), 1s);
+  Operator& client = simulation->get_operator();
+  client.send_command(Command::kAbortMigration, *volume, owner->get_name());
+  ASSERT_TRUE(simulation->run_for(100ms));
+  client.send_command(Command::kPrepareMigration, *volume, second_peer->get_name());
+  EXPECT_THAT(wait_for_commands().ToString(),
+              ::testing::HasSubstr("to host '" + second_peer->get_name() + "' was prepared"));
+  EXPECT_TRUE(volume->record.has_successor());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, DelayedCommandTest, ::testing::Range<uint64_t>(1, 5));

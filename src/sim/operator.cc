@@ -141,7 +141,7 @@ void Operator::send_command(Command command, MonitoredVolume& volume, const std:
     case Command::kResize:
       return resize_volume(volume);
     case Command::kLimit:
-      return limit_volume(volume);
+      return limit_volume(volume, environment_.get_random().draw_element<uint64_t>({0, 100, 1000}));
     case Command::kCount:
       break;
   }
@@ -249,9 +249,9 @@ void Operator::resize_volume(const MonitoredVolume& volume) {
               [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
 }
 
-void Operator::limit_volume(const MonitoredVolume& volume) {
+void Operator::limit_volume(const MonitoredVolume& volume, uint64_t iops) {
   auto request = make_request<proto::VolumeUpdate>(volume);
-  request.set_iops(environment_.get_random().draw_element<uint64_t>({0, 100, 1000}));
+  request.set_iops(iops);
   call_leader(rpc::kLimitVolume, request, [](const proto::VolumeSummary& /*summary*/) {});
 }
 

@@ -24,6 +24,7 @@ class Operator {
   void create_volume();
   // `host` is ignored by commands that take none, and `volume` by those that concern a host.
   void send_command(Command command, MonitoredVolume& volume, const std::string& host);
+  void limit_volume(const MonitoredVolume& volume, uint64_t iops);
   void set_draining(const std::string& host, bool is_draining);
   void start_maintenance(const std::string& host);
   void end_maintenance(const std::string& host);
@@ -49,7 +50,6 @@ class Operator {
   void detach_volume(MonitoredVolume& volume, bool is_forced);
   void migrate_volume(MonitoredVolume& volume, const std::string& host, bool is_preparation);
   void resize_volume(const MonitoredVolume& volume);
-  void limit_volume(const MonitoredVolume& volume);
   void start_first_write(MonitoredVolume& volume);
   void show_volume(const MonitoredVolume& volume);
   void verify_volume(const MonitoredVolume& volume);
