@@ -5,6 +5,7 @@
 namespace remora::placement {
 
 void HostEventReporter::handle_host_change(const HostView& host) {
+  if (host.is_awaiting_poll) return;
   if (!host.is_up && !is_up_by_host_.contains(host.name)) return;
   bool& was_up = is_up_by_host_.try_emplace(host.name, true).first->second;
   if (std::exchange(was_up, host.is_up) == host.is_up) return;

@@ -143,6 +143,7 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
     hosts_.erase(name);
     update_view(name, [](HostView& view) {
       view.is_up = false;
+      view.is_awaiting_poll = false;
       view.is_absent = true;
     });
     return;
@@ -241,6 +242,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
   host.state.apply_report(parsed_report_, events_.on_volume_report);
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;
+    view.is_awaiting_poll = false;
     view.is_absent =
         !is_up && view.is_overdue(*host.down_since, loop_.get_time(), replacement_delay_);
     if (is_up) view.apply_report(parsed_report_, send_time, replacement_delay_);

@@ -62,6 +62,7 @@ std::vector<ReplicaView> decode_replicas(const proto::HostReport& report) {
 }  // namespace
 
 void HostView::apply_record(const proto::HostRecord& record) {
+  is_awaiting_poll = (is_up || is_awaiting_poll) && boot_count == record.boot_count();
   is_up = false;
   domain = record.domain().empty() ? name : record.domain();
   boot_count = record.boot_count();
@@ -99,7 +100,8 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
 }
 
 std::vector<uint64_t> HostView::encode_planning_state() const {
-  std::vector<uint64_t> state{boot_count, is_up, is_absent, is_draining, is_retiring, has_space()};
+  std::vector<uint64_t> state{boot_count,  is_up,       is_awaiting_poll, is_absent,
+                              is_draining, is_retiring, has_space()};
   for (const StoreView& store : stores) {
     state.insert(state.end(), {store.id.value(), store.is_failed, store.missing_since.has_value(),
                                store.is_absent, store.is_copy_blocked});

@@ -63,6 +63,14 @@ TEST_F(PlacementServiceTest, HostThatRewritesItsRecordDuringACommandIsNotReporte
   rewrite_record();
   scheduler.schedule(100ms, rewrite_record);
   EXPECT_TRUE(get_host_status("host0").is_up());
+
+  proto::ListEventsRequest request;
+  request.set_action("host down");
+  EXPECT_THAT(call(rpc::kListEvents, request)->events(), SizeIs(0));
+  stop_host("host0");
+  rewrite_record();
+  scheduler.run_for(1s);
+  EXPECT_THAT(call(rpc::kListEvents, request)->events(), SizeIs(1));
 }
 
 TEST_F(PlacementServiceTest, CreatesThreeFullMembersAndASpare) {
