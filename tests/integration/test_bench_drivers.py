@@ -13,19 +13,25 @@ def run_module(name, arguments):
                           capture_output=True, cwd=REPOSITORY_DIRECTORY)
 
 
+def wait_for_read_counts(volume):
+    """`volume show` omits the counts if the owner answers late."""
+    status = volume.wait_for_status(lambda status: status["read_counts"], "read counts")
+    return status["read_counts"]
+
+
 @pytest.mark.cluster(copy_rate="1MiB")
 def test_read_counts_distinguish_local_from_remote_and_restart_with_the_epoch(cluster):
     guest = create_filled_guest(cluster)
     volume = guest.volume
     volume.wait_until_converged()
     guest.check_range(0, 4096)
-    assert volume.get_status()["read_counts"] == {"local": 1, "remote": 0}
+    assert wait_for_read_counts(volume) == {"local": 1, "remote": 0}
 
     # At this copy rate, the last chunk reaches the destination after more than 10 s.
     destination = volume.get_hosts_without_copy()[0]
     guest.connect(volume.migrate(destination))
     guest.check_range(volume.size_bytes - 4096, 4096)
-    assert volume.get_status()["read_counts"] == {"local": 0, "remote": 1}
+    assert wait_for_read_counts(volume) == {"local": 0, "remote": 1}
     volume.run("detach")
     assert volume.get_status()["read_counts"] is None
 

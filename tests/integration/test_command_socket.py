@@ -3,7 +3,6 @@
 import os
 import platform
 import shutil
-import signal
 import stat
 import subprocess
 
@@ -52,11 +51,11 @@ def test_command_bypasses_a_paused_or_dead_daemon_and_never_runs_twice(deploymen
     deployment.add_host("host3")
     volume = create_filled_guest(deployment.administrator, MIB).volume
     hypervisor = deployment.get_machine("host3")
-    deployment.send_signal("host3", signal.SIGSTOP)
+    deployment.pause("host3")
     hypervisor.run("volume migrate db --to host1")
     volume.migrate("host0")
     status = volume.get_status()
-    deployment.send_signal("host3", signal.SIGCONT)
+    deployment.resume("host3")
     deployment.wait_until_up("host3")
     assert hypervisor.run("volume show db")["owner"] == "host0"
     deployment.kill("host3")

@@ -177,6 +177,7 @@ def test_nothing_is_acknowledged_while_two_of_three_hosts_are_away(cluster, host
 @pytest.mark.cluster(copy_rate="2MiB")
 def test_copy_keeps_its_progress_when_its_target_restarts_and_stalls(cluster):
     guest = create_filled_guest(cluster, 32 * MIB)
+    guest.volume.wait_for_trimmed_spare()
     drained_host = guest.volume.get_remote_hosts()[0]
     cluster.run(f"host drain {drained_host}")
     host = guest.volume.wait_for_partial_copy()["host"]

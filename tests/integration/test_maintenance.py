@@ -124,10 +124,7 @@ def test_removed_host_stays_empty(cluster, is_dead):
 @pytest.mark.cluster(copy_rate="2MiB")
 def test_drain_shows_progress_and_why_it_is_stuck(cluster):
     guest = create_filled_guest(cluster)
-    # A spare that still holds the writes would be complete without a copy.
-    guest.volume.wait_for_status(
-        lambda status: all(member["completeness"] == 0 for member in status["members"]
-                           if member["role"] == "spare"), "a trimmed spare")
+    guest.volume.wait_for_trimmed_spare()
     cluster.run(f"host drain {guest.volume.get_remote_hosts()[0]}")
     drain = wait_until(lambda: cluster.run("status")["drains"][0],
                        lambda drain: drain["remaining_seconds"])

@@ -123,7 +123,7 @@ def test_exceeded_etcd_quota_is_reported_and_guests_continue(cluster):
     config_path.write_text(config)
     cluster.restart("etcd")
     assert Metrics(cluster, "placement").get_values("placement_etcd_up") == [0]
-    run_dev_etcdctl(cluster, "administrator", "alarm disarm")
+    run_dev_etcdctl(cluster, "administrator", "alarm disarm").check_returncode()
     wait_for_values(cluster, "placement", "placement_etcd_up", [1])
     wait_for_values(cluster, "placement", "placement_leader", [1])
     guest.connect(guest.volume.migrate("host1"))

@@ -48,7 +48,10 @@ def test_guest_keeps_its_connection_and_data_through_the_loss_of_etcd(cluster):
         load.wait_for_writes()
         with pytest.raises(CommandError, match="frozen until `remora metadata recover`.*found"):
             cluster.run("volume create db --size 1G")
-        assert cluster.run("metadata recover --dry-run")["volume_count"] == 2
+        # Nothing makes the recovery wait for a host that has no member.
+        preview = wait_until(lambda: cluster.run("metadata recover --dry-run"),
+                             lambda report: report["host_count"] == 5, "every host's address")
+        assert preview["volume_count"] == 2
         report = cluster.run("metadata recover")
         assert (report["generation"], report["host_count"], report["volume_count"]) == (1, 5, 2)
         load.wait_for_writes()

@@ -112,6 +112,8 @@ def test_keys_data_and_sockets_are_closed_to_other_users(cluster):
         create_filled_guest(cluster, MIB)
     finally:
         os.umask(previous_mask)
+    # RocksDB would otherwise delete files between the listing and stat().
+    cluster.run("dev pause " + " ".join(cluster.get_host_names()))
     patterns = ["certificates/*.key", "data/host*/**/*", "sockets/*/*"]
     for pattern in patterns:
         modes = {path: stat.S_IMODE(path.stat().st_mode)

@@ -46,10 +46,11 @@ def test_list_applies_every_filter(cluster):
     assert list_names("--owner host0") == list_names("--state attached") == ["db-1"]
     assert list_names("--state detached --prefix db") == ["db-2"]
     wait_until(lambda: list_names("--degraded") == [], description="three copies")
-    summary = cluster.run("volume list --prefix db-1")["volumes"][0]
+    summary = wait_until(lambda: cluster.run("volume list --prefix db-1")["volumes"][0],
+                         lambda entry: (entry["online_copies"], entry["is_local"]) == (3, True),
+                         "the owner's report")
     status = volumes["db-1"].get_status()
     assert all(summary[key] == status[key] for key in ("owner", "epoch", "replica_hosts"))
-    assert (summary["online_copies"], summary["is_local"]) == (3, True)
     assert "host1>host2" in cluster.run_as_text("volume list")
 
     cluster.kill("host0")

@@ -83,10 +83,12 @@ def test_volumes_follow_start_migrate_and_destroy(site, frontend):
         source.migrate_to(destination, *LIVE_OPTIONS)
         # The guest never writes to the second volume.
         assert site.get_hosts() == {(destination.name, None)}
+        destination.wait_for_agent()
         load.wait_for_round(destination)
     if frontend == "vhost-user":  # libvirt cannot make QEMU's NBD client reconnect.
         site.deployment.kill("host0")
         site.deployment.start("host0")
+        site.deployment.wait_until_up("host0")
         load.wait_for_round(site.source)
     round_count = load.stop(site.source)
     site.source.run_domain_command("destroy")

@@ -3,6 +3,7 @@
 import getpass
 import os
 import shlex
+import signal
 import socket
 import subprocess
 import tempfile
@@ -106,8 +107,13 @@ class Deployment:
             self._log_offsets[name] = len(self.read_log(name))
             self._processes[name] = subprocess.Popen(self._commands[name], stdout=log, stderr=log)
 
-    def send_signal(self, name: str, signal_number: int) -> None:
-        os.kill(self._processes[name].pid, signal_number)
+    def pause(self, name: str) -> None:
+        """Returns once every thread has stopped."""
+        self._processes[name].send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self._processes[name].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self, name: str) -> None:
+        self._processes[name].send_signal(signal.SIGCONT)
 
     def kill(self, name: str) -> None:
         with self._processes.pop(name) as process:

@@ -51,6 +51,13 @@ class Volume:
     def wait_for_status(self, predicate: Callable[[Json], object], description: str) -> Json:
         return wait_until(self.get_status, predicate, f"{description} in volume {self.name}")
 
+    def wait_for_trimmed_spare(self) -> None:
+        """A spare that still holds the writes would be complete without a copy."""
+        self.wait_for_status(
+            lambda status: all(member["completeness"] == 0 and member["is_reachable"]
+                               for member in status["members"] if member["role"] == "spare"),
+            "a trimmed spare")
+
     def wait_for_partial_copy(self) -> Json:
         """Returns an incoming member that has completed some chunks but not all."""
         def find_member(status: Json) -> Json:
