@@ -97,7 +97,7 @@ class ScaleBenchmark {
   void run() {
     if (options_.drops_page_cache) drop_page_cache();
     open_store();
-    if (store_->get_replicas().empty()) fill_replicas();
+    if (store_->get_replicas().size() < options_.replica_count) fill_replicas();
     replicas_ = store_->get_replicas();
     if (options_.write_seconds > 0) write_randomly();
     // The log is longest when a checkpoint has begun.
@@ -155,7 +155,7 @@ class ScaleBenchmark {
 
   void fill_replicas() {
     const Instant start = reactor_->get_time();
-    for (uint64_t id = 1; id <= options_.replica_count; ++id) {
+    for (uint64_t id = store_->get_replicas().size() + 1; id <= options_.replica_count; ++id) {
       Replica& replica =
           store_->create_replica({ReplicaId(id), VolumeId(id), chunk_count_}, kEpoch);
       for (ChunkIndex chunk; chunk.value() < chunk_count_; ++chunk) {

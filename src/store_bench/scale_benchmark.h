@@ -13,7 +13,7 @@ struct BenchmarkOptions {
   uint64_t data_bytes = 0;  // Of all replicas together.
   uint64_t capacity_bytes = 0;
   uint64_t replica_count = 144;
-  // A new store gets this many blocks at the start of each chunk.
+  // A new replica gets this many blocks at the start of each chunk.
   uint64_t filled_chunk_blocks = kBlocksPerChunk;
   double write_seconds = 0;
   double write_rate = std::numeric_limits<double>::infinity();  // Per second.
@@ -22,8 +22,9 @@ struct BenchmarkOptions {
   StoreOptions store{.host_name = "bench", .is_thin = false};
 };
 
-// Opens the store in `directory`, or creates and fills it. Then writes single blocks at uniformly
-// random offsets, stops, and prints one line of figures for each of these phases.
+// Opens or creates the store in `directory`, and fills the replicas that it lacks. Then writes
+// single blocks at uniformly random offsets, stops, and prints one line of figures for each of
+// these phases.
 void run_scale_benchmark(const BenchmarkOptions& options);
 
 }  // namespace remora::store_bench
