@@ -34,8 +34,8 @@ void Cleaner::schedule_cleaning() {
 }
 
 double Cleaner::get_pressure() const {
-  const double space_pressure = segments_.get_position_between(
-      SpaceLevel::kBackgroundCleaning, SpaceLevel::kUrgentCleaning, cleaned_generations_.size());
+  const double space_pressure =
+      segments_.get_position_between(SpaceLevel::kBackgroundCleaning, SpaceLevel::kUrgentCleaning);
   if (!geometry_.is_thin) return space_pressure;
   const auto live_blocks = static_cast<double>(segments_.get_live_blocks());
   const double start_blocks = (live_blocks * 3 / 4) + (2.0 * geometry_.segment_blocks);
@@ -46,16 +46,12 @@ double Cleaner::get_pressure() const {
 // A relocator may need one segment before a checkpoint frees its victim, and the log another. Using
 // the reserve makes appends fail, so it is used only if nothing else is about to free a segment.
 bool Cleaner::has_space_for_relocator() const {
-  const bool is_only_source = busy_count_ == 0 && cleaned_generations_.empty();
+  const bool is_only_source = busy_count_ == 0 && !segments_.has_cleaned_segments();
   return segments_.get_free_count() >
          (is_only_source ? kLogReserveSegments : kDataReserveSegments + (2 * (busy_count_ + 1)));
 }
 
 void Cleaner::start_relocators() {
-  while (!cleaned_generations_.empty() &&
-         cleaned_generations_.front() <= segments_.get_finished_generation()) {
-    cleaned_generations_.pop_front();
-  }
   writer_.close_segments_if_space_is_low();
   for (SegmentRelocator& relocator : relocators_) {
     if (relocator.is_busy()) continue;
@@ -79,12 +75,9 @@ void Cleaner::set_busy_count(uint64_t busy_count) {
 void Cleaner::handle_cleaned_segment() {
   set_busy_count(busy_count_ - 1);
   device_.get_activity().cleaned_bytes += geometry_.segment_blocks * kBlockBytes;
-  cleaned_generations_.push_back(segments_.get_generation());
-  // Otherwise the space is not needed before the checkpoint that the copies lead to.
+  // Otherwise the space is not needed before the batch is complete.
   geometry_.is_thin ? trigger_.note_reclaimable_space() : trigger_.note_mutation();
-  if (segments_.is_free_space_below(SpaceLevel::kContinuousCheckpoints)) {
-    trigger_.request_checkpoint();
-  }
+  if (segments_.needs_checkpoint()) trigger_.request_checkpoint();
   schedule_cleaning();
 }
 

@@ -32,8 +32,6 @@ class Cleaner {
   ExtentWriter& writer_;
   std::deque<SegmentRelocator> relocators_;
   uint64_t busy_count_ = 0;
-  // For each cleaned segment that is not yet free, the checkpoint generation that frees it.
-  std::deque<uint64_t> cleaned_generations_;
   bool is_scheduled_ = false;
 };
 

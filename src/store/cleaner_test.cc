@@ -12,7 +12,7 @@ constexpr uint64_t kOverheadBytes = (8 + 4 + (3 * 4)) * kMinSegmentBytes;
 
 class CleanerTest : public StoreFixture {
  protected:
-  CleanerTest() : StoreFixture(kSegmentCount) {}
+  explicit CleanerTest(uint64_t segment_count = kSegmentCount) : StoreFixture(segment_count) {}
 
   // Returns the number of refusals.
   uint64_t write_with_retries(uint64_t first_block, uint32_t block_count) {
@@ -175,6 +175,47 @@ TEST_F(CleanerTest, SlowReadKeepsItsSegmentFromReuse) {
   ASSERT_FALSE(result.has_value());
   ASSERT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
   EXPECT_EQ(result, IoError::kNone);
+}
+
+// The smallest store that cleans in full batches, with one segment of log per checkpoint.
+class LargeStoreCleanerTest : public CleanerTest {
+ protected:
+  static constexpr uint64_t kLargeSegmentCount = 2048;
+  static constexpr uint64_t kSegmentBlocks = kMinSegmentBytes / kBlockBytes;
+  static constexpr uint32_t kWriteBlocks = 10;  // Six commits fill a segment.
+  static constexpr uint64_t kExtentCount =
+      kLargeSegmentCount * kSegmentBlocks * 8 / 10 / kWriteBlocks;
+
+  LargeStoreCleanerTest() : CleanerTest(kLargeSegmentCount) {
+    options.is_thin = false;
+    options.map_cache_bytes = 16 * kKiB;  // Cleaning waits for the map, and writes do not.
+    map_state.max_latency = 200us;
+    options.checkpoint_interval_bytes = kMinSegmentBytes;
+  }
+
+  void write_until_cleaning_starts() {
+    for (uint64_t index = 0; index < kExtentCount; ++index)
+      write_with_retries(index * kWriteBlocks, kWriteBlocks);
+    while (store->get_activity().cleaned_bytes == 0 && !HasFailure()) overwrite_randomly(1);
+  }
+  // Returns the number of refusals.
+  uint64_t overwrite_randomly(uint64_t write_count) {
+    uint64_t refusal_count = 0;
+    for (; write_count > 0; --write_count) {
+      refusal_count += write_with_retries(draw_block(kExtentCount) * kWriteBlocks, kWriteBlocks);
+    }
+    return refusal_count;
+  }
+};
+
+TEST_F(LargeStoreCleanerTest, CleaningAddsFewCheckpointsWhileWritesExceedItsRate) {
+  write_until_cleaning_starts();
+  overwrite_randomly(600);
+  const uint64_t initial_sync_count = disk.get_counters().sync_count;
+  EXPECT_EQ(overwrite_randomly(600), 0);
+  EXPECT_EQ(store->get_activity().cleaning_pressure, 1);
+  // Each checkpoint syncs once, and the log alone starts 100.
+  EXPECT_LE(disk.get_counters().sync_count - initial_sync_count, 130);
 }
 
 }  // namespace

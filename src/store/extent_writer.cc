@@ -39,7 +39,6 @@ void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
                                   if (--write->extent_count == 0) write->done(write->addresses);
                                 });
   }
-  trigger_.add_work(block_count);
 }
 
 void ExtentWriter::release_blocks(const Addresses& addresses) {

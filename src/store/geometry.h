@@ -33,6 +33,17 @@ struct Geometry {
   uint64_t get_checkpoint_interval_segments() const {
     return divide_rounding_up(checkpoint_interval_blocks, segment_blocks);
   }
+  // A checkpoint starts once this many segments were cleaned. Relocations are not replayed, so a
+  // large store, whose checkpoints are expensive, merges more of them at once.
+  uint64_t get_cleaning_batch_segments() const {
+    const uint64_t interval_segments = get_checkpoint_interval_segments();
+    return std::clamp(segment_count / 512, interval_segments, 4 * interval_segments);
+  }
+  // The free segments that new data leaves to such batches: one being merged, one being cleaned,
+  // and a margin above SpaceLevel::kBackpressure. Zero in a small store.
+  uint64_t get_cleaning_reserve_segments() const {
+    return 3 * (get_cleaning_batch_segments() - get_checkpoint_interval_segments());
+  }
   // How many written free segments a thin store keeps for its log.
   uint64_t get_pool_segments() const {
     return std::min(divide_rounding_up(24 * kMiB / kBlockBytes, segment_blocks),

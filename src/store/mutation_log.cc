@@ -83,6 +83,7 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
     return;
   }
   device_.get_activity().filled_bytes += data.size();
+  trigger_.add_work(checksums.size());
   extent_writer_.write_blocks(
       key, Buffer::copy_from(data),
       [this, key, runs = std::vector(runs.begin(), runs.end()),
@@ -125,7 +126,9 @@ void MutationLog::log_pending_commit(ReplicaState& state) {
 void MutationLog::apply_record(ReplicaState& state, const LogRecord& record) {
   state.apply(record);
   // Only a checkpoint finds out what was overwritten, and frees it.
-  if (segments_.is_nearly_full() || !segments_.has_space_for_data()) trigger_.request_checkpoint();
+  if (segments_.is_nearly_full() || segments_.get_free_count() <= kDataReserveSegments) {
+    trigger_.request_checkpoint();
+  }
 }
 
 void MutationLog::wait_until_durable(ReplicaState& state, Replica::Completion done) {

@@ -60,6 +60,7 @@ void SegmentRelocator::update_map(const ExtentWriter::Addresses& addresses) {
 
 void SegmentRelocator::finish_segment() {
   scan_.clear();
+  segments_.mark_cleaned(victim_);
   segments_.release(victim_);
   std::exchange(done_, {})();
 }

@@ -72,6 +72,12 @@ void SegmentTable::release(SegmentIndex index) {
   released_.emplace_back(generation_, index);
 }
 
+void SegmentTable::mark_cleaned(SegmentIndex index) {
+  segments_[index].is_cleaned = true;
+  ++cleaned_count_;
+  ++batch_count_;
+}
+
 void SegmentTable::unpin(SegmentIndex index) {
   Segment& segment = segments_[index];
   if (--segment.pin_count == 0 && segment.live_blocks == 0 && segment.state == State::kSettled) {
@@ -82,6 +88,7 @@ void SegmentTable::unpin(SegmentIndex index) {
 
 void SegmentTable::begin_checkpoint() {
   ++generation_;
+  batch_count_ = 0;
   merging_blocks_ = std::exchange(unmerged_blocks_, 0);
 }
 
@@ -106,26 +113,42 @@ bool SegmentTable::settle_next_segment() {
 
 void SegmentTable::finish_checkpoint() {
   merging_blocks_ = 0;
-  finished_generation_ = generation_ - 1;
+  // It takes only surplus segments, so that a store that opens without it still accepts writes.
+  const uint64_t free_count = get_free_count() + cleaned_count_;
+  const uint64_t surplus_count =
+      free_count - std::min(free_count, get_level_segments(SpaceLevel::kBackpressure));
+  cleaning_reserve_count_ =
+      std::clamp(surplus_count, cleaning_reserve_count_, geometry_.get_cleaning_reserve_segments());
+}
+
+bool SegmentTable::needs_checkpoint() const {
+  return batch_count_ >= geometry_.get_cleaning_batch_segments() ||
+         get_free_count() <= get_level_segments(SpaceLevel::kBackpressure);
+}
+
+uint64_t SegmentTable::get_usable_count() const {
+  const uint64_t reserved_count =
+      cleaning_reserve_count_ - std::min(cleaning_reserve_count_, cleaned_count_);
+  return get_free_count() - std::min(get_free_count(), reserved_count);
 }
 
 bool SegmentTable::is_free_space_below(SpaceLevel level) const {
-  return get_free_count() <= get_level_segments(level);
+  return get_usable_count() <= get_level_segments(level);
 }
 
-double SegmentTable::get_position_between(SpaceLevel high, SpaceLevel low,
-                                          uint64_t expected_count) const {
+double SegmentTable::get_position_between(SpaceLevel high, SpaceLevel low) const {
   const auto high_count = static_cast<double>(get_level_segments(high));
-  return (high_count - (get_free_count() + expected_count)) /
+  return (high_count + geometry_.get_cleaning_reserve_segments() -
+          (get_free_count() + cleaned_count_)) /
          (high_count - get_level_segments(low));
 }
 
 Duration SegmentTable::get_backpressure_delay() const {
-  constexpr SpaceLevel kLevel = SpaceLevel::kContinuousCheckpoints;
+  constexpr SpaceLevel kLevel = SpaceLevel::kBackpressure;
   // Waiting frees nothing in a store that is full of live data.
   if (!is_free_space_below(kLevel) || live_blocks_ >= nearly_full_blocks_) return Duration::zero();
   const uint64_t range = get_level_segments(kLevel) - kDataReserveSegments;
-  const uint64_t deficit = std::min(range, get_level_segments(kLevel) + 1 - get_free_count());
+  const uint64_t deficit = std::min(range, get_level_segments(kLevel) + 1 - get_usable_count());
   return kMaxBackpressureDelay * deficit * deficit * deficit / (range * range * range);
 }
 
@@ -153,6 +176,7 @@ SegmentTable::Segment& SegmentTable::get_segment(SegmentIndex index) {
 
 void SegmentTable::settle(SegmentIndex index) {
   Segment& segment = segments_[index];
+  if (std::exchange(segment.is_cleaned, false)) --cleaned_count_;
   if (segment.live_blocks == 0 && segment.pin_count == 0) {
     segment.state = State::kFree;
     free_.add(index, Backing::kWritten);

@@ -9,11 +9,11 @@
 
 namespace remora::store {
 
-// Amounts of free space at which behaviour changes, in checkpoint intervals above the reserve.
-// Cleaning a segment and the checkpoint that frees it must both fit between them and the reserve.
+// Amounts of free space at which behaviour changes, in checkpoint intervals above the reserves.
+// Cleaning a segment and the checkpoint that frees it must both fit between them and the reserves.
 enum class SpaceLevel : uint8_t {
   kNoFills = 1,
-  kContinuousCheckpoints = 2,
+  kBackpressure = 2,
   kUrgentCleaning = 4,
   kBackgroundCleaning = 7,
   // Above the level at which cleaning keeps a full store, so that the mode does not alternate.
@@ -41,6 +41,8 @@ class SegmentTable {
   std::optional<SegmentIndex> allocate(uint64_t spared_count = 0);
   void hold(SegmentIndex index);
   void release(SegmentIndex index);
+  // The live blocks of a held segment were relocated, so it is expected to settle as free.
+  void mark_cleaned(SegmentIndex index);
   void pin(SegmentIndex index) { ++get_segment(index).pin_count; }
   void unpin(SegmentIndex index);
 
@@ -51,20 +53,20 @@ class SegmentTable {
   void set_live_blocks(SegmentIndex index, uint32_t live_blocks);
   bool settle_next_segment();  // Returns false if none is left.
   void finish_checkpoint();
-  // Of the next checkpoint to begin, and of the last one that finished.
-  uint64_t get_generation() const { return generation_; }
-  uint64_t get_finished_generation() const { return finished_generation_; }
+  // True if a batch of segments was cleaned, or if few are free.
+  bool needs_checkpoint() const;
 
   FreeSegments& get_free_segments() { return free_; }
   uint64_t get_free_count() const { return free_.count_all(); }
+  bool has_cleaned_segments() const { return cleaned_count_ > 0; }
   bool is_free_space_below(SpaceLevel level) const;
-  // Maps the free space linearly, so that `high` is 0 and `low` is 1. Counts `expected_count` more
-  // segments as free.
-  double get_position_between(SpaceLevel high, SpaceLevel low, uint64_t expected_count) const;
+  // Maps the free space linearly, so that `high` is 0 and `low` is 1. Counts cleaned segments as
+  // free, and the whole cleaning reserve as used.
+  double get_position_between(SpaceLevel high, SpaceLevel low) const;
   // How long to delay acknowledgements, so that writers slow down to the speed of cleaning instead
   // of being refused. Zero unless cleaning is far behind.
   Duration get_backpressure_delay() const;
-  bool has_space_for_data() const { return get_free_count() > kDataReserveSegments; }
+  bool has_space_for_data() const { return get_usable_count() > kDataReserveSegments; }
   bool has_live_blocks(SegmentIndex index) const;
   uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
   uint64_t get_available_blocks() const {
@@ -83,9 +85,12 @@ class SegmentTable {
     uint32_t hold_count = 0;
     uint32_t pin_count = 0;
     State state = State::kFree;
+    bool is_cleaned = false;
     uint64_t release_generation = 0;
   };
 
+  // Returns the free segments without those of the cleaning reserve.
+  uint64_t get_usable_count() const;
   uint64_t get_level_segments(SpaceLevel level) const;
   Segment& get_segment(SegmentIndex index);
   void settle(SegmentIndex index);
@@ -98,8 +103,11 @@ class SegmentTable {
   FreeSegments free_;
   absl::btree_set<std::pair<uint32_t, SegmentIndex>> settled_;  // By live blocks.
   std::deque<std::pair<uint64_t, SegmentIndex>> released_;      // By generation.
-  uint64_t generation_ = 1;
-  uint64_t finished_generation_ = 0;
+  uint64_t generation_ = 1;                                     // Of the next checkpoint to begin.
+  uint64_t cleaned_count_ = 0;                                  // Segments with `is_cleaned`.
+  uint64_t batch_count_ = 0;  // Those cleaned since the last checkpoint began.
+  uint64_t cleaning_reserve_count_ =
+      0;  // Grows to the geometry's. Cleaned segments count toward it.
   uint64_t live_blocks_ = 0;
   uint64_t merging_blocks_ = 0;
   uint64_t unmerged_blocks_ = 0;

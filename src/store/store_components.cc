@@ -10,9 +10,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
               [this] { checkpointer.start_checkpoint(); }),
       segments(geometry,
                [this] {
-                 if (segments.is_free_space_below(SpaceLevel::kContinuousCheckpoints)) {
-                   trigger.request_checkpoint();
-                 }
+                 if (segments.needs_checkpoint()) trigger.request_checkpoint();
                  pool.handle_allocation();
                  cleaner.schedule_cleaning();
                }),
