@@ -13,7 +13,7 @@ namespace remora {
 namespace {
 
 // With n sorted runs, m flushes cost w rewrites of each byte, where m = (n + w)! / (n! w!).
-constexpr int kSortedRunCount = 24;
+constexpr int kSortedRunCount = 32;
 
 template <class Slices>
 std::vector<std::string_view> view_slices(const Slices& slices) {
