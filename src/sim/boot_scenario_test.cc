@@ -23,12 +23,8 @@ class BootScenarioTest : public ScenarioFixture {
   }
 
   // Returns what the device held.
-  StorageSnapshot restart_with(Host& host, StorageSnapshot snapshot) {
-    host.get_process().crash();
-    StorageSnapshot previous = host.get_device().take_snapshot();
-    host.get_device().mark_damaged();
-    host.get_device().restore_snapshot(std::move(snapshot));
-    host.start_daemon();
+  StorageSnapshot boot_from_snapshot(Host& host, StorageSnapshot snapshot) {
+    StorageSnapshot previous = restart_from_snapshot(host, std::move(snapshot));
     EXPECT_TRUE(simulation->run_for(3s));
     return previous;
   }
@@ -38,13 +34,11 @@ class BootScenarioTest : public ScenarioFixture {
   // Reads on the host find the corruption, at the latest after a restart has emptied its cache.
   void corrupt_map(Host& host) {
     host.get_process().crash();
-    host.get_device().mark_damaged();
     StorageSnapshot snapshot = host.get_device().take_snapshot();
     for (auto& [key, value] : snapshot.map_rows) {
       if (key.starts_with('P')) ++value.back();
     }
-    host.get_device().restore_snapshot(std::move(snapshot));
-    host.start_daemon();
+    restart_from_snapshot(host, std::move(snapshot));
     ASSERT_TRUE(cluster->run_until([&] { return is_corrupt(host); }, 60s));
   }
 
@@ -53,7 +47,7 @@ class BootScenarioTest : public ScenarioFixture {
     host.get_process().crash();
     StorageSnapshot snapshot = host.get_device().take_snapshot();
     for (auto& [key, value] : snapshot.map_rows) ++value.back();
-    return restart_with(host, std::move(snapshot));
+    return boot_from_snapshot(host, std::move(snapshot));
   }
 
   static bool is_corrupt(Host& host) {
@@ -68,7 +62,7 @@ TEST_P(BootScenarioTest, ReplacedStoreIsErasedIfTwoOtherCopiesRemain) {
   ASSERT_NO_FATAL_FAILURE(start_three_hosts());
   stop_placement();
   const StoreId old_id = get_store_id(*peers[0]);
-  restart_with(*peers[0], restart_with(*peers[0], {}));
+  boot_from_snapshot(*peers[0], boot_from_snapshot(*peers[0], {}));
   EXPECT_EQ(count_failed_starts(), 0);
   EXPECT_TRUE(peers[0]->is_in_service());
   EXPECT_NE(get_store_id(*peers[0]), old_id);
@@ -78,9 +72,9 @@ TEST_P(BootScenarioTest, ReplacedStoreIsKeptIfOnlyOneOtherCopyRemains) {
   ASSERT_NO_FATAL_FAILURE(start_three_hosts());
   stop_placement();
   const StoreId old_id = get_store_id(*peers[0]);
-  StorageSnapshot old_store = restart_with(*peers[0], {});
-  restart_with(*peers[1], {});
-  restart_with(*peers[0], std::move(old_store));
+  StorageSnapshot old_store = boot_from_snapshot(*peers[0], {});
+  boot_from_snapshot(*peers[1], {});
+  boot_from_snapshot(*peers[0], std::move(old_store));
   EXPECT_GT(count_failed_starts(), 0);
   EXPECT_FALSE(peers[0]->is_in_service());
 
@@ -102,14 +96,14 @@ TEST_P(BootScenarioTest, RolledBackStoreIsErasedOnlyIfAnotherCopyRemains) {
   std::array snapshots{peers[0]->get_device().take_snapshot(), owner.get_device().take_snapshot()};
   ASSERT_TRUE(simulation->run_for(15s));
   stop_placement();
-  restart_with(*peers[1], {});
-  restart_with(*peers[0], std::move(snapshots[0]));
+  boot_from_snapshot(*peers[1], {});
+  boot_from_snapshot(*peers[0], std::move(snapshots[0]));
   EXPECT_TRUE(peers[0]->is_in_service());
   EXPECT_NE(get_store_id(*peers[0]), old_id);
   EXPECT_EQ(count_failed_starts(), 0);
 
   cluster->parameters.workload.is_running = false;
-  restart_with(owner, std::move(snapshots[1]));
+  boot_from_snapshot(owner, std::move(snapshots[1]));
   EXPECT_GT(count_failed_starts(), 0);
   EXPECT_FALSE(owner.is_in_service());
 }
@@ -122,10 +116,7 @@ TEST_P(BootScenarioTest, EraseCheckOutlastsTheWatermarksThatARecoveryDeletes) {
   const StoreId old_id = get_store_id(host);
   StorageSnapshot snapshot = host.get_device().take_snapshot();
   ASSERT_TRUE(simulation->run_for(15s));
-  host.get_process().crash();
-  host.get_device().mark_damaged();
-  host.get_device().restore_snapshot(std::move(snapshot));
-  host.start_daemon();
+  restart_from_snapshot(host, std::move(snapshot));
 
   // One round trip after the store has opened, its erase check starts. That waits for the recovery.
   ASSERT_TRUE(cluster->run_until([&] { return get_store_id(host) == old_id; }, 5s));
@@ -134,10 +125,8 @@ TEST_P(BootScenarioTest, EraseCheckOutlastsTheWatermarksThatARecoveryDeletes) {
     for (const auto& each : cluster->hosts) each->get_key_values().set_reachable(is_reachable);
   };
   set_etcd_reachable(false);
-  MetadataLoss& metadata_loss = simulation->get_metadata_loss();
-  metadata_loss.restore_backup(cluster->environment.etcd.take_backup());
-  metadata_loss.start_recovery();
-  ASSERT_TRUE(cluster->run_until([&] { return !metadata_loss.is_pending(); }, 60s));
+  restore_backup(cluster->environment.etcd.take_backup());
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
   host.get_key_values().set_reachable(true);
   ASSERT_TRUE(simulation->run_for(5s));
   set_etcd_reachable(true);
@@ -165,7 +154,7 @@ TEST_P(BootScenarioTest, StoreOfAVersionOneWatermarkIsCheckedAgainstIt) {
                     .commit({.puts = {{metadata::get_watermark_key(host.get_name()),
                                        metadata::encode_value(watermark)}}})
                     .ok());
-    restart_with(host, host.get_device().take_snapshot());
+    boot_from_snapshot(host, host.get_device().take_snapshot());
     EXPECT_EQ(get_store_id(host) == old_id, added_position == 0);
   }
   EXPECT_TRUE(simulation->check_recovery());
@@ -218,7 +207,7 @@ TEST_P(BootScenarioTest, DamagedStoresAreFormattedOnlyOnceAnotherCopyAnswers) {
   for (const auto& host : cluster->hosts) ASSERT_EQ(get_store_id(*host), StoreId());
   EXPECT_EQ(peers[0]->get_device().take_snapshot().map_rows, damaged_rows);
 
-  restart_with(owner, std::move(intact_store));
+  boot_from_snapshot(owner, std::move(intact_store));
   EXPECT_TRUE(simulation->check_recovery());
 }
 
@@ -228,10 +217,8 @@ TEST_P(BootScenarioTest, FormatOfACorruptStoreResumesAfterARecoveryAndACrash) {
   Host& host = *peers[0];
   cluster->environment.fabric.block_link(host.get_name(), peers[1]->get_name());
   ASSERT_NO_FATAL_FAILURE(corrupt_map(host));
-  MetadataLoss& metadata_loss = simulation->get_metadata_loss();
-  metadata_loss.restore_backup({});
-  metadata_loss.start_recovery();
-  ASSERT_TRUE(cluster->run_until([&] { return !metadata_loss.is_pending(); }, 60s));
+  restore_backup({});
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
   ASSERT_TRUE(simulation->run_for(5s));
   cluster->environment.fabric.heal_partitions();
 

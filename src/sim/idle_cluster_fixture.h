@@ -79,13 +79,6 @@ class IdleClusterFixture : public ScenarioFixture {
     host.get_key_values().set_reachable(false);
     return host.get_device().take_snapshot();
   }
-  static void restart_from_snapshot(Host& host, StorageSnapshot snapshot) {
-    host.get_process().crash();
-    host.get_device().mark_damaged();
-    host.get_device().restore_snapshot(std::move(snapshot));
-    host.get_key_values().set_reachable(true);
-    host.start_daemon();
-  }
 
   // Makes `target` miss a write. The caller has blocked its links to the other peers, so the fill
   // that the owner then orders stays pending.

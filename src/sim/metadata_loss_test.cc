@@ -9,9 +9,6 @@ namespace {
 class MetadataLossTest : public IdleClusterFixture {
  protected:
   KeyValueService& get_etcd() { return cluster->environment.etcd; }
-  void restore_backup(const KeyValueService::Backup& backup) {
-    simulation->get_metadata_loss().restore_backup(backup);
-  }
   bool is_frozen() {
     return metadata::decode_generation(get_etcd().read(metadata::kGenerationKey))
         .record.is_frozen();
@@ -19,11 +16,6 @@ class MetadataLossTest : public IdleClusterFixture {
   bool do_writes_progress() {
     const uint64_t write_count = get_write_count();
     return simulation->run_for(3s) && get_write_count() > write_count;
-  }
-  void recover_metadata() {
-    simulation->get_metadata_loss().start_recovery();
-    ASSERT_TRUE(
-        cluster->run_until([&] { return !simulation->get_metadata_loss().is_pending(); }, 60s));
   }
   void force_attach(const Host& host) {
     simulation->get_operator().send_command(Command::kForcedAttach, *volume, host.get_name());
@@ -77,7 +69,7 @@ TEST_P(MetadataLossTest, RestartedHostsNoticeARollbackFromTheirStores) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
-TEST_P(MetadataLossTest, MembersRefuseAnOwnerThatSleptThroughItsReplacement) {
+TEST_P(MetadataLossTest, MembersRefuseAnOwnerThatWasDownDuringItsReplacement) {
   start_quiet_cluster(5);
   const KeyValueService::Backup backup = get_etcd().take_backup();
   Host& former_owner = get_owner();

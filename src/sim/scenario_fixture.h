@@ -63,6 +63,24 @@ class ScenarioFixture : public ::testing::TestWithParam<uint64_t> {
   void start_placement() {
     for (const auto& placement : cluster->placements) placement->start_service();
   }
+  // Returns what the device held.
+  static StorageSnapshot restart_from_snapshot(Host& host, StorageSnapshot snapshot) {
+    host.get_process().crash();
+    StorageSnapshot previous = host.get_device().take_snapshot();
+    host.get_device().mark_damaged();
+    host.get_device().restore_snapshot(std::move(snapshot));
+    host.get_key_values().set_reachable(true);
+    host.start_daemon();
+    return previous;
+  }
+  void restore_backup(const KeyValueService::Backup& backup) {
+    simulation->get_metadata_loss().restore_backup(backup);
+  }
+  void recover_metadata() {
+    MetadataLoss& metadata_loss = simulation->get_metadata_loss();
+    metadata_loss.start_recovery();
+    ASSERT_TRUE(cluster->run_until([&] { return !metadata_loss.is_pending(); }, 60s));
+  }
   void restart_cluster() {
     for (const auto& host : cluster->hosts) host->get_process().crash(CrashKind::kPowerLoss);
     stop_placement();
