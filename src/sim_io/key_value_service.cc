@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/status_macros.h"
+
 namespace remora::sim {
 namespace {
 
@@ -31,7 +33,7 @@ std::vector<KeyValue> KeyValueService::read_prefix(const std::string& prefix) co
 }
 
 absl::StatusOr<TransactionResult> KeyValueService::commit(const Transaction& transaction) {
-  if (absl::Status status = validate_transaction(transaction); !status.ok()) return status;
+  REMORA_RETURN_IF_ERROR(validate_transaction(transaction));
   TransactionResult result{.is_applied = true, .revision = revision_};
   for (const Transaction::Condition& condition : transaction.conditions) {
     result.current.push_back(read(condition.key));

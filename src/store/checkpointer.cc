@@ -1,5 +1,6 @@
 #include "store/checkpointer.h"
 
+#include "base/status_macros.h"
 #include "store/superblock.h"
 
 namespace remora::store {
@@ -108,10 +109,8 @@ absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader,
     }
   }
   put_row(batch, {Table::kCheckpoint}, checkpoint);
-  absl::StatusOr<LiveBlockCounts> counts =
-      merger.merge_deltas(deltas, checkpoint.number(), reader, batch);
-  if (!counts.ok()) return counts.status();
-  live_counts = *std::move(counts);
+  REMORA_ASSIGN_OR_RETURN(live_counts,
+                          merger.merge_deltas(deltas, checkpoint.number(), reader, batch));
   return absl::OkStatus();
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/map_rows.h"
 #include "store/replica_table.h"
+#include "store/segment_summary.h"
 
 namespace remora::store {
 

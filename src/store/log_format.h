@@ -115,7 +115,7 @@ struct LogRecord {
 
 size_t get_encoded_size(const LogRecord& record);
 void encode_record(const LogRecord& record, std::byte* destination);
-// Completes a header block whose records are in place.
+// Completes a header block whose records are already encoded.
 void encode_commit_header(CommitHeader header, MutableBytes block);
 
 // Returns the header if `block` is an intact header block with this nonce, written at `address`.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
+#include "store/segment_summary.h"
+
 namespace remora::store {
 namespace {
 
@@ -36,7 +39,7 @@ class MapMerger::Merge {
       add_chunk(replica_key, chunk, has_change ? &(change++)->second : nullptr, block,
                 delta.blocks.end());
       if (pages_.size() < kMaxPendingPages) continue;
-      if (absl::Status status = merge_pending_pages(); !status.ok()) return status;
+      REMORA_RETURN_IF_ERROR(merge_pending_pages());
     }
     return absl::OkStatus();
   }
@@ -72,7 +75,7 @@ class MapMerger::Merge {
       counts.emplace_back(segment, live_blocks);
       rows_.set_segment_blocks(segment, live_blocks);
       if (live_blocks > 0) continue;
-      if (absl::Status status = delete_summaries(segment); !status.ok()) return status;
+      REMORA_RETURN_IF_ERROR(delete_summaries(segment));
     }
     for (const auto& [segment, summary] : added_blocks_) {
       put_row(batch_, {Table::kSegmentSummary, segment, checkpoint_number}, summary);
@@ -205,9 +208,9 @@ absl::StatusOr<LiveBlockCounts> MapMerger::merge_deltas(Deltas deltas, uint64_t 
                                                         MapReader& reader, MapBatch& batch) {
   Merge merge(*this, reader, batch);
   for (const auto& [replica_key, delta] : deltas) {
-    if (absl::Status status = merge.add_delta(replica_key, *delta); !status.ok()) return status;
+    REMORA_RETURN_IF_ERROR(merge.add_delta(replica_key, *delta));
   }
-  if (absl::Status status = merge.merge_pending_pages(); !status.ok()) return status;
+  REMORA_RETURN_IF_ERROR(merge.merge_pending_pages());
   absl::StatusOr<LiveBlockCounts> counts = merge.merge_segments(checkpoint_number);
   if (counts.ok()) rows_.write_rows(batch, checkpoint_number);
   return counts;

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/bytes.h"
+#include "base/status_macros.h"
 #include "store/page_patch.h"
 
 namespace remora::store {
@@ -60,7 +61,7 @@ std::string encode_value(std::string_view key, const google::protobuf::MessageLi
 // `page` is empty. `message` is scratch space, whose reuse saves allocations.
 absl::Status decode_page(const RowKey& key, std::string_view value, proto::MapPage& message,
                          Page& page) {
-  if (absl::Status status = decode_value(key, value, message); !status.ok()) return status;
+  REMORA_RETURN_IF_ERROR(decode_value(key, value, message));
   const int entry_count = message.version_differences_size();
   if (entry_count != message.address_differences_size() ||
       std::cmp_greater(entry_count, kBlocksPerPage)) {
@@ -119,10 +120,10 @@ void delete_row(MapBatch& batch, const RowKey& key) {
 
 absl::Status read_row(MapReader& reader, const RowKey& key,
                       google::protobuf::MessageLite& message) {
-  const absl::StatusOr<MapReader::Rows> rows = reader.find_rows(std::array{encode_key(key)});
-  if (!rows.ok()) return rows.status();
+  REMORA_ASSIGN_OR_RETURN(const MapReader::Rows rows,
+                          reader.find_rows(std::array{encode_key(key)}));
   message.Clear();
-  const std::optional<std::string>& value = rows->front();
+  const std::optional<std::string>& value = rows.front();
   return value ? decode_value(key, *value, message) : absl::OkStatus();
 }
 
@@ -150,8 +151,7 @@ absl::Status read_pages(MapReader& reader, const Geometry& geometry, std::span<c
   std::vector<std::string> keys(ids.size());
   std::ranges::transform(ids, keys.begin(),
                          [](const PageId& id) { return encode_key(get_page_key(id)); });
-  const absl::StatusOr<MapReader::Rows> rows = reader.find_rows(keys);
-  if (!rows.ok()) return rows.status();
+  REMORA_ASSIGN_OR_RETURN(const MapReader::Rows rows, reader.find_rows(keys));
   const auto is_valid = [&](const BlockEntry& entry) {
     return !entry.has_data() || (entry.address >= geometry.get_address(1) &&
                                  entry.address.value() < geometry.get_block_count());
@@ -159,11 +159,9 @@ absl::Status read_pages(MapReader& reader, const Geometry& geometry, std::span<c
   proto::MapPage message;
   for (size_t index = 0; index < ids.size(); ++index) {
     const RowKey key = get_page_key(ids[index]);
-    const std::optional<std::string>& value = (*rows)[index];
+    const std::optional<std::string>& value = rows[index];
     Page page;
-    if (absl::Status status = value ? decode_page(key, *value, message, page) : absl::OkStatus();
-        !status.ok())
-      return status;
+    REMORA_RETURN_IF_ERROR(value ? decode_page(key, *value, message, page) : absl::OkStatus());
     if (!std::ranges::all_of(page, is_valid)) return make_malformed_row_error(key);
     visit(index, page);
   }
@@ -235,54 +233,6 @@ bool write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group) {
   for (const ChunkSummary& summary : group) add_summary(message, summary);
   put_row(batch, key, message);
   return true;
-}
-
-absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& reader,
-                                                                 const Geometry& geometry,
-                                                                 SegmentIndex segment) {
-  std::vector<BlockReference> references;
-  proto::SegmentSummary summary;
-  const auto add_references = [&](const RowKey& key) {
-    const int extent_count = summary.replica_keys_size();
-    if (extent_count != summary.first_blocks_size() || extent_count != summary.addresses_size() ||
-        extent_count != summary.block_counts_size()) {
-      return make_malformed_row_error(key);
-    }
-    for (int extent = 0; extent < extent_count; ++extent) {
-      const Address address =
-          geometry.get_address(segment, summary.addresses(extent) % geometry.segment_blocks);
-      if (!geometry.is_data_extent(address, summary.block_counts(extent))) {
-        return make_malformed_row_error(key);
-      }
-      for (uint64_t offset = 0; offset < summary.block_counts(extent); ++offset) {
-        references.push_back({summary.replica_keys(extent),
-                              BlockIndex(summary.first_blocks(extent) + offset), address + offset});
-      }
-    }
-    return absl::OkStatus();
-  };
-  absl::Status status =
-      scan_table(reader, Table::kSegmentSummary, segment, summary, add_references);
-  if (!status.ok()) return status;
-  return references;
-}
-
-void add_to_summary(proto::SegmentSummary& summary, const Geometry& geometry,
-                    const BlockReference& reference) {
-  const uint64_t offset = reference.address.value() % geometry.segment_blocks;
-  if (const int last = summary.replica_keys_size() - 1; last >= 0) {
-    const uint32_t block_count = summary.block_counts(last);
-    if (summary.replica_keys(last) == reference.replica_key &&
-        summary.first_blocks(last) + block_count == reference.block.value() &&
-        summary.addresses(last) + block_count == offset) {
-      summary.set_block_counts(last, block_count + 1);
-      return;
-    }
-  }
-  summary.add_replica_keys(reference.replica_key);
-  summary.add_first_blocks(reference.block.value());
-  summary.add_addresses(offset);
-  summary.add_block_counts(1);
 }
 
 }  // namespace remora::store

@@ -66,17 +66,4 @@ absl::StatusOr<ChunkGroup> decode_group(const RowKey& key, const proto::ChunkGro
 // Deletes the row of an empty group, and returns whether the row exists.
 bool write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group);
 
-// A block that was written to a segment. It is live if the block map still has its address.
-struct BlockReference {
-  ReplicaKey replica_key = 0;
-  BlockIndex block;
-  Address address;
-};
-
-absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& reader,
-                                                                 const Geometry& geometry,
-                                                                 SegmentIndex segment);
-void add_to_summary(proto::SegmentSummary& summary, const Geometry& geometry,
-                    const BlockReference& reference);
-
 }  // namespace remora::store

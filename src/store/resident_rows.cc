@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
+
 namespace remora::store {
 namespace {
 
@@ -63,10 +65,8 @@ absl::Status ResidentRows::load_journal(MapReader& reader, uint64_t checkpoint_n
   for (uint32_t distance = 1; distance <= kJournalSlotCount; ++distance) {
     const uint32_t slot = (checkpoint_number + distance) % kJournalSlotCount;
     const RowKey key{Table::kJournal, slot};
-    journal.Clear();
-    absl::Status status = read_row(reader, key, journal);
-    if (status.ok()) status = replay_journal(key, journal, current_slots, segment_count);
-    if (!status.ok()) return status;
+    REMORA_RETURN_IF_ERROR(read_row(reader, key, journal));
+    REMORA_RETURN_IF_ERROR(replay_journal(key, journal, current_slots, segment_count));
     written_slots_[slot] = journal.checkpoint_number() != 0;
     current_slots.reset(slot);
     changed_chunks_.clear();
@@ -106,7 +106,7 @@ absl::Status ResidentRows::load_replicas(MapReader& reader) {
   if (!version_one_segments_.empty()) return count_replica_blocks(reader);
   const RowKey key{Table::kReplicaUsage};
   proto::ReplicaUsage usage;
-  if (absl::Status status = read_row(reader, key, usage); !status.ok()) return status;
+  REMORA_RETURN_IF_ERROR(read_row(reader, key, usage));
   if (usage.replica_keys_size() != usage.live_blocks_size()) return make_malformed_row_error(key);
   for (int index = 0; index < usage.replica_keys_size(); ++index) {
     replica_blocks_[usage.replica_keys(index)] = usage.live_blocks(index);
