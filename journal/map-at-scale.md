@@ -24,16 +24,16 @@ docs/store.md has the figures. They were measured together, not change by change
 | Sorted runs, size amplification | Bytes per update, measured at 14 and 144 GiB | Model at 7.2 and 28.8 TiB | Reads per lookup, model |
 |---|---|---|---|
 | 16, 25% | 127, 192 | 288, 329 | 3.4 |
-| **24, 50%** | 82, 135 | 232, 243 | 3.6 to 3.9 |
-| 32, 50% | | 208, 232 | 3.5 to 3.9 |
+| 24, 50% | 82, 135 | 232, 243 | 3.6 to 3.9 |
+| **32, 50%** | | 208, 232 | 3.5 to 3.9 |
 
 The model replays RocksDB's picker (size amplification, then size ratio, then the newest two runs) on
 flushes of 30,800 updates. A run costs 23 bytes an update and 14 for each distinct page; the oldest
 costs 24 a block. For the first row's two runs it gives 131 and 194 bytes. The extrapolation spans two
 more decades, so it is an estimate.
 
-Cleaning at 80% makes 2.7 updates of each write, which leaves 300 bytes for an update. That is missed
-by a little with four devices. More runs would reach it, but each adds a filter probe to every lookup.
+Cleaning at 80% makes 2.7 updates of each write, which leaves 300 bytes for an update. With 24 runs
+and a checkpoint for each interval of moved blocks, that was missed: 0.26 with one device and 0.21 with four.
 
 ## What did not improve
 
@@ -66,11 +66,49 @@ with chunks and interval both scaled down 64 times:
 | Saturated, four processes on 14 cores | 0.299, 0.303 | 0.372, 0.379 |
 
 It was reverted. The best case would bring the model from 0.26 to about 0.22, still a miss. Once writes outrun
-cleaning, checkpoints follow each other, down to 43 writes each, and the interval no longer matters. Pacing
-those is the next thing to try.
+cleaning, checkpoints follow each other, down to 43 writes each, and the interval no longer matters.
+
+## Batches of cleaning, with a reserve
+
+Overload defeated that attempt because backpressure and continuous checkpoints began at the same level of free
+space, so a saturated store settled where each segment started a checkpoint. Merely pacing them would leave the
+cleaner without destinations. A large store now sets space aside for two batches, and admits writes by its free
+plus cleaned segments. That count does not oscillate with the checkpoints, so neither does the delay.
+
+Map bytes per byte at 80% full, and in parentheses the writes per checkpoint; docs/store.md has the method.
+Each column's stores descend from one aged store.
+
+| | 3.6 GiB | 36 GiB | 3.6 GiB, slow cleaner | Model, 7.2 and 28.8 TiB |
+|---|---|---|---|---|
+| Before | 0.169 (200) | 0.153 (247) | 0.346 (27) | 0.177, 0.244 |
+| 32 runs alone | | | | 0.163, 0.225 |
+| Batches alone | 0.133 (507) | 0.127 (519) | | 0.149, 0.190 |
+| **Both** | 0.121 (508) | 0.128 (520) | 0.120 (483) | 0.136, 0.175 |
+
+- At 36 GiB the first row's runs had one compaction of the whole map and the others two, which understates the gain.
+- With the slow cleaner, the store also accepted 1,480 writes/s instead of 880.
+- With 144 replicas instead of 16, 3.6 GiB gave 0.178 before and 0.111 with both.
+- 32 runs gained nothing at 36 GiB, as the model predicts, and cost 4% more map CPU. They were chosen for the margin at full size.
+- Opening 28.8 TiB after a crash took 3.17, 2.78 and 2.30 s, against 2.97, 2.53 and 2.31 s before, alternately.
+
+The model now includes the journal: each of a run's newest 64 flushes adds 9.3 bytes for a 64th of the chunks, and
+13 for each write. A run also costs 8 bytes an update, 15 a distinct block and 14 a distinct page. It is 10 to
+31% above the six figures of the first two columns.
+
+The reserve takes only segments that are free beyond the level of backpressure. A store of 0.2.0 has 22 to 34
+free segments, and a fixed reserve of 36 would have refused its writes after the upgrade.
+
+| Option, modelled with batches at 28.8 TiB | Result |
+|---|---|
+| Size amplification 100% | 0.185, for a third more space |
+| Size ratio 30% | 0.217 |
+| Merging at least 4 or 6 runs | No change |
+
+A longer log interval would use the spare memory, but the restart has no time to spare.
 
 ## Wrong guesses
 
+- Confining the benchmark to one core was expected to make writes outrun cleaning. It slowed both alike.
 - The first benchmark reported 0.001 bytes per byte. Its disk had no latency, so the writes starved the
   checkpoint's slices, and one checkpoint absorbed millions. It now waits for each.
 - A segment's cleaning requested a checkpoint within 0.5 s. On a large store that is not thin, the
