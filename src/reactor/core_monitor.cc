@@ -70,7 +70,7 @@ bool CoreMonitor::ensure_unshared_core(Instant now) {
   const Sample current{now, get_processor_time(), get_preemption_count()};
   const std::optional<Sample> previous = std::exchange(sample_, current);
   if (!previous || current.preemption_count == previous->preemption_count ||
-      2 * (current.processor_time - previous->processor_time) > now - previous->time) {
+      4 * (current.processor_time - previous->processor_time) > 3 * (now - previous->time)) {
     return true;
   }
   discard_sample();

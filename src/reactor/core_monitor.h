@@ -16,7 +16,7 @@ void request_short_time_slice();
 class CoreMonitor {
  public:
   // The polling thread calls this in each iteration. Once a millisecond, it checks whether other
-  // threads took half of the core, and then moves to another one of its affinity mask. Returns
+  // threads took a quarter of the core, and then moves to another one of its affinity mask. Returns
   // false if it should have moved but the machine is too busy.
   bool ensure_unshared_core(Instant now);
   // Call when the thread stops polling.
