@@ -16,7 +16,7 @@ they list what the shipped version gets wrong.
 | A ring without an in-flight record can resume at its used index. | QEMU 7.2 `vmstate_vhost_user_blk`, `vhost_virtqueue_stop` | A migration finishes while the daemon is down, and leaves the record behind. A real guest's write never completed, and it logged `id 1 is not a head`: a freed descriptor had run again. | The ring is marked while it is out of order, and then refused. See below. |
 | Any error of a disk request means a failed device. | Linux 6.1 `io_rw_should_reissue`, `io_rw_done`; QEMU `block/io_uring.c` | `EAGAIN` and `EINTR` reach the completion queue. | They are repeated. No test provokes them. |
 | `log` is the device that it was before. | open(2) | A mounted device was formatted, a dangling link got a file, and two devices that exchanged names were both formatted. | `O_EXCL`, no `O_CREAT`, and parts of different stores are refused. |
-| A file of the right size was preallocated. | | A crash during the first start left it sparse for good. | `O_TMPFILE`, then `linkat`. The free space is checked first. |
+| A file of the right size was preallocated. | | A crash during the first start left it sparse for good. | A temporary name, then `link`; overlayfs lacks `O_TMPFILE` before Linux 6.10. The free space is checked first. |
 | etcd's status codes mean what remora's do. | etcd 3.4.23 `rpctypes/error.go`, `quotaApplierV3` | A corruption alarm is `DATA_LOSS`, and the transaction that exceeds the quota is applied and fails. No caller was found to act wrongly, but the simulator never returns these. | They become `kUnavailable`. |
 | An etcd that answers reads works. | `applierV3Capped`, `EtcdServer.Txn` | Under an alarm, reads and lease renewals succeed, so no alert fired. | The metric's probe is a write that never applies. |
 | A watch reports a compaction. | `watcherGroup.chooseAll`; fix 17555 | Before 3.4.31, a watcher with a full channel skips the events silently. 96 suspended `etcdctl watch` processes did not reproduce it. | A watch is reopened after its process was suspended. |

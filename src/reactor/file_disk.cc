@@ -1,11 +1,11 @@
 #include "reactor/file_disk.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include <filesystem>
 #include <thread>
 
 #include "base/buffer.h"
@@ -13,6 +13,7 @@
 #include "base/types.h"
 #include "io/event_loop.h"
 #include "os/durable_file.h"
+#include "os/files.h"
 #include "os/system_error.h"
 
 namespace remora {
@@ -80,19 +81,18 @@ absl::Status write_zeros(const FileDescriptor& file, const std::string& path, ui
 // The file gets its name last, so a crash cannot leave one that is only partly preallocated.
 absl::Status create_disk_file(const std::string& path, uint64_t size_bytes, Allocation allocation,
                               const std::stop_token& stop) {
-  const std::filesystem::path directory = std::filesystem::path(path).parent_path() / ".";
-  const FileDescriptor file(
-      open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.is_open() || ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
+  const std::string partial_path = path + kPartialFileSuffix;
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor file,
+                          open_file(partial_path, O_RDWR | O_CREAT | O_EXCL));
+  const absl::Cleanup remove_partial_file = [&] { unlink(partial_path.c_str()); };
+  if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
     return make_errno_status("cannot create {} with {} bytes", path, size_bytes);
   }
   if (allocation == Allocation::kWritten) {
     REMORA_RETURN_IF_ERROR(enable_direct_io(file, path));
     REMORA_RETURN_IF_ERROR(write_zeros(file, path, size_bytes, stop));
   }
-  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get());
-  if (fsync(file.get()) != 0 ||
-      linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+  if (fsync(file.get()) != 0 || link(partial_path.c_str(), path.c_str()) != 0) {
     return make_errno_status("cannot create {}", path);
   }
   return absl::OkStatus();

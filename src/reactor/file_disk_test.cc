@@ -151,6 +151,7 @@ TEST_P(FileDiskTest, RepeatsPreallocationAfterACrash) {
     open_disk_file(path, kDiskBytes, Allocation::kWritten, {}).IgnoreError();
   };
   EXPECT_EXIT(crash_in_preallocation(), testing::ExitedWithCode(0), "preallocating");
+  ASSERT_TRUE(std::filesystem::remove(path + kPartialFileSuffix));
   ASSERT_TRUE(open_disk_file(path, kDiskBytes, Allocation::kWritten, {}).ok());
   EXPECT_GE(get_attributes().st_blocks * kSectorBytes, kDiskBytes);
 }

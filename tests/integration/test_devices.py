@@ -222,3 +222,15 @@ def test_second_daemon_of_a_host_is_refused(cluster):
     with pytest.raises(CommandError, match="is locked"):
         cluster.run(f"node --config {cluster.get_processes()['host0']['config_path']}")
     guest.write(0, MIB)
+
+
+@pytest.mark.cluster(nodes=3, capacity="64MiB", preallocate="")
+def test_interrupted_preallocation_is_repeated(cluster):
+    cluster.kill("host0")
+    cluster.run("dev wipe host0")
+    partial_log = cluster.get_data_directory("host0") / "log.partial"
+    partial_log.write_bytes(bytes(MIB))
+    cluster.restart("host0")
+    wait_for_stores(cluster, "host0", ["host0"])
+    assert not partial_log.exists()
+    assert partial_log.with_suffix("").stat().st_blocks * 512 >= 64 * MIB

@@ -76,6 +76,9 @@ class FileDataDirectory final : public DataDirectory {
 
   absl::StatusOr<Files> open_files(OpenMode mode, const std::stop_token& stop) const {
     fs::create_directories(path_);
+    // Without the lock, the partial file could be one that another process still writes.
+    REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(path_));
+    fs::remove(log_path_ + kPartialFileSuffix);
     if (!options_.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(path_, size_bytes_));
     const Allocation allocation = options_.is_thin ? Allocation::kSparse : Allocation::kWritten;
     Files files;
