@@ -108,7 +108,7 @@ void Reactor::add_poller(Poller& poller) { pollers_.push_back(&poller); }
 void Reactor::remove_poller(Poller& poller) { std::ranges::replace(pollers_, &poller, nullptr); }
 
 void Reactor::run_on_worker(Callback<void()> task, Callback<void()> done) {
-  worker_.submit_task([this, task = std::move(task), done = std::move(done)]() mutable {
+  workers_.submit_task([this, task = std::move(task), done = std::move(done)]() mutable {
     task();
     post(std::move(done));
   });

@@ -79,9 +79,9 @@ class Reactor final : public EventLoop {
   void schedule_flush(FlushPhase phase, Callback<void()> callback);
   void add_poller(Poller& poller);
   void remove_poller(Poller& poller);
-  // Whether bulk work should move to the worker.
+  // Whether bulk work should move to a worker.
   bool is_saturated() const { return saturation_detector_.is_saturated(); }
-  // Runs `task` on the reactor's one worker thread, which starts on first use, then defers `done`.
+  // Runs `task` on one of two worker threads, which start on first use, then defers `done`.
   void run_on_worker(Callback<void()> task, Callback<void()> done);
 
  private:
@@ -120,7 +120,8 @@ class Reactor final : public EventLoop {
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex posted_mutex_;
   CallbackQueue posted_;
-  WorkerPool worker_{"reactor-worker", 1};  // Its tasks call post(), so it is destroyed first.
+  // One for each remote copy of a write. Their tasks call post(), so they are destroyed first.
+  WorkerPool workers_{"reactor-worker", 2};
 };
 
 }  // namespace remora

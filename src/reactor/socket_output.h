@@ -1,4 +1,4 @@
-// Sending a stream's queued output, on the reactor's thread or on its worker.
+// Sending a stream's queued output, on the reactor's thread or on a worker.
 #pragma once
 
 #include <future>
@@ -19,7 +19,7 @@ enum class SendResult : uint8_t { kComplete, kBlocked, kFailed };
 // Sends one batch from the front of `output` without blocking, and removes what `socket` accepted.
 SendResult send_batch(int socket, OutputQueue& output);
 
-// Encrypts and sends a few batches of one stream at a time on the reactor's worker thread.
+// Encrypts and sends a few batches of one stream at a time on a worker of the reactor.
 // Thread ownership: the reactor's thread.
 class BackgroundSender {
  public:

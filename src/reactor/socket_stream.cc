@@ -11,6 +11,8 @@ namespace {
 // A guest's data is copied for each member, and those copies should stay in the core's cache.
 constexpr size_t kUnixReceiveBytes = 64 * kKiB;
 constexpr size_t kMaxShortOutputBytes = 32 * kKiB;
+// More takes several times as long to encrypt as a worker takes to wake.
+constexpr size_t kMaxInlineOutputBytes = 512 * kKiB;
 constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 
 }  // namespace
@@ -175,7 +177,9 @@ void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
 
 void SocketStream::flush_output(Reactor::FlushPhase phase) {
   const bool is_bulk = get_queued_bytes() > kMaxShortOutputBytes;
-  if (is_bulk && tls_ && socket_output_.get_size_bytes() == 0 && reactor_.is_saturated()) {
+  const bool should_use_worker =
+      get_queued_bytes() > kMaxInlineOutputBytes || (is_bulk && reactor_.is_saturated());
+  if (should_use_worker && tls_ && socket_output_.get_size_bytes() == 0) {
     start_background_send(*tls_);
     return;
   }

@@ -26,7 +26,7 @@ absl::Status check_frame_size(Payload payload) {
 }
 
 void write_frame(Stream& stream, const Frame& frame) {
-  const auto& [body, data] = frame.payload;
+  const auto& [body, data, data_buffer] = frame.payload;
   REMORA_CHECK(check_frame_size(frame.payload).ok());
   FrameHeader header{.version = kFormatVersion,
                      .kind = frame.kind,
@@ -37,7 +37,8 @@ void write_frame(Stream& stream, const Frame& frame) {
   header.checksum = compute_frame_checksum(header, body);
   stream.write(view_struct(header));
   if (!body.empty()) stream.write(body);
-  if (!data.empty()) stream.write(data);
+  if (!data.empty())
+    data_buffer != nullptr ? stream.write_buffer(*data_buffer) : stream.write(data);
 }
 
 absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {

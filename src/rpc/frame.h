@@ -25,6 +25,8 @@ using RequestId = StrongInteger<struct RequestIdTag>;
 struct Payload {
   Bytes body;
   Bytes data{};  // Has its own per-block checksums, so the frame's checksum omits it.
+  // A sender may name the buffer that is `data`, if it never changes again, to save a copy.
+  const Buffer* data_buffer = nullptr;
 };
 
 enum class FrameKind : uint8_t {
