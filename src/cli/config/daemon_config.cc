@@ -113,7 +113,10 @@ absl::Status validate_capacity(uint64_t capacity_bytes) {
 // The capacity cannot change later, and a map that runs out of space fails its store.
 absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t capacity_bytes) {
   constexpr uint64_t kMaxCapacityPercent = 97;
-  if (exists(symlink_status(directory / kStoreLogName))) return absl::OkStatus();
+  const std::filesystem::path log_path = directory / kStoreLogName;
+  const std::filesystem::file_status log = symlink_status(log_path);
+  // The daemon creates an empty file again.
+  if (exists(log) && (!is_regular_file(log) || file_size(log_path) != 0)) return absl::OkStatus();
   const uint64_t available_bytes = space(directory).available;
   if (capacity_bytes <= available_bytes / 100 * kMaxCapacityPercent) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(

@@ -82,6 +82,14 @@ TEST_F(ConfigTest, IgnoresWhitespaceAroundTheDomain) {
   EXPECT_THAT(load_domain(" ").status().ToString(), HasSubstr("domain: expected a name"));
 }
 
+TEST_F(ConfigTest, CapacityIsCheckedUnlessTheLogHasContent) {
+  constexpr uint64_t kCapacityBytes = kGiB * kGiB;
+  std::ofstream log(get_path() / kStoreLogName);
+  EXPECT_THAT(check_store_fits(get_path(), kCapacityBytes).ToString(), HasSubstr("exceeds 97%"));
+  log << "content" << std::flush;
+  EXPECT_EQ(check_store_fits(get_path(), kCapacityBytes), absl::OkStatus());
+}
+
 TEST_F(ConfigTest, SyntaxErrorShowsTheExpectedForm) {
   EXPECT_THAT(load_node_text("name = host7").status().ToString(),
               testing::ContainsRegex(R"(node.toml:1: .*such as key = "text")"));
