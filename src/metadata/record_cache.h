@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
@@ -52,8 +53,10 @@ class RecordCache {
                          }));
   }
 
-  // Stores a record that the caller has read or written, unless the cached one is as new.
+  // Stores a record that the caller has read or written, unless the cached one is as new, or the
+  // watch has deleted it meanwhile.
   void merge(const std::string& key, Entry entry) {
+    if (entry.revision <= watched_revision_) return;
     const auto [position, is_new] = entries_.try_emplace(key);
     if (position->second.revision >= entry.revision) return;
     std::swap(position->second, entry);
@@ -74,7 +77,12 @@ class RecordCache {
  private:
   void apply_update(const WatchUpdate& update) {
     if (update.is_snapshot) erase_all_except(update.changes);
-    for (const KeyValue& change : update.changes) apply_change(change);
+    Revision newest_revision = watched_revision_;
+    for (const KeyValue& change : update.changes) {
+      apply_change(change);
+      newest_revision = std::max(newest_revision, change.revision);
+    }
+    watched_revision_ = newest_revision;
     is_loaded_ = true;
     on_update_();
   }
@@ -94,6 +102,7 @@ class RecordCache {
   ChangeCallback on_change_;
   Callback<void()> on_update_;
   std::map<std::string, Entry> entries_;
+  Revision watched_revision_ = 0;  // The watch has delivered every change up to it.
   bool is_loaded_ = false;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> watch_;

@@ -39,6 +39,21 @@ TEST_F(RecordCacheTest, LaggingWatchDoesNotUndoARead) {
   EXPECT_THAT(boot_counts, ::testing::ElementsAre(2));
 }
 
+TEST_F(RecordCacheTest, DelayedReadDoesNotUndoADeletion) {
+  put_host(1);
+  scheduler.run_until_idle();
+  store.get_options().latency = {100ms, 100ms};
+  cache.read("p/a", [](const auto& entry) { EXPECT_TRUE(entry.ok()); });
+  scheduler.run_for(150ms);
+  store.get_options() = {};  // The watch overtakes the reply.
+  ASSERT_TRUE(etcd.commit({.deletes = {"p/a"}}).ok());
+  scheduler.run_until_idle();
+  EXPECT_EQ(cache.find("p/a"), nullptr);
+  put_host(2);
+  scheduler.run_until_idle();
+  EXPECT_THAT(boot_counts, ::testing::ElementsAre(1, 0, 2));
+}
+
 TEST_F(RecordCacheTest, SnapshotRemovesDeletedKeys) {
   put_host(1);
   scheduler.run_until_idle();
