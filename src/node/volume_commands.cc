@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "metadata/volume_settings.h"
 #include "proto/attachments.pb.h"
+#include "replication/attachment/store_choice.h"
 
 namespace remora {
 namespace {
@@ -158,7 +159,10 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
   const auto attachment = attachments_.open_attachment(
       request.is_abort() ? record.predecessor().attachment() : make_identity(false), record);
   if (attachment.ok()) {
-    (*attachment)->start_preparation(record, request.is_abort(), request.adds_replica());
+    const StoreId store_id = request.adds_replica()
+                                 ? choose_store(host_.stores, record, StoreId(request.store_id()))
+                                 : StoreId();
+    (*attachment)->start_preparation(record, request.is_abort(), store_id);
   }
   return attachment;
 }

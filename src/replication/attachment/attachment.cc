@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replication/attachment/store_choice.h"
-
 namespace remora {
 namespace {
 
@@ -120,7 +118,7 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
     if (state_ != State::kPrepared && state_ != State::kCommitting) resume_as_successor(volume);
   } else if (is_return_requested_ && record.predecessor().attachment().id() == identity_.id()) {
     spdlog::info("volume {}: the guest has resumed here; aborting its migration", volume_name_);
-    start_preparation(record, /*is_abort=*/true, /*adds_replica=*/false);
+    start_preparation(record, /*is_abort=*/true, StoreId());
   } else if (!is_ended()) {
     spdlog::info("volume {}: attachment {:016x} has ended", volume_name_, identity_.id());
     end_attachment(absl::IsFailedPrecondition(last_failure_)
@@ -150,13 +148,12 @@ void Attachment::resume_as_successor(const metadata::VersionedVolume& volume) {
 }
 
 void Attachment::start_preparation(const proto::VolumeRecord& record, bool is_abort,
-                                   bool adds_replica) {
+                                   StoreId store_id) {
   proto::PrepareHandoverRequest request;
   *request.mutable_successor()->mutable_attachment() = identity_;
   *request.mutable_successor()->mutable_source() = record.attachment();
   request.mutable_successor()->set_is_abort(is_abort);
   request.mutable_successor()->set_is_automatic(is_return_requested_);
-  const StoreId store_id = adds_replica ? choose_store(host_.stores, record) : StoreId();
   if (store_id != StoreId()) {
     proto::Member& member = *request.mutable_member();
     member.set_replica_id(host_.loop.draw_random() | 1);
