@@ -61,6 +61,17 @@ bool is_detached(const proto::VolumeRecord& record) {
   return !has_guest(record) && !is_takeover_running;
 }
 
+// Reserves `byte_count` in `store` until the returned callback runs. That callback calls `done`.
+ResultCallback<proto::AttachmentInfo> reserve_until_done(
+    HostTable& hosts, const std::string& host, StoreId store, uint64_t byte_count,
+    ResultCallback<proto::AttachmentInfo> done) {
+  hosts.update_host(host, [&](HostView& view) { view.preparing_bytes[store] += byte_count; });
+  return [&hosts, host, store, byte_count, done = std::move(done)](auto result) mutable {
+    hosts.update_host(host, [&](HostView& view) { view.preparing_bytes[store] -= byte_count; });
+    done(std::move(result));
+  };
+}
+
 absl::Status make_not_attached_error(const proto::VolumeRecord& record) {
   return absl::FailedPreconditionError(fmt::format("volume '{}' is not attached", record.name()));
 }
@@ -236,12 +247,7 @@ void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, EmptyCal
 
 void AttachmentCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
                                            AttachmentCallback done) {
-  // migrate_volume() names the preparation from the cache.
-  auto reread = [this, name = request.name()](proto::AttachmentInfo info, AttachmentCallback done) {
-    context_.catalog.read_volume(name, [info = std::move(info), done = std::move(done)](
-                                           const auto&) mutable { done(std::move(info)); });
-  };
-  read_and_migrate(rpc::kHostPrepareMigration, request, on_success(std::move(done), reread));
+  read_and_migrate(rpc::kHostPrepareMigration, request, std::move(done));
 }
 
 void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& request,
@@ -286,9 +292,17 @@ void AttachmentCommands::call_destination(const MigrationMethod& method,
   }
   proto::HostMigrationRequest request;
   // A switchover leaves the new replica to the planner, which keeps its creation out of the pause.
-  request.set_adds_replica(
-      method.id == rpc::kHostPrepareMigration.id &&
-      choose_copy_store(context_.make_layout(record), view, kAdmissionPercent) != nullptr);
+  if (method.id == rpc::kHostPrepareMigration.id) {
+    const VolumeLayout layout = context_.make_layout(record);
+    if (const StoreView* store = choose_copy_store(layout, view, kAdmissionPercent)) {
+      request.set_adds_replica(true);
+      request.set_store_id(store->id.value());
+      done = reserve_until_done(context_.hosts, host, store->id, layout.get_copy_bytes(),
+                                std::move(done));
+    }
+    // The planner's reservation and migrate_volume() find the preparation in the cache.
+    done = reread_before(VolumeId(record.id()), std::move(done));
+  }
   request.set_is_abort(is_abort);
   request_ownership(context_, host, method, request, record, kHandoverTimeout, std::move(done));
 }

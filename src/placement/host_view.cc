@@ -154,7 +154,8 @@ uint64_t HostView::get_unfilled_bytes(const Reservation& reservation) const {
 }
 
 uint64_t HostView::get_committed_bytes(const StoreView& store) const {
-  uint64_t bytes = store.live_bytes;
+  const auto preparing = preparing_bytes.find(store.id);
+  uint64_t bytes = store.live_bytes + (preparing != preparing_bytes.end() ? preparing->second : 0);
   for (const auto& [volume, reservation] : reservations) {
     if (reservation.store == store.id) bytes += get_unfilled_bytes(reservation);
   }

@@ -171,6 +171,33 @@ TEST_F(PlacementServiceTest, MigrationNeedsNoEtcdAndDataFollowsTheGuest) {
   expect_no_change();
 }
 
+TEST_F(PlacementServiceTest, ConcurrentPreparationsKeepEachStoreWithinTheAdmissionLimit) {
+  constexpr int kVolumeCount = 6;
+  add_hosts(4);
+  for (int index = 0; index < kVolumeCount; ++index) add_guest(std::to_string(index), "host0");
+  scheduler.run_for(1s);
+  finishes_copies = false;
+  add_hosts(1, /*store_bytes=*/3 * kGiB, /*store_count=*/2);
+  rpc::Channel channel(client.process, "placement",
+                       [&] { return client.network.connect("placement0:1", "placement"); });
+  int reply_count = 0;
+  for (int index = 0; index < kVolumeCount; ++index) {
+    proto::MigrateVolumeRequest request;
+    request.set_name(std::to_string(index));
+    request.set_host("host4");
+    channel.call(rpc::kPrepareMigration, request, 10s, [&](const auto& result) {
+      EXPECT_TRUE(result.ok());
+      ++reply_count;
+    });
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return reply_count == kVolumeCount; }));
+  finishes_copies = true;
+  scheduler.run_for(2s);
+  const proto::HostStatus host = get_host_status("host4");
+  EXPECT_EQ(host.stores(0).live_bytes(), 2 * kGiB);
+  EXPECT_EQ(host.stores(1).live_bytes(), 2 * kGiB);
+}
+
 TEST_F(PlacementServiceTest, DetachedVolumeIsRepairedAfterTheDelayAndDetachedAgain) {
   add_hosts(5);
   ASSERT_TRUE(create_volume("db").ok());

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import create_filled_guest, run_tool
+from tests.support.guest import Guest, create_filled_guest, run_tool
+from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.sanitized
@@ -95,6 +96,20 @@ def test_device_is_added_and_another_is_removed(cluster):
     guest.write()
     guest.volume.wait_until_converged()
     guest.check_content()
+
+
+@pytest.mark.cluster(devices=2)
+def test_prepared_copy_goes_to_the_store_that_the_placement_service_chose(cluster):
+    volume = create_filled_guest(cluster, 16 * MIB).volume
+    host = volume.get_hosts_without_copy()[0]
+    wait_for_stores(cluster, host, ["device0", "device1"])
+    # This volume's store has the most free space, but the higher load.
+    Volume(cluster, "thin", 1024 * MIB, host)
+    Guest(Volume(cluster, "filled", 16 * MIB, host), host).fill()
+    name = find_used_directory(cluster, host).name
+    volume.prepare_migration(host)
+    wait_until(lambda: get_stores(cluster, host)[name],
+               lambda store: store["live_bytes"] > 24 * MIB)
 
 
 @pytest.mark.cluster(nodes=3, devices=2, replacement_delay=1)

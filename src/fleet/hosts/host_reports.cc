@@ -1,7 +1,5 @@
 #include "fleet/hosts/host_reports.h"
 
-#include <algorithm>
-
 #include "fleet/hosts/simulated_owner.h"
 #include "metadata/host_stores.h"
 #include "proto/conversions.h"
@@ -66,16 +64,6 @@ absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& d
         encode_intervals(SequenceSet(Sequence(1), kModelledCommitPoint + 1));
   }
   return response;
-}
-
-StoreId choose_store(const DataModel& data, const std::string& host,
-                     const proto::VolumeRecord& record) {
-  return std::ranges::min(data.get_hosts().at(host).stores, {}, [&](StoreId id) {
-    const ModelledStore& store = data.get_store(id);
-    const bool has_member =
-        std::ranges::count(record.members(), id.value(), &proto::Member::store_id) != 0;
-    return std::tuple(store.is_failed, !has_member, store.live_bytes);
-  });
 }
 
 }  // namespace remora::fleet

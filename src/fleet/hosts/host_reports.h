@@ -17,9 +17,4 @@ proto::Inventory make_inventory(const DataModel& data, const proto::HostRecord& 
 // The missing bytes are the volume's last chunks. Fails with kNotFound for an unknown replica.
 absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& data, ReplicaId id);
 
-// Returns the store for a migration's replica on `host`: that of the volume's member there, or else
-// the healthy one with the fewest live bytes.
-StoreId choose_store(const DataModel& data, const std::string& host,
-                     const proto::VolumeRecord& record);
-
 }  // namespace remora::fleet

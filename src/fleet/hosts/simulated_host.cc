@@ -184,7 +184,7 @@ void SimulatedHost::prepare_handover(const proto::HostMigrationRequest& request,
   proto::Member member;
   member.set_replica_id(io_.loop.draw_random() | 1);
   member.set_host(record_.name());
-  member.set_store_id(choose_store(data_, record_.name(), record).value());
+  member.set_store_id(request.store_id());
   member.set_role(proto::ROLE_INCOMING);
   member.set_boot_count(record_.boot_count());
   source->prepare_handover(successor, request.adds_replica() ? &member : nullptr,
