@@ -1,6 +1,7 @@
 #include "placement/volume_inspection.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <optional>
 
@@ -115,9 +116,28 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   }
 
   void finish_if_unchanged() {
-    context_.catalog.read_volume(VolumeId(record_.id()), [self = shared_from_this()](auto volume) {
-      self->handle_final_record(std::move(volume));
-    });
+    run_in_parallel(
+        std::array{&Inspection::read_final_record, &Inspection::request_owner_report},
+        [this](auto request, const auto& finish) { (this->*request)(finish); },
+        [self = shared_from_this()] { self->handle_final_record(std::move(self->final_record_)); });
+  }
+
+  void read_final_record(Callback<void()> done) {
+    context_.catalog.read_volume(VolumeId(record_.id()),
+                                 [this, done = std::move(done)](auto volume) mutable {
+                                   final_record_ = std::move(volume);
+                                   done();
+                                 });
+  }
+
+  void request_owner_report(Callback<void()> done) {
+    const std::string& owner = record_.attachment().host();
+    if (!has_guest(record_) || !context_.hosts.get_host(owner).is_up) return done();
+    context_.monitor.call_host(owner, rpc::kGetHostReport, {}, kReadCountsTimeout,
+                               [this, done = std::move(done)](auto result) mutable {
+                                 owner_report_ = std::move(result).value_or(proto::HostReport());
+                                 done();
+                               });
   }
 
   void handle_final_record(absl::StatusOr<VersionedVolume> volume) {
@@ -134,20 +154,13 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   }
 
   void finish_with_read_counts(proto::VolumeStatus status) {
-    const std::string owner = status.owner();
-    if (owner.empty() || !context_.hosts.get_host(owner).is_up) return done_(std::move(status));
-    context_.monitor.call_host(
-        owner, rpc::kGetHostReport, {}, kReadCountsTimeout,
-        [self = shared_from_this(), status = std::move(status)](auto result) mutable {
-          const auto report = std::move(result).value_or(proto::HostReport());
-          for (const proto::OwnedVolumeReport& owned : report.owned_volumes()) {
-            if (owned.volume_id() == self->record_.id() && owned.epoch() == status.epoch() &&
-                owned.has_read_counts()) {
-              *status.mutable_read_counts() = owned.read_counts();
-            }
-          }
-          self->done_(std::move(status));
-        });
+    for (const proto::OwnedVolumeReport& owned : owner_report_.owned_volumes()) {
+      if (owned.volume_id() == record_.id() && owned.epoch() == status.epoch() &&
+          owned.has_read_counts()) {
+        *status.mutable_read_counts() = owned.read_counts();
+      }
+    }
+    done_(std::move(status));
   }
 
   Context context_;
@@ -157,6 +170,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   std::optional<Revision> cached_revision_;  // Set while `record_` is from the cache.
   Inspections inspections_;
   Sequence commit_point_;
+  absl::StatusOr<VersionedVolume> final_record_;
+  proto::HostReport owner_report_;
   int attempt_count_ = 0;
 };
 
