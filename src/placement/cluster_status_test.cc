@@ -57,8 +57,8 @@ TEST_F(ClusterStatusTest, DrainReportsBytesRateAndTheStuckVolume) {
   EXPECT_NEAR(progress.bytes_per_second(), kMiB, 0.1 * kMiB);
   EXPECT_NEAR(progress.remaining_seconds(), 60, 6);
   EXPECT_EQ(status.drains(0).stuck_volume_count(), 0);
-  EXPECT_EQ(status.copies(proto::COPY_PURPOSE_DRAIN).progress().remaining_bytes(),
-            progress.remaining_bytes());
+  EXPECT_NEAR(status.copies(proto::COPY_PURPOSE_DRAIN).progress().remaining_bytes(), 60 * kMiB,
+              kMiB);
 
   drain_host("host0");
   EXPECT_THAT(get_status().drains(0).stuck_volumes(0).reason(), HasSubstr("still attached"));

@@ -5,7 +5,7 @@
 namespace remora::placement {
 
 Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
-               metadata::EventRecorder& events, Duration replacement_delay)
+               metadata::EventRecorder& events, Duration replacement_delay, Duration step_interval)
     : store_(loop, store),
       host_events_(events),
       monitor_(loop, network, store_, hosts_, replacement_delay,
@@ -22,7 +22,7 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
           },
           [this] { start_if_ready(); }),
       context_{loop, store_, hosts_, monitor_, catalog_, events},
-      reconciler_(context_, replacement_delay),
+      reconciler_(context_, replacement_delay, step_interval),
       balancer_(context_, reconciler_, replacement_delay),
       maintenance_(context_, std::bind_front(&Leader::handle_host_change, this),
                    [this] { start_if_ready(); }),

@@ -19,7 +19,7 @@ namespace remora::placement {
 class Leader {
  public:
   Leader(EventLoop& loop, Network& network, KeyValueStore& store, metadata::EventRecorder& events,
-         Duration replacement_delay);
+         Duration replacement_delay, Duration step_interval);
 
   void take_over();
 

@@ -145,7 +145,7 @@ class PlacementService::Instance {
 
   std::unique_ptr<Leader> create_leader() {
     return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(),
-                                    options_.host_replacement_delay);
+                                    options_.host_replacement_delay, options_.step_interval);
   }
 
   EventLoop& loop_;

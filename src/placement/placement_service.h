@@ -16,6 +16,8 @@ struct PlacementOptions {
   std::string listen_address;  // "IP:PORT". An instance that restarts on it leads again at once.
   // Members are replaced once their host has not answered, or not accepted writes, for this long.
   Duration host_replacement_delay = 10min;
+  // The minimum time between two steps, other than those for repairs and stalled writes.
+  Duration step_interval = 10ms;
 };
 
 // Thread ownership: the event loop's thread. The constructor's references must outlive the object.

@@ -15,11 +15,11 @@ Reconciler::Entry::Entry(Reconciler& reconciler, VolumeId volume)
                  reconciler.replacement_delay_,
                  [&reconciler, volume] { reconciler.request_run(volume); }) {}
 
-Reconciler::Reconciler(Context context, Duration replacement_delay)
+Reconciler::Reconciler(Context context, Duration replacement_delay, Duration step_interval)
     : context_(context),
       replacement_delay_(replacement_delay),
       admission_(context.hosts),
-      pacer_(context.loop, [this] { schedule_batch(); }),
+      pacer_(context.loop, step_interval, [this] { schedule_batch(); }),
       batch_timer_(context.loop) {}
 
 void Reconciler::start() {

@@ -19,7 +19,7 @@ class Reconciler {
   using CopyQueue = std::map<std::pair<proto::CopyPurpose, VolumeId>, Copy>;
   using VolumesByRisk = std::map<VolumeCondition::Risk, std::set<VolumeId>>;
 
-  Reconciler(Context context, Duration replacement_delay);
+  Reconciler(Context context, Duration replacement_delay, Duration step_interval);
 
   // Events before this call are remembered, and cause no action yet.
   void start();

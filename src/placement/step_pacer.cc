@@ -20,11 +20,18 @@ StepPacer::StepId StepPacer::start_step() {
   const StepId step = ++last_step_;
   Timer& timer = slot_timers_.try_emplace(step, loop_).first->second;
   timer.start(kSlotTimeout, [this, step] { finish_step(step); });
+  if (!interval_timer_.is_running()) {
+    interval_timer_.start(step_interval_, [this] { notify_if_slot_is_free(); });
+  }
   return step;
 }
 
 void StepPacer::finish_step(StepId step) {
   slot_timers_.erase(step);
+  notify_if_slot_is_free();
+}
+
+void StepPacer::notify_if_slot_is_free() {
   if (has_free_slot() && !queue_.empty()) on_free_slot_();
 }
 

@@ -11,11 +11,11 @@
 
 namespace remora::placement {
 
-// Limits the background steps in flight, and queues the volumes that wait for a slot.
+// Limits the rate of background steps and those in flight, and queues the volumes that wait.
 //
 // Commands share the leader's thread, the hosts and etcd with these steps, and none of those has
-// priorities. One drain can request thousands of steps at once; with this limit a command queues
-// behind only a few. See journal/step-pacing.md.
+// priorities. One drain can request thousands of steps at once; with these limits they saturate
+// nothing, and a command queues behind only a few. See journal/step-pacing.md.
 class StepPacer {
  public:
   using StepId = uint64_t;
@@ -27,9 +27,13 @@ class StepPacer {
   // A longer step presumably waits for a silent host, and no longer occupies a slot.
   static constexpr Duration kSlotTimeout = 250ms;
 
+  // No slot is free for `step_interval` after a step's start.
   // `on_free_slot` runs when take_next_volume() may have a result.
-  StepPacer(EventLoop& loop, Callback<void()> on_free_slot)
-      : loop_(loop), on_free_slot_(std::move(on_free_slot)) {}
+  StepPacer(EventLoop& loop, Duration step_interval, Callback<void()> on_free_slot)
+      : loop_(loop),
+        step_interval_(step_interval),
+        on_free_slot_(std::move(on_free_slot)),
+        interval_timer_(loop) {}
 
   // Reduces the slots until the result, which may outlive this object, is destroyed.
   Priority prioritize_command() const { return priority_; }
@@ -46,11 +50,15 @@ class StepPacer {
 
  private:
   bool has_free_slot() const {
-    return slot_timers_.size() < (priority_.use_count() > 1 ? kReducedSlotCount : kSlotCount);
+    return !interval_timer_.is_running() &&
+           slot_timers_.size() < (priority_.use_count() > 1 ? kReducedSlotCount : kSlotCount);
   }
+  void notify_if_slot_is_free();
 
   EventLoop& loop_;
+  Duration step_interval_;
   Callback<void()> on_free_slot_;
+  Timer interval_timer_;
   Priority priority_ = std::make_shared<bool>();
   std::map<StepId, Timer> slot_timers_;
   StepId last_step_ = 0;

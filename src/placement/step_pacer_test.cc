@@ -7,13 +7,31 @@
 namespace remora::placement {
 namespace {
 
+constexpr Duration kStepInterval = 1ms;
+
+TEST(StepPacerTest, StartsOneStepPerIntervalAlthoughSlotsAreUnused) {
+  sim::Scheduler scheduler(1);
+  sim::Process process(scheduler, "placement");
+  int step_count = 0;
+  StepPacer pacer(process, 1s, [&] {
+    for (; pacer.take_next_volume(); ++step_count) pacer.finish_step(pacer.start_step());
+  });
+  pacer.finish_step(pacer.start_step());
+  for (uint64_t id = 1; id <= 10; ++id) EXPECT_FALSE(pacer.request_slot(VolumeId(id)));
+  scheduler.run_for(3500ms);
+  EXPECT_EQ(step_count, 3);
+}
+
 TEST(StepPacerTest, GivesFreeSlotsToWaitingVolumesInOrder) {
   sim::Scheduler scheduler(1);
   sim::Process process(scheduler, "placement");
   int notification_count = 0;
-  StepPacer pacer(process, [&] { ++notification_count; });
+  StepPacer pacer(process, kStepInterval, [&] { ++notification_count; });
   StepPacer::StepId last_step = 0;
-  while (pacer.request_slot(VolumeId(7))) last_step = pacer.start_step();
+  while (pacer.request_slot(VolumeId(7))) {
+    last_step = pacer.start_step();
+    scheduler.run_for(2 * kStepInterval);
+  }
   EXPECT_FALSE(pacer.request_slot(VolumeId(3)));
   EXPECT_FALSE(pacer.request_slot(VolumeId(7)));
   EXPECT_EQ(pacer.take_next_volume(), std::nullopt);
@@ -33,11 +51,14 @@ TEST(StepPacerTest, GivesFreeSlotsToWaitingVolumesInOrder) {
 TEST(StepPacerTest, ReducesTheSlotsUntilEveryPrioritizedCommandHasEnded) {
   sim::Scheduler scheduler(1);
   sim::Process process(scheduler, "placement");
-  StepPacer pacer(process, [] {});
+  StepPacer pacer(process, kStepInterval, [] {});
   std::vector commands{pacer.prioritize_command(), pacer.prioritize_command()};
   size_t step_count = 0;
   const auto fill_slots = [&] {
-    for (; pacer.request_slot(VolumeId(1)); ++step_count) pacer.start_step();
+    for (; pacer.request_slot(VolumeId(1)); ++step_count) {
+      pacer.start_step();
+      scheduler.run_for(2 * kStepInterval);
+    }
     return step_count;
   };
   commands.pop_back();

@@ -93,6 +93,7 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   ConfigFile file(path);
   file.read_string("listen_address", kRequired, config.placement.listen_address, validate_endpoint);
   file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
+  file.read_seconds("step_interval_seconds", config.placement.step_interval);
   read_daemon_config(file, config.placement.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;
