@@ -14,6 +14,7 @@ constexpr size_t kEtcdMemberCount = 3;
 constexpr size_t kInstanceCount = 2;
 constexpr int kFirstPlacementPort = 7399;
 constexpr Duration kCommandTimeout = 150s;
+constexpr Duration kMinStepInterval = 1ms;
 
 cli::ConfigWriter start_config(const std::filesystem::path& path, const TlsFiles& files) {
   cli::ConfigWriter writer(path, path.parent_path());
@@ -39,7 +40,9 @@ ControlPlane::ControlPlane(const FleetOptions& options)
              "--heartbeat-interval=100", "--election-timeout=1000"}),
       placement_files_(
           etcd_.get_authority().issue({cli::kPlacementName, PeerRole::kAdministrator, {}})),
-      cli_(get_sibling_program("remora"), directory_.get_path().string(), kCommandTimeout) {}
+      cli_(get_sibling_program("remora"), directory_.get_path().string(), kCommandTimeout),
+      relayed_cli_(get_sibling_program("remora"), relayed_client_directory_.get_path().string(),
+                   kCommandTimeout) {}
 
 ControlPlane::~ControlPlane() {
   for (size_t index = 0; index < kInstanceCount; ++index) {
@@ -60,12 +63,19 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
     writer.add_strings("etcd_endpoints", etcd_.get_endpoints());
     writer.add_seconds("replacement_delay_seconds",
                        std::chrono::round<Duration>(options_.get_replacement_delay()));
+    if (options_.accelerates_steps) writer.add_seconds("step_interval_seconds", kMinStepInterval);
     REMORA_RETURN_IF_ERROR(writer.create_file());
   }
-  cli::ConfigWriter writer =
-      start_config(directory_.get_path(cli::kClientConfigName), administrator);
-  writer.add_strings("placement_endpoints", addresses);
-  REMORA_RETURN_IF_ERROR(writer.create_file());
+  const std::string relayed_config_path =
+      relayed_client_directory_.get_path(cli::kClientConfigName);
+  for (const std::string& path :
+       {directory_.get_path(cli::kClientConfigName), relayed_config_path}) {
+    cli::ConfigWriter writer = start_config(path, administrator);
+    writer.add_strings("placement_endpoints", addresses);
+    if (path == relayed_config_path) writer.add_string("socket", "commands.sock");
+    REMORA_RETURN_IF_ERROR(writer.create_file());
+  }
+  REMORA_ASSIGN_OR_RETURN(relay_, cli::CommandRelay::start(relayed_config_path));
   REMORA_RETURN_IF_ERROR(launch_instance(0));
   REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
   REMORA_RETURN_IF_ERROR(client.find_leader());

@@ -6,6 +6,7 @@
 
 #include "bench/cluster.h"
 #include "cli/client/placement_client.h"
+#include "cli/daemon/command_relay.h"
 #include "cli/dev/launched_process.h"
 #include "etcd/test_cluster.h"
 #include "fleet/options.h"
@@ -24,6 +25,8 @@ class ControlPlane {
 
   const TestCluster& get_etcd() const { return etcd_; }
   const bench::Cluster& get_cli() const { return cli_; }
+  // The same CLI through a command socket, as on a hypervisor.
+  const bench::Cluster& get_relayed_cli() const { return relayed_cli_; }
   std::string get_placement_config_path() const { return directory_.get_path("placement0.toml"); }
   // The client belongs to one thread.
   absl::StatusOr<cli::PlacementClient> connect_client() const;
@@ -43,8 +46,11 @@ class ControlPlane {
   const FleetOptions& options_;
   TestCluster etcd_;
   TemporaryDirectory directory_;
+  TemporaryDirectory relayed_client_directory_;
   TlsFiles placement_files_;
   bench::Cluster cli_;
+  bench::Cluster relayed_cli_;
+  std::unique_ptr<cli::CommandRelay> relay_;
   std::mutex mutex_;  // Guards the next two, and excludes concurrent failovers.
   size_t leader_index_ = 0;
   uint64_t peak_placement_bytes_ = 0;

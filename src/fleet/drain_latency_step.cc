@@ -1,3 +1,5 @@
+#include <array>
+#include <optional>
 #include <random>
 
 #include "fleet/latency_probe.h"
@@ -9,6 +11,9 @@ namespace {
 // From each host. The first minutes of a drain have the most steps.
 constexpr size_t kMigrationCount = 20;
 constexpr const char* kWaitSeconds = "120";
+// Migrations use each in turn. Null is an RPC on an open connection.
+constexpr std::array<std::optional<Transport>, 3> kTransports = {
+    Transport::kTls, Transport::kCommandSocket, std::nullopt};
 
 class DrainLatencyStep {
  public:
@@ -66,23 +71,24 @@ class DrainLatencyStep {
     const std::jthread waiter([&] {
       cli_.run_command({"host", "drain", host, "--wait", "--timeout", kWaitSeconds}).IgnoreError();
     });
-    bool uses_cli = index % 2 == 0;
+    size_t sample_index = index;
     for (const std::string& volume : volumes) {
       const std::string& destination = destinations_[random() % destinations_.size()];
+      const std::optional<Transport> transport = kTransports[sample_index++ % kTransports.size()];
       REMORA_RETURN_IF_ERROR(
-          uses_cli ? migrate_by_cli(probe, volume, destination)
-                   : probe.measure_migration(client, volume, destination, kMemoryCopyTime));
-      uses_cli = !uses_cli;
+          transport ? migrate_by_cli(probe, *transport, volume, destination)
+                    : probe.measure_migration(client, volume, destination, kMemoryCopyTime));
     }
     return absl::OkStatus();
   }
 
-  absl::Status migrate_by_cli(LatencyProbe& probe, const std::string& volume,
+  absl::Status migrate_by_cli(LatencyProbe& probe, Transport transport, const std::string& volume,
                               const std::string& destination) {
     REMORA_RETURN_IF_ERROR(probe.measure_command(
-        "prepare_cli", {"volume", "prepare-migration", volume, "--to", destination}));
+        "prepare", transport, {"volume", "prepare-migration", volume, "--to", destination}));
     REMORA_RETURN_IF_ERROR(testbed_.sleep_for(kMemoryCopyTime));
-    return probe.measure_command("migrate_cli", {"volume", "migrate", volume, "--to", destination});
+    return probe.measure_command("migrate", transport,
+                                 {"volume", "migrate", volume, "--to", destination});
   }
 
   Testbed& testbed_;

@@ -1,10 +1,17 @@
 #include "fleet/latency_probe.h"
 
+#include <unistd.h>
+
+#include <future>
+
+#include "base/check.h"
+
 namespace remora::fleet {
 namespace {
 
 constexpr Duration kRpcInterval = 20ms;
-constexpr Duration kCommandInterval = 500ms;
+constexpr Duration kCommandInterval = 100ms;
+constexpr size_t kCommandsPerTlsSample = 5;
 constexpr size_t kVolumeStride = 7919;  // A prime.
 
 }  // namespace
@@ -25,10 +32,19 @@ absl::Status LatencyProbe::measure_call(const std::string& name,
   return status;
 }
 
-absl::Status LatencyProbe::measure_command(const std::string& name,
+absl::Status LatencyProbe::measure_command(const std::string& name, Transport transport,
                                            const std::vector<std::string>& arguments) {
-  return measure_call(
-      name, [&] { return testbed_.get_control_plane().get_cli().run_command(arguments); });
+  const bool uses_tls = transport == Transport::kTls;
+  const ControlPlane& control_plane = testbed_.get_control_plane();
+  const bench::Cluster& cli = uses_tls ? control_plane.get_cli() : control_plane.get_relayed_cli();
+  // On a thread with an empty descriptor table. The child would otherwise have to copy and close
+  // the descriptors of every simulated host.
+  const auto measure_in_thread = [&] {
+    REMORA_CHECK_EQ(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE), 0);
+    return measure_call(name + (uses_tls ? "_tls" : "_socket"),
+                        [&] { return cli.run_command(arguments); });
+  };
+  return std::async(std::launch::async, measure_in_thread).get();
 }
 
 absl::Status LatencyProbe::measure_migration(cli::PlacementClient& client,
@@ -74,8 +90,13 @@ void LatencyProbe::sample_rpcs(const std::stop_token& stop_token) {
 
 void LatencyProbe::sample_commands(const std::stop_token& stop_token) {
   for (size_t index = 0; !stop_token.stop_requested(); ++index) {
-    measure_command("show_cli", {"volume", "show", choose_volume(index)}).IgnoreError();
-    measure_command("status_cli", {"status"}).IgnoreError();
+    const std::vector<std::string> show = {"volume", "show", choose_volume(index)};
+    if (index % kCommandsPerTlsSample != 0) {
+      measure_command("show", Transport::kCommandSocket, show).IgnoreError();
+    } else {
+      measure_command("show", Transport::kTls, show).IgnoreError();
+      measure_command("status", Transport::kTls, {"status"}).IgnoreError();
+    }
     std::this_thread::sleep_for(kCommandInterval);
   }
 }

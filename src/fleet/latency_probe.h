@@ -10,14 +10,18 @@
 
 namespace remora::fleet {
 
+// How the CLI reaches the placement service.
+enum class Transport : uint8_t { kTls, kCommandSocket };
+
 // Collects the latencies of commands. While it exists, it also times `volume show` as an RPC
 // on an open connection, and whole runs of the CLI for `volume show` and `status`. Thread-safe.
 class LatencyProbe {
  public:
   explicit LatencyProbe(Testbed& testbed);
 
-  // Runs the CLI, and records its latency under `name`.
-  absl::Status measure_command(const std::string& name, const std::vector<std::string>& arguments);
+  // Runs the CLI, and records its latency under `name` with the suffix "_tls" or "_socket".
+  absl::Status measure_command(const std::string& name, Transport transport,
+                               const std::vector<std::string>& arguments);
   // Prepares and commits a migration, and records them as "prepare_rpc" and "migrate_rpc".
   absl::Status measure_migration(cli::PlacementClient& client, const std::string& volume,
                                  const std::string& destination, Seconds memory_copy_time);

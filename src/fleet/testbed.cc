@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kClientCount = 32;
 constexpr Seconds kBootCheckInterval = 2ms;
+constexpr Seconds kWaitLogInterval = 20s;
 // Covers a poll's timeout and the longest backoff of a step.
 constexpr Seconds kSettleMargin = 4s;
 
@@ -58,7 +59,12 @@ absl::Status Testbed::sleep_for(Seconds duration) {
 
 absl::Status Testbed::wait_until(absl::FunctionRef<absl::Status()> check, Seconds interval) {
   const Clock::time_point deadline = bench::add_seconds(Clock::now(), Seconds(options_.timeout_s));
+  Clock::time_point log_time = Clock::now();
   for (absl::Status status = check(); !status.ok(); status = check()) {
+    if (Clock::now() - log_time >= kWaitLogInterval) {
+      log_time = Clock::now();
+      spdlog::info("still waiting: {}", std::string(status.message()));
+    }
     if (Clock::now() >= deadline) {
       return absl::DeadlineExceededError(fmt::format("timeout={} s expired: {}", options_.timeout_s,
                                                      std::string(status.message())));
