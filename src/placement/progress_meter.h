@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
-#include <map>
 
 #include "base/types.h"
 #include "io/event_loop.h"
@@ -9,7 +10,7 @@
 
 namespace remora::placement {
 
-using RemainingBytes = std::map<VolumeId, uint64_t>;
+using RemainingBytes = absl::flat_hash_map<VolumeId, uint64_t>;  // Iterated only for sums.
 
 // Derives the rate of a set of copies from samples of their remaining bytes. Volumes that join the
 // set, or grow, do not lower the rate. Performs no I/O.

@@ -128,8 +128,9 @@ RemainingBytes ProgressTracker::measure_drain(const HostView& host,
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     if (std::ranges::count(record->members(), host.name, &proto::Member::host) == 0) continue;
     const auto found = known.find(volume);
-    remaining[volume] =
-        found != known.end() ? found->second : get_drain_bytes(context_.make_layout(*record), host);
+    remaining[volume] = found != known.end()
+                            ? found->second
+                            : get_drain_bytes({*record, context_.hosts, /*report=*/nullptr}, host);
   }
   return remaining;
 }

@@ -7,6 +7,8 @@ namespace {
 constexpr int kMaxVolumesPerBatch = 16;
 constexpr int kMaxAdmissionChecksPerBatch = 512;
 constexpr Duration kPostponedBatchDelay = 100ms;
+// After a batch of checks that admitted nothing. Bounds their share of the thread.
+constexpr Duration kAdmissionPause = 10ms;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ Reconciler::Reconciler(Context context, Duration replacement_delay, Duration ste
       replacement_delay_(replacement_delay),
       admission_(context.hosts),
       pacer_(context.loop, step_interval, [this] { schedule_batch(); }),
-      batch_timer_(context.loop) {}
+      batch_timer_(context.loop),
+      admission_timer_(context.loop) {}
 
 void Reconciler::start() {
   is_started_ = true;
@@ -69,12 +72,12 @@ bool Reconciler::start_move(VolumeId volume, const BalanceMove& move) {
 }
 
 std::string Reconciler::get_wait_reason(VolumeId volume) const {
-  const auto found = entries_.find(volume);
+  const auto found = entries_.find(volume.value());
   return found == entries_.end() ? "" : found->second.controller.get_wait_reason();
 }
 
 Reconciler::Entry& Reconciler::get_entry(VolumeId volume) {
-  return entries_.try_emplace(volume, *this, volume).first->second;
+  return entries_.try_emplace(volume.value(), *this, volume).first->second;
 }
 
 void Reconciler::request_run(VolumeId volume) {
@@ -131,7 +134,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
     attached_volume_count_ += condition.has_guest ? 1 : 0;
     needs_admission_ |= plan.is_copy_admitted && !may_start_copy;
   } else {
-    entries_.erase(volume);
+    entries_.erase(volume.value());
   }
   needs_admission_ |= admission_.get_release_count() != previous_release_count;
 }
@@ -139,6 +142,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
 // Continues a pass over the queue, from the most urgent purpose. Only the volumes whose sources and
 // fixed target have room are planned again.
 void Reconciler::admit_copies() {
+  if (admission_timer_.is_running()) return;
   if (!admission_cursor_ && !std::exchange(needs_admission_, false)) return;
   auto next = admission_cursor_ ? copy_queue_.upper_bound(*admission_cursor_) : copy_queue_.begin();
   int run_count = 0;
@@ -155,6 +159,9 @@ void Reconciler::admit_copies() {
     }
   }
   if (next == copy_queue_.end()) admission_cursor_.reset();
+  if (admission_cursor_ && run_count == 0) {
+    return admission_timer_.start(kAdmissionPause, [this] { schedule_batch(); });
+  }
   if (admission_cursor_ || needs_admission_) schedule_batch();
 }
 

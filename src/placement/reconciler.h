@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -16,7 +19,7 @@ namespace remora::placement {
 // volumes that it concerns; a cluster in which nothing changes runs none.
 class Reconciler {
  public:
-  using CopyQueue = std::map<std::pair<proto::CopyPurpose, VolumeId>, Copy>;
+  using CopyQueue = absl::btree_map<std::pair<proto::CopyPurpose, VolumeId>, Copy>;
   using VolumesByRisk = std::map<VolumeCondition::Risk, std::set<VolumeId>>;
 
   Reconciler(Context context, Duration replacement_delay, Duration step_interval);
@@ -47,7 +50,7 @@ class Reconciler {
   std::string get_wait_reason(VolumeId volume) const;
   // `volume` must be in get_volumes_by_risk().
   const VolumeCondition& get_condition(VolumeId volume) const {
-    return entries_.at(volume).controller.get_condition();
+    return entries_.at(volume.value()).controller.get_condition();
   }
   const VolumesByRisk& get_volumes_by_risk() const { return volumes_by_risk_; }
   int get_attached_volume_count() const { return attached_volume_count_; }
@@ -75,7 +78,8 @@ class Reconciler {
   Duration replacement_delay_;
   CopyAdmission admission_;
   StepPacer pacer_;
-  std::map<VolumeId, Entry> entries_;  // Ordered, because destroying an entry has effects.
+  // Destroying an entry has effects, and the order of Abseil's tables differs between processes.
+  std::unordered_map<uint64_t, Entry> entries_;  // By volume id.
   // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
   std::multiset<VolumeId> suspended_volumes_;
   std::set<VolumeId> runnable_volumes_;
@@ -91,6 +95,7 @@ class Reconciler {
   bool is_planned_ = false;
   std::vector<Callback<void()>> planning_waiters_;
   Timer batch_timer_;
+  Timer admission_timer_;  // The pass over the queue pauses while it runs.
 };
 
 }  // namespace remora::placement
