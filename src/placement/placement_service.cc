@@ -169,6 +169,4 @@ PlacementService::~PlacementService() = default;
 
 absl::Status PlacementService::start() { return instance_->start(); }
 
-std::string PlacementService::get_address() const { return instance_->get_address(); }
-
 }  // namespace remora

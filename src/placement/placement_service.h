@@ -30,8 +30,6 @@ class PlacementService {
   // Listens and campaigns for leadership. A request fails with kUnavailable, and can be repeated
   // on any instance, if this instance does not lead yet or cannot read etcd.
   absl::Status start();
-  // The bound "IP:PORT". Valid after start() has succeeded.
-  std::string get_address() const;
 
  private:
   class Instance;

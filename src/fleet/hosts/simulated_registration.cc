@@ -7,7 +7,7 @@
 namespace remora::fleet {
 namespace {
 
-// As in StoreBoot.
+// As in WatermarkWriter.
 constexpr Duration kWatermarkInterval = 10s;
 constexpr Duration kWriteRetryDelay = 100ms;
 constexpr size_t kMaxTombstonesPerTransaction = 100;

@@ -7,7 +7,7 @@
 
 namespace remora::fleet {
 
-// What StoreBoot does in etcd, for one boot of a simulated host: writes its record and watermarks,
+// What a Node does in etcd, for one boot of a simulated host: writes its record and watermarks,
 // and deletes its tombstones with their replicas. The host is online from the first write until
 // this object's destruction. Thread ownership: the event loop's thread.
 class SimulatedRegistration {
