@@ -15,16 +15,27 @@ TEST_P(SaturationTest, RequestsThatWaitForTheirFairShareSurviveAMigration) {
     parameters.disk = {};
     parameters.disk_bytes = 2048 * parameters.store.segment_bytes;
   }));
-  // Both volumes share every store, and use up their credit for reads and for writes.
-  cluster->parameters.workload.max_queue_depth = 63;
-  cluster->parameters.workload.max_sector_count = 1024;
-  for (Duration time{}; time < FairShare::kMaxCreditTime / 2; time += 1ms) {
+  // Both volumes share every store.
+  for (Duration time{}; time < FairShare::kSharingMemory; time += 1ms) {
     cluster->schedule_bursts(1ms);
     ASSERT_TRUE(simulation->run_for(1ms));
   }
-  simulation->get_operator().send_command(Command::kMigrate, *volume,
-                                          list_hosts(proto::ROLE_FULL).at(0)->get_name());
+  // Twice the credit at once, for reads and for writes.
+  constexpr uint64_t kBurstBytes =
+      2 * FairShare::kFairBytesPerSecond * FairShare::kMaxCreditTime / 1s;
+  const SectorRange sectors =
+      std::ranges::max(volume->data.get_windows(), {}, &SectorRange::get_size_bytes);
+  for (uint64_t size_bytes = 0; size_bytes < kBurstBytes; size_bytes += sectors.get_size_bytes()) {
+    cluster->find_guest(*volume)->schedule_request(RequestKind::kRead, sectors);
+    cluster->find_guest(*volume)->schedule_request(RequestKind::kWrite, sectors);
+  }
+  const uint64_t end_count = get_write_count() + (kBurstBytes * 3 / 4 / sectors.get_size_bytes());
+  ASSERT_TRUE(cluster->run_until([&] { return get_write_count() >= end_count; }, 10s));
+  ASSERT_FALSE(cluster->find_guest(*volume)->is_idle());
+  const Host& destination = *list_hosts(proto::ROLE_FULL).at(0);
+  simulation->get_operator().send_command(Command::kMigrate, *volume, destination.get_name());
   EXPECT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(&get_owner(), &destination);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, SaturationTest, ::testing::Range<uint64_t>(1, 3));
