@@ -95,7 +95,8 @@ I expected these changes to halve the time. They gained a quarter. My first comp
 a file fresh from the linker starts about 0.7 ms slower than a copy of it, so all variants must be copies.
 
 Loading OpenSSL on demand would gain 2 ms more, but the ELF loader cannot do it. It needs generated
-trampolines for 190 functions, or a second binary, which is too much for 4% of the limit.
+trampolines for 190 functions, or a second binary, which seemed too much for 4% of the limit. See
+[Delay loading](#delay-loading).
 
 ## Result
 
@@ -128,3 +129,25 @@ a missing cluster directory, on 14 cores of a busy machine, two runs each:
 The earlier trial of spdlog alone gained little because the shared libstdc++ stayed. A small `remora`
 that runs `volume migrate` itself and executes a second program for the rest would come closer to the
 empty program. I did not build it: a copy of `remora` alone would no longer work.
+
+## Delay loading
+
+With 48 commands at once, their CPU time matters more than one command's latency. Of 448 page faults,
+140 were in OpenSSL's libraries, which a command on the command socket never calls.
+
+| Option | Why or why not |
+|---|---|
+| Leave the symbols undefined, and `dlopen` before the first call | gRPC takes the address of two OpenSSL functions, which the loader resolves at the start. The linker would no longer report missing symbols. |
+| A trampoline for each function, which loads its library at the first call | Kept, for x86-64. One assembler macro and `nm` generate them. The libraries stay shared, so they receive security updates. |
+
+`volume show` with a missing cluster directory, on a busy machine, two alternating runs of 100:
+
+| Variant | Page faults | Mean elapsed time, ms |
+|---|---|---|
+| Before | 448 | 8.6; 8.9 |
+| OpenSSL, liburing, IPSec_MB and ISA-L delayed | 284 | 6.2; 5.9 |
+
+The test then showed that a real command loads ISA-L anyway, for the checksum of its frames. So that
+library, with its 10 faults, is linked normally. The cost is that `ldd` and `dpkg-shlibdeps` do not see the
+others, so the package names them itself. [migration-pause.md](migration-pause.md#changes) has the gain
+for 48 migrations. Of the remaining faults, 160 are in the executable itself.

@@ -46,11 +46,27 @@ transaction already returns every key, so it tells each caller its own outcome a
 | Prepared | 62 / 101; 66 / 104 | 46 / 60; 46 / 79 |
 
 On 32 idle cores, with sockets on tmpfs: unprepared 70 / 85, prepared 43 / 58, first write 15 / 28. So
-both modes with a command still miss 50 ms.
+both modes with a command still missed 50 ms.
+
+[Delay loading](cli-start-up.md#delay-loading) came next, with the load generator's fixes
+[below](#stalls-outside-the-pauses). Three alternating pairs on 32 idle cores, with `--warm-up 0.5`.
+Half an hour after the first pair, the same old binary took twice as long. The last two runs of the new
+one also contain changes to the fill and to the daemon's affinity.
+
+| p50 / maximum in ms | Before | After |
+|---|---|---|
+| Unprepared | 31 / 36; 65 / 79; 85 / 110 | 27 / 38; 79 / 96; 67 / 78 |
+| Prepared | 19 / 26; 36 / 50; 42 / 58 | 15 / 23; 29 / 49.6; 37 / 49.4 |
+| First write | 9 / 17 | 8 / 12; 19 / 27; 18 / 33 |
+
+The prepared median gains 4 to 7 ms. The unprepared gain is within the noise, and whether that mode
+meets 50 ms depends on the machine's speed.
 
 ## What remains
 
-- The slowest command reaches the placement service after 25 to 40 ms.
+- In traced unprepared bursts of about 40 ms, before delay loading, the commands' start occupied every
+  core for 10 to 12 ms. The destination's reactor was then busy for 25 to 30 ms, with no dominant
+  function: `sendmsg` had a fifth of its samples and the creation of sockets a sixth.
 - The destination's read of the record takes 5 to 9 ms in a burst. The leader could send its cached
   record, and the source refuse any other revision. That moves the check against delayed commands, which
   is too much risk for a tenth of the pause.
@@ -86,3 +102,51 @@ had also changed by then, and I did not separate the two causes.
 
 A later pair of runs with small volumes and a fixed copy rate clears those changes: pause p50 23 against
 35 ms for 0.2.0's code, and the database's p99 during the drains 53 against 826 ms.
+
+## Stalls outside the pauses
+
+With 64 hosts on tmpfs, all guests stalled for about 100 ms in the first second of the drains, with a
+large send delay. I suspected a retry after `kRetryDelay`, the descriptor table and the reactor. The
+method was `perf record -a` with `sched_switch`, `sched_waking` and `cpu-clock`, summed for each thread
+as running, runnable and uninterruptible time per 40 ms, and then stacks at uninterruptible switches.
+Tracing itself lengthens the stalls.
+
+**The load generator waited for `mmap_lock`.** Its three I/O threads were uninterruptible for 73 to
+113 ms each, and up to 61 ms at once, always in `mprotect` from malloc. A backlog allocates request
+buffers, glibc grows a thread's heap in small steps, and meanwhile 192 threads map their stacks and
+start commands. `reserve_heaps()` removed every such wait from the trace. By itself, in a traced pair, it
+lowered the neighbours' slowest write from 123 to 27 ms, and the database's p99 from 137 to 72 ms.
+
+**The generator ran 192 `volume show` commands at once** after the switchovers, which took up to 15
+cores. They are now sequential for each host. That gain was not isolated.
+
+**The machine is saturated during the preparations.** That remains. In 0.4 s of one trace, TLS
+handshakes took 1,750 ms of CPU time, etcd 960 and its clients 410, beside the 192 commands. Hosts connect
+in advance only for foreground traffic, not for copies. The database's I/O thread waited for a core for
+35 to 55% of that time, against 20% before, and the owner's reactor for 10 to 20%. In another trace that
+reactor was idle in 4 of 387 samples, with no dominant function besides `sendmsg`.
+
+| Untraced runs, ms | Database p99 before | During | Neighbours' slowest write |
+|---|---|---|---|
+| Before the fixes | 0.7 | 80 | 78 |
+| After them | 12; 1.3\* | 47; 71\* | 27; 25\* |
+| `--polling on` | 2.0; 1.1\*; 2.0\* | 33; 72\*; 80\* | 29; 24\*; 31\* |
+| I/O threads with a time slice of 100 µs | 0.7 | 81 | 22 |
+| I/O threads under `SCHED_FIFO` | 11; 15\* | 21; 142\* | 40; 28\* |
+| Cheaper handshakes, with `OPENSSL_CONF=/dev/null` | 1.4 | 27 | 24 |
+| Separate cores for hosts, guests, commands, and etcd with the placement service | 1.5 | 15 | 47 |
+
+\* A later build, which fills 32 chunks at once. The builds were not alternated, so I cannot tell its
+effect from the machine's drift.
+
+So the neighbours' stall is gone, but a gain for the database's p99 is not established. No scheduling
+variant was kept. `SCHED_FIFO` looked best after one run; the second refuted that, and both had a p99
+above 10 ms without any drain. Separate cores lengthened the longest pause to 55 ms. Preparing fewer VMs
+at once would change the workload, so I did not try it.
+
+Two other causes of single slow seconds appeared in the samples. The kernel kept the owner's reactor and
+the database's I/O thread on one core for 50 to 80 ms while most cores were idle. And one virtual CPU
+had no samples for 20 ms, presumably because the hypervisor did not run it.
+
+On one disk, a tenth of the load had a pause of p50 132 ms with a memory copy of 0.5 s (and
+`SCHED_FIFO`), and 20 ms with one of 3 s.
