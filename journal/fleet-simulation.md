@@ -123,10 +123,31 @@ socket over TCP would have measured the forwarder. Each VM instead suspends its 
 the end of its own volume, and the destination resumes it. That checks every read across the move, but
 measures no pause.
 
-## An unexplained stall
+## A cycle that never converged
 
-Once, after a maintenance cycle of the integration test's fleet, the convergence check kept failing for 75 s
-while the leader showed every volume complete. Its message was lost, and 86 further cycles did not repeat it.
-Two causes fit: the model's etcd watch missed the last change of a record, or a full member stayed
-incomplete in the model. At its timeout `remora-fleet` names the volume's members: five point to the first
-cause, and four to the second.
+Once, after a maintenance cycle of the integration test's fleet, the convergence check kept failing while the
+leader showed every volume complete. Its message was lost, and 86 further cycles did not repeat it. I suspected
+a missed etcd watch event, or a member that stayed incomplete in the model. Both guesses were wrong.
+
+The watch passed a stress test against three members of etcd 3.4.23. It had 66 watches that were reopened at
+random, 1.6 million transactions, 7,763 compactions, half of them at a transaction's own revision, and 567 kills
+or pauses of a member. After each of 2,228 rounds, every watch agreed with a new snapshot. Reading the code did
+find another bug: a read whose reply arrived after the key's deletion restored the key in `RecordCache` for good.
+
+One of about 640 further runs stalled, and was inspected alive. A host's four stores were 30, 50, 31 and **110%**
+full. For a migration, the leader only checked that some store of the destination admits the copy. The destination
+then chose the store with the most free space, which ignores unfinished copies, so VMs that arrived together all
+took the same one. The balancer moves no local copy. Real daemons chose in the same way.
+
+The leader now names the store, and reserves the bytes while the preparation runs. Counting unfinished copies on
+the destination was rejected: it does not know their sizes, and it would be a second admission rule.
+
+A stall is too rare to show the effect, so I sampled the fullest store of each run every 3 s:
+
+| Store chosen by | Runs | Median of the peaks | Runs above 80% | Highest peak |
+|---|---|---|---|---|
+| The destination | 170 | 82% | 115 | 104% |
+| The leader | 287 | 77 to 78% | 9 | 92% |
+
+I did not trace those nine. A reservation ends when its member becomes full, up to 0.5 s before the host's next
+report. At this test's acceleration that can hide a quarter of a store, and without acceleration 100 MiB.

@@ -65,3 +65,32 @@ instead of 30. No change to the placement service can bring that under 20 ms.
   was 6 ms instead of 9 to 15.
 - Repeating the drains on the same hosts showed no burst even without a bound, because spares do not
   return. That nearly led me to conclude that pacing gains nothing.
+
+## A rate after all
+
+With 8 slots, `volume show` still had a p99 of about 20 ms at 600 hosts. In a trace of the first 20 s of 36 drains,
+the 31 slowest inspections all fell into the first 8 s, and each of their round trips was slow. The slots bound the
+queue, but a closed loop still runs as fast as it can. Steps now also start at least 10 ms apart, which spreads
+that burst over 40 s. Copies take minutes, so a real fleet loses little. An accelerated cycle needs more steps,
+so the interval is a configuration key. Lowering it automatically under a lasting backlog was rejected,
+because only the harness would need that. `volume show` also overlaps its last two round trips now.
+
+At 1,000 hosts the leader's own thread was the next cause. It rechecked thousands of waiting copies without a pause,
+built a tree of them for each sample and each `status`, and looked volumes up in a tree. A fruitless batch of checks
+now pauses for 10 ms, and the trees are hash tables and a B-tree. In 10 s of `perf` samples, on different VMs,
+busy periods of 8 ms or more fell from 1,995 ms to 173 ms. These changes were measured only together.
+
+p99 of the `volume show` RPC in ms, three repetitions each. Each row is one VM, at different times:
+
+| Hosts | Before | With the interval and the overlap | Also with the leader's changes |
+|---|---|---|---|
+| 600 | 18, 17, 18 | 14, 14, 13 | 22, 21, 21 |
+| 1,000 | 46, 46, 45 | 24, 35, 46 | 23, 30, 32 |
+
+This proves little, and the last cell at 600 hosts is worse than the first. The VMs' speed drifted by as much as the
+effect: the p50 of `volume migrate` over TLS, which is mostly the client's handshake, was 29, 28 and 35 ms in that
+row. On another VM, while it was 27 ms, the last build had a p99 of 11 ms, and 25 ms later in the same run.
+
+A quiet inspection takes 3.4 ms, of which 2.4 ms are its linearizable etcd read. Without that read, `volume show`
+could name a former owner, so it stays. Through the command socket the whole command takes 5 to 9 ms more than the
+RPC, against about 30 ms more over TLS.
