@@ -138,7 +138,7 @@ With 48 commands at once, their CPU time matters more than one command's latency
 | Option | Why or why not |
 |---|---|
 | Leave the symbols undefined, and `dlopen` before the first call | gRPC takes the address of two OpenSSL functions, which the loader resolves at the start. The linker would no longer report missing symbols. |
-| A trampoline for each function, which loads its library at the first call | Kept, for x86-64. One assembler macro and `nm` generate them. The libraries stay shared, so they receive security updates. |
+| A trampoline for each function, which loads its library at the first call | Built for x86-64 in 3ee9ab4. One assembler macro and `nm` generate them. The libraries stay shared, so they receive security updates. |
 
 `volume show` with a missing cluster directory, on a busy machine, two alternating runs of 100:
 
@@ -149,5 +149,9 @@ With 48 commands at once, their CPU time matters more than one command's latency
 
 The test then showed that a real command loads ISA-L anyway, for the checksum of its frames. So that
 library, with its 10 faults, is linked normally. The cost is that `ldd` and `dpkg-shlibdeps` do not see the
-others, so the package names them itself. [migration-pause.md](migration-pause.md#changes) has the gain
+others, so the package must name them itself. [migration-pause.md](migration-pause.md#changes) has the gain
 for 48 migrations. Of the remaining faults, 160 are in the executable itself.
+
+It was removed again. The 2.7 ms did not bring the unprepared pause under 50 ms, and a switchover by the
+guest has no command in its pause. That did not justify a hand-written loader in assembly, which could
+also load a library long after the daemon's start, when its package has been upgraded.

@@ -48,7 +48,7 @@ transaction already returns every key, so it tells each caller its own outcome a
 On 32 idle cores, with sockets on tmpfs: unprepared 70 / 85, prepared 43 / 58, first write 15 / 28. So
 both modes with a command still missed 50 ms.
 
-[Delay loading](cli-start-up.md#delay-loading) came next, with the load generator's fixes
+[Delay loading](cli-start-up.md#delay-loading), since removed, came next, with the load generator's fixes
 [below](#stalls-outside-the-pauses). Three alternating pairs on 32 idle cores, with `--warm-up 0.5`.
 Half an hour after the first pair, the same old binary took twice as long. The last two runs of the new
 one also contain changes to the fill and to the daemon's affinity.

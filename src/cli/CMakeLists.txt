@@ -15,18 +15,3 @@ if(NOT REMORA_SANITIZERS)
   target_sources(remora PRIVATE link/static_logging.cc)
   target_link_options(remora PRIVATE -static-libstdc++ LINKER:--exclude-libs,ALL)
 endif()
-if(NOT REMORA_SANITIZERS AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  # packaging/debian/control must name their packages, which dpkg-shlibdeps cannot find.
-  foreach(name crypto IPSec_MB ssl uring)
-    find_library(${name}_path ${name} REQUIRED)
-    list(APPEND delayed_libraries ${${name}_path})
-  endforeach()
-  set(function_list ${CMAKE_CURRENT_BINARY_DIR}/delayed_functions.s)
-  add_custom_command(
-    OUTPUT ${function_list}
-    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/link/list_functions.sh ${function_list} ${delayed_libraries}
-    DEPENDS link/list_functions.sh ${delayed_libraries})
-  target_sources(remora PRIVATE link/delay_loading.cc)
-  target_include_directories(remora PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-  set_source_files_properties(link/delay_loading.cc PROPERTIES OBJECT_DEPENDS ${function_list})
-endif()

@@ -1,7 +1,6 @@
 """Commands that a daemon relays from a Unix socket."""
 
 import os
-import platform
 import shutil
 import stat
 import subprocess
@@ -32,19 +31,6 @@ def test_dev_cluster_commands_need_no_certificate(cluster):
     guest.check_content()
     with pytest.raises(CommandError, match="role read-only"):
         Cluster(cluster.directory / "clients/read-only").run("volume detach db")
-
-
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="delay loading exists only for x86-64")
-@pytest.mark.cluster(nodes=3)
-def test_relayed_migration_loads_no_delayed_library(cluster):
-    create_filled_guest(cluster, MIB)
-    loader_log = subprocess.run(
-        [BUILD_DIRECTORY / "remora", *"volume migrate db --to host1".split()], check=True,
-        env={"REMORA_CLUSTER": cluster.directory, "LD_DEBUG": "files"}, capture_output=True,
-        text=True, timeout=TIMEOUT_S).stderr
-    assert "libc.so" in loader_log
-    for name in ("crypto", "IPSec_MB", "ssl", "uring"):
-        assert f"lib{name}.so" not in loader_log
 
 
 def test_command_bypasses_a_paused_or_dead_daemon_and_never_runs_twice(deployment):
