@@ -31,10 +31,7 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options)
 }
 
 Reactor::Reactor(ReactorOptions options, FileDescriptor epoll, FileDescriptor wakeup)
-    : epoll_(std::move(epoll)),
-      wakeup_(std::move(wakeup)),
-      polling_policy_(options.poll_duration),
-      saturation_detector_(options.saturation_duration) {
+    : epoll_(std::move(epoll)), wakeup_(std::move(wakeup)), polling_policy_(options.poll_duration) {
   control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN, &wakeup_);
 }
 
@@ -130,13 +127,10 @@ Duration Reactor::prepare_wait() {
     if (!core_monitor_.ensure_unshared_core(now)) polling_policy_.suspend_polling(now);
     if (now - last_sleep_time_ > kHugePagePollingDuration) Buffer::use_huge_pages();
     // An iteration that handled events is followed by a check for more, without a yield.
-    const bool is_idle = ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks();
-    saturation_detector_.record_iteration(now, is_idle);
-    if (is_idle) sched_yield();
+    if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
     return Duration::zero();
   }
   core_monitor_.discard_sample();
-  saturation_detector_.record_iteration(now, /*is_idle=*/true);
   last_sleep_time_ = now;
   if (has_queued_callbacks()) return Duration::zero();
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());

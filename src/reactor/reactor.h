@@ -15,7 +15,6 @@
 #include "os/file_descriptor.h"
 #include "reactor/core_monitor.h"
 #include "reactor/polling_policy.h"
-#include "reactor/saturation_detector.h"
 #include "reactor/timer_queue.h"
 
 namespace remora {
@@ -24,8 +23,6 @@ struct ReactorOptions {
   // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
   // Otherwise the thread that creates the reactor also gets a short time slice.
   Duration poll_duration = 1ms;
-  // How long it polls and always finds work before it counts as saturated. With zero it always is.
-  Duration saturation_duration = 2ms;
 };
 
 // One iteration handles pollers, ready descriptors, expired timers, deferred callbacks until none
@@ -79,8 +76,6 @@ class Reactor final : public EventLoop {
   void schedule_flush(FlushPhase phase, Callback<void()> callback);
   void add_poller(Poller& poller);
   void remove_poller(Poller& poller);
-  // Whether bulk work should move to a worker.
-  bool is_saturated() const { return saturation_detector_.is_saturated(); }
   // Runs `task` on one of two worker threads, which start on first use, then defers `done`.
   void run_on_worker(Callback<void()> task, Callback<void()> done);
 
@@ -105,7 +100,6 @@ class Reactor final : public EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   PollingPolicy polling_policy_;
-  SaturationDetector saturation_detector_;
   CoreMonitor core_monitor_;
   Instant last_sleep_time_;  // The start of the last iteration that did not poll.
   std::array<epoll_event, 64> event_storage_{};

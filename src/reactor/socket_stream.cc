@@ -11,8 +11,8 @@ namespace {
 // A guest's data is copied for each member, and those copies should stay in the core's cache.
 constexpr size_t kUnixReceiveBytes = 64 * kKiB;
 constexpr size_t kMaxShortOutputBytes = 32 * kKiB;
-// More takes several times as long to encrypt as a worker takes to wake.
-constexpr size_t kMaxInlineOutputBytes = 512 * kKiB;
+// Above kUnixReceiveBytes, so that one connection's small writes never wait for a worker to wake.
+constexpr size_t kMaxInlineOutputBytes = 96 * kKiB;
 constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 
 }  // namespace
@@ -176,14 +176,11 @@ void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
 }
 
 void SocketStream::flush_output(Reactor::FlushPhase phase) {
-  const bool is_bulk = get_queued_bytes() > kMaxShortOutputBytes;
-  const bool should_use_worker =
-      get_queued_bytes() > kMaxInlineOutputBytes || (is_bulk && reactor_.is_saturated());
-  if (should_use_worker && tls_ && socket_output_.get_size_bytes() == 0) {
+  if (get_queued_bytes() > kMaxInlineOutputBytes && tls_ && socket_output_.get_size_bytes() == 0) {
     start_background_send(*tls_);
     return;
   }
-  if (is_bulk && phase == Reactor::FlushPhase::kShortOutput) {
+  if (get_queued_bytes() > kMaxShortOutputBytes && phase == Reactor::FlushPhase::kShortOutput) {
     schedule_flush(Reactor::FlushPhase::kBulkOutput);
     return;
   }

@@ -13,8 +13,8 @@ namespace remora {
 
 // A Stream on a socket, with or without TLS. Each iteration receives once and sends once, up to a
 // fixed size, so a stream with bulk traffic delays the others by a bounded time.
-// A worker encrypts and sends long output, and all bulk output of a saturated reactor. The stream
-// can be destroyed at any time: it waits for the worker, and the kernel has no pointer into it.
+// A worker of the reactor encrypts and sends long output. The stream can be destroyed at any time:
+// it waits for the worker, and the kernel has no pointer into it.
 class SocketStream final : public Stream, private Reactor::DescriptorHandler {
  public:
   // What another process needs to continue a stream without TLS.

@@ -233,13 +233,10 @@ TEST_F(NetworkTest, ListenerSurvivesDescriptorExhaustion) {
   EXPECT_TRUE(run_until(*reactor, [&] { return server.stream != nullptr; }));
 }
 
-enum class Transport : uint8_t { kTls, kTlsOnWorker, kUnix };
+enum class Transport : uint8_t { kTls, kUnix };
 
 class StreamTest : public NetworkTest, public testing::WithParamInterface<Transport> {
  protected:
-  StreamTest()
-      : NetworkTest({.saturation_duration = GetParam() == Transport::kTlsOnWorker ? 0h : 1h}) {}
-
   void SetUp() override {
     if (GetParam() != Transport::kUnix) {
       client.attach_stream(client_network->connect(listener->get_address(), "server"));
@@ -306,7 +303,7 @@ TEST_P(StreamTest, DestructionSendsQueuedOutput) {
 }
 
 TEST_P(StreamTest, DestructionAfterFlushOfBulkOutputKeepsItsOrder) {
-  const std::string text = make_random_text(40 * kKiB);
+  const std::string text = make_random_text(100 * kKiB);
   client.write_text(text);
   run_for(*reactor, 0s);
   client.write_text("last");
@@ -316,7 +313,7 @@ TEST_P(StreamTest, DestructionAfterFlushOfBulkOutputKeepsItsOrder) {
 }
 
 TEST_P(StreamTest, ReceivesWhileOutputNeverDrains) {
-  const std::string text = make_random_text(64 * kKiB);
+  const std::string text = make_random_text(128 * kKiB);
   // Each iteration queues bulk output before its flush.
   const auto run_iteration = [&] {
     if (client.stream->get_queued_bytes() < kMiB) client.write_text(text);
@@ -374,8 +371,7 @@ TEST_P(StreamTest, HandlerMayDestroyStreamsThatHavePendingEvents) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TlsAndUnix, StreamTest,
-                         testing::Values(Transport::kTls, Transport::kTlsOnWorker,
-                                         Transport::kUnix));
+                         testing::Values(Transport::kTls, Transport::kUnix));
 
 }  // namespace
 }  // namespace remora
