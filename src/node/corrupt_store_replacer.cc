@@ -26,8 +26,8 @@ void CorruptStoreReplacer::check_next_store(StoreId previous_id) {
   }
   const StoreId id = corrupt->first;
   check_replicas_are_redundant(
-      host_.key_values, host_.host_name, list_replicas(*corrupt->second), kCopyCount - 1,
-      lifetime_.guard(make_inspection_probe(host_.channels)),
+      host_.key_values, host_.host_name, list_replicas(*corrupt->second),
+      {.full_copy_count = kCopyCount - 1}, lifetime_.guard(make_inspection_probe(host_.channels)),
       lifetime_.guard([this, id](const absl::Status& status) {
         if (status.ok()) {
           stores_.format_store(id);

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 1s;
 // The store serves nothing, and two damaged stores must not wait for each other.
-constexpr int kRequiredCopyCount = 1;
+constexpr Redundancy kRequiredRedundancy{.full_copy_count = 1, .includes_every_write = true};
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void DamagedStoreReplacer::check_stores() {
   if (!cache_) watch_volumes();
   if (!cache_->is_loaded()) return schedule_check();
   check_replicas_are_redundant(host_.key_values, host_.host_name, list_unopened_replicas(),
-                               kRequiredCopyCount,
+                               kRequiredRedundancy,
                                lifetime_.guard(make_inspection_probe(host_.channels)),
                                lifetime_.guard([this](const absl::Status& status) {
                                  if (status.ok()) {

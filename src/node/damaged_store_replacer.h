@@ -12,8 +12,9 @@ namespace remora {
 // Formats the stores that are too damaged to open, unless one may hold the last copy of a volume.
 //
 // Such a store reveals neither its id nor its replicas, so the check covers every member that the
-// records place on this host outside its open stores. Each needs a full member on another host that
-// answers. A damaged store answers nothing, so it never counts for the check of another one.
+// records place on this host outside its open stores. Each needs answers from members on all but
+// two hosts, one of them full. A damaged store answers nothing, so it never counts for the check of
+// another one.
 class DamagedStoreReplacer {
  public:
   DamagedStoreReplacer(HostContext& host, StoreSet& stores);

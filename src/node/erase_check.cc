@@ -15,10 +15,10 @@ constexpr Duration kInspectionTimeout = 2s;
 class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
  public:
   EraseCheck(KeyValueStore& key_values, std::string host_name, std::vector<ReplicaInfo> replicas,
-             int required_count, CopyProbe probe, StatusCallback done)
+             Redundancy required, CopyProbe probe, StatusCallback done)
       : key_values_(key_values),
         host_name_(std::move(host_name)),
-        required_count_(required_count),
+        required_(required),
         probe_(std::move(probe)),
         done_(std::move(done)),
         replicas_(std::move(replicas)) {}
@@ -36,38 +36,49 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
           }
           self->record_ = std::move(volume->record);
           self->copy_hosts_.clear();
+          self->unverified_hosts_.clear();
+          for (const proto::Member& member : self->record_.members()) {
+            self->unverified_hosts_.insert(member.host());
+          }
           self->count_other_copies(0);
         });
   }
 
  private:
   void count_other_copies(int member_index) {
-    if (std::cmp_equal(copy_hosts_.size(), required_count_)) return check_next_replica();
+    if (std::ssize(copy_hosts_) >= required_.full_copy_count &&
+        (!required_.includes_every_write || std::ssize(unverified_hosts_) < kCopyCount)) {
+      return check_next_replica();
+    }
     if (member_index == record_.members_size()) {
       return done_(absl::FailedPreconditionError(
           fmt::format("it may hold the last copy of volume {} ({} of {} other copies were found)",
-                      record_.name(), copy_hosts_.size(), required_count_)));
+                      record_.name(), copy_hosts_.size(), required_.full_copy_count)));
     }
     const proto::Member& member = record_.members(member_index);
-    if (member.role() != proto::ROLE_FULL || member.host() == host_name_) {
+    const bool is_full = member.role() == proto::ROLE_FULL;
+    if ((!is_full && !required_.includes_every_write) || member.host() == host_name_) {
       return count_other_copies(member_index + 1);
     }
     probe_(VolumeId(record_.id()), member,
-           [self = shared_from_this(), member_index](const absl::StatusOr<bool>& is_copy) {
+           [self = shared_from_this(), member_index, is_full](const absl::StatusOr<bool>& is_copy) {
              if (!is_copy.ok()) return self->done_(is_copy.status());
-             if (*is_copy) self->copy_hosts_.insert(self->record_.members(member_index).host());
+             const std::string& host = self->record_.members(member_index).host();
+             if (*is_copy) self->unverified_hosts_.erase(host);
+             if (*is_copy && is_full) self->copy_hosts_.insert(host);
              self->count_other_copies(member_index + 1);
            });
   }
 
   KeyValueStore& key_values_;
   const std::string host_name_;
-  const int required_count_;
+  const Redundancy required_;
   CopyProbe probe_;
   StatusCallback done_;
   std::vector<ReplicaInfo> replicas_;
   proto::VolumeRecord record_;
-  std::set<std::string> copy_hosts_;
+  std::set<std::string> copy_hosts_;        // With a full member that passed the probe.
+  std::set<std::string> unverified_hosts_;  // With no member that passed it.
 };
 
 }  // namespace
@@ -107,10 +118,10 @@ std::vector<ReplicaInfo> list_replicas(Store& store) {
 }
 
 void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,
-                                  std::vector<ReplicaInfo> replicas, int required_count,
+                                  std::vector<ReplicaInfo> replicas, Redundancy required,
                                   CopyProbe probe, StatusCallback done) {
-  std::make_shared<EraseCheck>(key_values, std::move(host_name), std::move(replicas),
-                               required_count, std::move(probe), std::move(done))
+  std::make_shared<EraseCheck>(key_values, std::move(host_name), std::move(replicas), required,
+                               std::move(probe), std::move(done))
       ->check_next_replica();
 }
 

@@ -22,12 +22,19 @@ CopyProbe make_inspection_probe(rpc::HostChannels& channels);
 
 std::vector<ReplicaInfo> list_replicas(Store& store);
 
+// What a volume must have on other hosts.
+struct Redundancy {
+  int full_copy_count = 0;
+  // A full member may have missed writes. Members on all but two hosts have every one between them.
+  bool includes_every_write = false;
+};
+
 // Fails with kFailedPrecondition if one of `replicas`, on `host_name`, is listed by a volume
-// that has copies on fewer than `required_count` other hosts. That happens when hosts start once
+// that lacks the `required` copies on other hosts. That happens when hosts start once
 // with empty data directories: each then returns with a store that etcd considers lost, and erasing
 // those would destroy every copy. Any other error comes from etcd. `done` may run inside the call.
 void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,
-                                  std::vector<ReplicaInfo> replicas, int required_count,
+                                  std::vector<ReplicaInfo> replicas, Redundancy required,
                                   CopyProbe probe, StatusCallback done);
 
 }  // namespace remora

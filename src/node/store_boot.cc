@@ -161,7 +161,8 @@ void StoreBoot::erase_store(int required_copy_count) {
   const bool waits_for_watermarks =
       absent_watermark_count_ * kRetryDelay < kWatermarkRewriteTimeout;
   check_replicas_are_redundant(
-      context_.key_values, context_.host_name, list_replicas(*store_), required_copy_count,
+      context_.key_values, context_.host_name, list_replicas(*store_),
+      {.full_copy_count = required_copy_count},
       make_watermark_probe(context_.key_values, waits_for_watermarks),
       lifetime_.guard([=, this](const absl::Status& check) {
         if (check.ok()) {

@@ -211,6 +211,21 @@ TEST_P(BootScenarioTest, DamagedStoresAreFormattedOnlyOnceAnotherCopyAnswers) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(BootScenarioTest, DamagedStoresAreKeptWhileOnlyAnOutdatedCopyAnswers) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(4));
+  peers = list_hosts(proto::ROLE_FULL);
+  const std::vector<Host*> current_hosts{&get_owner(), peers.at(1),
+                                         list_hosts(proto::ROLE_SPARE).at(0)};
+  peers[0]->get_process().crash();
+  ASSERT_TRUE(simulation->run_for(15s));
+  for (Host* host : current_hosts) host->get_process().crash();
+  for (Host* host : current_hosts) restart_with_damaged_checkpoint(*host);
+  peers[0]->start_daemon();
+  ASSERT_TRUE(simulation->run_for(60s));
+  ASSERT_TRUE(peers[0]->is_in_service());
+  for (Host* host : current_hosts) EXPECT_EQ(get_store_id(*host), StoreId());
+}
+
 // A corrupt store cannot record the recovery's seal, so it looks like one that the recovery missed.
 TEST_P(BootScenarioTest, FormatOfACorruptStoreResumesAfterARecoveryAndACrash) {
   ASSERT_NO_FATAL_FAILURE(start_three_hosts());
