@@ -5,6 +5,81 @@ Each release was audited by a model that wrote none of its code. The result for 
 
 ## Release 0.3.0
 
+The last commit checked is **a51dc4c**. Recorded histories of 18 runs on separate machines had 1.44 million
+successful requests and no violation. Reading the code found **three violations of promise 26**, which scripts
+reproduced. One is fixed, and two are documented exceptions. Each needs all three copies of a write damaged.
+
+The earlier promises were checked again by [the method of 0.2.0](#method), with upgrades from a8bd6db, and
+these in addition:
+
+| # | Promise | Check |
+|---|---|---|
+| 26 | A damaged store is formatted only once its volumes have another copy. | Scripts damage every copy of a write, undo the damage, and read it. |
+| 27 | A store survives a kill during its creation or start. | Four kills, 30 to 600 ms into a start, after a wipe, damage or an upgrade |
+
+One request in a hundred had 64 KiB to 1 MiB, so that workers encrypted it. `remora-bench` loaded a volume of
+192 MiB on its host, and one of 160 MiB that migrated between its loads, with writes of up to 1 MiB.
+
+### Runs of the release
+
+| Commit | Concurrent runs | On all of them | Successful requests | Requests after a fence | Violations |
+|---|---|---|---|---|---|
+| 1c7827b | Mixed; damage; etcd losses; upgrade | | 348,122 | 443,252 | 0 |
+| a6b63eb, changed to clean small stores in batches | Mixed twice; damage twice | Power loss of all hosts 3, once with etcd | 278,491 | 315,519 | 0 |
+| **a51dc4c** | Planned; mixed; damage; upgrade | 4 partitions, 2 of them one-way | 330,062 | 336,451 | 0 |
+| **a51dc4c** | Mixed twice; damage; upgrade | Power loss of all hosts 3, once with etcd | 271,081 | 296,388 | 0 |
+| **a51dc4c** | Damage; four hosts stopped; no fault; etcd losses | | 353,163 | 510,473 | 0 |
+| **a51dc4c** | Two on tmpfs, with kills, pauses, restarts and 64 requests in flight | | 193,922 | 205,649 | 0 |
+| **a51dc4c** | etcd losses twice; mixed; damage | Power loss of all hosts 2; 1 partition | 287,438 | 333,626 | 0 |
+
+The runs of a51dc4c had 152 kills, 171 pauses, 151 planned restarts and reloads, 18 reboots under a grant,
+91 drains, 8 recoveries of the metadata, and 1,073 attempted migrations of six kinds. Disks were wiped 5 times,
+rolled back 6 times, and failed twice. 16 stores had a damaged, old or absent map, or a damaged log.
+
+| Promise, on a51dc4c | Result |
+|---|---|
+| 1, 3, 4, 7 to 10, 12, 14, 15, 17, 19 to 23, 25 | No violation in 695,582 acknowledged writes, 5,191 of them above 512 KiB, or in the reads. `remora-bench`: no wrong or failed request of 2.2 million. |
+| 2: writes acknowledged while four of six hosts were stopped; writes that waited and then succeeded | 0; 12 |
+| 5: pause of 100 first-write switchovers without other load, median and maximum | 16.9 ms, 27.9 ms. The median write took 7.9 ms through the relay and the tunnelled network. |
+| 6: samples of `min_durable_copies` below 3, with migrations and drains only | 0 of 595 |
+| 11 | Every run ended with three equal copies, and with empty hosts after the deletions. No daemon exited by itself. |
+| 16, 24; 18 | No fixed volume's client reconnected in the planned run; no grant was unsafe. |
+| 27 | After 37 interrupted starts, every host ended with both stores. |
+
+The simulator ran 94,000 seeds on a51dc4c. None failed, and 5 had no verdict. The stores of its random seeds are too
+small to clean in batches, so 8,400 more ran on the changed a6b63eb, with no failure. The checker again rejected
+all 600 [altered histories](#checking-the-checker).
+
+A wrong guess: the driver expected `volume verify` to pass at once after injected bit rot. It correctly reported
+blocks that no read had found, and passed once they were repaired. Later runs allowed that for the damaged host only.
+
+### Violations of promise 26
+
+| Finding | Resolution |
+|---|---|
+| **An outdated member counted as a copy.** One full member missed a write, and the three stores that had it were damaged. All three were formatted. | a51dc4c, with a scenario. The script now reads the write. |
+| **A store with an absent map, or a truncated `MANIFEST`, is formatted without the check.** RocksDB accepts the truncation, and deletes the tables that it no longer lists. If an older checkpoint remains, the log is kept, but the newer tables are deleted. | Not fixed; devices.md states it. |
+| **After a recovery without a backup**, no record lists a volume whose replicas were all damaged, so their stores are formatted. With a backup they are kept. | Not fixed; devices.md states it. |
+
+By reading only, a51dc4c counts a host with two members of a volume as answering if either does.
+
+### Changes to tests since 9c17041
+
+| Change | Strictness |
+|---|---|
+| `tests/faults` | Unchanged |
+| The ownership checker keeps the verdict after a lost takeover; the durability checker counts hosts instead of replicas that stored an epoch. | Stricter |
+| Seeds that lose etcd inject read errors, and the simulated operator readmits a store. | Stricter: only a host whose store failed to open is readmitted. |
+| Store tests expect damage to be reported, and not formatted. | Stricter |
+| `SaturationTest` scripts its load, and requires pending requests and a new owner. | Stricter |
+| Stream tests reach a worker by their size instead of a parameter. | As strict |
+| Scenarios share their steps; integration tests wait for a state before the same assertions. | As strict |
+
+Not covered: [the same as for 0.2.0](#not-covered) except the pause, the kernel trace of syncs, upgrades from 0.1.0,
+etcd snapshots and `--lost` outside the simulator, and batched cleaning at a production size.
+
+## Earlier commits of 0.3.0
+
 The last commit checked is **a572080**. Recorded histories of 32 runs on separate machines had
 2.24 million successful requests and no violation. Reading the code found **two violations of promise 22**,
 which scripted scenarios confirmed and a572080 fixes. Neither lost data.
