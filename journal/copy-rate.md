@@ -71,6 +71,12 @@ alike, and the rate rose. A mean latency above 6 ms now counts as intolerable. I
 by itself. The minimum stays 64 MiB/s, since 24 did not lower the p99 on one disk
 ([tail-latency.md](tail-latency.md#commits-in-flight)), and it would slow repairs.
 
+## Chunks in flight
+
+A fill copies each chunk one slice at a time. Without guest I/O, 512 MiB became local after 707 and 713 ms
+with 8 chunks in flight, and after 590 and 419 ms with 32. The first 0.1 to 0.3 s pass before the copy
+reaches its rate. The cost is that a chunk which the guest reads can wait behind more started ones.
+
 ## Priority
 
 A store's throttle serves repair and catch-up first, then locality, then drains and balance. Strict

@@ -83,6 +83,44 @@ session to the worker, and receives once each time it gets it back. The worker d
 A TLS record layer of our own would save about 14% of the owner's time with 1 MiB writes, by the
 profile. It was not built, for the reasons of [tls-cipher.md](tls-cipher.md).
 
+### The saturation rule was a mistake
+
+At 20,000 writes/s an owner batches just enough to stay busy, so it counted as saturated in the main job,
+and every burst of nine writes waited for a worker. The rule is now the output's size alone: above 96 KiB,
+which is more than one guest connection delivers per iteration. Six runs that switched every 100 ms:
+
+| Rule | Peak 4 KiB writes, thousands/s | p50 of a drain in the slowest run, µs | 128 KiB writes/s at depth 1 |
+|---|---|---|---|
+| Saturated, or above 512 KiB | 80 to 95 | 2,756 | 990 to 1,432 |
+| Only above 512 KiB | 53 to 63 | 2,019 | 1,168 to 1,428 |
+| **Above 96 KiB** | 78 to 95 | 2,038 | 1,066 to 1,347 |
+
+In the other five drains the three did not differ clearly.
+
+### Large requests
+
+Four runs on two VMs, in MiB/s of 1 MiB writes:
+
+| Variant | | | | | Kept |
+|---|---|---|---|---|---|
+| One worker, and a copy of the data for each member | 435 | 406 | 447 | 696 | |
+| The streams share the write's buffer | 488 | 406 | 478 | 714 | Yes |
+| Non-temporal stores into the commit | 472 | 414 | 428 | 714 | No |
+| Both | 553 | 429 | 461 | 714 | |
+| Both, and two workers for all output above 512 KiB | 568 | 493 | 477 | 922 | The workers |
+| Two commits in flight instead of eight | 470 | 417 | 466 | 771 | No |
+
+Three workers under the saturation rule had gained nothing. Sending a read's reply on a worker gained
+nothing either (1,485, 1,640 and 1,427 MiB/s against 1,331, 1,620 and 1,502), although that system call is
+45% of the reactor's time.
+
+### Sleeping between long iterations
+
+A member polls for half of its time at peak. Letting it sleep once its iterations take over 40 µs lowered the
+CPU time per write from 35 to 27 µs, which meets the goal. But it tripled the typical p99 of a drain. A
+threshold of 80 µs gave 29.5 µs, and cost 12 to 15% of the peak rate in two runs and nothing in three others.
+A slower core would reach it in the main job, so neither was kept.
+
 ## Before and after
 
 Three hosts of 3 GiB, a 512 MiB volume, 2 s per figure, alternating. The disk was in a slow phase: fio

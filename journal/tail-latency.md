@@ -1,4 +1,4 @@
-# The write p99: what it consists of, and four changes
+# The write p99: what it consists of, and what lowered it
 
 ## Problem
 
@@ -137,6 +137,61 @@ prefer two; none was measured.
 
 The separate `fdatasync` was meant to stop a rare inline flush on the reactor's thread. Waking io_uring's
 worker for every commit costs more.
+
+## The inode block and the completion core
+
+I had blamed the remaining tail on the disk. A trace of every block request showed that a synced write is
+two round trips of about 100 µs, with a kernel thread between them. Two things stretched it.
+
+**The stores' inodes shared a block.** Once per timer tick a write changes the file's modification time,
+and ext4 without a journal then writes the inode's block inside the sync. The five logs of a dev cluster
+were created together, so they shared that block and wrote it one after another. Nine of the ten slow
+commits that I inspected contained such a chain. `dev up` now sets `chattr +T` on the parent of the data
+directories. In one run each, with a trace only before, the p99 before a drain fell from 1,417 to 1,171 µs.
+Real hosts share no file system, so this only makes the one-machine figures more like theirs. Two of the
+probe's three files shared a block too. I found no safe way to avoid the inode's write itself.
+
+**Our own threads ran on the disk's completion core.** The disk has one queue, so one core runs every
+such kernel thread. A thread that waited for the disk tends to wake there. A RocksDB flush then held it
+for 1 to 3 ms, about once a second, and a polling reactor once for 80 ms, which delayed writes by 45 ms.
+
+Synced writes at depth 3 beside a thread on that core that computes for 2 ms of every 8, two runs:
+
+| That thread | p99, µs |
+|---|---|
+| Default policy | 2,310; 2,408 |
+| A slice of 100 µs, as inherited from the reactor | 2,310; 2,408 |
+| `SCHED_BATCH`, nice 19, a slice of 100 ms | 2,211; 2,039 |
+| `SCHED_IDLE` | 2,211; 2,310 |
+| Yields every 100 µs | 468; 505 |
+
+I had expected a priority to fix it. RocksDB cannot be made to yield, so the daemons now remove that core
+from their affinity. The p99 of a drain fell from 3,244 to 1,589 µs, and its seconds with a p99 above
+3 ms from 7 of 12 to the one with the migration (one run each, both while switching the variants below).
+
+## Variants inside one drain
+
+Runs differ more than variants, so a temporary build switched the variant every 100 ms in all daemons.
+In µs; "typical" is the median of the periods' p99.
+
+| Variant | p50 | p90 | Typical p99 |
+|---|---|---|---|
+| Three small background requests at once | 862 | 1,203 | 1,448 |
+| **One** | 818 | 1,107 | 1,405 |
+| One, with slices split into 32 KiB | 843 | 1,144 | 1,375 |
+| The same, never hedging | 817 | 1,131 | 1,316 |
+| Three, and disk submission before the acknowledgements | 863 | 1,174 | 1,435 |
+| Copy paused | 717 | 966 | 1,147 |
+
+Two more were no better over six drains on another VM: 200 µs instead of 20 between the slices that retire
+a checkpoint's delta, and at most one send per member in 100 µs.
+
+## The probe has the slow phases too
+
+The probe normally runs for seconds, on small files. With a drain's traffic (four members, a copy of
+64 MiB/s), files of 4 GiB and 35 s, each of three runs had a phase of 5 to 10 s with a one-second p99 of 5 to
+56 ms. Their whole p99s were 12.0, 6.7 and 21.9 ms, and those of the other seconds about 1.2. Whether a drain
+meets such a phase is therefore chance. My guess is the hypervisor's writeback.
 
 ## Why the drain stays above the floor
 
