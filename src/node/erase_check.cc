@@ -1,5 +1,6 @@
 #include "node/erase_check.h"
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -38,7 +39,7 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
           self->copy_hosts_.clear();
           self->unverified_hosts_.clear();
           for (const proto::Member& member : self->record_.members()) {
-            self->unverified_hosts_.insert(member.host());
+            ++self->unverified_hosts_[member.host()];
           }
           self->count_other_copies(0);
         });
@@ -64,7 +65,9 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
            [self = shared_from_this(), member_index, is_full](const absl::StatusOr<bool>& is_copy) {
              if (!is_copy.ok()) return self->done_(is_copy.status());
              const std::string& host = self->record_.members(member_index).host();
-             if (*is_copy) self->unverified_hosts_.erase(host);
+             if (*is_copy && --self->unverified_hosts_.at(host) == 0) {
+               self->unverified_hosts_.erase(host);
+             }
              if (*is_copy && is_full) self->copy_hosts_.insert(host);
              self->count_other_copies(member_index + 1);
            });
@@ -77,8 +80,8 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
   StatusCallback done_;
   std::vector<ReplicaInfo> replicas_;
   proto::VolumeRecord record_;
-  std::set<std::string> copy_hosts_;        // With a full member that passed the probe.
-  std::set<std::string> unverified_hosts_;  // With no member that passed it.
+  std::set<std::string> copy_hosts_;             // With a full member that passed the probe.
+  std::map<std::string, int> unverified_hosts_;  // How many members have not passed it.
 };
 
 }  // namespace
