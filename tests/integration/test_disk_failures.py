@@ -20,7 +20,7 @@ def test_verify_fails_for_a_corrupt_copy(cluster):
     guest = create_filled_guest(cluster)
     host = guest.volume.get_remote_hosts()[0]
     corrupt_block(guest, host, MIB)
-    with pytest.raises(CommandError, match=host):
+    with pytest.raises(CommandError, match=f"{host}.*checksum"):
         guest.volume.run("verify")
     guest.check_content()
 

@@ -115,11 +115,11 @@ absl::Status convert_to_status(IoError error) {
     case IoError::kNoSpace:
       return absl::ResourceExhaustedError("");
     case IoError::kDamaged:
-      return absl::DataLossError("");
+      return absl::DataLossError("a stored block does not match its checksum");
     case IoError::kOutdated:
       return absl::OutOfRangeError("");
     case IoError::kDeleted:
-      return absl::NotFoundError("");
+      return absl::NotFoundError("the replica was deleted");
     case IoError::kDeviceFailed:
       return absl::InternalError("the store's device has failed");
     case IoError::kQueueFull:

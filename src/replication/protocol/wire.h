@@ -88,7 +88,7 @@ struct BlockExtent {
   uint64_t is_hole = 0;
 };
 
-// A member's errors have no message on the data path, so that they allocate nothing:
+// A member's errors. The frequent ones have no message, so that they allocate nothing.
 //   kAborted             the sender's epoch is below the promised one
 //   kFailedPrecondition  the store is lost, for good
 //   kNotFound            the replica does not exist
