@@ -5,9 +5,10 @@ Each release was audited by a model that wrote none of its code. The result for 
 
 ## Release 0.3.0
 
-The last commit checked is **a51dc4c**. Recorded histories of 18 runs on separate machines had 1.44 million
-successful requests and no violation. Reading the code found **three violations of promise 26**, which scripts
-reproduced. One is fixed, and two are documented exceptions. Each needs all three copies of a write damaged.
+The last commit checked is **73835c8**. Recorded histories of 38 runs on separate machines had 3.0 million
+successful requests and no violation; 12 runs and 938,250 requests were on that commit. Reading the code found
+**three violations of promise 26**, which scripts reproduced. One is fixed, and two are documented exceptions.
+Each needs all three copies of a write damaged.
 
 The earlier promises were checked again by [the method of 0.2.0](#method), with upgrades from a8bd6db, and
 these in addition:
@@ -26,29 +27,33 @@ One request in a hundred had 64 KiB to 1 MiB, so that workers encrypted it. `rem
 |---|---|---|---|---|---|
 | 1c7827b | Mixed; damage; etcd losses; upgrade | | 348,122 | 443,252 | 0 |
 | a6b63eb, changed to clean small stores in batches | Mixed twice; damage twice | Power loss of all hosts 3, once with etcd | 278,491 | 315,519 | 0 |
-| **a51dc4c** | Planned; mixed; damage; upgrade | 4 partitions, 2 of them one-way | 330,062 | 336,451 | 0 |
-| **a51dc4c** | Mixed twice; damage; upgrade | Power loss of all hosts 3, once with etcd | 271,081 | 296,388 | 0 |
-| **a51dc4c** | Damage; four hosts stopped; no fault; etcd losses | | 353,163 | 510,473 | 0 |
-| **a51dc4c** | Two on tmpfs, with kills, pauses, restarts and 64 requests in flight | | 193,922 | 205,649 | 0 |
-| **a51dc4c** | etcd losses twice; mixed; damage | Power loss of all hosts 2; 1 partition | 287,438 | 333,626 | 0 |
+| a51dc4c | Planned; mixed; damage; upgrade | 4 partitions, 2 of them one-way | 330,062 | 336,451 | 0 |
+| a51dc4c | Mixed twice; damage; upgrade | Power loss of all hosts 3, once with etcd | 271,081 | 296,388 | 0 |
+| a51dc4c | Damage; four hosts stopped; no fault; etcd losses | | 353,163 | 510,473 | 0 |
+| a51dc4c | Two on tmpfs, with kills, pauses, restarts and 64 requests in flight | | 193,922 | 205,649 | 0 |
+| a51dc4c | etcd losses twice; mixed; damage | Power loss of all hosts 2; 1 partition | 287,438 | 333,626 | 0 |
+| **73835c8** | Planned; mixed; damage; upgrade | 4 partitions, 2 of them one-way | 306,886 | 310,413 | 0 |
+| **73835c8** | Mixed twice; damage twice | Power loss of all hosts 3, once with etcd | 290,476 | 335,305 | 0 |
+| **73835c8** | Damage; four hosts stopped; no fault; etcd losses | | 340,888 | 499,397 | 0 |
 
-The runs of a51dc4c had 152 kills, 171 pauses, 151 planned restarts and reloads, 18 reboots under a grant,
-91 drains, 8 recoveries of the metadata, and 1,073 attempted migrations of six kinds. Disks were wiped 5 times,
-rolled back 6 times, and failed twice. 16 stores had a damaged, old or absent map, or a damaged log.
+The runs of 73835c8 had 88 kills, 93 pauses, 115 planned restarts and reloads, 9 reboots under a grant,
+78 drains, 5 recoveries of the metadata, and 749 attempted migrations of six kinds. Disks were wiped 4 times
+and rolled back twice. 14 stores had a damaged, old or absent map, or a damaged log. Only runs of a51dc4c
+drew failing disk writes.
 
-| Promise, on a51dc4c | Result |
+| Promise, on 73835c8 | Result |
 |---|---|
-| 1, 3, 4, 7 to 10, 12, 14, 15, 17, 19 to 23, 25 | No violation in 695,582 acknowledged writes, 5,191 of them above 512 KiB, or in the reads. `remora-bench`: no wrong or failed request of 2.2 million. |
+| 1, 3, 4, 7 to 10, 12, 14, 15, 17, 19 to 23, 25 | No violation in 456,700 acknowledged writes, 3,438 of them above 512 KiB, or in the reads. `remora-bench`: no wrong or failed request of 1.95 million. |
 | 2: writes acknowledged while four of six hosts were stopped; writes that waited and then succeeded | 0; 12 |
-| 5: pause of 100 first-write switchovers without other load, median and maximum | 16.9 ms, 27.9 ms. The median write took 7.9 ms through the relay and the tunnelled network. |
-| 6: samples of `min_durable_copies` below 3, with migrations and drains only | 0 of 595 |
+| 5: pause of 100 first-write switchovers without other load, median and maximum | 16.0 ms, 32.9 ms. Writes between them took 7.0 ms and 53.8 ms, through the relay and the tunnelled network. |
+| 6: samples of `min_durable_copies` below 3, with migrations and drains only | 0 of 593 |
 | 11 | Every run ended with three equal copies, and with empty hosts after the deletions. No daemon exited by itself. |
 | 16, 24; 18 | No fixed volume's client reconnected in the planned run; no grant was unsafe. |
-| 27 | After 37 interrupted starts, every host ended with both stores. |
+| 27 | After 48 interrupted starts, every host ended with both stores. |
 
-The simulator ran 94,000 seeds on a51dc4c. None failed, and 5 had no verdict. The stores of its random seeds are too
-small to clean in batches, so 8,400 more ran on the changed a6b63eb, with no failure. The checker again rejected
-all 600 [altered histories](#checking-the-checker).
+The simulator ran 94,000 seeds on a51dc4c and 10,000 on 73835c8. None failed, and 6 had no verdict. The stores
+of its random seeds are too small to clean in batches, so 8,400 more ran on the changed a6b63eb, with no failure.
+The checker again rejected all 600 [altered histories](#checking-the-checker).
 
 A wrong guess: the driver expected `volume verify` to pass at once after injected bit rot. It correctly reported
 blocks that no read had found, and passed once they were repaired. Later runs allowed that for the damaged host only.
@@ -61,7 +66,8 @@ blocks that no read had found, and passed once they were repaired. Later runs al
 | **A store with an absent map, or a truncated `MANIFEST`, is formatted without the check.** RocksDB accepts the truncation, and deletes the tables that it no longer lists. If an older checkpoint remains, the log is kept, but the newer tables are deleted. | Not fixed; devices.md states it. |
 | **After a recovery without a backup**, no record lists a volume whose replicas were all damaged, so their stores are formatted. With a backup they are kept. | Not fixed; devices.md states it. |
 
-By reading only, a51dc4c counts a host with two members of a volume as answering if either does.
+By reading only, a51dc4c counted a host with two members of a volume as answering if either did. ba38b0b fixes
+that, with a test. The scripts gave the same results on 73835c8.
 
 ### Changes to tests since 9c17041
 
