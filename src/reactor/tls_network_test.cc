@@ -278,6 +278,8 @@ TEST_P(StreamTest, PausedInputBlocksSenderUntilResumed) {
 
   server.stream->resume_input();
   EXPECT_TRUE(wait_for_input(server, text));
+  // The input can arrive before the worker that sent it has finished.
+  EXPECT_TRUE(run_until(*reactor, [&] { return client.drain_count > 0; }));
   EXPECT_EQ(client.stream->get_queued_bytes(), 0);
   EXPECT_EQ(client.drain_count, 1);
 }
