@@ -193,6 +193,17 @@ The probe normally runs for seconds, on small files. With a drain's traffic (fou
 56 ms. Their whole p99s were 12.0, 6.7 and 21.9 ms, and those of the other seconds about 1.2. Whether a drain
 meets such a phase is therefore chance. My guess is the hypervisor's writeback.
 
+All of these changes together, against their parent 9c17041, in three alternating runs of the demo. Only
+the first round had a hypervisor with free cores.
+
+| | p99 during, ms | Typical second, ms | p99 after, ms |
+|---|---|---|---|
+| Parent | 8.4, 4.2, 17 | 3.5, 3.8, 4.9 | 1.4, 2.0, 3.3 |
+| After | 2.1, 600, 8.0 | 2.0, 7.3, 4.1 | 121, 15, 1.1 |
+
+So the gain shows in the quiet round only. Both backlogs were in the new build. The parent has had such
+backlogs in other runs, but three runs cannot show that they have not become more frequent.
+
 ## Why the drain stays above the floor
 
 With five hosts on one disk, the disk is never idle: commits grow until they fill its time. A drain adds
