@@ -134,6 +134,8 @@ TEST_P(SafetyRuleTest, FillThatMissesAResizeCopiesTheNewChunks) {
   }
   start_write_of_last_sector(*owner);
   ASSERT_TRUE(simulation->run_for(300ms));
+  // Otherwise the end of the partition delivers the write.
+  get_fabric().reset_streams(owner->get_name(), target.get_name());
   reconnect_hosts(target, *second_peer);
   ASSERT_TRUE(simulation->run_for(5s));
   check_recovery_after_healing();
