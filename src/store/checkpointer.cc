@@ -48,7 +48,7 @@ void Checkpointer::start_checkpoint() {
     next_.set_log_segment(cursor.segment);
     next_.set_log_offset_blocks(cursor.offset_blocks);
     next_.set_log_next_segment(cursor.next_segment);
-    job_ = {.checkpoint = next_};
+    job_ = {.checkpoint = next_, .deletions = replicas_.get_deletions().take_unwritten_markers()};
     freeze_replicas();
     segments_.begin_checkpoint();
   }
@@ -108,6 +108,7 @@ absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader,
       delete_row(batch, {Table::kReplica, replica.key});
     }
   }
+  DeletionMarkers::write_rows(deletions, batch);
   put_row(batch, {Table::kCheckpoint}, checkpoint);
   REMORA_ASSIGN_OR_RETURN(live_counts,
                           merger.merge_deltas(deltas, checkpoint.number(), reader, batch));

@@ -36,6 +36,7 @@ class Checkpointer {
   struct Job {
     proto::StoreCheckpoint checkpoint;
     std::vector<FrozenReplica> replicas;
+    std::vector<DeletedReplica> deletions;
     LiveBlockCounts live_counts;
 
     absl::Status fill_batch(MapMerger& merger, MapReader& reader, MapBatch& batch);

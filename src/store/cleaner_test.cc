@@ -112,7 +112,7 @@ TEST_F(CleanerTest, DeletionOfFilledReplicaNeedsNoCleaning) {
   scheduler.run_for(20s);
   const uint64_t footprint_bytes = get_footprint_bytes();
   const uint64_t read_count = disk.get_counters().read_count;
-  store->delete_replica(ReplicaId(2), [](IoError) {});
+  store->delete_replica(ReplicaId(2), 1, [](IoError) {});
   scheduler.run_for(2s);
   EXPECT_LE(get_footprint_bytes(), footprint_bytes - (2048 * kBlockBytes));
   EXPECT_EQ(disk.get_counters().read_count, read_count);
@@ -157,7 +157,7 @@ TEST_F(CleanerTest, FullStoreServesReadsAndMetadataAndRecoversByDiscard) {
 
 TEST_F(CleanerTest, FullStoreRecoversByDeletion) {
   write_until_refused_permanently();
-  ASSERT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, done); }),
+  ASSERT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, 1, done); }),
             IoError::kNone);
   scheduler.run_for(3s);
   EXPECT_EQ(store->get_usage().live_bytes, 0);

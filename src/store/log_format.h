@@ -48,7 +48,7 @@ struct CreateEntry {
   Epoch promised_epoch;
 };
 struct DeleteEntry {
-  uint64_t reserved = 0;
+  int64_t revision = 0;
 };
 struct PromiseEntry {
   Epoch epoch;

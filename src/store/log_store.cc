@@ -78,14 +78,18 @@ class LogStore final : public Store {
     return publish_replica(state);
   }
 
-  void delete_replica(ReplicaId id, Replica::Completion done) override {
+  void delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) override {
     if (const auto replica = replicas_.extract(id)) {
       ReplicaState& state = replica.mapped()->get_state();
-      parts_->mutations.record(state, DeleteEntry());
+      parts_->mutations.record(state, DeleteEntry{revision});
       parts_->log.mark_deleted(state.get_key());
       parts_->extent_writer.close_segment(state.get_key());
     }
     parts_->log.wait_until_durable(parts_->log.get_end_position(), 0, std::move(done));
+  }
+
+  std::vector<DeletedReplica> get_deleted_replicas() const override {
+    return parts_->deletions.get_markers();
   }
 
  private:
@@ -113,6 +117,7 @@ class LogStore final : public Store {
   }
 
   void finish_recovery(LoadedStore& store) {
+    parts_->deletions.restore_markers(store.checkpoint.rows.take_deletion_markers());
     parts_->merger.get_resident_rows() = std::move(store.checkpoint.rows);
     for (const auto& [key, state] : parts_->replicas.get_states()) {
       if (!state->is_deleted()) publish_replica(*state);

@@ -260,7 +260,7 @@ class ModelRun {
       history.add_mutation([](ReplicaModel& model) { model.is_promoted = true; });
     } else if (choice == 7) {
       history.add_mutation([](ReplicaModel& model) { model = {}; });
-      test_.store->delete_replica(history.id, make_completion(history, true));
+      test_.store->delete_replica(history.id, 1, make_completion(history, true));
     }
   }
 

@@ -129,16 +129,35 @@ TEST_F(LogStoreTest, DiscardOfWholeChunksNeedsNoPages) {
     listed_blocks += run.is_zero ? run.block_count : 0;
   EXPECT_EQ(listed_blocks, kRecordCount * kMaxZeroBlocks);
 
-  ASSERT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, done); }),
+  ASSERT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, 1, done); }),
             IoError::kNone);
   scheduler.run_for(5s);
-  EXPECT_EQ(map_state.rows.size(), 1);
+  EXPECT_EQ(map_state.rows.size(), 2);  // The checkpoint and the deletion marker.
+}
+
+TEST_F(LogStoreTest, DeletionMarkersSurviveReplayAndCheckpoints) {
+  const auto delete_replica = [&](ReplicaId id, int64_t revision) {
+    ASSERT_EQ(run_operation([&](auto done) { store->delete_replica(id, revision, done); }),
+              IoError::kNone);
+  };
+  store->create_replica({ReplicaId(9), VolumeId(7), 1}, kEpoch);
+  delete_replica(ReplicaId(9), 41);
+  scheduler.run_for(20s);
+  delete_replica(kReplicaId, 42);
+  delete_replica(kReplicaId, 43);
+  delete_replica(ReplicaId(5), 44);
+  const std::vector<DeletedReplica> expected{{kReplicaId, VolumeId(1), 42},
+                                             {ReplicaId(9), VolumeId(7), 41}};
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    EXPECT_EQ(store->get_deleted_replicas(), expected);
+    restart();
+  }
 }
 
 TEST_F(LogStoreTest, RecreatedReplicaHasNoneOfDeletedReplicasData) {
   ASSERT_EQ(write(0, 8), IoError::kNone);
   scheduler.run_for(20s);
-  store->delete_replica(kReplicaId, [](IoError) {});
+  store->delete_replica(kReplicaId, 1, [](IoError) {});
   ASSERT_EQ(flush(store->create_replica({kReplicaId, VolumeId(2), 1}, kEpoch)), IoError::kNone);
   EXPECT_EQ(read_block(0, Sequence(1)), IoError::kOutdated);
   restart();
@@ -197,7 +216,7 @@ TEST_P(StoreFailureTest, TakesStoreOutOfServiceAndKeepsAcknowledgedData) {
   EXPECT_EQ(fill(get_replica(), {BlockIndex(0), 1, Sequence(1), false}), IoError::kDeviceFailed);
   EXPECT_NE(wait_for<absl::Status>([&](auto done) { store->set_boot_count(1, done); }),
             absl::OkStatus());
-  EXPECT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, done); }),
+  EXPECT_EQ(run_operation([&](auto done) { store->delete_replica(kReplicaId, 1, done); }),
             IoError::kDeviceFailed);
   scheduler.run_for(20s);
   EXPECT_EQ(disk.get_counters().count_mutations(), mutation_count);

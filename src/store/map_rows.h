@@ -12,11 +12,12 @@
 
 namespace remora::store {
 
-// Rows of version 1 are read too.
-inline constexpr uint32_t kMapFormatVersion = 2;
+// Rows of versions 1 and 2 are read too.
+inline constexpr uint32_t kMapFormatVersion = 3;
 
 enum class Table : char {
   kCheckpoint = 'C',      // One StoreCheckpoint.
+  kDeletionMarker = 'D',  // By replica id.
   kChunkGroup = 'G',      // By replica key and group.
   kJournal = 'J',         // By slot.
   kSegmentGroup = 'L',    // By group.

@@ -89,7 +89,7 @@ void ReplicaState::apply(const LogRecord& record) {
   std::visit(
       Overloaded{
           [&](const CreateEntry& entry) { promised_epoch_ = entry.promised_epoch; },
-          [&](const DeleteEntry&) { mark_deleted(); },
+          [&](const DeleteEntry& entry) { mark_deleted(entry.revision); },
           [&](const PromiseEntry& entry) { promised_epoch_ = entry.epoch; },
           [&](const Release& release) { merge_release(release); },
           [&](const PromoteEntry&) { is_promoted_ = true; },
@@ -197,7 +197,8 @@ void ReplicaState::add_label_part(const LabelEntry& entry) {
   }
 }
 
-void ReplicaState::mark_deleted() {
+void ReplicaState::mark_deleted(int64_t revision) {
+  context_.deletions.add_marker({info_.id, info_.volume_id, revision});
   is_deleted_ = true;
   coverage_ = Coverage(info_.chunk_count);
   erase_tail_records([](const RecordHeader&) { return true; });

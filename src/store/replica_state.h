@@ -5,6 +5,7 @@
 #include "proto/store.pb.h"
 #include "store/block_map.h"
 #include "store/checkpoint_trigger.h"
+#include "store/deletion_markers.h"
 #include "store/log_format.h"
 #include "store/segment_table.h"
 
@@ -30,6 +31,7 @@ class ReplicaState {
     SegmentTable& segments;
     CheckpointTrigger& trigger;
     PageCache& cache;
+    DeletionMarkers& deletions;
     std::pmr::memory_resource& memory;
   };
 
@@ -89,7 +91,7 @@ class ReplicaState {
   void trim(Sequence through);
   void grow(uint64_t chunk_count);
   void add_label_part(const LabelEntry& entry);
-  void mark_deleted();
+  void mark_deleted(int64_t revision);
   // `address` is zero for zeros.
   void write_run(BlockIndex first_block, uint64_t block_count, Sequence version, Address address,
                  std::span<const uint32_t> checksums);

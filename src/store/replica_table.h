@@ -17,6 +17,7 @@ class ReplicaTable {
   ReplicaState& add_replica(ReplicaKey key, const ReplicaInfo& info);
   void remove_replica(ReplicaKey key) { states_.erase(key); }
   const States& get_states() const { return states_; }
+  DeletionMarkers& get_deletions() const { return context_.deletions; }
   ReplicaKey get_last_key() const { return last_key_; }
   void raise_last_key(ReplicaKey key) { last_key_ = std::max(last_key_, key); }
 

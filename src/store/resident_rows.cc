@@ -30,6 +30,7 @@ absl::Status ResidentRows::load_rows(MapReader& reader, uint64_t checkpoint_numb
                              std::make_unique<ChunkGroup>(*group));
         return absl::OkStatus();
       });
+  if (status.ok()) status = loaded_deletions_.load_rows(reader);
   if (status.ok()) status = load_segments(reader, segment_count);
   if (status.ok()) status = load_journal(reader, checkpoint_number, segment_count);
   return status.ok() ? load_replicas(reader) : status;

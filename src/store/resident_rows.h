@@ -6,7 +6,7 @@
 #include <memory>
 #include <tuple>
 
-#include "store/map_rows.h"
+#include "store/deletion_markers.h"
 
 namespace remora::store {
 
@@ -39,6 +39,8 @@ class ResidentRows {
   uint64_t get_replica_blocks(ReplicaKey replica_key) const;
   void add_replica_blocks(ReplicaKey replica_key, int64_t difference);
 
+  DeletionMarkers take_deletion_markers() { return std::move(loaded_deletions_); }
+
  private:
   using Slots = std::bitset<kJournalSlotCount>;
   using DirtyRow = std::tuple<Table, uint32_t, uint32_t>;
@@ -55,6 +57,7 @@ class ResidentRows {
   void write_segment_group(MapBatch& batch, const RowKey& key) const;
   void write_replica_row(MapBatch& batch) const;
 
+  DeletionMarkers loaded_deletions_;
   Groups groups_;
   std::vector<uint32_t> segment_blocks_;
   absl::btree_map<ReplicaKey, uint64_t> replica_blocks_;  // Without zeros.

@@ -182,7 +182,7 @@ TEST_F(RocksDbStoreTest, DeletionReturnsSpaceToFileSystem) {
   write_replica();
   ASSERT_TRUE(
       run_until(*reactor, [&] { return get_allocated_bytes() > kPoolBytes + (16 * kMiB); }));
-  store->delete_replica(kReplicaId, expect_success());
+  store->delete_replica(kReplicaId, 1, expect_success());
   reactor->run();
   EXPECT_TRUE(run_until(*reactor, [&] { return get_allocated_bytes() < kPoolBytes + (2 * kMiB); }));
   EXPECT_EQ(store->get_usage().live_bytes, 0);

@@ -169,6 +169,15 @@ struct StoreActivity {
   double cleaning_pressure = 0;  // From 0 while cleaning is idle to 1 at its full speed.
 };
 
+// The marker that delete_replica() leaves.
+struct DeletedReplica {
+  ReplicaId id;
+  VolumeId volume_id;
+  int64_t revision = 0;  // Zero if the deletion was replayed from a log that has no revisions.
+
+  bool operator==(const DeletedReplica&) const = default;
+};
+
 // A store that is empty, or damaged below a position that it recorded as durable, opens empty with
 // a new id.
 class Store {
@@ -195,8 +204,10 @@ class Store {
   // The creation is the replica's first mutation. Reserves no space.
   virtual Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) = 0;
   // Invalidates the replica's pointer at once. `done` runs when the deletion is durable, also if
-  // the replica did not exist. Works on a full store.
-  virtual void delete_replica(ReplicaId id, Replica::Completion done) = 0;
+  // the replica did not exist. Works on a full store. If it existed, a marker with `revision`
+  // becomes durable with the deletion, and is kept for the life of the store.
+  virtual void delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) = 0;
+  virtual std::vector<DeletedReplica> get_deleted_replicas() const = 0;  // By ascending id.
 };
 
 }  // namespace remora

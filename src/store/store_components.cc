@@ -20,7 +20,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       log(device, geometry, segments, trigger, memory, [this] { attester.schedule_attestation(); }),
       attester(device, log),
       extent_writer(device, geometry, segments, trigger),
-      replicas(device, {geometry, segments, trigger, cache, memory}),
+      replicas(device, {geometry, segments, trigger, cache, deletions, memory}),
       mutations(device, segments, trigger, log, extent_writer, replicas),
       reader(device, geometry, segments, log, replicas, memory),
       lister(device, replicas),

@@ -31,6 +31,7 @@ struct StoreComponents {
   LogWriter log;
   LogAttester attester;
   ExtentWriter extent_writer;
+  DeletionMarkers deletions;
   ReplicaTable replicas;
   MutationLog mutations;
   BlockReader reader;

@@ -19,7 +19,7 @@ MemberService::MemberService(HostContext& host, CopyRates copy_rates, rpc::Serve
       metadata::get_tombstone_prefix(host.host_name), [this](const WatchUpdate& update) {
         for (const KeyValue& entry : update.changes) {
           const auto id = metadata::parse_trailing_id(entry.key);
-          if (id && entry.revision != 0) delete_member(ReplicaId(*id));
+          if (id && entry.revision != 0) delete_member(ReplicaId(*id), entry.revision);
         }
       });
 }
@@ -36,7 +36,7 @@ void MemberService::update_stores() {
           std::make_unique<Member>(added.context, *replica, /*is_unconfirmed=*/true);
     }
   }
-  for (const ReplicaId id : std::exchange(tombstones_, {})) delete_member(id);
+  for (const auto& [id, revision] : std::exchange(tombstones_, {})) delete_member(id, revision);
 }
 
 void MemberService::add_handlers(rpc::Server& server) {
@@ -167,10 +167,10 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
   return absl::OkStatus();
 }
 
-void MemberService::delete_member(ReplicaId id) {
+void MemberService::delete_member(ReplicaId id, Revision revision) {
   // A running creation may have read the record before the tombstone was written.
   creations_.erase(id);
-  tombstones_.insert(id);
+  tombstones_[id] = revision;
   const auto holder = std::ranges::find_if(
       stores_, [&](const auto& entry) { return entry.second.members.contains(id); });
   const bool is_found = holder != stores_.end();
@@ -183,12 +183,13 @@ void MemberService::delete_member(ReplicaId id) {
     delete_tombstone_(id);
   });
   if (!is_found) {
-    for (auto& [store_id, store] : stores_) store.context.store.delete_replica(id, count_deletion);
+    for (auto& [store_id, store] : stores_)
+      store.context.store.delete_replica(id, revision, count_deletion);
     return;
   }
   spdlog::info("deleting replica {:016x}", id);
   holder->second.members.erase(id);
-  holder->second.context.store.delete_replica(id, count_deletion);
+  holder->second.context.store.delete_replica(id, revision, count_deletion);
 }
 
 void MemberService::fill_report(proto::HostReport& report) const {

@@ -4,7 +4,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "metadata/volume_records.h"
@@ -59,13 +58,13 @@ class MemberService {
   void handle_sync(const proto::SyncRequest& request, rpc::Responder responder);
   absl::Status create_member(const ReplicaAddress& address,
                              const metadata::VersionedVolume& volume);
-  void delete_member(ReplicaId id);
+  void delete_member(ReplicaId id, Revision revision);
 
   HostContext& host_;
   const CopyRates copy_rates_;
   Callback<void(ReplicaId)> delete_tombstone_;
-  std::map<StoreId, StoreMembers> stores_;  // The open ones.
-  std::set<ReplicaId> tombstones_;          // Whose replicas may still exist.
+  std::map<StoreId, StoreMembers> stores_;    // The open ones.
+  std::map<ReplicaId, Revision> tombstones_;  // Whose replicas may still exist.
   std::map<ReplicaId, Creation> creations_;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> tombstone_watch_;

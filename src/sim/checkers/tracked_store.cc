@@ -143,13 +143,13 @@ Replica& TrackedStore::create_replica(const ReplicaInfo& info, Epoch promised_ep
   return track_replica(store_.create_replica(info, promised_epoch));
 }
 
-void TrackedStore::delete_replica(ReplicaId id, Replica::Completion done) {
+void TrackedStore::delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) {
   if (const auto node = replicas_.extract(id)) {
     spdlog::trace("replica={:016x} is deleted", id);
     monitor_.get_volume(node.mapped()->get_info().volume_id)
         .durability.drop_through(id, Sequence(std::numeric_limits<uint64_t>::max()));
   }
-  store_.delete_replica(id, std::move(done));
+  store_.delete_replica(id, revision, std::move(done));
 }
 
 Replica& TrackedStore::track_replica(Replica& replica) {

@@ -32,7 +32,10 @@ class TrackedStore final : public Store {
   std::vector<Replica*> get_replicas() override;
   Replica* find_replica(ReplicaId id) override;
   Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) override;
-  void delete_replica(ReplicaId id, Replica::Completion done) override;
+  void delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) override;
+  std::vector<DeletedReplica> get_deleted_replicas() const override {
+    return store_.get_deleted_replicas();
+  }
 
   bool is_closed() const { return is_closed_; }
 
