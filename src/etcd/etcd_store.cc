@@ -16,6 +16,12 @@ KeyValue convert_range_response(const std::string& key, const api::RangeResponse
   return response.kvs().empty() ? KeyValue{.key = key} : convert_key_value(response.kvs(0));
 }
 
+std::vector<KeyValue> convert_page(const api::RangeResponse& response) {
+  std::vector<KeyValue> page(response.kvs_size());
+  std::ranges::transform(response.kvs(), page.begin(), convert_key_value);
+  return page;
+}
+
 api::TxnRequest convert_transaction(const Transaction& transaction) {
   api::TxnRequest request;
   for (const Transaction::Condition& condition : transaction.conditions) {
@@ -83,6 +89,16 @@ class EtcdStore final : public KeyValueStore {
     client_->call(
         &api::KV::Stub::PrepareAsyncRange, std::move(request),
         adapt_callback(lifetime_, std::move(done), std::bind_front(convert_range_response, key)));
+  }
+
+  void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
+                 ResultCallback<std::vector<KeyValue>> done) override {
+    api::RangeRequest request;
+    request.set_key(first_key);
+    request.set_range_end(get_prefix_end(prefix));
+    request.set_limit(static_cast<int64_t>(max_key_count));
+    client_->call(&api::KV::Stub::PrepareAsyncRange, std::move(request),
+                  adapt_callback(lifetime_, std::move(done), convert_page));
   }
 
   void commit(Transaction transaction, ResultCallback<TransactionResult> done) override {

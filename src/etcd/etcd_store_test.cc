@@ -109,6 +109,21 @@ TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
   EXPECT_EQ(client.read("b").value().revision, 0);
 }
 
+TEST_F(EtcdStoreTest, ReadsAPrefixInPages) {
+  ASSERT_TRUE(client.commit({.puts = {{"o"}, {"p/1"}, {"p/2"}, {"p/3"}, {"q"}}}).ok());
+  const auto store = connect_etcd(*reactor, cluster.get_endpoints(), files);
+  const auto read_keys = [&](const std::string& first_key) {
+    std::vector<std::string> keys;
+    store->read_page("p/", first_key, 2, [&](const auto& page) {
+      for (const KeyValue& entry : page.value()) keys.push_back(entry.key);
+    });
+    EXPECT_TRUE(run_until(*reactor, [&] { return !keys.empty(); }));
+    return keys;
+  };
+  EXPECT_THAT(read_keys("p/"), ElementsAre("p/1", "p/2"));
+  EXPECT_THAT(read_keys("p/3"), ElementsAre("p/3"));
+}
+
 TEST_F(EtcdStoreTest, DeletesKeysOfExpiredLease) {
   const LeaseId lease = client.grant_lease(2s).value();
   ASSERT_TRUE(client.commit({.puts = {{"leader", "a", lease}}}).ok());

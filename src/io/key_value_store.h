@@ -61,6 +61,10 @@ class KeyValueStore {
 
   // A linearizable read.
   virtual void read(const std::string& key, ResultCallback<KeyValue> done) = 0;
+  // A linearizable read of the keys under `prefix` from `first_key` on, which has that prefix, in
+  // ascending order. Returns fewer than `max_key_count` only if there are no more.
+  virtual void read_page(const std::string& prefix, const std::string& first_key,
+                         size_t max_key_count, ResultCallback<std::vector<KeyValue>> done) = 0;
   // After an error the transaction may have been applied, and may still be applied later.
   virtual void commit(Transaction transaction, ResultCallback<TransactionResult> done) = 0;
   // Calls `on_update` repeatedly, reconnecting by itself. Updates can lag without bound.

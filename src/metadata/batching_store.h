@@ -23,6 +23,10 @@ class BatchingStore final : public KeyValueStore {
       : store_(store), reads_(loop, store), commits_(loop, store) {}
 
   void read(const std::string& key, ResultCallback<KeyValue> done) override;
+  void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
+                 ResultCallback<std::vector<KeyValue>> done) override {
+    store_.read_page(prefix, first_key, max_key_count, std::move(done));
+  }
   void commit(Transaction transaction, ResultCallback<TransactionResult> done) override {
     commits_.submit_request({std::move(transaction), std::move(done)});
   }

@@ -119,6 +119,25 @@ void GenerationGuard::read(const std::string& key, ResultCallback<KeyValue> done
   commit(make_read_transaction({key}), adapt_read_callback(std::move(done)));
 }
 
+// The page may come from an etcd that has lost data, so it waits for a request that succeeds.
+void GenerationGuard::read_page(const std::string& prefix, const std::string& first_key,
+                                size_t max_key_count, ResultCallback<std::vector<KeyValue>> done) {
+  auto check_page = [this, generation = get_generation(),
+                     done = std::move(done)](absl::StatusOr<std::vector<KeyValue>> result) mutable {
+    if (!result.ok()) return done(result.status());
+    read(kGenerationKey, [this, generation, page = *std::move(result),
+                          done = std::move(done)](const absl::StatusOr<KeyValue>& check) mutable {
+      if (!check.ok()) return done(check.status());
+      if (generation != get_generation()) {
+        return done(absl::UnavailableError("the metadata was recovered during the read"));
+      }
+      for (KeyValue& entry : page) entry.revision = tag_revision(generation, entry.revision);
+      done(std::move(page));
+    });
+  };
+  store_.read_page(prefix, first_key, max_key_count, lifetime_.guard(std::move(check_page)));
+}
+
 void GenerationGuard::commit(Transaction transaction, ResultCallback<TransactionResult> done) {
   send_request({.transaction = std::move(transaction), .done = std::move(done)});
 }

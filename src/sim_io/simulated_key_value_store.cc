@@ -105,6 +105,18 @@ void SimulatedKeyValueStore::read(const std::string& key, ResultCallback<KeyValu
   send_request([key](KeyValueService& service) { return service.read(key); }, std::move(done));
 }
 
+void SimulatedKeyValueStore::read_page(const std::string& prefix, const std::string& first_key,
+                                       size_t max_key_count,
+                                       ResultCallback<std::vector<KeyValue>> done) {
+  const auto read_entries = [=](KeyValueService& service) {
+    std::vector<KeyValue> page = service.read_prefix(prefix);
+    std::erase_if(page, [&](const KeyValue& entry) { return entry.key < first_key; });
+    page.resize(std::min(page.size(), max_key_count));
+    return page;
+  };
+  send_request(read_entries, std::move(done));
+}
+
 void SimulatedKeyValueStore::commit(Transaction transaction,
                                     ResultCallback<TransactionResult> done) {
   send_request([transaction = std::move(transaction)](

@@ -26,6 +26,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
       : service_(service), process_(process), options_(options) {}
 
   void read(const std::string& key, ResultCallback<KeyValue> done) override;
+  void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
+                 ResultCallback<std::vector<KeyValue>> done) override;
   void commit(Transaction transaction, ResultCallback<TransactionResult> done) override;
   std::unique_ptr<Watch> watch(const std::string& prefix,
                                Callback<void(const WatchUpdate&)> on_update) override;
