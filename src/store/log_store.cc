@@ -55,6 +55,7 @@ class LogStore final : public Store {
 
   void close(Callback<void()> done) override {
     on_closed_ = std::move(done);
+    if (!parts_) return release_memory();
     parts_->attester.attest_now(
         [this](IoError) { parts_->device.close([this] { release_memory(); }); });
   }
@@ -136,6 +137,7 @@ class LogStore final : public Store {
     if (geometry.ok()) {
       format(*geometry);
     } else {
+      parts_.reset();
       std::exchange(on_open_, {})(geometry.status());
     }
   }

@@ -11,8 +11,8 @@
 
 namespace remora {
 
-// Recovers the store on `disk` and `database`, or formats them if `database` has no checkpoint.
-// The result may be used once `done` has received OK, and destroyed at any time
+// Recovers the store on `disk` and `database`, or formats them if neither holds one. The result may
+// be used once `done` has received OK, closed once `done` has run, and destroyed at any time
 // outside the completions of its replicas, which is equivalent to a crash. `loop` and `disk` must
 // outlive it.
 //

@@ -15,6 +15,8 @@ inline constexpr uint64_t kMinSegmentCount = 16;
 struct StoreOptions {
   // Recorded when the store is formatted. A store with another name refuses to open.
   std::string host_name;
+  // Permits formatting a data file that holds a store, if the map database is empty.
+  bool is_format_requested = false;
   // A thin store grows its file as needed, and cleans and deallocates to keep it near twice the
   // live data. Otherwise the whole disk is the store's, and cleaning starts only when space runs
   // low.
