@@ -52,6 +52,7 @@ class ReleaseResponse;
 class ReplicaReport;
 class SetHostDrainingRequest;
 class StartMaintenanceRequest;
+class StoreRequest;
 class SyncRequest;
 class VerifyVolumeResponse;
 class VolumeActivityRequest;
@@ -142,6 +143,9 @@ inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> k
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{{153, "volume resize", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{{154, "volume limit", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kAdministrators}};
+// The placement service forwards these two to the host.
+inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{{200, "host discard-store", kAdministrators}};
+inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{{201, "host readmit-store", kAdministrators}};
 // Succeeds on the leader, without reading etcd.
 inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check leader", kReaders}};
 
