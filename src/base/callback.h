@@ -7,6 +7,7 @@
 #include <array>
 #include <memory>
 #include <type_traits>
+#include <typeinfo>
 #include <utility>
 
 namespace remora {
@@ -46,6 +47,8 @@ class Callback<Result(Arguments...)> {
   ~Callback() { clear(); }
 
   explicit operator bool() const { return operations_ != nullptr; }
+  // The type of the stored function, for diagnostics. Requires a non-empty callback.
+  const std::type_info& get_type() const { return *operations_->type; }
   // NOLINTNEXTLINE(performance-unnecessary-value-param): the signature decides how to pass them.
   Result operator()(Arguments... arguments) {
     return operations_->invoke(storage_.data(), std::forward<Arguments>(arguments)...);
@@ -57,6 +60,7 @@ class Callback<Result(Arguments...)> {
   struct Operations {
     Result (*invoke)(void* function, Arguments&&... arguments);
     void (*relocate)(void* source, void* destination);  // A null destination only destroys.
+    const std::type_info* type;
   };
 
   template <class Function>
@@ -69,7 +73,8 @@ class Callback<Result(Arguments...)> {
           auto* stored = static_cast<Function*>(source);
           if (destination != nullptr) new (destination) Function(std::move(*stored));
           stored->~Function();
-        }};
+        },
+        &typeid(Function)};
     new (storage_.data()) Function(std::move(function));
     operations_ = &kOperations;
   }

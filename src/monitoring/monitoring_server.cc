@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "http/module_loader.h"
 #include "reactor/certificates.h"
+#include "reactor/stall_detector.h"
 
 namespace remora::monitoring {
 namespace {
@@ -35,6 +36,13 @@ int get_http_status_code(const absl::Status& status) {
 
 void add_process_metrics(MetricSet& metrics, const std::set<std::string>& certificate_paths) {
   metrics.add_gauge("build_info", "Always 1.", 1, {{"version", REMORA_VERSION}});
+  for (const StallTotals& totals : list_stall_totals()) {
+    const MetricSet::Labels labels{{"thread", totals.thread_name}, {"cause", totals.cause}};
+    metrics.add_counter("event_loop_stalls_total", "Event loop iterations that took over 2 ms.",
+                        totals.stall_count, labels);
+    metrics.add_counter("event_loop_stall_seconds_total", "The duration of those iterations.",
+                        remora::convert_to_seconds(totals.duration), labels);
+  }
   for (const std::string& path : certificate_paths) {
     const auto expiry = read_certificate_expiry(path).value_or(std::chrono::sys_seconds());
     metrics.add_gauge("certificate_expiry_timestamp_seconds",

@@ -15,12 +15,6 @@ namespace {
 constexpr Duration kSampleDuration = 1ms;
 constexpr Duration kTimeSlice = 100us;  // The kernel's minimum.
 
-Duration get_processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
 int64_t get_preemption_count() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
@@ -49,6 +43,12 @@ bool move_to_idle_core() {
 }
 
 }  // namespace
+
+Duration get_processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 void request_short_time_slice() {
   // struct sched_attr of sched_setattr(2), which glibc 2.36 does not declare.

@@ -7,6 +7,9 @@
 
 namespace remora {
 
+// The CPU time of the calling thread.
+Duration get_processor_time();
+
 // Lets the calling thread preempt others when it wakes, without raising its share of the processor.
 // Kernels before 6.12 ignore the request.
 void request_short_time_slice();

@@ -18,10 +18,12 @@ namespace {
 constexpr Duration kMaxSleepDuration = 1h;
 // Huge pages are worth their memory only to a reactor that has polled for this long.
 constexpr Duration kHugePagePollingDuration = 100ms;
+// A shorter wait for events has found one without sleeping.
+constexpr Duration kMinSleepDuration = 3us;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options) {
+absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& options) {
   FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
@@ -30,8 +32,11 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(ReactorOptions options)
   return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
 }
 
-Reactor::Reactor(ReactorOptions options, FileDescriptor epoll, FileDescriptor wakeup)
-    : epoll_(std::move(epoll)), wakeup_(std::move(wakeup)), polling_policy_(options.poll_duration) {
+Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup)
+    : epoll_(std::move(epoll)),
+      wakeup_(std::move(wakeup)),
+      polling_policy_(options.poll_duration),
+      stall_detector_(*this, options.name, options.stall_threshold) {
   control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN, &wakeup_);
 }
 
@@ -46,6 +51,7 @@ Reactor::~Reactor() {
 }
 
 void Reactor::run() {
+  stall_detector_.start_run();
   while (!is_stop_requested_.load(std::memory_order_acquire)) run_iteration();
   is_stop_requested_ = false;
 }
@@ -112,13 +118,16 @@ void Reactor::run_on_worker(Callback<void()> task, Callback<void()> done) {
 }
 
 void Reactor::run_iteration() {
+  ++iteration_count_;
   const Duration timeout = prepare_wait();
+  if (!pollers_.empty()) stall_detector_.skip_to(get_time());
   has_polled_event_ = run_pollers(/*is_before_sleep=*/timeout > Duration::zero());
   dispatch_events(has_polled_event_ || has_queued_callbacks() ? Duration::zero() : timeout);
   const Instant now = get_time();
-  while (Callback<void()> callback = timers_.pop_expired(now)) callback();
+  while (Callback<void()> callback = timers_.pop_expired(now)) run_callback(std::move(callback));
   while (!deferred_.empty()) run_callbacks(deferred_);
   for (CallbackQueue& phase : flushes_) run_callbacks(phase);
+  stall_detector_.finish_iteration();
 }
 
 Duration Reactor::prepare_wait() {
@@ -143,25 +152,37 @@ bool Reactor::run_pollers(bool is_before_sleep) {
   // NOLINTNEXTLINE(modernize-loop-convert): a poller may add another.
   for (size_t index = 0; index < pollers_.size(); ++index) {
     if (Poller* poller = pollers_[index]) {
-      has_event |= is_before_sleep ? poller->prepare_sleep() : poller->poll();
+      const std::type_info& type = typeid(*poller);
+      if (!(is_before_sleep ? poller->prepare_sleep() : poller->poll())) continue;
+      has_event = true;
+      stall_detector_.finish_handler(type);
     }
   }
+  // Idle pollers share one clock reading.
+  if (!pollers_.empty()) stall_detector_.finish_handler(typeid(Poller));
   return has_event;
 }
 
 void Reactor::dispatch_events(Duration timeout) {
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const Instant sleep_time = timeout > Duration::zero() ? get_time() : Instant::max();
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
                                        static_cast<int>(event_storage_.size()), &timeout_spec,
                                        /*sigmask=*/nullptr);
   if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
-  if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(get_time());
+  const Instant now = get_time();
+  stall_detector_.skip_to(now);
+  if (now - kMinSleepDuration > sleep_time) stall_detector_.record_sleep();
+  if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(now);
   for (const epoll_event& event : ready_events_) {
     if (event.data.ptr == &wakeup_) {
       collect_posted_callbacks();
     } else if (event.data.ptr != nullptr) {
-      static_cast<DescriptorHandler*>(event.data.ptr)->handle_events(event.events);
+      auto* handler = static_cast<DescriptorHandler*>(event.data.ptr);
+      const std::type_info& type = handler->get_type();
+      handler->handle_events(event.events);
+      stall_detector_.finish_handler(type);
     }
   }
 }
@@ -176,8 +197,15 @@ void Reactor::collect_posted_callbacks() {
 
 void Reactor::run_callbacks(CallbackQueue& queue) {
   running_.swap(queue);
-  for (Callback<void()>& callback : running_) std::exchange(callback, {})();
+  for (Callback<void()>& callback : running_) run_callback(std::move(callback));
   running_.clear();
+}
+
+void Reactor::run_callback(Callback<void()> callback) {
+  const std::type_info& type = callback.get_type();
+  callback();
+  callback = {};  // Destroying the captures is part of the handler.
+  stall_detector_.finish_handler(type);
 }
 
 bool Reactor::has_queued_callbacks() const {

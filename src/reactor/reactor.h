@@ -15,6 +15,7 @@
 #include "os/file_descriptor.h"
 #include "reactor/core_monitor.h"
 #include "reactor/polling_policy.h"
+#include "reactor/stall_detector.h"
 #include "reactor/timer_queue.h"
 
 namespace remora {
@@ -23,6 +24,10 @@ struct ReactorOptions {
   // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
   // Otherwise the thread that creates the reactor also gets a short time slice.
   Duration poll_duration = 1ms;
+  // Labels the stalls in the log and in metrics. A reactor without a name reports none.
+  std::string name;
+  // An iteration whose handlers take longer is a stall.
+  Duration stall_threshold = 2ms;
 };
 
 // One iteration handles pollers, ready descriptors, expired timers, deferred callbacks until none
@@ -39,6 +44,8 @@ class Reactor final : public EventLoop {
     virtual ~DescriptorHandler() = default;
     // `events` is a set of EPOLL* flags. May destroy the handler.
     virtual void handle_events(uint32_t events) = 0;
+    // The type that a stall report names.
+    virtual const std::type_info& get_type() const { return typeid(*this); }
   };
 
   // A source of events in shared memory. Either method may add and remove pollers.
@@ -51,7 +58,7 @@ class Reactor final : public EventLoop {
     virtual bool prepare_sleep() = 0;
   };
 
-  static absl::StatusOr<std::unique_ptr<Reactor>> create(ReactorOptions options = {});
+  static absl::StatusOr<std::unique_ptr<Reactor>> create(const ReactorOptions& options = {});
   ~Reactor() override;
 
   // Runs iterations until stop() is called. May be called again afterwards.
@@ -74,6 +81,7 @@ class Reactor final : public EventLoop {
   void modify_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
   void remove_descriptor(int descriptor, DescriptorHandler& handler);
   void schedule_flush(FlushPhase phase, Callback<void()> callback);
+  uint64_t get_iteration_count() const { return iteration_count_; }
   void add_poller(Poller& poller);
   void remove_poller(Poller& poller);
   // Runs `task` on one of two worker threads, which start on first use, then defers `done`.
@@ -82,7 +90,7 @@ class Reactor final : public EventLoop {
  private:
   using CallbackQueue = std::vector<Callback<void()>>;
 
-  Reactor(ReactorOptions options, FileDescriptor epoll, FileDescriptor wakeup);
+  Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup);
 
   void run_iteration();
   // Returns how long the next wait may block. Yields the core if the reactor is polling.
@@ -93,6 +101,7 @@ class Reactor final : public EventLoop {
   void collect_posted_callbacks();
   // Runs the callbacks that `queue` holds now; those that they add stay queued.
   void run_callbacks(CallbackQueue& queue);
+  void run_callback(Callback<void()> callback);
   bool has_queued_callbacks() const;
   void control_epoll(int operation, int descriptor, uint32_t events, void* target);
   void wake_up();
@@ -101,6 +110,8 @@ class Reactor final : public EventLoop {
   FileDescriptor wakeup_;
   PollingPolicy polling_policy_;
   CoreMonitor core_monitor_;
+  StallDetector stall_detector_;
+  uint64_t iteration_count_ = 0;
   Instant last_sleep_time_;  // The start of the last iteration that did not poll.
   std::array<epoll_event, 64> event_storage_{};
   std::span<epoll_event> ready_events_;  // Those being dispatched.

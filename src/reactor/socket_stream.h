@@ -55,6 +55,9 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
 
   void adopt_connection(Connection connection);
   void handle_events(uint32_t events) override;
+  const std::type_info& get_type() const override {
+    return handler_ != nullptr ? typeid(*handler_) : typeid(*this);
+  }
   void update_watched_events(bool should_watch_input);
 
   void receive_until_closed();

@@ -61,7 +61,7 @@ class Daemon {
  public:
   static absl::StatusOr<std::unique_ptr<Daemon>> create(const std::string& name,
                                                         const DaemonConfig& config,
-                                                        ReactorOptions reactor_options) {
+                                                        const ReactorOptions& reactor_options) {
     reserve_descriptor_table();
     avoid_disk_completion_core();
     // Both conditions are handled as errors of the write that caused them.
@@ -167,7 +167,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   // A second daemon would otherwise count a boot, and take the attachments of the first.
   REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
   REMORA_ASSIGN_OR_RETURN(const auto daemon,
-                          Daemon::create(config.node.host_name, config.daemon, {}));
+                          Daemon::create(config.node.host_name, config.daemon, {.name = "main"}));
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
   SocketExporter exporter(reactor, config.socket_directory, receive_connections(inherited));
@@ -199,8 +199,9 @@ absl::Status run_node(const std::filesystem::path& config_path) {
 
 absl::Status run_placement(const std::filesystem::path& config_path) {
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
-  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon,
-                                                            {.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon,
+                          Daemon::create(kPlacementName, config.daemon,
+                                         {.poll_duration = Duration::zero(), .name = "main"}));
   PlacementService service(daemon->get_reactor(), daemon->get_network(), daemon->get_etcd(),
                            config.placement);
   const auto monitoring_server = start_monitoring(

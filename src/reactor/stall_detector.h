@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <typeinfo>
+#include <vector>
+
+#include "io/event_loop.h"
+
+namespace remora {
+
+// The stalls with one cause, of all threads with one name, since the process started.
+struct StallTotals {
+  std::string thread_name;
+  std::string cause;  // "cpu", "blocked" or "descheduled".
+  uint64_t stall_count = 0;
+  Duration duration{};
+};
+
+// Thread-safe.
+std::vector<StallTotals> list_stall_totals();
+
+// Counts and logs the event loop iterations whose handlers take longer than a threshold. It costs
+// one clock reading per handler, and two system calls per kUsageSampleInterval of activity.
+//
+// A stall counts for the cause that took most of it, and its duration is divided between the
+// causes. Time off the core is "blocked" if the thread slept, and "descheduled" otherwise.
+// Thread ownership: the event loop's thread.
+class StallDetector {
+ public:
+  // Reports nothing if `thread_name` is empty.
+  StallDetector(EventLoop& loop, const std::string& thread_name, Duration threshold);
+
+  // Call on the loop's thread before a series of iterations.
+  void start_run();
+  // The time up to `now` belongs to no handler.
+  void skip_to(Instant now) { handler_start_time_ = now; }
+  // The loop has slept until an event arrived, which does not count as blocking.
+  void record_sleep() { ++usage_.sleep_count; }
+  // Attributes the time since the previous call, or since skip_to(), to `handler`.
+  void finish_handler(const std::type_info& handler);
+  void finish_iteration();
+
+ private:
+  enum Cause : uint8_t { kCpu, kBlocked, kDescheduled, kCauseCount };
+
+  // Also the most by which a stall's CPU time is overestimated.
+  static constexpr Duration kUsageSampleInterval = 500us;
+  // For each cause. A stall that is twice as long as the last logged one is logged regardless.
+  static constexpr Duration kLogInterval = 10s;
+
+  struct Iteration {
+    Duration duration{};
+    size_t handler_count = 0;
+    const std::type_info* longest_handler = &typeid(void);
+    Duration longest_duration{};
+  };
+  struct ThreadUsage {
+    Duration cpu_time{};
+    int64_t sleep_count = 0;
+    int64_t page_fault_count = 0;
+  };
+  struct LoggedStall {
+    Instant time = Instant::min();
+    Duration duration{};
+  };
+
+  // Returns the increase since the previous sample.
+  ThreadUsage sample_usage();
+  void report_stall(const Iteration& iteration);
+
+  EventLoop& loop_;
+  const std::string thread_name_;
+  const Duration threshold_;
+  const size_t first_totals_index_;
+  Instant handler_start_time_;
+  Iteration iteration_;
+  ThreadUsage usage_;
+  Instant usage_time_;
+  std::array<LoggedStall, kCauseCount> logged_stalls_;
+};
+
+}  // namespace remora
