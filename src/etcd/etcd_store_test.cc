@@ -110,7 +110,9 @@ TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
 }
 
 TEST_F(EtcdStoreTest, ReadsAPrefixInPages) {
-  ASSERT_TRUE(client.commit({.puts = {{"o"}, {"p/1"}, {"p/2"}, {"p/3"}, {"q"}}}).ok());
+  for (const char* key : {"o", "p/1", "p/2", "p/3", "q"}) {
+    ASSERT_TRUE(client.commit({.puts = {{.key = key}}}).ok());
+  }
   const auto store = connect_etcd(*reactor, cluster.get_endpoints(), files);
   const auto read_keys = [&](const std::string& first_key) {
     std::vector<std::string> keys;
