@@ -10,6 +10,7 @@
 #include "cli/config/daemon_config.h"
 #include "cli/setup/cluster_commands.h"
 #include "cli/setup/join_commands.h"
+#include "metadata/domain_names.h"
 
 namespace remora::cli {
 namespace {
@@ -147,7 +148,7 @@ void add_daemon_options(CLI::App& command, JoinArguments& arguments) {
 void add_host_options(CLI::App& command, JoinArguments& arguments) {
   command.add_option("--domain", arguments.host.domain, "The failure domain, such as a rack")
       ->type_name("NAME")
-      ->check(make_validator(validate_domain))
+      ->check(make_validator(metadata::validate_domain))
       ->required();
   command
       .add_option("--data-directory", arguments.host.data_directories,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/domain_names.h"
+
 namespace remora::placement {
 namespace {
 
@@ -64,7 +66,7 @@ std::vector<ReplicaView> decode_replicas(const proto::HostReport& report) {
 void HostView::apply_record(const proto::HostRecord& record) {
   is_awaiting_poll = (is_up || is_awaiting_poll) && boot_count == record.boot_count();
   is_up = false;
-  domain = record.domain().empty() ? name : record.domain();
+  domain = metadata::normalize_domain(record.domain().empty() ? name : record.domain());
   boot_count = record.boot_count();
   const std::vector<StoreView> previous = std::exchange(stores, {});
   for (const uint64_t id : record.store_ids()) {

@@ -8,11 +8,33 @@
 #include <sstream>
 
 #include "base/status_macros.h"
+#include "base/types.h"
 #include "cli/common/sizes.h"
 #include "os/files.h"
 
 namespace remora::cli {
 namespace {
+
+constexpr uint64_t kMaxFileBytes = kMiB;
+// toml++ recurses for each part of a dotted key, without a limit.
+constexpr int64_t kMaxDotCount = 4096;
+
+absl::StatusOr<std::string> read_bounded_text(const std::filesystem::path& path) {
+  const auto make_error = [&](const std::string& cause) {
+    return absl::InvalidArgumentError(path.string() + ": " + cause);
+  };
+  std::error_code error;  // read_file() reports the cause.
+  if (is_other(path, error)) return make_error("expected a regular file");
+  if (const uint64_t size_bytes = file_size(path, error); !error && size_bytes > kMaxFileBytes) {
+    return make_error(fmt::format("the file has {} bytes, expected at most {}", size_bytes,
+                                  format_exact_size(kMaxFileBytes)));
+  }
+  REMORA_ASSIGN_OR_RETURN(std::string text, read_file(path));
+  const int64_t dot_count = std::ranges::count(text, '.');
+  if (dot_count <= kMaxDotCount) return text;
+  return make_error(
+      fmt::format("the file has {} '.' characters, expected at most {}", dot_count, kMaxDotCount));
+}
 
 absl::Status make_type_error(const toml::node& node, std::string_view expected) {
   std::ostringstream type;
@@ -89,7 +111,7 @@ std::vector<const toml::node*> list_elements(const toml::node& node) {
 class ConfigFile::Document {
  public:
   explicit Document(const std::filesystem::path& path) : path_(path) {
-    const absl::StatusOr<std::string> text = read_file(path);
+    const absl::StatusOr<std::string> text = read_bounded_text(path);
     if (!text.ok()) {
       error_ = text.status();
       return;

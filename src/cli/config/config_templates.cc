@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "cli/common/addresses.h"
+#include "metadata/domain_names.h"
 
 namespace remora::cli {
 namespace {
@@ -53,7 +54,7 @@ ConfigWriter make_node_config(const ClusterDirectory& directory, const fs::path&
                               const ClusterConfig& cluster, const HostSettings& host) {
   ConfigWriter writer(path, directory.get_directory());
   writer.add_string("name", host.name);
-  writer.add_string("domain", host.domain);
+  writer.add_string("domain", metadata::normalize_domain(host.domain));
   writer.add_string("listen_address", host.listen_address);
   if (host.data_directories.size() == 1) {
     writer.add_path("data_directory", host.data_directories.front());

@@ -6,8 +6,10 @@
 
 #include "base/status_macros.h"
 #include "cli/common/addresses.h"
+#include "cli/common/output.h"
 #include "cli/common/sizes.h"
 #include "cli/config/config_file.h"
+#include "metadata/domain_names.h"
 #include "metadata/names.h"
 #include "monitoring/monitoring_server.h"
 
@@ -27,6 +29,14 @@ absl::Status validate_log_level(const std::string& level) {
   }
   return absl::InvalidArgumentError("expected debug, info, warning or error, found '" + level +
                                     "'");
+}
+
+// An ambiguous name is only a warning, so that a host that ran with it starts after an upgrade.
+absl::Status check_configured_domain(const std::string& domain) {
+  absl::Status status = metadata::validate_domain(domain);
+  if (status.ok() || absl::StripAsciiWhitespace(domain).empty()) return status;
+  print_diagnostic("remora: warning: domain: " + std::string(status.message()));
+  return absl::OkStatus();
 }
 
 // Daemons whose listen addresses differ in the port, or in a loopback IP, get different results.
@@ -56,9 +66,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   NodeConfig config;
   ConfigFile file(path);
   file.read_string("name", kRequired, config.node.host_name, metadata::validate_host_name);
-  file.read_string("domain", kRequired, config.node.domain, validate_domain);
-  // "rack1\r" from an inventory file would otherwise let two copies share that rack.
-  absl::StripAsciiWhitespace(&config.node.domain);
+  file.read_string("domain", kRequired, config.node.domain, check_configured_domain);
+  config.node.domain = metadata::normalize_domain(config.node.domain);
   file.read_string("listen_address", kRequired, config.node.listen_address,
                    validate_listen_address);
   std::vector<std::string> directories;
@@ -97,11 +106,6 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   read_daemon_config(file, config.placement.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;
-}
-
-absl::Status validate_domain(const std::string& domain) {
-  return absl::StripAsciiWhitespace(domain).empty() ? absl::InvalidArgumentError("expected a name")
-                                                    : absl::OkStatus();
 }
 
 absl::Status validate_capacity(uint64_t capacity_bytes) {

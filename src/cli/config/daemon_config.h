@@ -48,7 +48,6 @@ struct PlacementConfig {
 absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path);
 absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path);
 
-absl::Status validate_domain(const std::string& domain);
 absl::Status validate_capacity(uint64_t capacity_bytes);
 // Fails if `directory` has no store yet, and too little free space for one and its block map.
 absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t capacity_bytes);

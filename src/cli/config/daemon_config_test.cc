@@ -74,11 +74,13 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(config->daemon.tls.key_path, get_path() / "host7.key");
 }
 
-TEST_F(ConfigTest, IgnoresWhitespaceAroundTheDomain) {
+TEST_F(ConfigTest, NormalizesTheDomain) {
   const auto load_domain = [&](const char* domain) {
     return load_node_text(absl::StrReplaceAll(kNodeConfig, {{"rack 2", domain}}));
   };
   EXPECT_EQ(load_domain(R"( rack 2 \r)").value().node.domain, "rack 2");
+  EXPECT_EQ(load_domain("\ufeffRack\u00a02").value().node.domain, "rack 2");
+  EXPECT_EQ(load_domain("R\u0430ck").value().node.domain, "r\u0430ck");
   EXPECT_THAT(load_domain(" ").status().ToString(), HasSubstr("domain: expected a name"));
 }
 
@@ -135,6 +137,19 @@ TEST_F(ConfigTest, NamesTheLineAndTheExpectedForm) {
     const auto config = load_node_text(absl::StrReplaceAll(kNodeConfig, {{original, replacement}}));
     EXPECT_THAT(config.status().ToString(), HasSubstr(error)) << replacement;
   }
+}
+
+TEST_F(ConfigTest, LimitsTheFileSizeAndTheKeyDepth) {
+  const auto load_dotted_key = [&](int dot_count) {
+    const std::string parts = absl::StrReplaceAll(std::string(dot_count, '.'), {{".", "a."}});
+    return load_node_text(parts + "a = 1").status().ToString();
+  };
+  EXPECT_THAT(load_dotted_key(4096), HasSubstr("unknown key 'a'"));
+  EXPECT_THAT(load_dotted_key(200'000), HasSubstr("200000 '.' characters, expected at most 4096"));
+  resize_file(get_path() / "node.toml", 8 * kGiB);
+  EXPECT_THAT(load_node_config(get_path() / "node.toml").status().ToString(),
+              HasSubstr("8589934592 bytes, expected at most 1MiB"));
+  EXPECT_THAT(load_node_config("/dev/zero").status().ToString(), HasSubstr("a regular file"));
 }
 
 TEST_F(ConfigTest, NamesAFileThatCannotBeRead) {
