@@ -10,7 +10,8 @@ rule_files:
 scrape_configs:
   - job_name: remora-placement
     static_configs:
-      - targets: ["10.0.0.1:9399"]
+      # List every instance: only the current leader exports the cluster's metrics.
+      - targets: ["10.0.0.1:9399", "10.0.0.2:9399", "10.0.0.3:9399"]
   - job_name: remora-node
     static_configs:
       - targets: ["10.0.0.1:9400", "10.0.0.2:9400", "10.0.0.3:9400"]
