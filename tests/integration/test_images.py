@@ -1,8 +1,14 @@
+import bz2
+import gzip
+import lzma
 import os
 import random
 import shlex
 import signal
+import struct
 import subprocess
+import tarfile
+import zipfile
 from contextlib import contextmanager
 
 import pytest
@@ -96,6 +102,57 @@ def test_import_reads_only_the_given_file(cluster, tmp_path):
         transfer_image(cluster, "import", "db", base)
     handle = connect_nbd(cluster.run("volume attach db --host host0")["nbd_uri"])
     assert handle.pread(512, 0) == (tmp_path / "guest.img").read_bytes()[:512]
+
+
+def test_import_refuses_what_is_not_a_whole_raw_image(cluster, tmp_path):
+    data = random.Random(0).randbytes(4096)
+    source = tmp_path / "source"
+    source.write_bytes(data)
+    with tarfile.open(tmp_path / "ova", "w") as archive:
+        archive.add(source, "disk.vmdk")
+    with zipfile.ZipFile(tmp_path / "zip", "w") as archive:
+        archive.write(source, "disk.img")
+    for index, (message, content) in enumerate({
+            "gzip": gzip.compress(data), "bzip2": bz2.compress(data), "xz": lzma.compress(data),
+            "lzma": lzma.compress(data, lzma.FORMAT_ALONE), "zstd": b"\x28\xb5\x2f\xfd" + data,
+            "a tar or OVA": (tmp_path / "ova").read_bytes(),
+            "a zip": (tmp_path / "zip").read_bytes(), "an HTML": b"<!DOCTYPE html>Not found",
+            "truncated.*partition": struct.pack("<450xB3xII48xH", 0x83, 1, 9, 0xAA55) + data,
+            "truncated.*GPT": struct.pack("<512x8s24xQ", b"EFI PART", 2047) + data}.items()):
+        for name in ("disk.img", "disk.raw"):
+            (tmp_path / name).write_bytes(content)
+            with pytest.raises(CommandError, match=f"is {message}.*--format raw"):
+                transfer_image(cluster, "import", f"v{index}", tmp_path / name)
+        # This would fail if a refusal had left the volume.
+        transfer_image(cluster, "import", f"v{index}", tmp_path / "disk.img", "--format raw")
+        handle = connect_nbd(cluster.run(f"volume attach v{index} --host host0")["nbd_uri"])
+        assert handle.pread(handle.get_size(), 0).startswith(content)
+
+
+@pytest.mark.sanitized
+def test_import_refuses_a_truncated_image(cluster, tmp_path):
+    source = tmp_path / "source"
+    # Compressible, and not a whole number of clusters.
+    source.write_text(random.Random(0).randbytes(MIB // 2 - 2048).hex())
+    for index, options in enumerate([
+            "qcow2", "qcow2 -o compat=0.10", "qcow2 -o cluster_size=512", "qcow2 -o extended_l2=on",
+            "qcow2 -o preallocation=metadata", "qcow2 -c", "qcow2 -c -o compression_type=zstd",
+            "qcow", "qed", "vdi", "vhdx", "vmdk", "vpc"]):
+        image = tmp_path / f"disk.{options.split()[0]}"
+        run_tool("qemu-img", "convert", "-f", "raw", "-O", *options.split(), source, image)
+        if "-c" in options.split():
+            data_end = len(image.read_bytes().rstrip(b"\0"))
+            os.truncate(image, data_end + 2)  # Other writers do not pad the stream to a sector.
+        else:
+            data_end = image.read_bytes().rindex(source.read_bytes()[-512:]) + 512
+        if image.suffix == ".qcow2":
+            transfer_image(cluster, "import", f"v{index}", image)
+        for size_bytes in (data_end - 1, data_end // 2, 4 * 65536 + 4, 3 * 65536 + 4, 512, 40):
+            os.truncate(image, min(size_bytes, image.stat().st_size))
+            is_parsed = image.suffix == ".qcow2" and size_bytes > 512
+            with pytest.raises(CommandError, match="is truncated" if is_parsed else image.name):
+                transfer_image(cluster, "import", "truncated", image)
+    assert cluster.run("volume list --prefix truncated")["volumes"] == []
 
 
 @pytest.mark.cluster(nodes=3)

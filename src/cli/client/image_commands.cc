@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/status_macros.h"
+#include "cli/client/image_checks.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qemu_img.h"
 #include "cli/common/sizes.h"
@@ -57,6 +58,16 @@ absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
     return absl::InvalidArgumentError(
         fmt::format("{} refers to the file '{}'; if you trust it, merge them with qemu-img convert",
                     arguments.path, absl::CHexEscape(image.referenced_file)));
+  }
+  if (image.format == "qcow2") {
+    REMORA_RETURN_IF_ERROR(check_qcow2_image(arguments.path));
+  } else if (arguments.format.empty()) {
+    const absl::Status status = check_raw_image(arguments.path);
+    if (absl::IsInvalidArgument(status)) {
+      return absl::InvalidArgumentError(std::string(status.message()) +
+                                        ". To import its bytes unchanged, pass --format raw");
+    }
+    REMORA_RETURN_IF_ERROR(status);
   }
   return image;
 }

@@ -1,0 +1,243 @@
+#include "cli/client/image_checks.h"
+
+#include <absl/strings/match.h>
+#include <endian.h>
+#include <fcntl.h>
+#include <zlib.h>
+#include <zstd.h>
+
+#include <array>
+
+#include "base/bytes.h"
+#include "base/status_macros.h"
+#include "base/types.h"
+#include "os/files.h"
+#include "os/system_error.h"
+
+namespace remora::cli {
+namespace {
+
+using namespace std::string_view_literals;
+
+struct ImageFile {
+  std::string path;
+  FileDescriptor descriptor;
+  uint64_t size_bytes;
+
+  // The part beyond the end of the file reads as zeros.
+  absl::StatusOr<std::string> read_range(uint64_t offset_bytes, uint64_t length_bytes) const {
+    std::string data(length_bytes, '\0');
+    if (pread(descriptor.get(), data.data(), length_bytes, offset_bytes) >= 0) return data;
+    return make_errno_status("cannot read {}", path);
+  }
+
+  absl::Status check_end(const char* part, uint64_t end_bytes) const {
+    if (end_bytes <= size_bytes) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        fmt::format("{} is truncated: it has {} bytes, but {} ends at byte {}", path, size_bytes,
+                    part, end_bytes));
+  }
+};
+
+absl::StatusOr<ImageFile> open_image(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(path, O_RDONLY));
+  const off_t size_bytes = lseek(descriptor.get(), 0, SEEK_END);  // Also works for a block device.
+  if (size_bytes < 0) return make_errno_status("cannot get the size of {}", path);
+  return ImageFile{path, std::move(descriptor), static_cast<uint64_t>(size_bytes)};
+}
+
+template <class Integer>
+Integer load_integer(std::string_view data, size_t offset_bytes) {
+  Integer value;
+  copy_bytes(view_text(data.substr(offset_bytes, sizeof value)), view_mutable_struct(value).data());
+  return value;
+}
+
+struct Signature {
+  const char* description;
+  std::string_view magic;  // Empty if only the extension identifies the format.
+  size_t offset_bytes = 0;
+  const char* extension = nullptr;
+};
+
+constexpr auto kSignatures = std::to_array<Signature>({
+    {"gzip data", "\x1f\x8b\x08"},
+    {"compress (.Z) data", "\x1f\x9d"},
+    {"bzip2 data", "BZh"},
+    {"xz data", "\3757zXZ\0"sv},
+    {"lzma data", "\x5d\0\0"sv},
+    {"lzip data", "LZIP"},
+    {"lzop data", "\x89LZO"},
+    {"lz4 data", "\x04\x22\x4d\x18"},
+    {"lz4 data", "\x02\x21\x4c\x18"},
+    {"zstd data", "\x28\xb5\x2f\xfd"},
+    {"zstd data", "\x2a\x4d\x18", 1},  // A skippable frame, as pzstd writes.
+    {"brotli data", "", 0, ".br"},
+    {"a tar or OVA archive", "ustar", 257},
+    {"a tar archive", "", 0, ".tar"},
+    {"an OVA archive", "", 0, ".ova"},
+    {"a zip archive", "PK\x03\x04"},
+    {"a zip archive", "PK\x07\x08"},
+    {"a 7z archive", "7z\xbc\xaf\x27\x1c"},
+    {"a RAR archive", "Rar!\x1a\x07"},
+    {"a cpio archive", "07070"},
+    {"a cpio archive", "\xc7\x71"},
+    {"an ar archive", "!<arch>\n"},
+    {"a cabinet archive", "MSCF"},
+    {"a WIM archive", "MSWIM"},
+    {"a VMA archive", "VMA\0"sv},
+    {"an XML document", "<?xml"},
+    {"an HTML document", "<!DOCTYPE"},
+    {"an HTML document", "<!doctype"},
+    {"an HTML document", "<html"},
+    {"a Git LFS pointer", "version https://git-lfs"},
+});
+
+// `header` holds the first two sectors.
+absl::Status check_partitions(const ImageFile& file, std::string_view header) {
+  if (header.substr(kSectorBytes).starts_with("EFI PART")) {
+    const auto backup_sector = load_integer<uint64_t>(header, kSectorBytes + 32);
+    return file.check_end("the backup of its GPT", (backup_sector + 1) * kSectorBytes);
+  }
+  if (header.substr(510, 2) != "\x55\xaa") return absl::OkStatus();
+  uint64_t end_sector = 0;
+  for (size_t entry_offset = 446; entry_offset < 510; entry_offset += 16) {
+    // An invalid boot flag shows a file system's boot sector, which has the signature of an MBR.
+    if ((header[entry_offset] & 0x7f) != 0) return absl::OkStatus();
+    if (header[entry_offset + 4] == 0) continue;  // The entry is unused.
+    const uint64_t first_sector = load_integer<uint32_t>(header, entry_offset + 8);
+    end_sector =
+        std::max(end_sector, first_sector + load_integer<uint32_t>(header, entry_offset + 12));
+  }
+  return file.check_end("a partition", end_sector * kSectorBytes);
+}
+
+// Names and offsets follow QEMU's specification of qcow2. `qemu-img check` does not suffice: it
+// accepts a file that ends inside its last cluster.
+class Qcow2Check {
+ public:
+  static constexpr size_t kHeaderBytes = 80;
+
+  Qcow2Check(const ImageFile& file, std::string_view header)
+      : file_(file),
+        cluster_bits_(be32toh(load_integer<uint32_t>(header, 20))),
+        virtual_size_bytes_(load_entry(header, 24)),
+        l1_entry_count_(be32toh(load_integer<uint32_t>(header, 36))),
+        l1_offset_(load_entry(header, 40)),
+        incompatible_features_(header[7] >= 3 ? load_entry(header, 72) : 0) {}
+
+  absl::Status check_l1_table() const {
+    REMORA_ASSIGN_OR_RETURN(const std::string table, read_table(l1_offset_, l1_entry_count_ * 8));
+    for (uint64_t index = 0; index < l1_entry_count_; ++index) {
+      const uint64_t l2_offset = load_entry(table, index * 8) & kOffsetMask;
+      if (l2_offset != 0) REMORA_RETURN_IF_ERROR(check_l2_table(index, l2_offset));
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  static constexpr uint64_t kOffsetMask = 0x00ff'ffff'ffff'fe00;
+  static constexpr uint64_t kZeroFlag = 1;
+  static constexpr uint64_t kCompressedFlag = uint64_t{1} << 62;
+  static constexpr uint64_t kZstdFeature = 1 << 3;
+  static constexpr uint64_t kExtendedL2Feature = 1 << 4;
+
+  static uint64_t load_entry(std::string_view data, size_t offset_bytes) {
+    return be64toh(load_integer<uint64_t>(data, offset_bytes));
+  }
+
+  uint64_t get_cluster_bytes() const { return uint64_t{1} << cluster_bits_; }
+
+  absl::StatusOr<std::string> read_table(uint64_t offset_bytes, uint64_t length_bytes) const {
+    REMORA_RETURN_IF_ERROR(file_.check_end("a cluster table", offset_bytes + length_bytes));
+    return file_.read_range(offset_bytes, length_bytes);
+  }
+
+  absl::Status check_l2_table(uint64_t l1_index, uint64_t offset_bytes) const {
+    REMORA_ASSIGN_OR_RETURN(const std::string table, read_table(offset_bytes, get_cluster_bytes()));
+    const bool has_subclusters = (incompatible_features_ & kExtendedL2Feature) != 0;
+    const uint64_t entry_bytes = has_subclusters ? 16 : 8;
+    const uint64_t entry_count = table.size() / entry_bytes;
+    for (uint64_t index = 0; index < entry_count; ++index) {
+      const uint64_t guest_offset = (l1_index * entry_count + index) << cluster_bits_;
+      if (guest_offset >= virtual_size_bytes_) break;
+      const uint64_t entry = load_entry(table, index * entry_bytes);
+      if ((entry & kCompressedFlag) != 0) {
+        REMORA_RETURN_IF_ERROR(check_compressed_cluster(entry & (kCompressedFlag - 1)));
+        continue;
+      }
+      uint32_t allocation_bitmap = (entry & kZeroFlag) != 0 ? 0 : UINT32_MAX;
+      if (has_subclusters) allocation_bitmap = load_entry(table, index * entry_bytes + 8);
+      if ((entry & kOffsetMask) == 0 || allocation_bitmap == 0) continue;
+      const uint64_t length_bytes =
+          std::min(get_cluster_bytes() / 32 * std::bit_width(allocation_bitmap),
+                   virtual_size_bytes_ - guest_offset);
+      REMORA_RETURN_IF_ERROR(
+          file_.check_end("a data cluster", (entry & kOffsetMask) + length_bytes));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status check_compressed_cluster(uint64_t descriptor) const {
+    const uint32_t offset_bits = 70 - cluster_bits_;
+    const uint64_t offset_bytes = descriptor & ((uint64_t{1} << offset_bits) - 1);
+    const uint64_t end_sector = offset_bytes / kSectorBytes + (descriptor >> offset_bits) + 1;
+    absl::Status status = file_.check_end("a compressed cluster", end_sector * kSectorBytes);
+    if (status.ok() || offset_bytes >= file_.size_bytes) return status;
+    // The descriptor rounds up to a sector, and an intact file may end with the stream.
+    REMORA_ASSIGN_OR_RETURN(std::string data,
+                            file_.read_range(offset_bytes, file_.size_bytes - offset_bytes));
+    return is_complete_stream(std::move(data)) ? absl::OkStatus() : status;
+  }
+
+  bool is_complete_stream(std::string data) const {
+    if ((incompatible_features_ & kZstdFeature) != 0) {
+      return ZSTD_isError(ZSTD_findFrameCompressedSize(data.data(), data.size())) == 0;
+    }
+    std::vector<Bytef> cluster(get_cluster_bytes());
+    z_stream stream{.next_in = reinterpret_cast<Bytef*>(data.data()),
+                    .avail_in = static_cast<uInt>(data.size()),
+                    .next_out = cluster.data(),
+                    .avail_out = static_cast<uInt>(cluster.size())};
+    const bool is_complete =
+        inflateInit2(&stream, -MAX_WBITS) == Z_OK && inflate(&stream, Z_FINISH) == Z_STREAM_END;
+    inflateEnd(&stream);
+    return is_complete;
+  }
+
+  const ImageFile& file_;
+  uint32_t cluster_bits_;
+  uint64_t virtual_size_bytes_;
+  uint64_t l1_entry_count_;
+  uint64_t l1_offset_;
+  uint64_t incompatible_features_;
+};
+
+}  // namespace
+
+absl::Status check_raw_image(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const ImageFile file, open_image(path));
+  REMORA_ASSIGN_OR_RETURN(const std::string header, file.read_range(0, 2 * kSectorBytes));
+  for (const auto& [description, magic, offset_bytes, extension] : kSignatures) {
+    if (magic.empty() ? absl::EndsWithIgnoreCase(path, extension)
+                      : header.substr(offset_bytes).starts_with(magic)) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} is {}, not a disk image; decompress, extract or download the image first",
+                      path, description));
+    }
+  }
+  // A shorter file may lack the signature of its format. The volume's creation refuses an empty
+  // one.
+  if (file.size_bytes != 0)
+    REMORA_RETURN_IF_ERROR(file.check_end("the first sector", kSectorBytes));
+  return check_partitions(file, header);
+}
+
+absl::Status check_qcow2_image(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const ImageFile file, open_image(path));
+  REMORA_RETURN_IF_ERROR(file.check_end("the header", Qcow2Check::kHeaderBytes));
+  REMORA_ASSIGN_OR_RETURN(const std::string header, file.read_range(0, Qcow2Check::kHeaderBytes));
+  return Qcow2Check(file, header).check_l1_table();
+}
+
+}  // namespace remora::cli
