@@ -36,6 +36,7 @@ class ClientCommandsTest : public testing::Test {
   }
 
   rpc::Server& get_leader() { return leader_; }
+  rpc::Server& get_follower() { return follower_; }
 
   template <class Request, class Response>
   void reply_as_leader(const rpc::Method<Request, Response>& method, const Response& response) {
@@ -107,6 +108,20 @@ TEST_F(ClientCommandsTest, IdempotentRequestIsResentUntilALeaderAnswers) {
   EXPECT_EQ(
       migrate_volume(client, {.name = "db", .host = "host1"}).value().json.dump(),
       R"({"name":"db","owner":"host1","epoch":3,"nbd_uri":"db@host1","vhost_user_socket":null})");
+}
+
+TEST_F(ClientCommandsTest, InstanceThatAnswersNothingIsSkippedWithoutReceivingTheCommand) {
+  get_follower().add_handler(
+      rpc::kCheckLeader,
+      [pending = std::make_shared<std::vector<rpc::Responder>>()](
+          const auto&, rpc::Responder responder) { pending->push_back(std::move(responder)); });
+  get_follower().add_handler(rpc::kAttachVolume, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::InternalError("the silent instance received the command"));
+  });
+  reply_as_leader(rpc::kCheckLeader, {});
+  reply_as_leader(rpc::kAttachVolume, {});
+  PlacementClient client = connect_client(Duration::zero());
+  EXPECT_EQ(attach_volume(client, {.name = "db", .host = "host1"}).status(), absl::OkStatus());
 }
 
 TEST_F(ClientCommandsTest, ErrorNamesTheCauseAtEachEndpoint) {

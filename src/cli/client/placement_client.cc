@@ -15,7 +15,9 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
-constexpr Duration kRelayPingTimeout = 1s;
+constexpr Duration kRelayPingTimeout = 300ms;
+// How long an instance may take to answer before the next one is asked too.
+constexpr Duration kNextInstanceDelay = 100ms;
 
 // rpc::Channel puts the method's name and this before each error that is not the service's reply.
 constexpr std::string_view kChannelErrorMarker = "\" call to placement failed: ";
@@ -88,6 +90,32 @@ absl::Status PlacementClient::initialize_tls() {
   return absl::OkStatus();
 }
 
+// Succeeds if the current instance is known to lead. A check that takes long stays pending while
+// the other instances are asked, so a silent one costs little, and a distant one is still found.
+absl::Status PlacementClient::check_instance() {
+  REMORA_RETURN_IF_ERROR(initialize_tls());
+  Endpoint& endpoint = endpoints_[current_index_];
+  if (config_.placement_endpoints.size() == 1 || endpoint.check_result == absl::OkStatus()) {
+    return absl::OkStatus();
+  }
+  if (!std::exchange(endpoint.is_check_pending, true)) {
+    endpoint.channel->call_raw(
+        rpc::kCheckLeader, {}, kCallTimeout,
+        [&endpoint, &reactor = *reactor_](const absl::Status& status, rpc::Payload) {
+          endpoint.is_check_pending = false;
+          // Any other error is left to the command's own call.
+          endpoint.check_result = absl::IsUnavailable(status) ? status : absl::OkStatus();
+          if (endpoint.is_check_awaited) reactor.stop();
+        });
+  }
+  Timer timer(*reactor_);
+  timer.start(kNextInstanceDelay, [this] { reactor_->stop(); });
+  endpoint.is_check_awaited = true;
+  reactor_->run();
+  endpoint.is_check_awaited = false;
+  return endpoint.check_result.value_or(absl::UnavailableError("no answer yet"));
+}
+
 // A request must not wait in the socket of a paused daemon, which would forward it on resuming,
 // long after this command has used another endpoint.
 absl::Status PlacementClient::ping_relay() {
@@ -129,12 +157,16 @@ absl::Status PlacementClient::retry_while_unavailable(
     while (causes.size() < endpoints_.size()) {
       absl::Status status = attempt();
       if (!absl::IsUnavailable(status)) return status;
-      const Endpoint& endpoint = endpoints_[current_index_];
+      Endpoint& endpoint = endpoints_[current_index_];
+      if (endpoint.check_result) endpoint.check_result = status;
       has_reply |= endpoint.channel != nullptr && !is_channel_error(status);
       causes.push_back(describe_cause(status, endpoint.address));
       current_index_ = (current_index_ + 1) % endpoints_.size();
     }
-    if (reactor_->get_time() >= deadline) {
+    const bool has_untried_instance = std::ranges::any_of(endpoints_, [](const Endpoint& endpoint) {
+      return endpoint.check_result ? endpoint.check_result->ok() : endpoint.is_check_pending;
+    });
+    if (reactor_->get_time() >= deadline && !has_untried_instance) {
       return has_reply ? absl::UnavailableError(absl::StrJoin(causes, "; "))
                        : make_unreachable_error(causes);
     }

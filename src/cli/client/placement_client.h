@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,9 @@ class PlacementClient {
     std::string address;
     bool uses_tls = true;
     std::unique_ptr<rpc::Channel> channel;  // With TLS, null until initialize_tls().
+    bool is_check_pending = false;
+    bool is_check_awaited = false;                  // The reactor runs for this check.
+    std::optional<absl::Status> check_result = {};  // Of the last kCheckLeader that completed.
   };
 
   PlacementClient() = default;
@@ -71,7 +75,7 @@ class PlacementClient {
   template <class Request, class Response>
   absl::StatusOr<Response> call_current_endpoint(const rpc::Method<Request, Response>& method,
                                                  const Request& request, Duration timeout) {
-    REMORA_RETURN_IF_ERROR(endpoints_[current_index_].uses_tls ? initialize_tls() : ping_relay());
+    REMORA_RETURN_IF_ERROR(endpoints_[current_index_].uses_tls ? check_instance() : ping_relay());
     absl::StatusOr<Response> response;
     endpoints_[current_index_].channel->call(method, request, timeout,
                                              [&](absl::StatusOr<Response> reply) {
@@ -83,6 +87,7 @@ class PlacementClient {
   }
 
   absl::Status initialize_tls();
+  absl::Status check_instance();
   absl::Status ping_relay();
   absl::Status retry_while_unavailable(const std::function<absl::Status()>& attempt);
   static absl::Status annotate_unknown_outcome(const absl::Status& status);
