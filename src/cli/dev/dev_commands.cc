@@ -11,6 +11,7 @@
 #include "cli/config/daemon_config.h"
 #include "cli/daemon/file_data_directory.h"
 #include "cli/dev/dev_supervisor.h"
+#include "cli/dev/status_page_check.h"
 #include "os/files.h"
 
 namespace remora::cli {
@@ -32,8 +33,12 @@ CommandResult describe_processes(const DevCluster& cluster, const std::vector<st
     // A wrong configuration file must not hide the processes.
     const std::string address = cluster.get_listen_address(name).value_or("");
     const std::string http_address = cluster.get_http_address(name).value_or("");
-    if (name == kPlacementName && process)
-      note = fmt::format("\nStatus page: http://{}/\n", http_address);
+    if (name == kPlacementName && process && !process->is_paused()) {
+      note = is_status_page_served(http_address)
+                 ? fmt::format("\nStatus page: http://{}/\n", http_address)
+                 : fmt::format("\nThe status page is not served; see {}\n",
+                               cluster.get_log_path(name).string());
+    }
     const std::string data_directory = cluster.get_data_directory(name);
     processes.push_back({{"name", name},
                          {"state", state},
