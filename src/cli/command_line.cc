@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <memory>
+#include <span>
 
 #include "base/status_macros.h"
 #include "cli/client/event_commands.h"
@@ -117,9 +118,10 @@ std::pair<const CLI::App*, std::string> find_given_command(const CLI::App& app) 
   return {command, words};
 }
 
-int print_usage_error(const CLI::App& app, const std::string& cause) {
-  print_diagnostic(
-      fmt::format("remora: {}\nRun `{} --help` for usage.", cause, find_given_command(app).second));
+int print_usage_error(const CLI::App& app, const std::string& cause, bool is_json) {
+  print_result(absl::InvalidArgumentError(fmt::format("{}\nRun `{} --help` for usage.", cause,
+                                                      find_given_command(app).second)),
+               is_json);
   return kUsageExitCode;
 }
 
@@ -166,22 +168,28 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
     add_libvirt_hook_command(app, *values);
   }
 
+  // A parse that fails may not have reached --json.
+  const auto fail_with_usage = [&](const std::string& cause) {
+    const std::span words(arguments, argument_count);
+    return print_usage_error(app, cause,
+                             std::ranges::count(words, std::string_view("--json")) != 0);
+  };
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ExtrasError&) {
-    return print_usage_error(app, describe_extra_argument(app));
+    return fail_with_usage(describe_extra_argument(app));
   } catch (const CLI::RequiredError& error) {
     // The missing option was probably misspelled.
     const bool has_extra_argument = app.remaining_size(true) != 0;
-    return print_usage_error(
-        app, (has_extra_argument ? describe_extra_argument(app) + "; " : "") + error.what());
+    return fail_with_usage((has_extra_argument ? describe_extra_argument(app) + "; " : "") +
+                           error.what());
   } catch (const CLI::ParseError& error) {
-    return print_usage_error(app, error.what());
+    return fail_with_usage(error.what());
   }
   if (!values->run_command) {
-    return print_usage_error(app, describe_missing_command(*find_given_command(app).first));
+    return fail_with_usage(describe_missing_command(*find_given_command(app).first));
   }
   return Invocation{[values] { return run_given_command(*values); }, values->is_json,
                     is_volume_command};

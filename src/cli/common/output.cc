@@ -1,5 +1,6 @@
 #include "cli/common/output.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <cstdio>
@@ -10,13 +11,18 @@
 namespace remora::cli {
 namespace {
 
-absl::Status print_output(const Output& output, bool is_json) {
+absl::Status print_output(Output output, bool is_json) {
+  if (!output.status.ok()) {
+    output.json["error"] = {
+        {"code", absl::AsciiStrToLower(absl::StatusCodeToString(output.status.code()))},
+        {"message", std::string(output.status.message())}};
+  }
   // A path can hold bytes that are not UTF-8, which JSON cannot represent.
   const std::string text =
       is_json ? output.json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"
               : output.text;
   if (std::fputs(text.c_str(), stdout) == EOF || std::fflush(stdout) == EOF) {
-    return make_errno_status("the command ran, but writing to stdout failed");
+    output.status.Update(make_errno_status("the command ran, but writing to stdout failed"));
   }
   return output.status;
 }
@@ -30,7 +36,8 @@ std::string format_count(uint64_t count, const char* noun) {
 }
 
 int print_result(const CommandResult& result, bool is_json) {
-  const absl::Status status = result.ok() ? print_output(*result, is_json) : result.status();
+  const absl::Status status =
+      print_output(result.value_or(Output{.status = result.status()}), is_json);
   if (status.ok()) return EXIT_SUCCESS;
   print_error(status);
   return EXIT_FAILURE;

@@ -27,7 +27,8 @@ Json make_string_or_null(const std::string& text);
 // As in "1 volume" and "2 volumes".
 std::string format_count(uint64_t count, const char* noun);
 
-// Prints the output to stdout and any error to stderr. Returns the exit code.
+// Prints the output to stdout and any error to stderr. JSON output has the error too, with a stable
+// code. Returns the exit code.
 int print_result(const CommandResult& result, bool is_json);
 
 // These print a line to stderr.
