@@ -7,8 +7,9 @@
 namespace remora {
 
 // Reference-counted memory, aligned for O_DIRECT. Copies share the bytes. Freed memory returns to
-// a bounded per-thread pool, so the steady state allocates nothing.
-// Thread ownership: all copies of a buffer stay on the thread that allocated it.
+// a bounded pool, so the steady state allocates nothing.
+// Thread ownership: as for std::shared_ptr, any thread may use and destroy its own copy. The caller
+// synchronizes access to the bytes.
 class Buffer {
  public:
   Buffer() = default;
@@ -16,7 +17,7 @@ class Buffer {
   explicit Buffer(size_t size_bytes);
   static Buffer copy_from(Bytes bytes);
 
-  // Adds 64 MiB of transparent huge pages to the calling thread's pool, once, in the background.
+  // Adds 64 MiB of transparent huge pages to the pool, once per calling thread, in the background.
   // They are much cheaper to pin for O_DIRECT, and need fewer segments in a disk request.
   static void use_huge_pages();
 

@@ -2,13 +2,16 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
+#include <barrier>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "base/buffer_pool.h"
 #include "base/types.h"
 
 namespace remora {
@@ -64,6 +67,62 @@ TEST(BufferTest, BuffersDoNotOverlapWhenTheyExceedTheHugePages) {
       }
     }
   }).join();
+}
+
+TEST(BufferTest, ThreadsShareAndReleaseBuffersWithoutFurtherAllocations) {
+  constexpr int kRoundCount = 200;
+  constexpr size_t kBatchCount = 300;
+  const size_t initial_count = buffer_pool::get_statistics().allocation_count;
+  std::array<std::vector<Buffer>, 2> batches;
+  std::barrier barrier(3);
+  const auto consume_batches = [&](std::vector<Buffer>& batch) {
+    for (int round = 0; round < kRoundCount; ++round) {
+      barrier.arrive_and_wait();
+      std::vector<Buffer> buffers = std::exchange(batch, {});
+      barrier.arrive_and_wait();
+      // Races with the other consumer, and with the producer's next round.
+      for (; !buffers.empty(); buffers.pop_back()) {
+        EXPECT_EQ(*buffers.back().slice(1, 1).data(), static_cast<std::byte>(round));
+      }
+    }
+  };
+  const std::jthread first_consumer(consume_batches, std::ref(batches[0]));
+  const std::jthread second_consumer(consume_batches, std::ref(batches[1]));
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (size_t index = 0; index < kBatchCount; ++index) {
+      const Buffer buffer(kBlockBytes);
+      buffer.data()[1] = static_cast<std::byte>(round);
+      for (std::vector<Buffer>& batch : batches) batch.push_back(buffer);
+    }
+    barrier.arrive_and_wait();
+    barrier.arrive_and_wait();
+  }
+  // Two rounds overlap, and the consumers cache some.
+  EXPECT_LE(buffer_pool::get_statistics().allocation_count - initial_count, 3 * kBatchCount);
+}
+
+TEST(BufferTest, PagesBeyondThePoolLimitReturnToTheKernelWithoutUnmapping) {
+  if (!buffer_pool::kIsPooling) GTEST_SKIP() << "AddressSanitizer builds have no pool";
+  constexpr size_t kBufferBytes = 32 * kMiB;
+  std::vector<Buffer> buffers(16);
+  std::vector<std::byte*> addresses;
+  for (Buffer& buffer : buffers) {
+    buffer = Buffer(kBufferBytes);
+    *addresses.emplace_back(buffer.data()) = std::byte{1};
+  }
+  buffers.clear();
+  const auto count_resident_buffers = [&]() -> size_t {
+    return std::ranges::count_if(addresses, [](std::byte* address) {
+      unsigned char flags = 0;
+      EXPECT_EQ(mincore(address, 1, &flags), 0);
+      return (flags & 1) != 0;
+    });
+  };
+  constexpr size_t kMaxCount = buffer_pool::kMaxPooledBytes / kBufferBytes;
+  for (int time_ms = 0; time_ms < 60'000 && count_resident_buffers() > kMaxCount; ++time_ms) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_LE(count_resident_buffers(), kMaxCount);
 }
 
 TEST(BufferDeathTest, AbortsOnSlicePastEnd) { EXPECT_DEATH(Buffer(8).slice(4, 5), "9 vs 8"); }
