@@ -77,7 +77,8 @@ run_asan_stage() {
 
 run_tsan_stage() {
   # The other directories contain only single-threaded code.
-  local threaded_tests=(reactor_test os_test etcd_test store_test bench_test monitoring_test)
+  local threaded_tests=(base_test reactor_test os_test etcd_test store_test bench_test
+    monitoring_test)
   build_preset tsan "${threaded_tests[@]}"
   run_ctest tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))$"
 }

@@ -6,6 +6,7 @@
 
 #include "base/status_macros.h"
 #include "http/module_loader.h"
+#include "os/background_log.h"
 #include "reactor/certificates.h"
 #include "reactor/stall_detector.h"
 
@@ -36,6 +37,8 @@ int get_http_status_code(const absl::Status& status) {
 
 void add_process_metrics(MetricSet& metrics, const std::set<std::string>& certificate_paths) {
   metrics.add_gauge("build_info", "Always 1.", 1, {{"version", REMORA_VERSION}});
+  metrics.add_counter("log_dropped_lines_total", "Log lines that stderr did not accept.",
+                      get_dropped_log_line_count());
   for (const StallTotals& totals : list_stall_totals()) {
     const MetricSet::Labels labels{{"thread", totals.thread_name}, {"cause", totals.cause}};
     metrics.add_counter("event_loop_stalls_total", "Event loop iterations that took over 2 ms.",

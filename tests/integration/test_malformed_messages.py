@@ -9,7 +9,7 @@ import pytest
 from tests.support import peer
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.sanitized
 
@@ -76,7 +76,7 @@ def test_malformed_nbd_messages_change_nothing(cluster):
         connection.settimeout(TIMEOUT_S)
         connection.connect(guest.uri.partition("socket=")[2])
         send_and_wait_for_close(connection, message)
-    assert "magic=0x1" in cluster.read_log("host0")
+    wait_until(lambda: "magic=0x1" in cluster.read_log("host0"), description="the logged cause")
     guest.check_content()
 
 

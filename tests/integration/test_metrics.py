@@ -139,7 +139,8 @@ def test_http_address_is_configurable_and_not_needed_for_io(cluster):
         with open(processes["host0"]["config_path"], "a") as config:
             print(f'http_address = "{address}"', file=config)
         cluster.restart("host0")
-        assert f"cannot serve HTTP on http_address={address}" in cluster.read_log("host0")
+        message = f"cannot serve HTTP on http_address={address}"
+        wait_until(lambda: message in cluster.read_log("host0"), description=message)
         create_filled_guest(cluster, 4 * MIB).check_content()
     cluster.restart("host0")
     assert 'remora_store_failed{host="host0"' in fetch_text(f"http://{address}/metrics")

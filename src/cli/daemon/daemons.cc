@@ -1,6 +1,5 @@
 #include "cli/daemon/daemons.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -16,6 +15,7 @@
 #include "frontend/exporter/socket_exporter.h"
 #include "monitoring/host_content.h"
 #include "monitoring/placement_content.h"
+#include "os/background_log.h"
 #include "os/disk_completion_core.h"
 #include "os/process.h"
 #include "reactor/tls_network.h"
@@ -66,7 +66,7 @@ class Daemon {
     avoid_disk_completion_core();
     // Both conditions are handled as errors of the write that caused them.
     for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
-    spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+    start_background_log(name);
     spdlog::set_level(spdlog::level::from_str(config.log_level));
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
     spdlog::info("starting remora {} with pid {}", REMORA_VERSION, getpid());
@@ -83,6 +83,8 @@ class Daemon {
 
   explicit Daemon(std::unique_ptr<Reactor> reactor)
       : reactor_(std::move(reactor)), signal_handler_(*reactor_) {}
+  // A fatal error is printed after the log's last line.
+  ~Daemon() { flush_background_log(); }
 
   Reactor& get_reactor() { return *reactor_; }
   Network& get_network() { return *network_; }
@@ -194,6 +196,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   const SharedDescriptor connections = pass_connections(exporter.take_suspended());
   spdlog::info("stopped");
   if (SignalHandler::is_termination_requested()) return absl::OkStatus();
+  flush_background_log();
   return execute_program({program_path, "node", "--config", config_path}, connections);
 }
 
