@@ -32,10 +32,14 @@ BackgroundSender::Result encrypt_and_send(TlsSession& tls, int socket,
 
 }  // namespace
 
-SendResult send_batch(int socket, OutputQueue& output) {
+SendResult send_batch(int socket, OutputQueue& output, size_t max_bytes) {
   // The extra segment holds the overhead of the TLS records.
   std::array<iovec, kBatchSegmentCount + 1> vector_storage{};
   const std::span<iovec> vectors = output.gather_segments(vector_storage);
+  for (iovec& vector : vectors) {
+    vector.iov_len = std::min(vector.iov_len, max_bytes);
+    max_bytes -= vector.iov_len;
+  }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t sent_bytes = sendmsg(socket, &message, MSG_NOSIGNAL);
   if (sent_bytes < 0) return errno == EAGAIN ? SendResult::kBlocked : SendResult::kFailed;

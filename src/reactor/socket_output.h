@@ -17,7 +17,7 @@ inline constexpr size_t kBatchSegmentCount = kBatchBytes / OutputQueue::kSegment
 enum class SendResult : uint8_t { kComplete, kBlocked, kFailed };
 
 // Sends one batch from the front of `output` without blocking, and removes what `socket` accepted.
-SendResult send_batch(int socket, OutputQueue& output);
+SendResult send_batch(int socket, OutputQueue& output, size_t max_bytes = SIZE_MAX);
 
 // Encrypts and sends a few batches of one stream at a time on a worker of the reactor.
 // Thread ownership: the reactor's thread.

@@ -17,11 +17,13 @@ constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 
 }  // namespace
 
-SocketStream::SocketStream(Reactor& reactor, Connection connection) : reactor_(reactor) {
+SocketStream::SocketStream(Reactor& reactor, Connection connection, StreamQuotas* quotas)
+    : reactor_(reactor), quotas_(quotas) {
   adopt_connection(std::move(connection));
 }
 
-SocketStream::SocketStream(Reactor& reactor, State state) : reactor_(reactor) {
+SocketStream::SocketStream(Reactor& reactor, State state, StreamQuotas* quotas)
+    : reactor_(reactor), quotas_(quotas) {
   adopt_connection({.socket = std::move(state.socket)});
   write(std::as_bytes(std::span(state.output)));
   if (state.input.empty()) return;
@@ -140,7 +142,10 @@ void SocketStream::receive_input() {
   const Buffer ciphertext = tls_ ? Buffer(kBatchBytes) : Buffer();
   const MutableBytes destination =
       tls_ ? ciphertext.bytes() : input_.reserve_space(kUnixReceiveBytes).first(kUnixReceiveBytes);
-  const ssize_t size_bytes = recv(socket_.get(), destination.data(), destination.size(), 0);
+  const size_t max_bytes =
+      quotas_ != nullptr ? quotas_->input.allocate_bytes(reactor_.get_iteration_count()) : SIZE_MAX;
+  const ssize_t size_bytes =
+      recv(socket_.get(), destination.data(), std::min(destination.size(), max_bytes), 0);
   absl::Status status;
   if (size_bytes == 0) {
     status = absl::UnavailableError(kClosedByPeerMessage);
@@ -199,7 +204,10 @@ void SocketStream::send_output() {
     abort_output();
     return;
   }
-  const SendResult result = send_batch(socket_.get(), socket_output_);
+  const size_t max_bytes = quotas_ != nullptr
+                               ? quotas_->output.allocate_bytes(reactor_.get_iteration_count())
+                               : SIZE_MAX;
+  const SendResult result = send_batch(socket_.get(), socket_output_, max_bytes);
   if (result == SendResult::kFailed) {
     abort_output();
   } else {

@@ -8,6 +8,7 @@
 #include "reactor/socket_output.h"
 #include "reactor/stream_buffers.h"
 #include "reactor/tls_session.h"
+#include "reactor/transfer_quota.h"
 
 namespace remora {
 
@@ -26,9 +27,10 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
 
   // A stream that waits for its connect callback.
   explicit SocketStream(Reactor& reactor) : reactor_(reactor) {}
-  SocketStream(Reactor& reactor, Connection connection);
+  // `quotas`, if any, is shared with other streams and outlives them.
+  SocketStream(Reactor& reactor, Connection connection, StreamQuotas* quotas = nullptr);
   // The input is presented after resume_input().
-  SocketStream(Reactor& reactor, State state);
+  SocketStream(Reactor& reactor, State state, StreamQuotas* quotas = nullptr);
   ~SocketStream() override;
 
   // Requires an open stream without TLS. Only destruction may follow.
@@ -81,6 +83,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void close_stream(absl::Status reason);
 
   Reactor& reactor_;
+  StreamQuotas* quotas_ = nullptr;
   StreamHandler* handler_ = nullptr;
   FileDescriptor socket_;
   PeerIdentity peer_;

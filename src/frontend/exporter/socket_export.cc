@@ -16,7 +16,8 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevic
 
 absl::Status SocketExport::listen(const std::string& path_prefix) {
   const auto accept_nbd = [this](Connection connection) {
-    nbd_server_.accept(std::make_unique<SocketStream>(reactor_, std::move(connection)));
+    nbd_server_.accept(
+        std::make_unique<SocketStream>(reactor_, std::move(connection), &nbd_quotas_));
   };
   const auto accept_vhost = [this](Connection connection) {
     vhost_server_.accept(std::move(connection.socket));
@@ -46,8 +47,8 @@ SuspendedExport SocketExport::suspend_connections() {
 
 void SocketExport::resume_connections(SuspendedExport suspended) {
   for (auto& [features, stream] : suspended.nbd_connections) {
-    nbd_server_.resume_session(std::make_unique<SocketStream>(reactor_, std::move(stream)),
-                               features);
+    nbd_server_.resume_session(
+        std::make_unique<SocketStream>(reactor_, std::move(stream), &nbd_quotas_), features);
   }
   for (auto& state : suspended.vhost_connections) vhost_server_.resume_session(std::move(state));
 }

@@ -7,6 +7,7 @@
 #include "frontend/nbd/server.h"
 #include "frontend/vhost_user_blk/server.h"
 #include "reactor/socket_listener.h"
+#include "reactor/transfer_quota.h"
 
 namespace remora {
 
@@ -37,6 +38,7 @@ class SocketExport final : public Export {
   Reactor& reactor_;
   Callback<void(SocketExport&)> on_destruction_;
   ExportContext context_;
+  StreamQuotas nbd_quotas_;
   nbd::Server nbd_server_;
   vhost::Server vhost_server_;
   std::unique_ptr<Listener> nbd_listener_;

@@ -37,7 +37,7 @@ void Server::accept(std::unique_ptr<Stream> stream) {
                  context_.name, sessions_.size());
     return;
   }
-  sessions_.emplace_back(context_, std::move(stream), std::nullopt);
+  sessions_.emplace_back(context_, budget_, std::move(stream), std::nullopt);
 }
 
 std::vector<Session::State> Server::suspend_sessions() {
@@ -49,7 +49,7 @@ std::vector<Session::State> Server::suspend_sessions() {
 }
 
 void Server::resume_session(std::unique_ptr<Stream> stream, Features features) {
-  sessions_.emplace_back(context_, std::move(stream), features);
+  sessions_.emplace_back(context_, budget_, std::move(stream), features);
 }
 
 void Server::update_sessions() {

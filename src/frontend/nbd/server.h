@@ -19,7 +19,7 @@ class Server {
   // completed its requests.
   static constexpr size_t kMaxConnectionCount = 64;
 
-  explicit Server(ExportContext& context) : context_(context) {}
+  explicit Server(ExportContext& context) : context_(context), budget_(context) {}
 
   void accept(std::unique_ptr<Stream> stream);
   // Removes the connections. Only destruction may follow.
@@ -32,6 +32,7 @@ class Server {
 
  private:
   ExportContext& context_;
+  VolumeBudget budget_;
   std::list<Session> sessions_;
 };
 

@@ -18,9 +18,9 @@ size_t get_buffer_bytes(const RequestHeader& header) {
 
 }  // namespace
 
-Session::Session(ExportContext& context, std::unique_ptr<Stream> stream,
+Session::Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
                  std::optional<Features> features)
-    : context_(context), stream_(std::move(stream)) {
+    : context_(context), account_(budget), stream_(std::move(stream)) {
   stream_->start(*this);
   if (features) {
     features_ = *features;
@@ -54,10 +54,12 @@ size_t Session::handle_input(Bytes input) {
   Bytes remaining = input;
   while (!remaining.empty() && consume_input(remaining)) {
   }
+  update_usage();
   return input.size() - remaining.size();
 }
 
 void Session::handle_output_drained() {
+  update_usage();
   if (is_paused_) context_.schedule_update();
   close_if_drained();
 }
@@ -79,7 +81,7 @@ bool Session::consume_input(Bytes& input) {
 }
 
 bool Session::consume_handshake(Bytes& input) {
-  if (!has_capacity(0)) return pause_input();
+  if (!admit_request(0)) return pause_input();
   const absl::StatusOr<Handshake::Progress> progress = handshake_->consume_message(input);
   if (!progress.ok()) {
     close_with_error(std::string(progress.status().message()));
@@ -114,7 +116,7 @@ bool Session::consume_header(Bytes& input) {
   incoming_.header = *header;
   incoming_error_ = validate_request(*header, features_, context_.device.get_size_bytes());
   const size_t buffer_bytes = incoming_error_ ? 0 : get_buffer_bytes(*header);
-  if (!has_capacity(buffer_bytes) || must_wait_for_orphans()) return pause_input();
+  if (must_wait_for_orphans() || !admit_request(buffer_bytes)) return pause_input();
 
   input = remaining;
   if (!incoming_error_ && transfers_data(header->command)) incoming_.data = Buffer(buffer_bytes);
@@ -150,9 +152,25 @@ bool Session::pause_input() {
   return false;
 }
 
-bool Session::has_capacity(size_t buffer_bytes) const {
-  return requests_.size() < kMaxRequestsInFlight &&
-         bytes_in_flight_ + stream_->get_queued_bytes() + buffer_bytes <= kMaxBufferedBytes;
+bool Session::admit_request(size_t buffer_bytes) {
+  const auto [request_count, size_bytes] = update_usage();
+  if (request_count < kMaxRequestsInFlight && size_bytes + buffer_bytes <= kMaxBufferedBytes) {
+    return account_.admit_request(buffer_bytes);
+  }
+  account_.stop_waiting();
+  return false;
+}
+
+VolumeBudget::Usage Session::update_usage() {
+  const size_t queued_bytes = stream_ ? stream_->get_queued_bytes() : 0;
+  while (!reply_sizes_.empty() && reply_bytes_ - reply_sizes_.front() >= queued_bytes) {
+    reply_bytes_ -= reply_sizes_.pop_front();
+  }
+  const VolumeBudget::Usage usage{requests_.size(), incoming_.data.size() + bytes_in_flight_ +
+                                                        std::max(reply_bytes_, queued_bytes)};
+  // The headers of replies may exceed the limit.
+  account_.set_usage({usage.request_count, std::min(usage.size_bytes, kMaxBufferedBytes)});
+  return usage;
 }
 
 bool Session::must_wait_for_orphans() const {
@@ -205,14 +223,21 @@ void Session::complete_request(size_t slot_index, IoError error,
     if (phase_ == Phase::kDisconnected) --context_.orphaned_mutation_count;
   }
   if (is_paused_ || phase_ == Phase::kDisconnected) context_.schedule_update();
-  if (!stream_) return;
+  if (stream_) send_reply(header, data, error, extents);
+  update_usage();
+}
 
+void Session::send_reply(const RequestHeader& header, const Buffer& data, IoError error,
+                         std::span<const AllocationExtent> extents) {
   if (error != IoError::kNone) {
     send_error(*stream_, features_, header, describe_device_error(error));
   } else if (header.command == Command::kBlockStatus) {
     send_extents(*stream_, header, extents);
+  } else if (header.command == Command::kRead) {
+    reply_bytes_ += reply_sizes_.push_back(data.size());
+    send_success(*stream_, features_, header, data);
   } else {
-    send_success(*stream_, features_, header, header.command == Command::kRead ? data : Buffer());
+    send_success(*stream_, features_, header);
   }
 }
 
@@ -237,6 +262,8 @@ void Session::close_with_error(std::string_view cause) {
 void Session::close_stream() {
   stop_reading();
   stream_.reset();
+  account_.stop_waiting();
+  update_usage();
   context_.schedule_update();
 }
 

@@ -4,10 +4,12 @@
 #include <optional>
 #include <string>
 
+#include "base/ring_buffer.h"
 #include "base/slot_pool.h"
 #include "frontend/common/export_context.h"
 #include "frontend/nbd/handshake.h"
 #include "frontend/nbd/request.h"
+#include "frontend/nbd/volume_budget.h"
 #include "io/network.h"
 
 namespace remora::nbd {
@@ -15,7 +17,7 @@ namespace remora::nbd {
 // One client connection: the handshake, then requests. A session outlives its connection until the
 // device has completed its requests. Valid reads and writes allocate nothing in steady state.
 // Input is paused while a request would exceed kMaxRequestsInFlight or kMaxBufferedBytes, which
-// covers the buffers of requests in flight and unsent replies.
+// covers the buffers of requests in flight and unsent replies, or the volume's budget.
 class Session final : private StreamHandler {
  public:
   struct State {
@@ -26,7 +28,8 @@ class Session final : private StreamHandler {
   };
 
   // With `features`, continues a connection whose handshake has finished.
-  Session(ExportContext& context, std::unique_ptr<Stream> stream, std::optional<Features> features);
+  Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
+          std::optional<Features> features);
 
   // Returns nothing unless the connection is between its handshake and its end, or if it is inside
   // the payload of an invalid write. Only destruction may follow.
@@ -57,12 +60,16 @@ class Session final : private StreamHandler {
   bool consume_payload(Bytes& input);
   bool pause_input();
 
-  bool has_capacity(size_t buffer_bytes) const;
+  bool admit_request(size_t buffer_bytes);
+  // Reports the usage to the volume's budget, and returns it.
+  VolumeBudget::Usage update_usage();
   bool must_wait_for_orphans() const;
   void execute_request();
   void submit_request(Request request);
   void complete_request(size_t slot_index, IoError error,
                         std::span<const AllocationExtent> extents = {});
+  void send_reply(const RequestHeader& header, const Buffer& data, IoError error,
+                  std::span<const AllocationExtent> extents);
 
   void stop_reading();
   void close_if_drained();
@@ -70,6 +77,7 @@ class Session final : private StreamHandler {
   void close_stream();
 
   ExportContext& context_;
+  VolumeBudget::Account account_;
   std::unique_ptr<Stream> stream_;
   std::optional<Handshake> handshake_;
   Features features_;
@@ -84,6 +92,9 @@ class Session final : private StreamHandler {
   SlotPool<Request> requests_;  // Those at the device; too large for a completion to capture.
   size_t bytes_in_flight_ = 0;
   size_t mutations_in_flight_ = 0;
+  // The buffers of read replies, each of which the stream holds until its last byte is sent.
+  RingBuffer<size_t> reply_sizes_;
+  size_t reply_bytes_ = 0;
   Lifetime lifetime_;
 };
 
