@@ -96,6 +96,11 @@ ChunkIndex ChunkBitmap::find_first_missing(ChunkIndex from) const {
   return get_lowest_chunk(index, ~get_word(index));
 }
 
+ChunkIndex ChunkBitmap::find_run_end(ChunkIndex from, ChunkIndex limit) const {
+  return std::min(limit,
+                  contains(from) ? find_first_missing(from) : find_first(from).value_or(limit));
+}
+
 bool ChunkBitmap::operator==(const ChunkBitmap& other) const {
   if (chunk_count_ != other.chunk_count_) return false;
   // With equal counts and an equal common prefix, the other words of the longer set are empty.

@@ -30,6 +30,9 @@ class ChunkBitmap {
   std::optional<ChunkIndex> find_first(ChunkIndex from = {}) const;
   // Returns the lowest chunk at or above `from` that is not in the set.
   ChunkIndex find_first_missing(ChunkIndex from = {}) const;
+  // Returns the lowest chunk in [from, limit) whose membership differs from that of `from`, or
+  // `limit`.
+  ChunkIndex find_run_end(ChunkIndex from, ChunkIndex limit) const;
   bool operator==(const ChunkBitmap& other) const;
 
   // The encoding is a list of groups: three 32-bit counts, of empty, full and literal 64-bit words,

@@ -37,9 +37,20 @@ class IntervalSet {
   T find_last_missing(T from) const;
   uint64_t count_values() const;
 
+  // These two require a non-empty set. The end is one above the highest value.
+  T get_begin() const { return intervals_.front().begin; }
+  T get_end() const { return intervals_.back().end; }
+
   bool empty() const { return intervals_.empty(); }
   std::span<const Interval> intervals() const { return {intervals_.data(), intervals_.size()}; }
   bool operator==(const IntervalSet&) const = default;
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const IntervalSet& set) {
+    for (const auto& [begin, end] : set.intervals_)
+      hash = Hash::combine(std::move(hash), begin, end);
+    return Hash::combine(std::move(hash), set.intervals_.size());
+  }
 
  private:
   absl::InlinedVector<Interval, 2> intervals_;

@@ -11,8 +11,8 @@ class BlockLister {
 
   BlockLister(Device& device, ReplicaTable& replicas) : device_(device), replicas_(replicas) {}
 
-  void list_blocks(ReplicaState& state, BlockIndex first_block, BlockIndex end_block,
-                   Sequence min_version, ListCallback done);
+  void list_blocks(ReplicaState& state, const BlockSet& blocks, Sequence min_version,
+                   ListCallback done);
 
  private:
   Device& device_;

@@ -16,10 +16,20 @@ void merge_delta_entry(BlockEntry& entry, const MapDelta& delta, BlockIndex bloc
   if (found != delta.blocks.end()) merge_entry(entry, found->second);
 }
 
-void merge_delta_entries(BlockMap::ChunkEntries& entries, const MapDelta& delta, ChunkIndex chunk) {
-  for (auto found = delta.blocks.lower_bound(get_first_block(chunk));
-       found != delta.blocks.end() && get_chunk(found->first) == chunk; ++found) {
-    merge_entry(entries.at(found->first - get_first_block(chunk)), found->second);
+void merge_delta_entries(Page& entries, const MapDelta& delta, PageIndex index) {
+  for (auto found = delta.blocks.lower_bound(BlockIndex(index * kBlocksPerPage));
+       found != delta.blocks.end() && get_page(found->first) == index; ++found) {
+    merge_entry(entries.at(found->first.value() % kBlocksPerPage), found->second);
+  }
+}
+
+uint32_t get_delta_page_mask(const MapDelta& delta, ChunkIndex chunk) {
+  uint32_t mask = 0;
+  for (BlockIndex from = get_first_block(chunk);;) {
+    const auto found = delta.blocks.lower_bound(from);
+    if (found == delta.blocks.end() || get_chunk(found->first) != chunk) return mask;
+    mask |= get_page_bit(get_page(found->first));
+    from = BlockIndex((get_page(found->first) + 1) * kBlocksPerPage);
   }
 }
 
@@ -106,6 +116,13 @@ const ChunkSummary& BlockMap::get_summary(ChunkIndex chunk) const {
                                 : group->second->summaries.at(get_group_offset(chunk));
 }
 
+uint32_t BlockMap::get_page_mask(ChunkIndex chunk, Sequence min_version) const {
+  const ChunkSummary& summary = get_summary(chunk);
+  if (summary.zero_version >= min_version) return (1U << kPagesPerChunk) - 1;
+  return summary.page_mask | get_delta_page_mask(*frozen_, chunk) |
+         get_delta_page_mask(*active_, chunk);
+}
+
 std::vector<PageIndex> BlockMap::find_pages_to_load(std::span<const BlockIndex> blocks) const {
   const bool is_cached = std::ranges::all_of(blocks, [&](BlockIndex block) {
     return !has_page(get_page(block)) || cache_.find_page(replica_key_, get_page(block)) != nullptr;
@@ -127,16 +144,14 @@ BlockEntry BlockMap::get_entry(BlockIndex block) const {
   return entry;
 }
 
-void BlockMap::get_chunk_entries(ChunkIndex chunk, ChunkEntries& entries) const {
-  const PageIndex first_page = get_page(get_first_block(chunk));
-  for (uint64_t offset = 0; offset < kPagesPerChunk; ++offset) {
-    std::ranges::copy(get_checkpointed_page(first_page + offset),
-                      &entries.at(offset * kBlocksPerPage));
-  }
-  if (!active_->drops_chunk(chunk)) merge_delta_entries(entries, *frozen_, chunk);
-  merge_delta_entries(entries, *active_, chunk);
+Page BlockMap::get_page_entries(PageIndex index) const {
+  const ChunkIndex chunk(index / kPagesPerChunk);
+  Page entries = get_checkpointed_page(index);
+  if (!active_->drops_chunk(chunk)) merge_delta_entries(entries, *frozen_, index);
+  merge_delta_entries(entries, *active_, index);
   const BlockEntry zero_extent{.version = get_summary(chunk).zero_version};
   for (BlockEntry& entry : entries) merge_entry(entry, zero_extent);
+  return entries;
 }
 
 const MapDelta& BlockMap::freeze_delta() {

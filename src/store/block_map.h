@@ -13,8 +13,6 @@ namespace remora::store {
 // active delta and the chunk summaries, so they never wait for the database.
 class BlockMap {
  public:
-  using ChunkEntries = std::array<BlockEntry, kBlocksPerChunk>;
-
   BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_resource& memory);
 
   void load_group(GroupIndex index, const ChunkGroup& group);
@@ -29,6 +27,8 @@ class BlockMap {
   ChunkIndex find_written_chunk(ChunkIndex from) const;
   ChunkSet get_written_chunks() const;
   const ChunkSummary& get_summary(ChunkIndex chunk) const;
+  // Returns the pages of `chunk` that may have a version of at least `min_version`, above zero.
+  uint32_t get_page_mask(ChunkIndex chunk, Sequence min_version) const;
   // Exact for the last checkpoint. Every later change of a block counts as one more.
   uint64_t estimate_live_blocks() const {
     return merged_block_count_ + frozen_->blocks.size() + active_->blocks.size();
@@ -42,7 +42,7 @@ class BlockMap {
   std::vector<PageIndex> find_pages_to_load(std::span<const BlockIndex> blocks) const;
   // These two require that there are no pages to load.
   BlockEntry get_entry(BlockIndex block) const;
-  void get_chunk_entries(ChunkIndex chunk, ChunkEntries& entries) const;
+  Page get_page_entries(PageIndex index) const;
 
   // The result stays unchanged until retire_frozen_delta().
   const MapDelta& freeze_delta();

@@ -1,21 +1,25 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
-#include <map>
+#include <vector>
 
+#include "base/chunk_bitmap.h"
 #include "base/interval_set.h"
 #include "proto/replica.pb.h"
 
 namespace remora {
 
 // For each chunk of a replica, the sequences whose committed writes its block map reflects.
-// Stored as the set common to all chunks plus additions for ranges of chunks. Adjacent ranges with
-// equal coverage merge, and what every chunk has moves to the common set, so a replica that is not
-// being filled needs one set whatever the volume's size.
+//
+// Stored as the set common to all chunks, a table of the distinct sets that chunks cover besides,
+// and each chunk's index in that table. The indexes are bit-sliced: one bitmap holds each of their
+// bits. So a replica that is not being filled needs one set whatever the volume's size, a fill
+// needs a few bits per chunk, and no operation on one chunk or sequence depends on fragmentation.
 class Coverage {
  public:
-  // A maximal range of chunks with equal coverage.
+  // A range of chunks with the same index. The next run may have equal coverage too.
   struct Run {
     ChunkIndex end_chunk;
     SequenceSet sequences;
@@ -40,26 +44,43 @@ class Coverage {
   Sequence find_last_gap(ChunkIndex chunk, Sequence through) const;
   // Returns the highest sequence `c` such that every chunk covers [1, c].
   Sequence get_complete_through() const;
-  // Returns the chunks that do not cover [1, through].
+  // Returns the chunks that do not cover [1, through]. Visits every run.
   ChunkSet find_incomplete_chunks(Sequence through) const;
   // Returns the highest sequence that any chunk covers, or zero.
   Sequence get_highest_sequence() const;
   uint64_t get_chunk_count() const { return chunk_count_; }
+  // Of the table. The encoding grows with it.
+  size_t get_set_count() const { return sets_.size() - free_indexes_.size(); }
 
  private:
-  using Ranges = std::map<ChunkIndex, SequenceSet>;  // Keyed by the first chunk of each range.
+  using SetIndex = uint32_t;
 
-  ChunkIndex get_range_end(Ranges::const_iterator range) const;
-  Ranges::iterator split_range(ChunkIndex chunk);
-  void add_to_range(ChunkIndex begin_chunk, ChunkIndex end_chunk, SequenceSet sequences);
-  void remove_from_additions(Sequence begin, Sequence end);
-  void merge_equal_ranges(Ranges::iterator range, ChunkIndex last_chunk);
+  struct SharedSet {
+    SequenceSet sequences;  // May overlap `all_chunks_`, so that a write need not update it.
+    uint64_t chunk_count = 0;
+  };
+
+  absl::Status decode_additions(const proto::Coverage& message);
+  absl::Status decode_sets(const proto::Coverage& message);
+  SetIndex get_index(ChunkIndex chunk) const;
+  ChunkIndex find_run_end(ChunkIndex chunk) const;
+  void assign_set(ChunkIndex begin_chunk, ChunkIndex end_chunk, const SequenceSet& sequences);
+  // Returns true if no chunk has the set any more.
+  bool release_set(SetIndex index, uint64_t chunk_count);
+  void rebuild_lookup();
+  void add_common_sequences(Sequence begin, Sequence end);
   void extract_common_sequences();
+  void clear_table_if_uniform();
 
   uint64_t chunk_count_;
   SequenceSet all_chunks_;
-  Ranges additions_;
-  Sequence highest_addition_;
+  SequenceSet some_chunks_;  // Covered by a chunk, but not by all. If empty, so is the table.
+  std::vector<SharedSet> sets_;
+  std::vector<ChunkBitmap> index_bitmaps_;
+  absl::flat_hash_map<SequenceSet, SetIndex> indexes_by_set_;
+  std::vector<SetIndex> free_indexes_;
+  // The set that ended the last search for common sequences, and so is likely to end the next.
+  size_t search_start_index_ = 0;
 };
 
 }  // namespace remora

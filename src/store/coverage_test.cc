@@ -5,6 +5,8 @@
 #include <bitset>
 #include <random>
 
+#include "proto/conversions.h"
+
 namespace remora {
 namespace {
 
@@ -22,7 +24,9 @@ void expect_equal_runs(const Coverage& coverage, const Model& model) {
     const Coverage::Run run = coverage.get_run(ChunkIndex(chunk));
     uint64_t end_chunk = chunk;
     while (end_chunk < kChunkCount && model[end_chunk] == model[chunk]) ++end_chunk;
-    EXPECT_EQ(run.end_chunk.value(), end_chunk);
+    EXPECT_GT(run.end_chunk.value(), chunk);
+    EXPECT_LE(run.end_chunk.value(), end_chunk);
+    if (end_chunk - chunk == kChunkCount) EXPECT_EQ(run.end_chunk.value(), end_chunk);
     for (uint64_t sequence = 1; sequence < kSequenceLimit; ++sequence) {
       EXPECT_EQ(run.sequences.contains(Sequence(sequence)), model[chunk][sequence]);
     }
@@ -90,8 +94,57 @@ TEST(CoverageTest, CompletedFillLeavesNoAdditions) {
     const ChunkIndex chunk(step * 37 % 100);
     coverage.add(chunk, chunk + 1, {Sequence(1), Sequence(11)});
   }
-  EXPECT_EQ(coverage.encode().additions_size(), 0);
+  EXPECT_EQ(coverage.encode().ByteSizeLong(), 6);
   EXPECT_EQ(coverage.get_complete_through(), Sequence(10));
+}
+
+TEST(CoverageTest, FragmentedFillNeedsOneBitPerChunkThatWritesDoNotTouch) {
+  constexpr uint64_t kLargeChunkCount = 1'280'000;
+  Coverage coverage(kLargeChunkCount);
+  for (ChunkIndex chunk; chunk.value() < kLargeChunkCount; chunk = chunk + 2) {
+    coverage.add(chunk, chunk + 1, {Sequence(1), Sequence(1000)});
+  }
+  const proto::Coverage before = coverage.encode();
+  EXPECT_LT(before.ByteSizeLong(), (kLargeChunkCount / 8) + 100);
+  for (Sequence sequence(500); sequence < Sequence(2000); ++sequence) {
+    coverage.add_to_all_chunks(sequence);
+  }
+  proto::Coverage after = coverage.encode();
+  *after.mutable_all_chunks() = before.all_chunks();
+  EXPECT_TRUE(after.SerializeAsString() == before.SerializeAsString());
+}
+
+TEST(CoverageTest, DecodesAndCompletesReleasedEncodingWithDistinctSets) {
+  constexpr uint64_t kLargeChunkCount = 128'000;
+  const auto get_sequences = [](uint64_t chunk) {
+    return SequenceSet(Sequence(1), Sequence(chunk % 2 == 0 ? chunk + 2 : 0));
+  };
+  proto::Coverage message;
+  for (uint64_t chunk = 0; chunk < kLargeChunkCount; chunk += 2) {
+    proto::Coverage::Addition& addition = *message.add_additions();
+    addition.set_begin_chunk(chunk);
+    addition.set_end_chunk(chunk + 1);
+    *addition.mutable_sequences() = encode_intervals(get_sequences(chunk));
+  }
+  message = Coverage::decode(message, kLargeChunkCount).value().encode();
+  Coverage coverage = Coverage::decode(message, kLargeChunkCount).value();
+  for (ChunkIndex chunk; chunk.value() < kLargeChunkCount; ++chunk) {
+    ASSERT_EQ(coverage.get_run(chunk).sequences, get_sequences(chunk.value()));
+    coverage.add(chunk, chunk + 1, {Sequence(1), Sequence(kLargeChunkCount + 1)});
+  }
+  EXPECT_EQ(coverage.get_complete_through(), Sequence(kLargeChunkCount));
+  EXPECT_EQ(coverage.get_set_count(), 0);
+}
+
+TEST(CoverageTest, DecodeRejectsInvalidSetIndexAndAddition) {
+  Coverage coverage(10);
+  coverage.add(ChunkIndex(7), ChunkIndex(9), {Sequence(1), Sequence(2)});
+  proto::Coverage message = coverage.encode();
+  message.mutable_sets()->RemoveLast();
+  EXPECT_FALSE(Coverage::decode(message, 10).ok());
+  message.Clear();
+  message.add_additions()->set_end_chunk(11);
+  EXPECT_FALSE(Coverage::decode(message, 10).ok());
 }
 
 TEST(CoverageTest, DecodeRejectsRangeBeyondChunkCount) {

@@ -74,9 +74,9 @@ class LogReplica final : public Replica {
                    Callback<void(IoError, const BlockData&)> done) override {
     reader_.read_blocks(state_, blocks, min_version, priority, std::move(done));
   }
-  void list_blocks(BlockIndex first_block, BlockIndex end_block, Sequence min_version,
+  void list_blocks(const BlockSet& blocks, Sequence min_version,
                    Callback<void(IoError, BlockListing)> done) override {
-    lister_.list_blocks(state_, first_block, end_block, min_version, std::move(done));
+    lister_.list_blocks(state_, blocks, min_version, std::move(done));
   }
 
  private:

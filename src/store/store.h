@@ -120,17 +120,17 @@ class Replica {
   // Reads a tail record and verifies it. Fails with kOutdated if the tail does not have it.
   virtual void read_tail(Epoch epoch, Sequence sequence,
                          Callback<void(IoError, const RecordView&)> done) = 0;
-  // Reads and verifies up to kMaxTransferBlocks blocks of one chunk, in ascending order, each at
-  // least as new as at the call. That includes committed blocks that are not yet durable here.
-  // Fails with kOutdated, before reading data, if a version is below `min_version`.
+  // Reads and verifies up to kMaxTransferBlocks blocks, in ascending order, each at least as new as
+  // at the call. That includes committed blocks that are not yet durable here. Fails with
+  // kOutdated, before reading data, if a version is below `min_version`.
   virtual void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version,
                            ReadPriority priority,
                            Callback<void(IoError, const BlockData&)> done) = 0;
-  // Lists the blocks of a prefix of [first_block, end_block) whose version is at least
-  // `min_version` (above zero), each at least as new as at the call. The prefix ends at `end_block`
-  // or at a chunk boundary. The store bounds the work, and skips chunks without such a version in
-  // memory, so that a thin or barely changed volume is listed in few calls.
-  virtual void list_blocks(BlockIndex first_block, BlockIndex end_block, Sequence min_version,
+  // Lists the blocks of a prefix of the non-empty `blocks` whose version is at least `min_version`
+  // (above zero), each at least as new as at the call. The prefix ends at a bound of `blocks` or at
+  // a chunk boundary. The store bounds the work, and skips chunks without such a version in memory,
+  // so that a thin or barely changed volume is listed in few calls.
+  virtual void list_blocks(const BlockSet& blocks, Sequence min_version,
                            Callback<void(IoError, BlockListing)> done) = 0;
   // Merges committed blocks from a fill: a higher version wins, and an equal version replaces a
   // damaged block. `checksums` and `data` hold the at most kMaxTransferBlocks blocks of the

@@ -120,7 +120,7 @@ struct TestStore {
     const BlockIndex end_block = get_first_block(ChunkIndex(replica.get_info().chunk_count));
     for (BlockIndex block; block < end_block && !testing::Test::HasFailure();) {
       const IoError error = run_operation([&](auto done) {
-        replica.list_blocks(block, end_block, min_version,
+        replica.list_blocks({block, end_block}, min_version,
                             [&, done](IoError error, BlockListing listing) {
                               EXPECT_GT(listing.end_block, block);
                               block = listing.end_block;

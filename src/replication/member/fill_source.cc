@@ -9,13 +9,18 @@
 
 namespace remora {
 
+// Either whole chunks or a part of one chunk.
 struct FillSource::Slice {
+  // Bounds the target's work, as kMaxTransferBlocks does for data.
+  static constexpr size_t kMaxZeroRunCount = 64;
+
   rpc::Responder responder;
   SequenceSet known_versions;
   BlockSet damaged_blocks;
   bool omits_data = false;
   CopyThrottle::Priority priority{};
   SequenceSet noted_coverage;
+  BlockIndex first_block;
   BlockIndex end_block;
   std::vector<BlockRun> runs;
   std::vector<BlockIndex> data_blocks;
@@ -26,22 +31,13 @@ struct FillSource::Slice {
     return !blocks.empty();
   }
 
-  // Adds `block`, or ends the slice before it and returns false. Data comes from one chunk.
-  bool add_data_block(BlockIndex block) {
-    if (!data_blocks.empty() && get_chunk(block) != get_chunk(data_blocks.front())) {
-      end_block = get_first_block(get_chunk(data_blocks.front()) + 1);
-      std::erase_if(runs, [&](const BlockRun& run) { return run.first_block >= end_block; });
-      for (BlockRun& run : runs) {
-        run.block_count = std::min(run.block_count, end_block - run.first_block);
-      }
-      return false;
-    }
-    if (data_blocks.size() == kMaxTransferBlocks) {
-      end_block = block;
-      return false;
-    }
-    data_blocks.push_back(block);
-    return true;
+  void end_before(BlockIndex block) {
+    const BlockIndex chunk_start = get_first_block(get_chunk(block));
+    end_block = chunk_start > first_block ? chunk_start : block;
+    std::erase_if(data_blocks, [&](BlockIndex data_block) { return data_block >= end_block; });
+    std::erase_if(runs, [&](const BlockRun& run) { return run.first_block >= end_block; });
+    for (BlockRun& run : runs)
+      run.block_count = std::min(run.block_count, end_block - run.first_block);
   }
 
   void select_runs(const BlockListing& listing) {
@@ -50,12 +46,14 @@ struct FillSource::Slice {
       const bool is_known = known_versions.contains(run.version);
       if (is_known && !is_damaged_at_target(run)) continue;
       if (run.is_zero) {
+        if (runs.size() == kMaxZeroRunCount) return end_before(run.first_block);
         runs.push_back(run);
         continue;
       }
       for (BlockIndex block = run.first_block; block < run.first_block + run.block_count; ++block) {
         if (is_known && !damaged_blocks.contains(block)) continue;
-        if (!add_data_block(block)) return;
+        if (data_blocks.size() == kMaxTransferBlocks) return end_before(block);
+        data_blocks.push_back(block);
       }
     }
   }
@@ -86,9 +84,10 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
             .damaged_blocks = *std::move(damaged_blocks),
             .omits_data = request.omit_data(),
             .priority = {request.purpose(), first_block.value() % kBlocksPerChunk != 0},
-            .noted_coverage = std::move(noted.sequences)});
-  replica_.list_blocks(first_block, std::min(end_block, get_first_block(noted.end_chunk)),
-                       min_version,
+            .noted_coverage = std::move(noted.sequences),
+            .first_block = first_block});
+  BlockSet blocks(first_block, std::min(end_block, get_first_block(noted.end_chunk)));
+  replica_.list_blocks(blocks, min_version,
                        lifetime_.guard([this, slice = std::move(slice)](
                                            IoError error, const BlockListing& listing) mutable {
                          if (error != IoError::kNone)
@@ -121,13 +120,16 @@ void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
 void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
   proto::FillResponse response;
   // A block may have been overwritten or zeroed since it was listed, so the read's version counts.
-  const Buffer data(slice.omits_data ? 0 : std::popcount(blocks.stored_mask) * kBlockBytes);
+  // The data is copied only to omit a block that was zeroed.
+  const size_t data_bytes = slice.omits_data ? 0 : std::popcount(blocks.stored_mask) * kBlockBytes;
+  const bool needs_copy = data_bytes != 0 && data_bytes != blocks.data.size();
+  const Buffer data = needs_copy ? Buffer(data_bytes) : Buffer();
   for (size_t index = 0; index < slice.data_blocks.size(); ++index) {
     const bool is_stored = (blocks.stored_mask >> index & 1) != 0;
     if (blocks.versions[index] == Sequence()) continue;  // Dropped by an earlier trim.
     slice.runs.push_back({slice.data_blocks[index], 1, blocks.versions[index], !is_stored});
     if (!is_stored) continue;
-    if (!slice.omits_data) {
+    if (needs_copy) {
       copy_bytes(blocks.data.subspan(index * kBlockBytes, kBlockBytes),
                  data.data() + response.checksums_size() * kBlockBytes);
     }
@@ -149,7 +151,7 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
   response.set_chunk_count(replica_.get_info().chunk_count);
   *response.mutable_coverage() = encode_intervals(slice.noted_coverage);
   *response.mutable_release() = encode_release(replica_.get_release());
-  slice.responder.reply(response, data.bytes());
+  slice.responder.reply(response, needs_copy ? data.bytes() : blocks.data.first(data_bytes));
 }
 
 }  // namespace remora

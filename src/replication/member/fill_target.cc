@@ -13,8 +13,8 @@ namespace remora {
 namespace {
 
 constexpr size_t kMaxPassCount = 32;
-constexpr uint64_t kMaxPassChunkCount = 65536;
-constexpr size_t kMaxHotChunkCount = 1024;
+constexpr size_t kMaxCoverageSetCount = 8;
+constexpr Duration kHotChunksLifetime = 2s;
 constexpr uint64_t kSliceBytes = kMaxTransferBlocks * kBlockBytes;
 // Generous, because a slice waits in the source's throttle. A dead source fails its channel sooner.
 constexpr Duration kSliceTimeout = 60s;
@@ -54,26 +54,31 @@ absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& res
   return runs;
 }
 
+uint64_t count_data_chunks(std::span<const BlockRun> runs) {
+  ChunkSet chunks;
+  for (const BlockRun& run : runs) {
+    if (!run.is_zero) chunks.add(get_chunk(run.first_block), get_chunk(run.first_block) + 1);
+  }
+  return chunks.count_values();
+}
+
 }  // namespace
 
 void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
   order_ = order;
   role_ = role;
-  // Without space only discards can be copied, and looking for them costs a slice per chunk.
   const Instant now = host_.loop.get_time();
+  if (!order.hot_chunks().empty()) {
+    queue_.set_hot_chunks(
+        {order.hot_chunks().data(), static_cast<size_t>(order.hot_chunks_size())});
+    hot_chunks_expiry_time_ = now + kHotChunksLifetime;
+  }
+  queue_.require_sequences(Sequence(order.through_sequence()));
+  // Without space only discards can be copied, and looking for them costs a slice per chunk.
   if (!has_space() && now < last_retry_time_ + kNoSpaceRetryDelay) return;
   last_retry_time_ = now;
-  // Starting small again keeps a chunk that always fails from postponing those behind it.
-  if (!std::exchange(postponed_chunks_, {}).empty()) pass_chunk_count_ = 1;
-  for (const uint64_t chunk : order.hot_chunks()) {
-    if (hot_chunks_.size() < kMaxHotChunkCount) hot_chunks_.emplace_back(chunk);
-  }
+  queue_.resume_postponed_chunks();
   schedule_pass();
-}
-
-void FillTarget::prioritize_chunk(ChunkIndex chunk) {
-  if (hot_chunks_.size() == kMaxHotChunkCount) hot_chunks_.pop_back();
-  hot_chunks_.push_front(chunk);
 }
 
 bool FillTarget::has_space() const {
@@ -81,19 +86,17 @@ bool FillTarget::has_space() const {
   return role_ == proto::ROLE_INCOMING ? usage.has_space_for_copies() : !usage.is_nearly_full();
 }
 
-ChunkSet FillTarget::find_pending_chunks() const {
-  if (order_.sources().empty()) return {};
-  ChunkSet chunks =
-      replica_.get_coverage().find_incomplete_chunks(Sequence(order_.through_sequence()));
-  chunks.add(get_chunks(replica_.get_damaged_blocks()));
-  chunks.remove(postponed_chunks_);
-  for (const Pass& pass : passes_) chunks.remove(pass.begin_chunk, pass.end_chunk);
-  return chunks;
+BlockSet FillTarget::find_damaged_blocks(const Pass& pass) const {
+  BlockSet blocks = get_blocks(pass.claim.chunks);
+  blocks.intersect(replica_.get_damaged_blocks());
+  return blocks;
 }
 
 void FillTarget::schedule_pass() {
-  if (is_pass_scheduled_ || passes_.size() == kMaxPassCount || find_pending_chunks().empty())
+  if (is_pass_scheduled_ || passes_.size() == kMaxPassCount || order_.sources().empty() ||
+      !queue_.may_have_pending_chunks()) {
     return;
+  }
   is_pass_scheduled_ = true;
   // The chunk is chosen after the wait, when the latest reads are known.
   throttle_.acquire(kSliceBytes, {order_.purpose()}, lifetime_.guard([this] {
@@ -104,34 +107,23 @@ void FillTarget::schedule_pass() {
 }
 
 void FillTarget::start_pass() {
-  const ChunkSet pending = find_pending_chunks();
-  if (pending.empty()) return throttle_.refund(kSliceBytes);
-  while (!hot_chunks_.empty() && !pending.contains(hot_chunks_.front())) hot_chunks_.pop_front();
-  Pass pass{.through = Sequence(order_.through_sequence())};
-  if (hot_chunks_.empty()) {
-    const auto [begin, end] = pending.intervals().front();
-    pass.begin_chunk = begin;
-    pass.end_chunk = std::min(
-        {end, begin + pass_chunk_count_, replica_.get_coverage().get_run(begin).end_chunk});
-  } else {
-    pass.begin_chunk = hot_chunks_.front();
-    pass.end_chunk = pass.begin_chunk + 1;
-  }
-  const auto iterator = passes_.insert(passes_.end(), std::move(pass));
-  start_attempt(iterator);
-  request_slice(iterator);
+  FillQueue::Claim claim = order_.sources().empty() ? FillQueue::Claim() : queue_.claim_chunks();
+  if (claim.chunks.empty()) return throttle_.refund(kSliceBytes);
+  const auto pass = passes_.insert(
+      passes_.end(), {.claim = std::move(claim),
+                      .through = Sequence(order_.through_sequence()),
+                      .first_source_index =
+                          started_pass_count_++ % std::max(order_.preferred_source_count(), 1U)});
+  start_attempt(pass);
+  request_slice(pass);
 }
 
 void FillTarget::start_attempt(PassIterator pass) {
-  const uint64_t first_index =
-      pass->begin_chunk.value() % std::max<uint32_t>(order_.preferred_source_count(), 1);
-  pass->source = order_.sources((first_index + pass->attempt_count++) % order_.sources_size());
-  Coverage::Run known = replica_.get_coverage().get_run(pass->begin_chunk);
-  pass->end_chunk = std::min(pass->end_chunk, known.end_chunk);
-  pass->known_versions = std::move(known.sequences);
-  pass->next_block = get_first_block(pass->begin_chunk);
+  pass->source =
+      order_.sources((pass->first_source_index + pass->attempt_count++) % order_.sources_size());
+  pass->next_block = get_first_block(pass->claim.chunks.get_begin());
   pass->source_coverage = SequenceSet(Sequence(1), kMaxSequence);
-  pass->has_copied_data = false;
+  pass->data_chunk_count = 0;
 }
 
 void FillTarget::acquire_slice(PassIterator pass) {
@@ -145,12 +137,12 @@ void FillTarget::request_slice(PassIterator pass) {
       metadata::make_replica_address(replica_.get_info().volume_id, pass->source);
   request.set_purpose(order_.purpose());
   request.set_first_block(pass->next_block.value());
-  request.set_end_block(get_first_block(pass->end_chunk).value());
+  const ChunkSet& chunks = pass->claim.chunks;
+  request.set_end_block(get_first_block(chunks.get_end()).value());
   request.set_chunk_count(replica_.get_info().chunk_count);
-  *request.mutable_known_versions() = encode_intervals(pass->known_versions);
-  BlockSet damaged_blocks(pass->next_block, get_first_block(pass->end_chunk));
-  damaged_blocks.intersect(replica_.get_damaged_blocks());
-  *request.mutable_damaged_blocks() = encode_intervals(damaged_blocks);
+  *request.mutable_known_versions() =
+      encode_intervals(replica_.get_coverage().get_run(chunks.get_begin()).sequences);
+  *request.mutable_damaged_blocks() = encode_intervals(find_damaged_blocks(*pass));
   host_.channels.get_channel(pass->source.host(), rpc::TrafficClass::kCopy)
       .call_with_data(
           rpc::kFill, request, kSliceTimeout,
@@ -160,15 +152,20 @@ void FillTarget::request_slice(PassIterator pass) {
                 response.ok() ? store_slice(pass, *response, data) : response.status();
             if (status.ok()) return;
             spdlog::debug("replica {:016x}: fill of chunk {} from {} failed: {}",
-                          replica_.get_info().id, pass->begin_chunk, pass->source.host(),
+                          replica_.get_info().id, get_chunk(pass->next_block), pass->source.host(),
                           status.ToString());
+            // Each source may be damaged in another of the chunks.
+            if (absl::IsDataLoss(status)) {
+              queue_.truncate_claim(pass->claim, get_chunk(pass->next_block) + 1);
+            }
             finish_attempt(pass);
           }));
 }
 
 absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillResponse& response,
                                      Bytes data) {
-  const auto runs = decode_runs(response, data, pass->next_block, get_first_block(pass->end_chunk));
+  const BlockIndex max_end_block = get_first_block(pass->claim.chunks.get_end());
+  const auto runs = decode_runs(response, data, pass->next_block, max_end_block);
   if (!runs.ok()) return runs.status();
   const auto coverage = decode_intervals<Sequence>(response.coverage());
   if (!coverage.ok()) return coverage.status();
@@ -181,7 +178,12 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   replica_.merge_release(decode_release(response.release()));
   pass->source_coverage.intersect(*coverage);
   const BlockIndex end_block(response.end_block());
-  pass->has_copied_data |= !data.empty();
+  const bool is_whole_claim = pass->next_block == get_first_block(pass->claim.chunks.get_begin()) &&
+                              end_block == max_end_block;
+  if (is_whole_claim && data.size() < kSliceBytes) queue_.enlarge_claims(pass->claim);
+  queue_.truncate_claim(pass->claim, get_chunk(end_block - 1) + 1);
+  schedule_pass();
+  pass->data_chunk_count = std::max(pass->data_chunk_count, count_data_chunks(*runs));
   totals_.byte_count += data.size();
   if (runs->empty()) {
     advance_pass(pass, end_block);
@@ -204,31 +206,30 @@ void FillTarget::handle_write(PassIterator pass, BlockIndex end_block, IoError e
 
 void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
   pass->next_block = end_block;
-  const ChunkIndex chunk = get_chunk(pass->next_block);
-  if (pass->next_block != get_first_block(chunk)) {
-    pass->end_chunk = chunk + 1;
-    return acquire_slice(pass);
+  if (end_block < get_first_block(pass->claim.chunks.get_end())) return acquire_slice(pass);
+  // Under load each pass notes another end of the stream. Sequences above the order matter only if
+  // the stream fails to deliver them, and the next order then requires them.
+  if (replica_.get_coverage().get_set_count() >= kMaxCoverageSetCount - 1) {
+    const Sequence through = std::max(pass->through, Sequence(order_.through_sequence()));
+    pass->source_coverage.remove(through + 1, kMaxSequence);
   }
-  pass->end_chunk = chunk;
-  replica_.add_coverage(pass->begin_chunk, pass->end_chunk, pass->source_coverage);
-  totals_.chunk_count += pass->has_copied_data ? 1 : 0;
-  pass_chunk_count_ =
-      pass->has_copied_data ? 1 : std::min(pass_chunk_count_ * 2, kMaxPassChunkCount);
+  for (const auto& [begin, end] : pass->claim.chunks.intervals()) {
+    replica_.add_coverage(begin, end, pass->source_coverage);
+  }
+  totals_.chunk_count += pass->data_chunk_count;
   finish_attempt(pass);
 }
 
 void FillTarget::finish_attempt(PassIterator pass) {
-  BlockSet damaged_blocks(get_first_block(pass->begin_chunk), get_first_block(pass->end_chunk));
-  damaged_blocks.intersect(replica_.get_damaged_blocks());
-  if (!damaged_blocks.empty() ||
-      replica_.get_coverage().find_last_gap(pass->begin_chunk, pass->through) != Sequence()) {
-    if (pass->attempt_count < order_.sources_size() && has_space()) {
-      start_attempt(pass);
-      return acquire_slice(pass);
-    }
-    postponed_chunks_.add(pass->begin_chunk, pass->end_chunk);
-    // With every source unreachable, skip ahead quickly instead of failing once per chunk.
-    pass_chunk_count_ = std::min(pass_chunk_count_ * 2, kMaxPassChunkCount);
+  const ChunkIndex chunk = pass->claim.chunks.get_begin();
+  if (find_damaged_blocks(*pass).empty() &&
+      replica_.get_coverage().find_last_gap(chunk, pass->through) == Sequence()) {
+    queue_.finish_claim(pass->claim);
+  } else if (pass->attempt_count < order_.sources_size() && has_space()) {
+    start_attempt(pass);
+    return acquire_slice(pass);
+  } else {
+    queue_.postpone_claim(pass->claim);
   }
   passes_.erase(pass);
   schedule_pass();

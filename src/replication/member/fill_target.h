@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "proto/peer.pb.h"
 #include "replication/member/copy_throttle.h"
+#include "replication/member/fill_queue.h"
 #include "replication/protocol/host_context.h"
 #include "store/store.h"
 
@@ -22,32 +22,32 @@ struct FillTotals {
 class FillTarget {
  public:
   FillTarget(HostContext& host, const Store& store, Replica& replica, CopyThrottle& throttle)
-      : host_(host), store_(store), replica_(replica), throttle_(throttle) {}
+      : host_(host), store_(store), replica_(replica), throttle_(throttle), queue_(replica) {}
 
   // Replaces the previous order, and retries the chunks that no source could complete under it.
   void set_order(const proto::FillOrder& order, proto::Role role);
   // Moves `chunk` to the front, because a guest had to read it remotely.
-  void prioritize_chunk(ChunkIndex chunk);
+  void prioritize_chunk(ChunkIndex chunk) { queue_.prioritize_chunk(chunk); }
+  // True unless an order has recently named the hot chunks.
+  bool needs_hot_chunks() const { return host_.loop.get_time() >= hot_chunks_expiry_time_; }
   const FillTotals& get_totals() const { return totals_; }
 
  private:
-  // Copies from `begin_chunk` until a slice ends on a chunk boundary: at most one chunk's data, and
-  // any number of chunks around it that need none.
+  // Copies either whole chunks in one slice, or one chunk in several slices.
   struct Pass {
-    ChunkIndex begin_chunk;
-    ChunkIndex end_chunk;  // No other pass takes the chunks before it.
+    FillQueue::Claim claim;
     Sequence through;
+    uint64_t first_source_index = 0;
     int attempt_count = 0;
     proto::Member source;
-    SequenceSet known_versions;
     BlockIndex next_block;
     SequenceSet source_coverage;  // What the source covered during every slice.
-    bool has_copied_data = false;
+    uint64_t data_chunk_count = 0;
   };
   using PassIterator = std::list<Pass>::iterator;
 
   bool has_space() const;
-  ChunkSet find_pending_chunks() const;
+  BlockSet find_damaged_blocks(const Pass& pass) const;
   void schedule_pass();
   void start_pass();
   void start_attempt(PassIterator pass);
@@ -64,13 +64,12 @@ class FillTarget {
   CopyThrottle& throttle_;
   proto::FillOrder order_;
   proto::Role role_ = proto::ROLE_INCOMING;
-  std::deque<ChunkIndex> hot_chunks_;
-  ChunkSet postponed_chunks_;
+  FillQueue queue_;
+  Instant hot_chunks_expiry_time_ = Instant::min();
   Instant last_retry_time_ = Instant::min();
   std::list<Pass> passes_;
   bool is_pass_scheduled_ = false;
-  // Chunks that the next pass takes. Doubles while passes find no data, to cross a thin volume.
-  uint64_t pass_chunk_count_ = 1;
+  uint64_t started_pass_count_ = 0;
   FillTotals totals_;
   Lifetime lifetime_;
 };

@@ -115,24 +115,24 @@ void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Re
   if (!covered.sequences.contains(Sequence(1), commit_point + 1)) {
     return responder.fail(convert_to_status(IoError::kOutdated));
   }
-  replica_.list_blocks(
-      query.first_block,
-      std::min(query.first_block + query.block_count, get_first_block(covered.end_chunk)),
-      Sequence(1),
-      [responder = std::move(responder), next_block = query.first_block](
-          IoError error, const BlockListing& listing) mutable {
-        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-        ReadReply reply;
-        std::vector<BlockExtent> extents;
-        for (const BlockRun& run : listing.runs) {
-          append_extent(extents, run.first_block - next_block, true);
-          append_extent(extents, run.block_count, run.is_zero);
-          next_block = run.first_block + run.block_count;
-          reply.max_version = std::max(reply.max_version, run.version);
-        }
-        append_extent(extents, listing.end_block - next_block, true);
-        responder.reply({view_struct(reply), std::as_bytes(std::span(extents))});
-      });
+  replica_.list_blocks({query.first_block, std::min(query.first_block + query.block_count,
+                                                    get_first_block(covered.end_chunk))},
+                       Sequence(1),
+                       [responder = std::move(responder), next_block = query.first_block](
+                           IoError error, const BlockListing& listing) mutable {
+                         if (error != IoError::kNone)
+                           return responder.fail(convert_to_status(error));
+                         ReadReply reply;
+                         std::vector<BlockExtent> extents;
+                         for (const BlockRun& run : listing.runs) {
+                           append_extent(extents, run.first_block - next_block, true);
+                           append_extent(extents, run.block_count, run.is_zero);
+                           next_block = run.first_block + run.block_count;
+                           reply.max_version = std::max(reply.max_version, run.version);
+                         }
+                         append_extent(extents, listing.end_block - next_block, true);
+                         responder.reply({view_struct(reply), std::as_bytes(std::span(extents))});
+                       });
 }
 
 void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder responder) {
@@ -202,7 +202,9 @@ void Member::handle_fill(const proto::FillRequest& request, rpc::Responder respo
 
 void Member::handle_inspect(rpc::Responder responder) {
   proto::InspectReplicaResponse response;
-  *response.mutable_report() = make_report().encode();
+  proto::ReplicaReport& report = *response.mutable_report() = make_report().encode();
+  *report.mutable_coverage() = replica_.get_coverage().encode();
+  *report.mutable_damaged_chunks() = encode_intervals(get_chunks(replica_.get_damaged_blocks()));
   *response.mutable_written_chunks() = encode_intervals(replica_.get_written_chunks());
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
@@ -210,13 +212,15 @@ void Member::handle_inspect(rpc::Responder responder) {
 }
 
 ReplicaReport Member::make_report() const {
-  return {.coverage = replica_.get_coverage(),
+  return {.covered_through = replica_.get_coverage().get_complete_through(),
+          .highest_sequence = replica_.get_coverage().get_highest_sequence(),
           .commit_point = replica_.get_commit_point(),
           .tails = replica_.get_tails(),
           .release = replica_.get_release(),
-          .damaged_chunks = get_chunks(replica_.get_damaged_blocks()),
+          .is_damaged = !replica_.get_damaged_blocks().empty(),
           .is_unconfirmed = is_unconfirmed_,
           .is_nearly_full = context_.store.get_usage().is_nearly_full(),
+          .needs_hot_chunks = fill_target_.needs_hot_chunks(),
           .boot_count = context_.host.boot_count};
 }
 

@@ -4,7 +4,6 @@ namespace remora {
 namespace {
 
 constexpr Duration kSyncTimeout = 3s;
-constexpr size_t kMaxHotChunkCount = 256;
 
 }  // namespace
 
@@ -47,10 +46,7 @@ void MemberSync::request_sync(MemberLink& link) {
                             absl::StatusOr<proto::ReplicaReport> message) {
                           if (!message.ok())
                             return listener_.handle_link_failure(link, message.status());
-                          // The member may know of a resize that a handover has not shown this
-                          // owner yet.
-                          auto report =
-                              ReplicaReport::decode(*message, get_chunk_count(kMaxVolumeBytes));
+                          auto report = ReplicaReport::decode(*message);
                           if (!report.ok())
                             return listener_.handle_link_failure(link, report.status());
                           link.lease_start = send_time;
@@ -91,9 +87,11 @@ proto::FillOrder MemberSync::make_fill_order(const MemberLink& target) const {
   // Whatever the stream will send of these sequences precedes the order on the same connection.
   const Sequence through = std::min(stream_.get_commit_point(), target.session.next_sequence - 1);
   order.set_through_sequence(through.value());
+  const bool serves_guest =
+      target.is_local || target.member.host() == record_.successor().attachment().host();
   if (!links_.has_quorum([](const MemberLink& link) { return link.session.is_complete; })) {
     order.set_purpose(proto::FILL_PURPOSE_REPAIR);
-  } else if (target.is_local || target.member.host() == record_.successor().attachment().host()) {
+  } else if (serves_guest) {
     order.set_purpose(proto::FILL_PURPOSE_LOCALITY);
   }
   // Far copies come first, which spares the disk that serves the guest's reads.
@@ -109,12 +107,10 @@ proto::FillOrder MemberSync::make_fill_order(const MemberLink& target) const {
     }
     if (order.preferred_source_count() == 0) order.set_preferred_source_count(order.sources_size());
   }
-  if (target.session.report && !target.session.is_complete) {
-    const ChunkSet missing = target.session.report->coverage.find_incomplete_chunks(
-        std::min(through, target.session.report->commit_point));
-    for (const ChunkIndex chunk : heat_.find_hottest(missing, kMaxHotChunkCount)) {
-      order.add_hot_chunks(chunk.value());
-    }
+  const auto& report = target.session.report;
+  if (serves_guest && !target.session.is_complete && report && report->needs_hot_chunks &&
+      report->covered_through < report->commit_point) {
+    for (const ChunkIndex chunk : heat_.rank_chunks()) order.add_hot_chunks(chunk.value());
   }
   return order;
 }
@@ -129,7 +125,7 @@ void MemberSync::handle_reply(MemberLink& link, const proto::SyncRequest& reques
   session.has_applied_ends = request.opened_epoch() == request.sender_epoch();
   // Only a request with a fill order shows that the member has durably stopped accepting trims.
   session.is_complete =
-      request.has_fill() && report.damaged_chunks.empty() &&
+      request.has_fill() && !report.is_damaged &&
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
   link.is_nearly_full = report.is_nearly_full;
   session.report = std::move(report);

@@ -55,8 +55,7 @@ void Membership::start_removal(ReplicaId id, StatusCallback done) {
 void Membership::advance_removal() {
   if (removal_->is_swap_submitted || !links_.has_quorum([&](const MemberLink& link) {
         return link.is_full() && link.session.report &&
-               link.session.report_round >= removal_->round &&
-               link.session.report->damaged_chunks.empty() &&
+               link.session.report_round >= removal_->round && !link.session.report->is_damaged &&
                link.session.report->get_complete_through() >= removal_->commit_point;
       })) {
     return;

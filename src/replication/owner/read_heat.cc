@@ -1,32 +1,44 @@
 #include "replication/owner/read_heat.h"
 
 #include <algorithm>
+#include <bit>
+#include <limits>
 
 namespace remora {
 namespace {
 
-constexpr size_t kMaxChunkCount = 4096;
-constexpr uint32_t kReadsPerDecay = 16384;
+constexpr size_t kBucketCount = 1021;  // A prime, so that strided reads use every bucket.
+// The counts of one bucket are halved after this many reads, so all are after about 16,000.
+constexpr uint64_t kReadsPerDecay = 16;
 
 }  // namespace
 
 void ReadHeat::record_read(ChunkIndex chunk) {
-  if (read_counts_.size() < kMaxChunkCount || read_counts_.contains(chunk)) ++read_counts_[chunk];
-  if (++reads_since_decay_ < kReadsPerDecay) return;
-  reads_since_decay_ = 0;
-  absl::erase_if(read_counts_, [](auto& entry) { return (entry.second /= 2) == 0; });
+  buckets_.resize(kBucketCount);
+  if (++read_count_ % kReadsPerDecay == 0) {
+    for (Entry& entry : buckets_[read_count_ / kReadsPerDecay % kBucketCount])
+      entry.read_count /= 2;
+  }
+  auto& bucket = buckets_[chunk.value() % kBucketCount];
+  for (Entry& entry : bucket) {
+    if (entry.chunk != chunk.value()) continue;
+    ++entry.read_count;
+    return;
+  }
+  // A scan replaces only chunks that were read once.
+  Entry& coldest = *std::ranges::min_element(bucket, {}, &Entry::read_count);
+  if (coldest.read_count <= 1) coldest = {static_cast<uint32_t>(chunk.value()), 1};
 }
 
-std::vector<ChunkIndex> ReadHeat::find_hottest(const ChunkSet& candidates, size_t max_count) const {
-  std::vector<std::pair<uint32_t, ChunkIndex>> entries;
-  for (const auto& [chunk, read_count] : read_counts_) {
-    if (candidates.contains(chunk)) entries.emplace_back(read_count, chunk);
+std::vector<ChunkIndex> ReadHeat::rank_chunks() const {
+  std::array<std::vector<ChunkIndex>, std::numeric_limits<uint32_t>::digits> ranks;
+  for (const auto& bucket : buckets_) {
+    for (const auto& [chunk, read_count] : bucket) {
+      if (read_count > 0) ranks.at(std::countl_zero(read_count)).emplace_back(chunk);
+    }
   }
-  const auto end = entries.begin() + std::min(max_count, entries.size());
-  std::partial_sort(entries.begin(), end, entries.end(), std::greater());
   std::vector<ChunkIndex> chunks;
-  std::transform(entries.begin(), end, std::back_inserter(chunks),
-                 [](const auto& entry) { return entry.second; });
+  for (const auto& rank : ranks) chunks.insert(chunks.end(), rank.begin(), rank.end());
   return chunks;
 }
 

@@ -1,23 +1,28 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <array>
 #include <vector>
 
-#include "base/interval_set.h"
+#include "base/types.h"
 
 namespace remora {
 
-// Approximate recent read counts of a volume's most-read chunks, in bounded memory.
+// Approximate recent read counts of a volume's most-read chunks, in a set-associative table.
 class ReadHeat {
  public:
+  // Takes constant time.
   void record_read(ChunkIndex chunk);
-  // Returns up to `max_count` of `candidates` that were read, the most-read first.
-  std::vector<ChunkIndex> find_hottest(const ChunkSet& candidates, size_t max_count) const;
+  // Returns up to about 4,000 chunks, by descending binary logarithm of their read count.
+  std::vector<ChunkIndex> rank_chunks() const;
 
  private:
-  absl::btree_map<ChunkIndex, uint32_t> read_counts_;
-  uint32_t reads_since_decay_ = 0;
+  struct Entry {
+    uint32_t chunk = 0;
+    uint32_t read_count = 0;
+  };
+
+  std::vector<std::array<Entry, 4>> buckets_;  // Empty until the first read.
+  uint64_t read_count_ = 0;
 };
 
 }  // namespace remora

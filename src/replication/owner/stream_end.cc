@@ -10,8 +10,7 @@ StreamEnd find_stream_end(const proto::VolumeRecord& record,
   StreamEnd end{.committed = Sequence(record.last_end())};
   Release release;
   for (const ReplicaReport* report : reports) {
-    end.committed =
-        std::max({end.committed, report->commit_point, report->coverage.get_highest_sequence()});
+    end.committed = std::max({end.committed, report->commit_point, report->highest_sequence});
     if (report->release.epoch == opened_epoch) release = report->release;
   }
   while (true) {

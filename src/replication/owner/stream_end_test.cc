@@ -21,15 +21,15 @@ class StreamEndTest : public testing::Test {
   }
 
   proto::VolumeRecord record;
-  ReplicaReport first_report{.coverage = Coverage(1)};
-  ReplicaReport second_report{.coverage = Coverage(1)};
+  ReplicaReport first_report;
+  ReplicaReport second_report;
 };
 
 TEST_F(StreamEndTest, StartsAtTheHighestOfRecordedEndCommitPointAndCoverage) {
   EXPECT_EQ(find_end().get_end(), Sequence(10));
   first_report.commit_point = Sequence(12);
   EXPECT_EQ(find_end().get_end(), Sequence(12));
-  second_report.coverage.add_to_all_chunks(Sequence(15));
+  second_report.highest_sequence = Sequence(15);
   EXPECT_EQ(find_end().get_end(), Sequence(15));
 }
 

@@ -5,17 +5,15 @@
 
 namespace remora {
 
-absl::StatusOr<ReplicaReport> ReplicaReport::decode(const proto::ReplicaReport& message,
-                                                    uint64_t chunk_count) {
-  REMORA_ASSIGN_OR_RETURN(auto coverage, Coverage::decode(message.coverage(), chunk_count));
-  REMORA_ASSIGN_OR_RETURN(auto damaged_chunks,
-                          decode_intervals<ChunkIndex>(message.damaged_chunks()));
-  ReplicaReport report{.coverage = std::move(coverage),
+absl::StatusOr<ReplicaReport> ReplicaReport::decode(const proto::ReplicaReport& message) {
+  ReplicaReport report{.covered_through = Sequence(message.covered_through()),
+                       .highest_sequence = Sequence(message.highest_sequence()),
                        .commit_point = Sequence(message.commit_point()),
                        .release = decode_release(message.release()),
-                       .damaged_chunks = std::move(damaged_chunks),
+                       .is_damaged = message.is_damaged(),
                        .is_unconfirmed = message.is_unconfirmed(),
                        .is_nearly_full = message.is_nearly_full(),
+                       .needs_hot_chunks = message.needs_hot_chunks(),
                        .boot_count = message.boot_count()};
   for (const proto::EpochTail& tail : message.tails()) {
     REMORA_ASSIGN_OR_RETURN(auto sequences, decode_intervals<Sequence>(tail.sequences()));
@@ -26,7 +24,8 @@ absl::StatusOr<ReplicaReport> ReplicaReport::decode(const proto::ReplicaReport& 
 
 proto::ReplicaReport ReplicaReport::encode() const {
   proto::ReplicaReport message;
-  *message.mutable_coverage() = coverage.encode();
+  message.set_covered_through(covered_through.value());
+  message.set_highest_sequence(highest_sequence.value());
   message.set_commit_point(commit_point.value());
   for (const EpochTail& tail : tails) {
     proto::EpochTail& encoded = *message.add_tails();
@@ -34,9 +33,10 @@ proto::ReplicaReport ReplicaReport::encode() const {
     *encoded.mutable_sequences() = encode_intervals(tail.sequences);
   }
   *message.mutable_release() = encode_release(release);
-  *message.mutable_damaged_chunks() = encode_intervals(damaged_chunks);
+  message.set_is_damaged(is_damaged);
   message.set_is_unconfirmed(is_unconfirmed);
   message.set_is_nearly_full(is_nearly_full);
+  message.set_needs_hot_chunks(needs_hot_chunks);
   message.set_boot_count(boot_count);
   return message;
 }
@@ -60,6 +60,14 @@ ChunkSet get_chunks(const BlockSet& blocks) {
     chunks.add(get_chunk(begin), get_chunk(end - 1) + 1);
   }
   return chunks;
+}
+
+BlockSet get_blocks(const ChunkSet& chunks) {
+  BlockSet blocks;
+  for (const auto& [begin, end] : chunks.intervals()) {
+    blocks.add(get_first_block(begin), get_first_block(end));
+  }
+  return blocks;
 }
 
 }  // namespace remora

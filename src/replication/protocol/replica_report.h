@@ -9,26 +9,25 @@
 
 namespace remora {
 
-// A replica's durable state, as its host reports it.
+// A replica's durable state, as its host reports it. Its size is independent of the volume's.
 struct ReplicaReport {
-  Coverage coverage;
+  Sequence covered_through;   // Every chunk covers the sequences up to this one.
+  Sequence highest_sequence;  // That any chunk covers.
   Sequence commit_point;
   std::vector<EpochTail> tails;
   Release release;
-  ChunkSet damaged_chunks;
+  bool is_damaged = false;
   bool is_unconfirmed = false;
   bool is_nearly_full = false;
+  bool needs_hot_chunks = false;
   uint64_t boot_count = 0;
 
-  static absl::StatusOr<ReplicaReport> decode(const proto::ReplicaReport& message,
-                                              uint64_t chunk_count);
+  static absl::StatusOr<ReplicaReport> decode(const proto::ReplicaReport& message);
   proto::ReplicaReport encode() const;
 
   // Returns the sequence through which the replica is a whole, undamaged copy.
-  Sequence get_complete_through() const {
-    return damaged_chunks.empty() ? coverage.get_complete_through() : Sequence();
-  }
-  bool is_empty() const { return tails.empty() && coverage.get_highest_sequence() == Sequence(); }
+  Sequence get_complete_through() const { return is_damaged ? Sequence() : covered_through; }
+  bool is_empty() const { return tails.empty() && highest_sequence == Sequence(); }
 };
 
 proto::Release encode_release(const Release& release);
@@ -36,5 +35,6 @@ Release decode_release(const proto::Release& message);
 
 // Returns the chunks that contain any of `blocks`.
 ChunkSet get_chunks(const BlockSet& blocks);
+BlockSet get_blocks(const ChunkSet& chunks);
 
 }  // namespace remora

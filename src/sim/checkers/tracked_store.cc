@@ -75,9 +75,9 @@ class TrackedStore::TrackedReplica final : public Replica {
                    Callback<void(IoError, const BlockData&)> done) override {
     replica_.read_blocks(blocks, min_version, priority, std::move(done));
   }
-  void list_blocks(BlockIndex first_block, BlockIndex end_block, Sequence min_version,
+  void list_blocks(const BlockSet& blocks, Sequence min_version,
                    Callback<void(IoError, BlockListing)> done) override {
-    replica_.list_blocks(first_block, end_block, min_version, std::move(done));
+    replica_.list_blocks(blocks, min_version, std::move(done));
   }
   void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums, Bytes data,
                     Completion done) override {
