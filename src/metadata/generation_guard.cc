@@ -115,6 +115,13 @@ void GenerationGuard::require_revision(const std::vector<std::string>& keys, Rev
        .done = [done = std::move(done)](const auto& result) mutable { done(result.status()); }});
 }
 
+void GenerationGuard::report_loss(const std::string& cause) {
+  required_generation_ = get_generation() + 1;  // So that a freeze which fails is repeated.
+  Versioned<proto::Generation> generation = generation_;
+  freeze_generation(generation, cause);
+  suspend_use(generation.record.cause());
+}
+
 void GenerationGuard::read(const std::string& key, ResultCallback<KeyValue> done) {
   commit(make_read_transaction({key}), adapt_read_callback(std::move(done)));
 }

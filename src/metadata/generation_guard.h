@@ -40,6 +40,9 @@ class GenerationGuard final : public KeyValueStore {
   void require_revision(const std::vector<std::string>& keys, Revision revision, std::string source,
                         StatusCallback done);
 
+  // For a loss of data that the caller has found in a result, inside that result's callback.
+  void report_loss(const std::string& cause);
+
   void read(const std::string& key, ResultCallback<KeyValue> done) override;
   void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
                  ResultCallback<std::vector<KeyValue>> done) override;

@@ -1,5 +1,7 @@
 #include "node/handover_service.h"
 
+#include "replication/protocol/command_deadline.h"
+
 namespace remora {
 namespace {
 
@@ -21,10 +23,11 @@ absl::Status convert_owner_error(const absl::Status& status) {
   return absl::IsAborted(status) ? absl::UnavailableError(status.message()) : status;
 }
 
-void prepare_handover(Owner& owner, const proto::PrepareHandoverRequest& request,
+void prepare_handover(Owner& owner, const proto::PrepareHandoverRequest& request, Instant deadline,
                       rpc::Responder responder) {
   owner.get_closer().prepare_handover(
-      request, [&owner, responder = std::move(responder)](const absl::Status& status) mutable {
+      request, deadline,
+      [&owner, responder = std::move(responder)](const absl::Status& status) mutable {
         if (!status.ok()) return responder.fail(convert_owner_error(status));
         proto::PrepareHandoverResponse response;
         response.set_record_revision(owner.get_record_revision());
@@ -56,11 +59,12 @@ void forward_read(Owner& owner, const proto::ForwardedReadRequest& request,
 
 }  // namespace
 
-void add_handover_handlers(AttachmentTable& attachments, rpc::Server& server) {
+void add_handover_handlers(const HostContext& host, AttachmentTable& attachments,
+                           rpc::Server& server) {
   server.add_handler(rpc::kPrepareHandover, [&](const auto& request, rpc::Responder responder) {
     if (Owner* owner = find_source(attachments, request.successor().source().id(),
                                    request.successor().attachment().id(), responder)) {
-      prepare_handover(*owner, request, std::move(responder));
+      prepare_handover(*owner, request, get_deadline(host, request), std::move(responder));
     }
   });
   const auto add_handler = [&](const auto& method, auto handler) {

@@ -7,6 +7,7 @@ namespace remora {
 
 // Serves a migration's destination: its preparation, its reads and its request for the release.
 // `attachments` must outlive the server's use.
-void add_handover_handlers(AttachmentTable& attachments, rpc::Server& server);
+void add_handover_handlers(const HostContext& host, AttachmentTable& attachments,
+                           rpc::Server& server);
 
 }  // namespace remora

@@ -43,7 +43,8 @@ struct Node::Services {
              node.hosts_,
              node.options_.host_name,
              node.stores_.get_stores(),
-             node.stores_.get_boot_count()},
+             node.stores_.get_boot_count(),
+             [&node](const std::string& cause) { node.key_values_.report_loss(cause); }},
         members(host, node.options_.copy_rates, server,
                 [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
         corrupt_store_replacer(host, node.stores_),
@@ -55,7 +56,7 @@ struct Node::Services {
                     }),
         commands(host, attachments, server) {
     channels.set_local_host(host.host_name, server);
-    add_handover_handlers(attachments, server);
+    add_handover_handlers(host, attachments, server);
     node.recovery_.add_handler(server);
     server.add_handler(rpc::kGetHostReport, [this, &stores = node.stores_](
                                                 const auto& request, rpc::Responder responder) {
@@ -71,6 +72,8 @@ struct Node::Services {
   proto::HostReport make_report(const StoreSet& stores,
                                 const proto::HostReportRequest& request) const {
     proto::HostReport report;
+    report.mutable_time()->set_boot_count(host.boot_count);
+    report.mutable_time()->set_clock_ns(host.loop.get_time().time_since_epoch().count());
     metadata::set_store_reports(report, stores.make_reports());
     members.fill_report(report);
     attachments.fill_report(report);

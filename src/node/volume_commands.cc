@@ -4,6 +4,7 @@
 #include "metadata/volume_settings.h"
 #include "proto/attachments.pb.h"
 #include "replication/attachment/store_choice.h"
+#include "replication/protocol/command_deadline.h"
 
 namespace remora {
 namespace {
@@ -14,7 +15,9 @@ absl::Status make_released_error(const HostContext& host, const proto::VolumeRec
 }
 
 template <class Request>
-absl::Status check_observed_ownership(const Request& request, const proto::VolumeRecord& record) {
+absl::Status check_command_is_current(const HostContext& host, const Request& request,
+                                      const proto::VolumeRecord& record) {
+  if (host.loop.get_time() >= get_deadline(host, request)) return make_expired_error();
   const proto::Ownership& observed = request.observed_ownership();
   if (!request.has_observed_ownership() ||
       (observed.epoch() == record.epoch() &&
@@ -47,8 +50,8 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
     Attachment* prepared = attachments_.find_attachment(
         VolumeId(request.volume_id()), [](const Attachment& other) { return other.is_prepared(); });
     if (prepared != nullptr && !request.is_abort() &&
-        (prepared->get_identity().id() == request.observed_ownership().successor_id() ||
-         !request.has_observed_ownership())) {
+        prepared->get_identity().id() == request.observed_ownership().successor_id() &&
+        host_.loop.get_time() < get_deadline(host_, request)) {
       return commit_handover(*prepared, std::move(responder));
     }
     run_with_record(request, std::move(responder), &VolumeCommands::commit_migration);
@@ -81,7 +84,7 @@ void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   if (attachment == nullptr || attachment->get_identity().is_internal() != request.is_internal() ||
       attachment->get_identity().transfer_id() != request.transfer_id()) {
-    const absl::Status status = check_observed_ownership(request, volume.record);
+    const absl::Status status = check_command_is_current(host_, request, volume.record);
     if (!status.ok()) return responder.fail(status);
     proto::Attachment identity = make_identity(request.is_internal());
     identity.set_transfer_id(request.transfer_id());
@@ -89,7 +92,8 @@ void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
     if (!opened.ok()) return responder.fail(opened.status());
     attachment = *opened;
     attachment->start_takeover(volume,
-                               request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach);
+                               request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach,
+                               get_deadline(host_, request));
   }
   attachment->await_serving(make_attachment_reply(*attachment, std::move(responder)));
 }
@@ -102,12 +106,14 @@ void VolumeCommands::detach_volume(const proto::HostDetachRequest& request,
     return responder.fail(absl::FailedPreconditionError(fmt::format(
         "volume {} is no longer attached to host {}", volume.record.name(), host_.host_name)));
   }
-  const absl::Status ownership_status = check_observed_ownership(request, volume.record);
+  const absl::Status ownership_status = check_command_is_current(host_, request, volume.record);
   if (!ownership_status.ok()) return responder.fail(ownership_status);
-  attachment->await_serving([attachment, done = rpc::make_status_reply(std::move(responder))](
-                                const absl::Status& status) mutable {
-    status.ok() ? attachment->get_owner()->get_closer().detach(std::move(done)) : done(status);
-  });
+  attachment->await_serving(
+      [attachment, deadline = get_deadline(host_, request),
+       done = rpc::make_status_reply(std::move(responder))](const absl::Status& status) mutable {
+        status.ok() ? attachment->get_owner()->get_closer().detach(deadline, std::move(done))
+                    : done(status);
+      });
 }
 
 void VolumeCommands::prepare_migration(const proto::HostMigrationRequest& request,
@@ -138,7 +144,7 @@ void VolumeCommands::commit_handover(Attachment& attachment, rpc::Responder resp
 
 absl::StatusOr<Attachment*> VolumeCommands::open_destination(
     const proto::HostMigrationRequest& request, const proto::VolumeRecord& record) {
-  REMORA_RETURN_IF_ERROR(check_observed_ownership(request, record));
+  REMORA_RETURN_IF_ERROR(check_command_is_current(host_, request, record));
   if (!record.has_attachment() || record.attachment().is_internal()) {
     return absl::FailedPreconditionError(fmt::format("volume {} is not attached", record.name()));
   }
@@ -162,7 +168,7 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
     const StoreId store_id = request.adds_replica()
                                  ? choose_store(host_.stores, record, StoreId(request.store_id()))
                                  : StoreId();
-    (*attachment)->start_preparation(record, request.is_abort(), store_id);
+    (*attachment)->start_preparation(record, request, store_id);
   }
   return attachment;
 }
@@ -172,14 +178,16 @@ void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
                                       rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
-  const absl::Status ownership_status = check_observed_ownership(request, volume.record);
+  const absl::Status ownership_status = check_command_is_current(host_, request, volume.record);
   if (volume.record.has_successor() && !ownership_status.ok())
     return responder.fail(ownership_status);
-  attachment->await_serving([attachment, done = rpc::make_status_reply(std::move(responder))](
-                                const absl::Status& status) mutable {
-    if (!status.ok()) return done(absl::AbortedError(status.message()));
-    attachment->get_owner()->get_closer().cancel_handover(std::move(done));
-  });
+  attachment->await_serving(
+      [this, attachment, deadline = get_deadline(host_, request),
+       done = rpc::make_status_reply(std::move(responder))](const absl::Status& status) mutable {
+        if (!status.ok()) return done(absl::AbortedError(status.message()));
+        if (host_.loop.get_time() >= deadline) return done(make_expired_error());
+        attachment->get_owner()->get_closer().cancel_handover(std::move(done));
+      });
 }
 
 void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
@@ -202,15 +210,16 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
       responder.finish(result.status());
     });
   };
-  attachment->await_serving(
-      [attachment, request, done = std::move(reload_record)](const absl::Status& status) mutable {
-        if (!status.ok()) return done(status);
-        attachment->get_owner()->change_settings(
-            [request](proto::VolumeRecord& record) {
-              return metadata::apply_update_request(record, request);
-            },
-            std::move(done));
-      });
+  attachment->await_serving([this, attachment, request,
+                             done = std::move(reload_record)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    attachment->get_owner()->change_settings(
+        [this, request](proto::VolumeRecord& record) {
+          if (host_.loop.get_time() >= get_deadline(host_, request)) return make_expired_error();
+          return metadata::apply_update_request(record, request);
+        },
+        std::move(done));
+  });
 }
 
 void VolumeCommands::change_members(const proto::ChangeMembersRequest& request,

@@ -13,26 +13,26 @@ constexpr Duration kAttachTimeout = 30s;
 constexpr Duration kHandoverTimeout = 15s;
 // For calls whose failure the command can tolerate.
 constexpr Duration kOptionalCallTimeout = 1s;
-// Longer than a restart of the owner's daemon, and shorter than a client waits for a silent
-// service.
-constexpr Duration kDetachRetryPeriod = 3s;
 constexpr Duration kDetachRetryDelay = 100ms;
 
-// Makes `request` valid only while the volume has the owner and the successor of `record`.
+// Makes a request to `host` valid only until `deadline`, and only while the volume has the owner
+// and the successor of `record`.
 template <class Request>
-Request bind_to_ownership(Request request, const proto::VolumeRecord& record) {
+Request bind_request(Context context, const std::string& host, Request request,
+                     const proto::VolumeRecord& record, CommandDeadline deadline) {
   request.set_volume_id(record.id());
   request.mutable_observed_ownership()->set_epoch(record.epoch());
   request.mutable_observed_ownership()->set_successor_id(record.successor().attachment().id());
+  *request.mutable_deadline() = context.monitor.convert_deadline(host, deadline);
   return request;
 }
 
-void call_detach(Context context, const proto::VolumeRecord& record, Duration timeout,
-                 ResultCallback<proto::Empty> done) {
-  auto request = bind_to_ownership(proto::HostDetachRequest(), record);
+void call_detach(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
+                 Duration timeout, ResultCallback<proto::Empty> done) {
+  const std::string& host = record.attachment().host();
+  auto request = bind_request(context, host, proto::HostDetachRequest(), record, deadline);
   request.set_attachment_id(record.attachment().id());
-  context.monitor.call_host(record.attachment().host(), rpc::kHostDetach, request, timeout,
-                            std::move(done));
+  context.monitor.call_host(host, rpc::kHostDetach, request, timeout, std::move(done));
 }
 
 proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
@@ -45,13 +45,14 @@ proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
 template <class Request>
 void request_ownership(Context context, const std::string& host,
                        const rpc::Method<Request, proto::AttachmentInfo>& method, Request request,
-                       const proto::VolumeRecord& observed_record, Duration timeout,
-                       ResultCallback<proto::AttachmentInfo> done) {
-  context.monitor.call_host(host, method, bind_to_ownership(std::move(request), observed_record),
-                            timeout, [done = std::move(done)](auto result) mutable {
-                              if (!absl::IsAborted(result.status())) return done(std::move(result));
-                              done(absl::UnavailableError(result.status().message()));
-                            });
+                       const proto::VolumeRecord& observed_record, CommandDeadline deadline,
+                       Duration timeout, ResultCallback<proto::AttachmentInfo> done) {
+  context.monitor.call_host(
+      host, method, bind_request(context, host, std::move(request), observed_record, deadline),
+      timeout, [done = std::move(done)](auto result) mutable {
+        if (!absl::IsAborted(result.status())) return done(std::move(result));
+        done(absl::UnavailableError(result.status().message()));
+      });
 }
 
 // Until an internal attachment has opened its epoch, the guest that it displaces can write.
@@ -115,7 +116,7 @@ void end_internal_attachment(Context context, const proto::VolumeRecord& record,
                              Callback<void()> done) {
   const proto::Attachment& attachment = record.attachment();
   if (!attachment.is_internal() || !context.hosts.get_host(attachment.host()).is_up) return done();
-  call_detach(context, record, kOptionalCallTimeout,
+  call_detach(context, record, CommandDeadline(context.loop), kOptionalCallTimeout,
               [done = std::move(done)](const auto& /*result*/) mutable { done(); });
 }
 
@@ -130,8 +131,9 @@ ResultCallback<Response> AttachmentCommands::reread_before(VolumeId volume,
 
 void AttachmentCommands::attach_volume(const proto::AttachVolumeRequest& request,
                                        AttachmentCallback done) {
-  auto attach = [this, request](const VersionedVolume& volume, AttachmentCallback done) {
-    attach_on_host(volume, request, std::move(done));
+  auto attach = [this, request, deadline = CommandDeadline(context_.loop)](
+                    const VersionedVolume& volume, AttachmentCallback done) {
+    attach_on_host(volume, request, deadline, std::move(done));
   };
   auto read_volume = [this, request, attach](const HostView* /*host*/, AttachmentCallback done) {
     read_settled_volume(context_, request.name(), on_success(std::move(done), attach));
@@ -142,16 +144,11 @@ void AttachmentCommands::attach_volume(const proto::AttachVolumeRequest& request
 // Ending an internal attachment first only saves the takeover's wait for its lease.
 void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
                                         const proto::AttachVolumeRequest& request,
-                                        AttachmentCallback done) {
+                                        CommandDeadline deadline, AttachmentCallback done) {
   const HostView& host = context_.hosts.get_host(request.host());
   absl::Status status = check_volume_id(volume.record, request.volume_id());
   status.Update(check_maintenance(host, volume.record, false));
   if (!status.ok()) return done(status);
-  if (request.transfer_id() != 0 && context_.monitor.is_registered(request.host()) &&
-      context_.monitor.get_record(request.host()).protocol_version() == 0) {
-    return done(absl::FailedPreconditionError(fmt::format(
-        "host '{}' runs version 0.1.0, which cannot import or export", request.host())));
-  }
   if (volume.record.is_importing() && request.transfer_id() == 0) {
     return done(
         absl::FailedPreconditionError(fmt::format("the import of volume '{}' has not finished; if "
@@ -164,16 +161,17 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
   attach.set_is_forced(request.is_forced());
   done = reread_before(id, reconciler_.suspend_until_done(id, std::move(done)));
   end_internal_attachment(context_, volume.record,
-                          [this, attach, host = request.host(), record = volume.record,
+                          [this, attach, deadline, host = request.host(), record = volume.record,
                            done = std::move(done)]() mutable {
                             request_ownership(context_, host, rpc::kHostAttach, attach, record,
-                                              kAttachTimeout, std::move(done));
+                                              deadline, kAttachTimeout, std::move(done));
                           });
 }
 
 void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request,
                                        EmptyCallback done) {
-  auto detach = [this, request](const VersionedVolume& volume, EmptyCallback done) {
+  auto detach = [this, request, deadline = CommandDeadline(context_.loop)](
+                    const VersionedVolume& volume, EmptyCallback done) {
     const proto::VolumeRecord& record = volume.record;
     if (request.transfer_id() != 0 && request.transfer_id() != record.attachment().transfer_id()) {
       return done(proto::Empty());
@@ -182,22 +180,21 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
       return done(proto::Empty());
     }
     if (is_detached(record)) return done(proto::Empty());
-    detach_with_retries(record, request.is_forced(), context_.loop.get_time() + kDetachRetryPeriod,
-                        std::move(done));
+    detach_with_retries(record, request.is_forced(), deadline, std::move(done));
   };
   read_settled_volume(context_, request.name(), on_success(std::move(done), detach));
 }
 
 // The client cannot repeat the command, because it might end a later attachment.
 void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record, bool is_forced,
-                                             Instant deadline, EmptyCallback done) {
+                                             CommandDeadline deadline, EmptyCallback done) {
   auto handle_result = [=, this,
                         done = std::move(done)](absl::StatusOr<proto::Empty> result) mutable {
     if (result.ok()) return done(std::move(result));
     auto retry = [=, this,
                   done = std::move(done)](const absl::StatusOr<VersionedVolume>& volume) mutable {
-      if (!volume.ok() || context_.loop.get_time() >= deadline) return done(result);
-      if (is_detached(volume->record)) return done(proto::Empty());
+      if (volume.ok() && is_detached(volume->record)) return done(proto::Empty());
+      if (!volume.ok() || !deadline.check().ok()) return done(result);
       if (volume->record.attachment().id() != record.attachment().id()) return done(result);
       detach_with_retries(volume->record, is_forced, deadline, std::move(done));
     };
@@ -207,23 +204,24 @@ void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record, 
           read_settled_volume(context_, name, std::move(retry));
         }));
   };
-  attempt_detach(record, is_forced,
+  attempt_detach(record, is_forced, deadline,
                  reread_before<proto::Empty>(VolumeId(record.id()), std::move(handle_result)));
 }
 
 void AttachmentCommands::attempt_detach(const proto::VolumeRecord& record, bool is_forced,
-                                        EmptyCallback done) {
-  if (!is_forced) return call_detach(context_, record, kHandoverTimeout, std::move(done));
-  call_detach(context_, record, kOptionalCallTimeout,
-              [this, record, done = std::move(done)](const auto& result) mutable {
+                                        CommandDeadline deadline, EmptyCallback done) {
+  if (!is_forced) return call_detach(context_, record, deadline, kHandoverTimeout, std::move(done));
+  call_detach(context_, record, deadline, kOptionalCallTimeout,
+              [this, record, deadline, done = std::move(done)](const auto& result) mutable {
                 if (result.ok()) return done(result);
-                fence_owner(record, std::move(done));
+                fence_owner(record, deadline, std::move(done));
               });
 }
 
 // The guest is detached once the forced attachment is open. If that attachment does not end here,
 // the reconciler ends it.
-void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, EmptyCallback done) {
+void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline,
+                                     EmptyCallback done) {
   const HostView* host = choose_internal_owner(record, context_.hosts);
   if (host == nullptr) {
     return done(absl::FailedPreconditionError(
@@ -241,17 +239,20 @@ void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, EmptyCal
   proto::HostAttachRequest request;
   request.set_is_forced(true);
   request.set_is_internal(true);
-  request_ownership(context_, host->name, rpc::kHostAttach, request, record, kAttachTimeout,
+  request_ownership(context_, host->name, rpc::kHostAttach, request, record, deadline,
+                    kAttachTimeout,
                     on_success(reconciler_.suspend_until_done(id, std::move(done)), read_volume));
 }
 
 void AttachmentCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
                                            AttachmentCallback done) {
-  read_and_migrate(rpc::kHostPrepareMigration, request, std::move(done));
+  read_and_migrate(rpc::kHostPrepareMigration, request, CommandDeadline(context_.loop),
+                   std::move(done));
 }
 
 void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& request,
                                         AttachmentCallback done) {
+  const CommandDeadline deadline(context_.loop);
   const VersionedVolume* cached = context_.catalog.find_volume(request.name());
   const proto::VolumeRecord& record =
       cached != nullptr ? cached->record : proto::VolumeRecord::default_instance();
@@ -259,22 +260,25 @@ void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& reque
       has_guest(record) && context_.monitor.is_registered(request.host()) &&
       (record.has_successor() ? record.successor().attachment().host() == request.host()
                               : record.attachment().host() != request.host());
-  if (!is_plausible) return read_and_migrate(rpc::kHostCommitMigration, request, std::move(done));
-  call_destination(rpc::kHostCommitMigration, record, request.host(), false,
-                   [this, request, done = std::move(done)](auto result) mutable {
+  if (!is_plausible)
+    return read_and_migrate(rpc::kHostCommitMigration, request, deadline, std::move(done));
+  call_destination(rpc::kHostCommitMigration, record, request.host(), false, deadline,
+                   [this, request, deadline, done = std::move(done)](auto result) mutable {
                      if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
                        return done(std::move(result));
                      }
-                     read_and_migrate(rpc::kHostCommitMigration, request, std::move(done));
+                     read_and_migrate(rpc::kHostCommitMigration, request, deadline,
+                                      std::move(done));
                    });
 }
 
 void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
                                           const proto::MigrateVolumeRequest& request,
-                                          AttachmentCallback done) {
-  auto migrate = [this, method, request](const VersionedVolume& volume, AttachmentCallback done) {
+                                          CommandDeadline deadline, AttachmentCallback done) {
+  auto migrate = [this, method, request, deadline](const VersionedVolume& volume,
+                                                   AttachmentCallback done) {
     if (!has_guest(volume.record)) return done(make_not_attached_error(volume.record));
-    call_destination(method, volume.record, request.host(), false, std::move(done));
+    call_destination(method, volume.record, request.host(), false, deadline, std::move(done));
   };
   auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
     read_settled_volume(context_, request.name(), on_success(std::move(done), migrate));
@@ -285,12 +289,14 @@ void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
 void AttachmentCommands::call_destination(const MigrationMethod& method,
                                           const proto::VolumeRecord& record,
                                           const std::string& host, bool is_abort,
-                                          AttachmentCallback done) {
+                                          CommandDeadline deadline, AttachmentCallback done) {
   const HostView& view = context_.hosts.get_host(host);
   if (absl::Status status = check_maintenance(view, record, is_abort); !status.ok()) {
     return done(status);
   }
   proto::HostMigrationRequest request;
+  *request.mutable_source_deadline() =
+      context_.monitor.convert_deadline(record.attachment().host(), deadline);
   // A switchover leaves the new replica to the planner, which keeps its creation out of the pause.
   if (method.id == rpc::kHostPrepareMigration.id) {
     const VolumeLayout layout = context_.make_layout(record);
@@ -304,18 +310,20 @@ void AttachmentCommands::call_destination(const MigrationMethod& method,
     done = reread_before(VolumeId(record.id()), std::move(done));
   }
   request.set_is_abort(is_abort);
-  request_ownership(context_, host, method, request, record, kHandoverTimeout, std::move(done));
+  request_ownership(context_, host, method, request, record, deadline, kHandoverTimeout,
+                    std::move(done));
 }
 
 void AttachmentCommands::abort_migration(const proto::NamedVolumeRequest& request,
                                          EmptyCallback done) {
-  auto abort = [this](const VersionedVolume& volume, EmptyCallback done) {
+  auto abort = [this, deadline = CommandDeadline(context_.loop)](const VersionedVolume& volume,
+                                                                 EmptyCallback done) {
     const proto::VolumeRecord& record = volume.record;
     if (!has_guest(record)) return done(make_not_attached_error(record));
     if (record.has_successor() && !record.successor().is_abort()) {
-      return cancel_preparation(record, std::move(done));
+      return cancel_preparation(record, deadline, std::move(done));
     }
-    return_to_source(record, std::move(done));
+    return_to_source(record, deadline, std::move(done));
   };
   read_settled_volume(context_, request.name(), on_success(std::move(done), abort));
 }
@@ -329,13 +337,16 @@ void AttachmentCommands::list_attachments(const proto::NamedVolumeRequest& reque
   read_settled_volume(context_, request.name(), on_success(std::move(done), describe));
 }
 
-void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done) {
-  auto resume = [this, record](const VersionedVolume& volume, EmptyCallback done) {
-    resume_abort(record, volume.record, std::move(done));
+void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record,
+                                            CommandDeadline deadline, EmptyCallback done) {
+  auto resume = [this, record, deadline](const VersionedVolume& volume, EmptyCallback done) {
+    resume_abort(record, volume.record, deadline, std::move(done));
   };
   context_.monitor.call_host(
       record.attachment().host(), rpc::kHostCancelMigration,
-      bind_to_ownership(proto::HostCancelRequest(), record), kHandoverTimeout,
+      bind_request(context_, record.attachment().host(), proto::HostCancelRequest(), record,
+                   deadline),
+      kHandoverTimeout,
       [this, name = record.name(), resume, done = std::move(done)](auto result) mutable {
         if (!absl::IsAborted(result.status())) return done(std::move(result));
         read_settled_volume(context_, name, on_success(std::move(done), resume));
@@ -343,7 +354,9 @@ void AttachmentCommands::cancel_preparation(const proto::VolumeRecord& record, E
 }
 
 void AttachmentCommands::resume_abort(const proto::VolumeRecord& observed,
-                                      const proto::VolumeRecord& current, EmptyCallback done) {
+                                      const proto::VolumeRecord& current, CommandDeadline deadline,
+                                      EmptyCallback done) {
+  if (absl::Status status = deadline.check(); !status.ok()) return done(status);
   const uint64_t successor_id = observed.successor().attachment().id();
   if (!has_guest(current)) return done(make_not_attached_error(current));
   if (current.has_successor() && current.successor().attachment().id() != successor_id) {
@@ -352,7 +365,8 @@ void AttachmentCommands::resume_abort(const proto::VolumeRecord& observed,
                                        "during the command, and is not aborted",
                                        current.name(), current.successor().attachment().host())));
   }
-  if (current.attachment().id() == successor_id) return return_to_source(current, std::move(done));
+  if (current.attachment().id() == successor_id)
+    return return_to_source(current, deadline, std::move(done));
   if (current.attachment().id() != observed.attachment().id()) {
     return done(absl::AbortedError(
         fmt::format("host '{}' became the owner of volume '{}' during the command",
@@ -360,20 +374,22 @@ void AttachmentCommands::resume_abort(const proto::VolumeRecord& observed,
   }
   if (!current.has_successor()) return done(proto::Empty());
   // The source has restarted.
-  if (current.epoch() != observed.epoch()) return cancel_preparation(current, std::move(done));
+  if (current.epoch() != observed.epoch())
+    return cancel_preparation(current, deadline, std::move(done));
   done(absl::AbortedError(
       fmt::format("the switchover of volume '{}' has begun, and the destination has not "
                   "recorded it yet; repeat the command, or use attach --force if that host is lost",
                   current.name())));
 }
 
-void AttachmentCommands::return_to_source(const proto::VolumeRecord& record, EmptyCallback done) {
+void AttachmentCommands::return_to_source(const proto::VolumeRecord& record,
+                                          CommandDeadline deadline, EmptyCallback done) {
   if (!record.has_predecessor()) {
     return done(absl::FailedPreconditionError(
         fmt::format("volume '{}' has no migration to abort", record.name())));
   }
   call_destination(rpc::kHostCommitMigration, record, record.predecessor().attachment().host(),
-                   true,
+                   true, deadline,
                    on_success(std::move(done), [](const proto::AttachmentInfo& /*info*/,
                                                   EmptyCallback done) { done(proto::Empty()); }));
 }

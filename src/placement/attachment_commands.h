@@ -47,20 +47,24 @@ class AttachmentCommands {
   using MigrationMethod = rpc::Method<proto::HostMigrationRequest, proto::AttachmentInfo>;
 
   void attach_on_host(const VersionedVolume& volume, const proto::AttachVolumeRequest& request,
-                      AttachmentCallback done);
-  void detach_with_retries(const proto::VolumeRecord& record, bool is_forced, Instant deadline,
-                           EmptyCallback done);
-  void attempt_detach(const proto::VolumeRecord& record, bool is_forced, EmptyCallback done);
-  void fence_owner(const proto::VolumeRecord& record, EmptyCallback done);
+                      CommandDeadline deadline, AttachmentCallback done);
+  void detach_with_retries(const proto::VolumeRecord& record, bool is_forced,
+                           CommandDeadline deadline, EmptyCallback done);
+  void attempt_detach(const proto::VolumeRecord& record, bool is_forced, CommandDeadline deadline,
+                      EmptyCallback done);
+  void fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline, EmptyCallback done);
   void read_and_migrate(const MigrationMethod& method, const proto::MigrateVolumeRequest& request,
-                        AttachmentCallback done);
+                        CommandDeadline deadline, AttachmentCallback done);
   void call_destination(const MigrationMethod& method, const proto::VolumeRecord& record,
-                        const std::string& host, bool is_abort, AttachmentCallback done);
-  void cancel_preparation(const proto::VolumeRecord& record, EmptyCallback done);
+                        const std::string& host, bool is_abort, CommandDeadline deadline,
+                        AttachmentCallback done);
+  void cancel_preparation(const proto::VolumeRecord& record, CommandDeadline deadline,
+                          EmptyCallback done);
   // The owner has refused to cancel the preparation in `observed`.
   void resume_abort(const proto::VolumeRecord& observed, const proto::VolumeRecord& current,
-                    EmptyCallback done);
-  void return_to_source(const proto::VolumeRecord& record, EmptyCallback done);
+                    CommandDeadline deadline, EmptyCallback done);
+  void return_to_source(const proto::VolumeRecord& record, CommandDeadline deadline,
+                        EmptyCallback done);
   // Returns a callback that brings the cached record up to date, then calls `done`.
   template <class Response>
   ResultCallback<Response> reread_before(VolumeId volume, ResultCallback<Response> done);

@@ -1,14 +1,10 @@
 #include "placement/expiring_stream.h"
 
 #include "metadata/names.h"
-#include "rpc/channel.h"
+#include "placement/command_deadline.h"
 
 namespace remora::placement {
 namespace {
-
-// Allows the clock rates to differ by 10%.
-constexpr Duration kIdleTimeout =
-    rpc::Channel::kKeepaliveInterval * rpc::Channel::kMaxSilentIntervals * 9 / 10;
 
 class ExpiringStream final : public Stream, private StreamHandler {
  public:
@@ -44,8 +40,8 @@ class ExpiringStream final : public Stream, private StreamHandler {
   }
 
   void restart_timeout() {
-    expiry_time_ = loop_.get_time() + kIdleTimeout;
-    timer_.start(kIdleTimeout, [this] {
+    expiry_time_ = loop_.get_time() + kClientTimeout;
+    timer_.start(kClientTimeout, [this] {
       handler_->handle_close(absl::DeadlineExceededError("the connection was idle"));
     });
   }

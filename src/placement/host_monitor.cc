@@ -77,15 +77,17 @@ void HostMonitor::request_report(const std::string& name) {
 
 void HostMonitor::refresh_host(const std::string& name, ResultCallback<const HostView*> done) {
   if (absl::Status status = metadata::validate_host_name(name); !status.ok()) return done(status);
-  records_.read(
-      metadata::get_host_key(name), [this, name, done = std::move(done)](auto entry) mutable {
-        if (absl::IsNotFound(entry.status())) {
-          return done(make_unknown_host_error(name));
-        }
-        if (!entry.ok()) return done(entry.status());
-        poll_host_if_down(
-            name, [this, name, done = std::move(done)]() mutable { done(&table_.get_host(name)); });
-      });
+  records_.read(metadata::get_host_key(name), [this, name, deadline = CommandDeadline(loop_),
+                                               done = std::move(done)](auto entry) mutable {
+    if (absl::IsNotFound(entry.status())) {
+      return done(make_unknown_host_error(name));
+    }
+    if (!entry.ok()) return done(entry.status());
+    poll_host_if_down(name, [this, name, deadline, done = std::move(done)]() mutable {
+      if (absl::Status status = deadline.check(); !status.ok()) return done(status);
+      done(&table_.get_host(name));
+    });
+  });
 }
 
 // KeyValueStore reads a prefix only as the first update of a watch.
@@ -128,6 +130,12 @@ void HostMonitor::start_leading() {
 void HostMonitor::merge_policy(const std::string& name,
                                metadata::Versioned<proto::HostPolicy> policy) {
   policies_.merge(metadata::get_host_policy_key(name), std::move(policy));
+}
+
+proto::HostTime HostMonitor::convert_deadline(const std::string& name,
+                                              CommandDeadline deadline) const {
+  return is_registered(name) ? hosts_.at(name).clock.convert_time(deadline.get_time())
+                             : proto::HostTime();
 }
 
 absl::Status HostMonitor::annotate_error(const std::string& name, const absl::Status& status) {
@@ -228,7 +236,10 @@ absl::Status HostMonitor::parse_report(const std::string& name, Bytes encoding) 
 void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, absl::Status status,
                                     Bytes encoding) {
   Host& host = hosts_.at(name);
-  if (status.ok()) status = parse_report(name, encoding);
+  if (status.ok()) {
+    status = parse_report(name, encoding);
+    host.clock = {parsed_report_.time(), loop_.get_time()};
+  }
   const bool is_up = status.ok();
   if (!is_up) parsed_report_.Clear();
   set_silent(host, absl::IsDeadlineExceeded(status));

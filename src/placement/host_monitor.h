@@ -9,6 +9,7 @@
 
 #include "io/network.h"
 #include "metadata/record_cache.h"
+#include "placement/command_deadline.h"
 #include "placement/host_table.h"
 #include "placement/reported_state.h"
 #include "placement/silence_tracker.h"
@@ -43,7 +44,8 @@ class HostMonitor {
   // Polls the host sooner than the regular interval would.
   void request_report(const std::string& name);
   // Makes the view of a host that has just started current: reads its record, and polls it if it
-  // seems down. Fails with kNotFound for an unknown host.
+  // seems down. Fails with kNotFound for an unknown host, and if a CommandDeadline passes
+  // meanwhile.
   void refresh_host(const std::string& name, ResultCallback<const HostView*> done);
   // The same for every host, new ones included. The cost grows with the fleet.
   void refresh_all_hosts(Callback<void()> done);
@@ -57,6 +59,9 @@ class HostMonitor {
   bool is_reachability_changing() const { return silence_.is_changing(loop_.get_time()); }
   // Records a policy that the caller has just written.
   void merge_policy(const std::string& name, metadata::Versioned<proto::HostPolicy> policy);
+
+  // Returns the `deadline` of a request to the host. It has passed if the host never reported.
+  proto::HostTime convert_deadline(const std::string& name, CommandDeadline deadline) const;
 
   // An error names the host, and is never kUnavailable, which tells the CLI to try another
   // instance.
@@ -77,6 +82,7 @@ class HostMonitor {
     explicit Host(EventLoop& loop) : poll_timer(loop) {}
 
     ReportedState state;
+    HostClock clock;
     std::optional<Instant> down_since;
     bool is_silent = false;  // The last poll timed out, so commands do not wait for another.
     bool is_report_requested = false;

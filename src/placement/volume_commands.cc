@@ -118,23 +118,26 @@ void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusRepl
 }
 
 void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done) {
-  auto start_deletion = [this, request](const VersionedVolume& volume, EmptyCallback done) {
+  auto start_deletion = [this, request, deadline = CommandDeadline(context_.loop)](
+                            const VersionedVolume& volume, EmptyCallback done) {
     if (absl::Status status = check_volume_id(volume.record, request.volume_id()); !status.ok()) {
       return done(status);
     }
     const VolumeId id(volume.record.id());
     end_internal_attachment(
         context_, volume.record,
-        [this, id, done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
-          attempt_deletion(id, 0, std::move(done));
+        [this, id, deadline, done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
+          attempt_deletion(id, deadline, 0, std::move(done));
         });
   };
   read_settled_volume(context_, request.name(), on_success(std::move(done), start_deletion));
 }
 
 // An internal attachment that did not end is no obstacle: its host sees its key disappear.
-void VolumeCommands::attempt_deletion(VolumeId volume, int attempt_count, EmptyCallback done) {
-  context_.catalog.read_volume(volume, [this, volume, attempt_count, done = std::move(done)](
+void VolumeCommands::attempt_deletion(VolumeId volume, CommandDeadline deadline, int attempt_count,
+                                      EmptyCallback done) {
+  context_.catalog.read_volume(volume, [this, volume, deadline, attempt_count,
+                                        done = std::move(done)](
                                            const absl::StatusOr<VersionedVolume>& current) mutable {
     if (absl::IsNotFound(current.status())) return done(proto::Empty());
     if (!current.ok()) return done(current.status());
@@ -149,13 +152,14 @@ void VolumeCommands::attempt_deletion(VolumeId volume, int attempt_count, EmptyC
           absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
                                          record.name(), attempt_count)));
     }
+    if (absl::Status status = deadline.check(); !status.ok()) return done(status);
     Transaction transaction = metadata::make_volume_transaction(*current, nullptr);
     transaction.puts.push_back({.key = metadata::kLastDeletionKey});
     context_.store.commit(std::move(transaction),
-                          lifetime_.guard([this, volume, attempt_count,
+                          lifetime_.guard([this, volume, deadline, attempt_count,
                                            done = std::move(done)](const auto& result) mutable {
                             if (result.ok() && result->is_applied) return done(proto::Empty());
-                            attempt_deletion(volume, attempt_count + 1, std::move(done));
+                            attempt_deletion(volume, deadline, attempt_count + 1, std::move(done));
                           }));
   });
 }

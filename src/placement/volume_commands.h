@@ -38,7 +38,8 @@ class VolumeCommands {
                        const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,
                        StatusReply done);
   void reply_to_creation(const VersionedVolume& volume, StatusReply done);
-  void attempt_deletion(VolumeId volume, int attempt_count, EmptyCallback done);
+  void attempt_deletion(VolumeId volume, CommandDeadline deadline, int attempt_count,
+                        EmptyCallback done);
 
   Context context_;
   Reconciler& reconciler_;

@@ -32,6 +32,25 @@ int count_reachable_members(const proto::VolumeRecord& record, const HostTable& 
       record.members(), [&](const proto::Member& member) { return is_reachable(member, hosts); }));
 }
 
+// A takeover waits for an absent member if the others have restarted, in case they were rolled
+// back. It stops once that member must be replaced: a loss then takes two rollbacks. With two
+// absent members one rollback is enough, so only an operator's `host remove` ends the wait.
+bool may_abandon_awaited_members(const VolumeLayout& layout,
+                                 const proto::OwnedVolumeReport& report) {
+  const auto count_awaited_hosts = [&](auto predicate) {
+    return layout.count_hosts([&](const MemberView& member) {
+      return std::ranges::count(report.awaited_replica_ids(), member.id.value()) != 0 &&
+             predicate(member);
+    });
+  };
+  const int host_count = count_awaited_hosts([](const MemberView&) { return true; });
+  return host_count > 0 && host_count < kCopyCount &&
+         count_awaited_hosts([&](const MemberView& member) {
+           return !member.is_dead ||
+                  (host_count > 1 && !member.is_lost && !member.host->is_retiring);
+         }) == 0;
+}
+
 const char* describe_removal(const MemberView& member) {
   if (member.is_dead) return "repair";
   if (member.host->is_draining) return "drain";
@@ -102,6 +121,10 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     return {};
   }
   if (!member_call_.is_ready(volume.revision)) return {};
+  if (report != nullptr && may_abandon_awaited_members(layout, *report)) {
+    abandon_awaited_members(volume, *report);
+    return {};
+  }
 
   Plan plan = plan_members(layout, context_.hosts, admission_, move_);
   wait_reason_ = plan.wait_reason;
@@ -177,6 +200,16 @@ void VolumeController::change_members(const VersionedVolume& volume, const Volum
   }
   if (member_call_.failure_count == 0) record_step(layout, plan);
   call_host(member_call_, volume.revision, record.attachment().host(), rpc::kChangeMembers,
+            request);
+}
+
+void VolumeController::abandon_awaited_members(const VersionedVolume& volume,
+                                               const proto::OwnedVolumeReport& report) {
+  proto::ChangeMembersRequest request;
+  request.set_volume_id(id_.value());
+  request.set_record_revision(volume.revision);
+  *request.mutable_abandoned_replica_ids() = report.awaited_replica_ids();
+  call_host(member_call_, volume.revision, volume.record.attachment().host(), rpc::kChangeMembers,
             request);
 }
 

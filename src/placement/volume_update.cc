@@ -59,7 +59,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
         next.SerializeAsString() == volume.record.SerializeAsString()) {
       return done_(summarize_volume(context_, next));
     }
-    if (++attempt_count_ > kMaxAttemptCount || absl::IsDeadlineExceeded(last_failure_)) {
+    if (++attempt_count_ > kMaxAttemptCount || !deadline_.check().ok()) {
+      last_failure_.Update(deadline_.check());
       return done_(absl::AbortedError(fmt::format("volume '{}' has not been changed yet: {}",
                                                   next.name(), last_failure_.ToString())));
     }
@@ -80,6 +81,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     proto::HostUpdateRequest request;
     request.set_volume_id(record.id());
     *request.mutable_update() = update_;
+    *request.mutable_deadline() =
+        context_.monitor.convert_deadline(record.attachment().host(), deadline_);
     request.set_observed_limits_version(record.limits_version());
     context_.monitor.call_host(
         record.attachment().host(), rpc::kHostUpdateVolume, request, kOwnerTimeout,
@@ -93,6 +96,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   }
 
   Context context_;
+  const CommandDeadline deadline_{context_.loop};
   const Lifetime& lifetime_;
   proto::VolumeUpdate update_;
   ResultCallback<proto::VolumeSummary> done_;

@@ -31,6 +31,19 @@ class DelayedCommandTest : public IdleClusterFixture {
     ASSERT_EQ(&get_owner(), owner);
   }
 
+  // The claimant of a forced attach reads the record, and every request after that one is lost.
+  // Returns its etcd client.
+  SimulatedKeyValueStore& start_lost_claim() {
+    Host& claimant = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+    SimulatedKeyValueStore& client = claimant.get_key_values();
+    const uint64_t initial_count = client.get_request_count();
+    simulation->get_operator().send_command(Command::kForcedAttach, *volume, claimant.get_name());
+    EXPECT_TRUE(cluster->run_until([&] { return client.get_request_count() > initial_count; }, 1s));
+    client.get_options() = {.timeout = 200ms, .lost_request_probability = 1};
+    EXPECT_TRUE(simulation->run_for(100ms));
+    return client;
+  }
+
   Process& get_placement() { return cluster->placements.at(0)->get_process(); }
 
   // Returns the result of the command that completes last.
@@ -45,7 +58,7 @@ class DelayedCommandTest : public IdleClusterFixture {
     Host& expected_owner = get_owner();
     ASSERT_TRUE(simulation->run_for(kDelay));
     // The ownership checker allows a command to take effect at any time.
-    if (volume->record.epoch() != epoch) {
+    if (volume->record.epoch() != epoch || !volume->has_guest()) {
       cluster->environment.report_violation("delayed command changed the owner");
     }
     EXPECT_TRUE(write_block(expected_owner));
@@ -79,17 +92,23 @@ TEST_P(DelayedCommandTest, ForcedAttachDoesNotUndoAMigration) {
   expect_unchanged_owner();
 }
 
+TEST_P(DelayedCommandTest, ForcedAttachThatArrivesBeforeItsDeadlineDoesNotUndoAMigration) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Operator& client = simulation->get_operator();
+  get_fabric().stall_streams(get_placement().get_name(), first_peer->get_name(), 1s);
+  client.send_command(Command::kForcedAttach, *volume, first_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(100ms));
+  client.send_command(Command::kMigrate, *volume, second_peer->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return &get_owner() == second_peer; }, 500ms));
+  expect_unchanged_owner();
+}
+
 TEST_P(DelayedCommandTest, ClaimDoesNotUndoAMigration) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
-  Host& claimant = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
-  SimulatedKeyValueStore& client = claimant.get_key_values();
-  // The host reads the record, and every request after that one is lost.
-  const uint64_t initial_count = client.get_request_count();
-  simulation->get_operator().send_command(Command::kForcedAttach, *volume, claimant.get_name());
-  ASSERT_TRUE(cluster->run_until([&] { return client.get_request_count() > initial_count; }, 1s));
-  client.get_options() = {.lost_request_probability = 1};
-  ASSERT_TRUE(simulation->run_for(kDelay));
-  ASSERT_TRUE(run_command(Command::kMigrate, *second_peer));
+  SimulatedKeyValueStore& client = start_lost_claim();
+  // Before the claim's deadline.
+  simulation->get_operator().send_command(Command::kMigrate, *volume, second_peer->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return &get_owner() == second_peer; }, 1s));
   ASSERT_TRUE(simulation->run_for(100ms));
   client.get_options() = {};
   expect_unchanged_owner();
@@ -148,6 +167,45 @@ TEST_P(DelayedCommandTest, LeaderDropsADelayedMigrationWhoseClientGaveUp) {
   get_fabric().stall_streams("operator", get_placement().get_name(), kDelay);
   simulation->get_operator().send_command(Command::kMigrate, *volume, first_peer->get_name());
   ASSERT_FALSE(wait_for_commands().ok());
+  expect_unchanged_owner();
+}
+
+TEST_P(DelayedCommandTest, ResumedLeaderDoesNotContinueACommandWhoseClientGaveUp) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  first_peer->get_process().pause();
+  simulation->get_operator().send_command(
+      GetParam() % 2 == 0 ? Command::kDetach : Command::kForcedAttach, *volume,
+      second_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(100ms));
+  get_placement().pause();
+  first_peer->get_process().resume();
+  ASSERT_FALSE(wait_for_commands().ok());
+  get_placement().resume();
+  expect_unchanged_owner();
+}
+
+TEST_P(DelayedCommandTest, ResumedHostDropsACommandThatHasFailed) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  for (const auto& [command, host] : {std::pair(Command::kDetach, owner),
+                                      {Command::kForcedAttach, first_peer},
+                                      {Command::kMigrate, first_peer},
+                                      {Command::kMigrate, owner}}) {
+    host->get_process().pause();
+    simulation->get_operator().send_command(command, *volume, first_peer->get_name());
+    ASSERT_FALSE(wait_for_commands().ok());
+    host->get_process().resume();
+    ASSERT_NO_FATAL_FAILURE(expect_unchanged_owner());
+    EXPECT_FALSE(volume->record.has_successor());
+  }
+}
+
+TEST_P(DelayedCommandTest, ClaimIsNotResentOnceItsCommandHasFailed) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  SimulatedKeyValueStore& client = start_lost_claim();
+  ASSERT_TRUE(simulation->run_for(kDelay));
+  ASSERT_FALSE(wait_for_commands().ok());
+  client.get_options() = {};
   expect_unchanged_owner();
 }
 

@@ -95,6 +95,43 @@ TEST_P(MetadataLossTest, MembersRefuseAnOwnerThatWasDownDuringItsReplacement) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(MetadataLossTest, DrainedHostsDoNotRecreateTheirReplicas) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  const Host& destination = start_migration();
+  const auto former_members = {owner, first_peer, second_peer, spare};
+  for (Host* host : former_members) simulation->get_operator().set_draining(host->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(30s));
+  ASSERT_TRUE(write_block(destination));
+
+  for (const auto& host : cluster->hosts) host->get_process().crash();
+  stop_placement();
+  restore_backup(backup);
+  for (Host* host : former_members) host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  if (!is_frozen()) cluster->environment.report_violation("rollback of etcd not noticed");
+
+  restart_cluster();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  // The first peer has the write, and then a sync that does not finish. A third host is missing.
+  partition_hosts({owner}, {second_peer, spare});
+  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 50ms));
+  first_peer->get_process().pause();
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *list_hosts(proto::ROLE_UNSPECIFIED).at(0)));
+  if (wait_for_write(500ms)) {
+    cluster->environment.report_violation("commit counted a member that a recovery could omit");
+  }
+  first_peer->get_process().resume();
+  EXPECT_TRUE(wait_for_write(1s));
+  check_recovery_after_healing();
+}
+
 TEST_P(MetadataLossTest, HandoverThatEtcdNeverRecordedSurvives) {
   start_quiet_cluster(6);
   Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);

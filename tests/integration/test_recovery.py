@@ -30,8 +30,8 @@ def restore_etcd_snapshot(cluster, path):
     cluster.restart("etcd")
 
 
-def wait_until_frozen(cluster):
-    wait_until(lambda: "the metadata is frozen" in cluster.read_log("placement"),
+def wait_until_frozen(cluster, process="placement"):
+    wait_until(lambda: "the metadata is frozen" in cluster.read_log(process),
                description="the freeze")
 
 
@@ -133,6 +133,55 @@ def test_recovers_after_a_power_loss_with_a_lost_host_and_a_backup(cluster, tmp_
     cluster.restart(lost_host)
     guest.volume.wait_until_converged()
     cluster.run("volume attach unattached --host host0")
+
+
+@pytest.mark.cluster(nodes=7)
+def test_drained_hosts_do_not_recreate_a_volume_from_a_restored_snapshot(cluster, tmp_path):
+    guest = create_filled_guest(cluster, 4 * MIB)
+    volume = guest.volume
+    drained_hosts = volume.wait_until_converged()["replica_hosts"]
+    other_hosts = volume.get_hosts_without_copy()
+    save_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    guest.connect(volume.migrate(other_hosts[0]))
+    for host in drained_hosts:
+        cluster.run(f"host drain {host} --wait")
+    guest.write()
+    cluster.kill("placement", *drained_hosts, *other_hosts)
+    restore_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    cluster.restart("placement")
+
+    with ThreadPoolExecutor(7) as executor:
+        restarts = [executor.submit(cluster.restart, host) for host in drained_hosts]
+        wait_until_frozen(cluster)
+        restarts += [executor.submit(cluster.restart, host) for host in other_hosts]
+        for host in other_hosts:
+            wait_until_frozen(cluster, host)
+        assert cluster.run("metadata recover")["volume_count"] == 1
+        for restart in restarts:
+            restart.result()
+    assert volume.wait_until_converged()["owner"] == other_hosts[0]
+    guest.connect(guest.uri)
+    guest.check_content()
+
+
+@pytest.mark.parametrize("is_volume_deleted", [False, True])
+def test_replica_whose_tombstone_was_lost_is_collected(cluster, is_volume_deleted):
+    guest = create_filled_guest(cluster, 4 * MIB)
+    volume = guest.volume
+    volume.wait_until_converged()
+    host = volume.get_remote_hosts()[0]
+    cluster.kill(host)
+    cluster.run(f"host drain {host}")
+    volume.wait_until_converged(excluded_host=host)
+    if is_volume_deleted:
+        volume.run("detach")
+        volume.run("delete")
+    result = run_dev_etcdctl(cluster, "administrator",
+                             f"del --prefix /remora/v1/orders/{host}/tombstones/")
+    assert result.stdout.strip() == "1"
+    cluster.restart(host)
+    cluster.run(f"host drain {host} --wait")
+    cluster.wait_until_empty(host)
 
 
 @pytest.mark.cluster(nodes=3)

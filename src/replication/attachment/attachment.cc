@@ -118,7 +118,9 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
     if (state_ != State::kPrepared && state_ != State::kCommitting) resume_as_successor(volume);
   } else if (is_return_requested_ && record.predecessor().attachment().id() == identity_.id()) {
     spdlog::info("volume {}: the guest has resumed here; aborting its migration", volume_name_);
-    start_preparation(record, /*is_abort=*/true, StoreId());
+    proto::HostMigrationRequest abort;
+    abort.set_is_abort(true);
+    start_preparation(record, abort, StoreId());
   } else if (!is_ended()) {
     spdlog::info("volume {}: attachment {:016x} has ended", volume_name_, identity_.id());
     end_attachment(absl::IsFailedPrecondition(last_failure_)
@@ -129,12 +131,13 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
   }
 }
 
-void Attachment::start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind) {
+void Attachment::start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,
+                                Instant deadline) {
   set_state(State::kOwning);
   is_recorded_ = true;
   released_to_ = {};
   owner_ = std::make_unique<Owner>(host_, identity_, volume, static_cast<Owner::Listener&>(*this));
-  owner_->start_takeover(kind);
+  owner_->start_takeover(kind, deadline);
 }
 
 void Attachment::resume_as_successor(const metadata::VersionedVolume& volume) {
@@ -147,12 +150,13 @@ void Attachment::resume_as_successor(const metadata::VersionedVolume& volume) {
   send_preparation(record, std::move(request));
 }
 
-void Attachment::start_preparation(const proto::VolumeRecord& record, bool is_abort,
-                                   StoreId store_id) {
+void Attachment::start_preparation(const proto::VolumeRecord& record,
+                                   const proto::HostMigrationRequest& command, StoreId store_id) {
   proto::PrepareHandoverRequest request;
   *request.mutable_successor()->mutable_attachment() = identity_;
   *request.mutable_successor()->mutable_source() = record.attachment();
-  request.mutable_successor()->set_is_abort(is_abort);
+  request.mutable_successor()->set_is_abort(command.is_abort());
+  if (command.has_source_deadline()) *request.mutable_deadline() = command.source_deadline();
   request.mutable_successor()->set_is_automatic(is_return_requested_);
   if (store_id != StoreId()) {
     proto::Member& member = *request.mutable_member();
@@ -226,8 +230,7 @@ void Attachment::send_release_request() {
                   host_, identity_,
                   metadata::VersionedVolume{response->record(), response->record_revision()},
                   static_cast<Owner::Listener&>(*this));
-              owner_->start_after_handover(Sequence(response->release_sequence()),
-                                           ReplicaId(response->uncounted_replica_id()));
+              owner_->start_after_handover(*response);
             }));
 }
 

@@ -30,8 +30,10 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void handle_guest_event(GuestEvent event) override;
 
   // These two start a new or ended attachment. A nonzero `store_id` receives a local replica.
-  void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind);
-  void start_preparation(const proto::VolumeRecord& record, bool is_abort, StoreId store_id);
+  void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,
+                      Instant deadline = Instant::max());
+  void start_preparation(const proto::VolumeRecord& record,
+                         const proto::HostMigrationRequest& command, StoreId store_id);
   // Takes the volume over as soon as the handover is prepared.
   void request_handover();
   // Acts on what the record says about this attachment. Ignores records older than it has seen.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/generation.h"
 #include "metadata/keys.h"
 #include "replication/protocol/stored_record.h"
 
@@ -9,7 +10,10 @@ namespace remora {
 
 MemberService::MemberService(HostContext& host, CopyRates copy_rates, rpc::Server& server,
                              Callback<void(ReplicaId)> delete_tombstone)
-    : host_(host), copy_rates_(copy_rates), delete_tombstone_(std::move(delete_tombstone)) {
+    : host_(host),
+      copy_rates_(copy_rates),
+      delete_tombstone_(std::move(delete_tombstone)),
+      orphans_(host, std::bind_front(&MemberService::delete_member, this)) {
   update_stores();
   add_handlers(server);
   host.record_commit = lifetime_.guard([this](Instant issue_time) {
@@ -34,6 +38,8 @@ void MemberService::update_stores() {
     for (Replica* replica : store->get_replicas()) {
       added.members[replica->get_info().id] =
           std::make_unique<Member>(added.context, *replica, /*is_unconfirmed=*/true);
+      orphans_.add_candidate({replica->get_info(), load_record(*replica),
+                              replica->get_coverage().get_highest_sequence()});
     }
   }
   for (const auto& [id, revision] : std::exchange(tombstones_, {})) delete_member(id, revision);
@@ -124,6 +130,7 @@ void MemberService::handle_sync(const proto::SyncRequest& request, rpc::Responde
   if (store == nullptr) return;
   if (store->members.contains(address.replica_id)) {
     if (Member* member = admit_request(address, Epoch(request.sender_epoch()), responder)) {
+      orphans_.remove_candidate(address.replica_id);
       member->handle_sync(request, std::move(responder));
     }
     return;
@@ -140,7 +147,9 @@ void MemberService::handle_sync(const proto::SyncRequest& request, rpc::Responde
         const absl::Status status = volume.ok() ? create_member(address, *volume) : volume.status();
         for (WaitingSync& sync : syncs) {
           status.ok() ? handle_sync(sync.request, std::move(sync.responder))
-                      : sync.responder.fail(absl::UnavailableError(status.message()));
+                      : sync.responder.fail(absl::IsFailedPrecondition(status)
+                                                ? status
+                                                : absl::UnavailableError(status.message()));
         }
       }));
 }
@@ -152,11 +161,26 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
   const auto store = stores_.find(address.store_id);
   if (store == stores_.end()) return absl::NotFoundError("the store was lost meanwhile");
   MemberContext& context = store->second.context;
-  if (absl::Status health = context.store.get_health(); !health.ok()) return health;
+  if (absl::Status health = context.store.get_health(); !health.ok()) {
+    return absl::UnavailableError(health.message());
+  }
   const proto::Member* entry = metadata::find_member(record, id);
   if (entry == nullptr || StoreId(entry->store_id()) != store->first) {
     return absl::NotFoundError(fmt::format("volume {} does not list replica {:016x} on host {}",
                                            record.name(), id, host_.host_name));
+  }
+  // An empty replica in its place would tell a takeover that nothing was written.
+  const std::vector<DeletedReplica> markers = context.store.get_deleted_replicas();
+  if (const auto marker = std::ranges::find(markers, id, &DeletedReplica::id); marker != markers.end()) {
+    const std::string cause =
+        fmt::format("volume '{}' lists replica {:016x}, which was deleted", record.name(), id);
+    // A rebuilt record may lack the last removal.
+    if (metadata::get_generation(marker->revision) >=
+        metadata::get_generation(volume.revision)) {
+      host_.report_metadata_loss(cause);
+      return absl::UnavailableError(cause);
+    }
+    return absl::FailedPreconditionError(cause);
   }
   spdlog::info("volume {}: creating replica {:016x}", record.name(), id);
   Replica& replica = context.store.create_replica(

@@ -9,6 +9,7 @@
 #include "metadata/volume_records.h"
 #include "proto/host_control.pb.h"
 #include "replication/member/member.h"
+#include "replication/member/orphan_collector.h"
 
 namespace remora {
 
@@ -66,6 +67,7 @@ class MemberService {
   std::map<StoreId, StoreMembers> stores_;    // The open ones.
   std::map<ReplicaId, Revision> tombstones_;  // Whose replicas may still exist.
   std::map<ReplicaId, Creation> creations_;
+  OrphanCollector orphans_;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> tombstone_watch_;
 };

@@ -1,6 +1,7 @@
 #include "replication/owner/epoch_closer.h"
 
 #include "replication/owner/record_changes.h"
+#include "replication/protocol/command_deadline.h"
 
 namespace remora {
 namespace {
@@ -53,10 +54,11 @@ absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest&
   return check_abort(request.successor(), record);
 }
 
-void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
+void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
                                    StatusCallback done) {
   writer_.submit_change(
-      [this, request](proto::VolumeRecord& record) {
+      [this, request, deadline](proto::VolumeRecord& record) {
+        if (loop_.get_time() >= deadline) return make_expired_error();
         absl::Status status = check_preparation(request, record);
         if (status.ok()) {
           status = record_preparation(record, request.successor(),
@@ -66,12 +68,16 @@ void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
         return status;
       },
       [this, done = std::move(done)](const absl::Status& status) mutable {
-        if (status.ok()) {
-          successor_ = writer_.get_volume().record.successor();
-          preparation_revision_ = writer_.get_volume().revision;
-        }
+        if (status.ok()) adopt_preparation();
         done(status);
       });
+}
+
+void EpochCloser::adopt_preparation() {
+  const metadata::VersionedVolume& volume = writer_.get_volume();
+  if (!volume.record.has_successor()) return;
+  successor_ = volume.record.successor();
+  preparation_revision_ = volume.revision;
 }
 
 void EpochCloser::cancel_handover(StatusCallback done) {
@@ -114,14 +120,16 @@ void EpochCloser::retry_waiting_release() {
   }
 }
 
-void EpochCloser::detach(StatusCallback done) {
+void EpochCloser::detach(Instant deadline, StatusCallback done) {
   // A takeover needs the record to show this epoch.
-  writer_.await_changes([this, done = std::move(done)](const absl::Status& status) mutable {
-    if (!status.ok()) return done(status);
-    if (release_) return done(make_released_error());
-    on_detach_ = std::move(done);
-    append_release(AttachmentId());
-  });
+  writer_.await_changes(
+      [this, deadline, done = std::move(done)](const absl::Status& status) mutable {
+        if (!status.ok()) return done(status);
+        if (release_) return done(make_released_error());
+        if (loop_.get_time() >= deadline) return done(make_expired_error());
+        on_detach_ = std::move(done);
+        append_release(AttachmentId());
+      });
 }
 
 void EpochCloser::append_release(AttachmentId successor_id) {
@@ -159,7 +167,7 @@ void EpochCloser::finish_handover(Instant deadline) {
   response.set_record_revision(writer_.get_volume().revision);
   response.set_release_sequence(release_->sequence.value());
   for (const auto& link : links_) {
-    if (!link->is_counted) response.set_uncounted_replica_id(link->address.replica_id.value());
+    if (!link->is_counted()) response.add_uncounted_replica_ids(link->address.replica_id.value());
   }
   on_handover_(std::move(response));
   listener_.handle_release_end(release_->successor_id);

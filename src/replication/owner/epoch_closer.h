@@ -29,7 +29,10 @@ class EpochCloser {
         listener_(listener),
         timer_(loop) {}
 
-  void prepare_handover(const proto::PrepareHandoverRequest& request, StatusCallback done);
+  void prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
+                        StatusCallback done);
+  // Honours the successor in the record that this owner has just written, if there is one.
+  void adopt_preparation();
   // Fails with kAborted once a release has begun.
   void cancel_handover(StatusCallback done);
   // The owner keeps serving until three hosts have stored the preparation.
@@ -37,7 +40,7 @@ class EpochCloser {
                             ResultCallback<proto::ReleaseResponse> done);
   // Call after every report, while serving.
   void retry_waiting_release();
-  void detach(StatusCallback done);
+  void detach(Instant deadline, StatusCallback done);
   // Call after every commit.
   void advance();
 

@@ -6,7 +6,9 @@
 
 namespace remora {
 
-MemberMask MemberLinks::update(const proto::VolumeRecord& record) {
+MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revision) {
+  // An epoch's first sync, with its record, precedes its writes.
+  const Revision listing_revision = links_.empty() ? 0 : revision;
   REMORA_CHECK_LE(record.members_size(), metadata::kMaxMembers);
   const MemberMask removed = select([&](const MemberLink& link) {
     return metadata::find_member(record, link.address.replica_id) == nullptr;
@@ -14,6 +16,7 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record) {
   std::erase_if(links_, [&](const auto& link) { return (link->bit & removed) != 0; });
   for (const proto::Member& member : record.members()) {
     if (MemberLink* link = find_link(ReplicaId(member.replica_id()))) {
+      if (link->member.is_excluded() && !member.is_excluded()) link->listing_revision = revision;
       link->member = member;
       continue;
     }
@@ -23,14 +26,29 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record) {
         .address = decode_address(metadata::make_replica_address(VolumeId(record.id()), member)),
         .channel = host_.channels.get_channel(member.host()),
         .bit = static_cast<MemberMask>(1U << std::countr_one(used)),
-        .is_local = member.host() == host_.host_name});
+        .is_local = member.host() == host_.host_name,
+        .listing_revision = listing_revision});
   }
   host_masks_.clear();
   for (const auto& link : links_) {
     host_masks_.push_back(select(
         [&](const MemberLink& other) { return other.member.host() == link->member.host(); }));
   }
+  unannounced_members_ = select([](const MemberLink& link) { return link.listing_revision != 0; });
   return removed;
+}
+
+bool MemberLinks::update_announcements() {
+  if (unannounced_members_ == 0) return false;
+  const Revision stored_revision = find_quorum_value(
+      Revision{0}, [](const MemberLink& link) { return link.session.stored_revision; });
+  const MemberMask previous = unannounced_members_;
+  for (const auto& link : links_) {
+    if (link->listing_revision > stored_revision) continue;
+    link->listing_revision = 0;
+    unannounced_members_ &= ~link->bit;
+  }
+  return unannounced_members_ != previous;
 }
 
 MemberLink* MemberLinks::find_link(ReplicaId id) const {
@@ -43,7 +61,7 @@ bool MemberLinks::has_quorum(MemberMask mask) const {
   if (std::popcount(mask) < kCopyCount) return false;
   int host_count = 0;
   for (size_t index = 0; index < links_.size(); ++index) {
-    if ((mask & links_[index]->bit) == 0 || !links_[index]->is_counted) continue;
+    if ((mask & links_[index]->bit) == 0 || !links_[index]->is_counted()) continue;
     ++host_count;
     mask &= ~host_masks_[index];
   }

@@ -47,6 +47,7 @@ struct MemberLink {
   bool is_streaming() const { return state == State::kStreaming; }
   bool is_spare() const { return member.role() == proto::ROLE_SPARE; }
   bool is_full() const { return member.role() == proto::ROLE_FULL; }
+  bool is_counted() const { return !is_suspended && !member.is_excluded(); }
   bool is_accepting_writes() const { return state != State::kFailed && !is_nearly_full; }
 
   proto::Member member;
@@ -54,10 +55,13 @@ struct MemberLink {
   rpc::Channel& channel;
   MemberMask bit = 0;
   bool is_local = false;
-  bool is_counted = true;  // False while the member is being removed.
+  bool is_suspended = false;  // A swap that removes or excludes the member may be applied.
+  // Of the record that added the member, or ended its exclusion. Zero once it is announced.
+  Revision listing_revision = 0;
   bool is_nearly_full = false;
   bool is_reported_lost = false;  // Its host has answered that it has lost the store.
   State state = State::kNew;
+  Instant failure_time{};                // When the state last became kFailed.
   Instant lease_start = Instant::min();  // When the last sync that it accepted was sent.
   Session session;
   Lifetime session_lifetime;  // Guards the completions of this session's requests.
@@ -69,7 +73,12 @@ class MemberLinks {
   explicit MemberLinks(HostContext& host) : host_(host) {}
 
   // Adds, changes and removes links. Returns the removed ones, whose bits later calls may reuse.
-  MemberMask update(const proto::VolumeRecord& record);
+  MemberMask update(const proto::VolumeRecord& record, Revision revision);
+  // Call after every report. Returns whether get_unannounced_members() has changed.
+  bool update_announcements();
+  // The members whose listing fewer than three hosts have stored. A record that is rebuilt from the
+  // replicas could omit them, so no commit may depend on them.
+  MemberMask get_unannounced_members() const { return unannounced_members_; }
   MemberLink* find_link(ReplicaId id) const;
 
   auto begin() const { return links_.begin(); }
@@ -108,6 +117,7 @@ class MemberLinks {
 
  private:
   HostContext& host_;
+  MemberMask unannounced_members_ = 0;
   std::vector<std::unique_ptr<MemberLink>> links_;
   // For the link at each index, the bits of all links on its host.
   std::vector<MemberMask> host_masks_;

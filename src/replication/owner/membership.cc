@@ -46,7 +46,7 @@ void Membership::start_removal(ReplicaId id, StatusCallback done) {
     return done(make_incomplete_error());
   }
   // Counting stops first, so that no later commit depends on the member.
-  removed->is_counted = false;
+  removed->is_suspended = true;
   stream_.handle_link_change();
   removal_ = Removal{id, stream_.get_commit_point(), sync_.start_round(), std::move(done)};
   removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
@@ -74,7 +74,7 @@ void Membership::finish_removal(const absl::Status& status) {
   Removal removal = *std::exchange(removal_, std::nullopt);
   // A submitted swap fails only in a superseded epoch, and may have been applied before that.
   if (!removal.is_swap_submitted) {
-    links_.find_link(removal.id)->is_counted = true;
+    links_.find_link(removal.id)->is_suspended = false;
     stream_.handle_link_change();
   }
   removal.done(status);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/protocol/command_deadline.h"
+
 namespace remora {
 namespace {
 
@@ -34,14 +36,17 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       sync_(host.loop, record_, record_revision_, links_, stream_, heat_, *this),
       lease_(host.loop),
       membership_(host.loop, writer_, links_, stream_, sync_),
+      exclusion_(host, writer_, links_, stream_),
       closer_(host.loop, writer_, links_, stream_, sync_, *this),
       sync_interval_(kActiveSyncInterval),
       sync_timer_(host.loop),
       lease_expiry_timer_(host.loop) {}
 
-void Owner::start_takeover(ClaimKind kind) {
+void Owner::start_takeover(ClaimKind kind, Instant deadline) {
+  writer_.set_resend_deadline(deadline);
   writer_.submit_change(
-      [this, kind](proto::VolumeRecord& record) {
+      [this, kind, deadline](proto::VolumeRecord& record) {
+        if (host_.loop.get_time() >= deadline) return make_expired_error();
         // A command's claim that was delayed must not undo a later command.
         if (kind != ClaimKind::kRecovery && record.epoch() != record_.epoch()) {
           return absl::AbortedError(
@@ -57,6 +62,7 @@ void Owner::start_seal() {
   const Epoch epoch(writer_.get_volume().record.epoch());
   spdlog::info("volume {}: claimed epoch {}", record_.name(), epoch);
   writer_.require_epoch(epoch);
+  writer_.set_resend_deadline(Instant::max());
   stream_.start(epoch, Sequence());
   takeover_.emplace(host_, record_, links_, stream_, [this] { record_end_if_finished(); });
   set_phase(Phase::kTakingOver);
@@ -79,6 +85,7 @@ void Owner::open_epoch() {
   if (record_.attachment().id() != attachment_.id()) {
     return end_epoch(absl::AbortedError("the volume had already been released"));
   }
+  closer_.adopt_preparation();
   stream_.publish_commits();
   sync_.start_round();
   set_phase(Phase::kAwaitingLeaseExpiry);
@@ -97,12 +104,15 @@ void Owner::start_serving_if_ready() {
   }
 }
 
-void Owner::start_after_handover(Sequence release_sequence, ReplicaId uncounted_id) {
+void Owner::start_after_handover(const proto::ReleaseResponse& release) {
+  const Sequence release_sequence(release.release_sequence());
   const uint64_t source_epoch = record_.epoch();
   record_handover(record_, release_sequence);
   const Epoch epoch(record_.epoch());
-  links_.update(record_);
-  if (MemberLink* link = links_.find_link(uncounted_id)) link->is_counted = false;
+  links_.update(record_, record_revision_);
+  for (const uint64_t id : release.uncounted_replica_ids()) {
+    if (MemberLink* link = links_.find_link(ReplicaId(id))) link->is_suspended = true;
+  }
   stream_.start(epoch, release_sequence);
   stream_.publish_commits();
   // The first writes follow the first sync without waiting for its reply.
@@ -117,8 +127,8 @@ void Owner::start_after_handover(Sequence release_sequence, ReplicaId uncounted_
       [this, epoch](const absl::Status& status) {
         writer_.require_epoch(epoch);
         if (!status.ok()) return end_epoch(status);
-        // No swap of the source can be applied any more, so every listed member counts.
-        for (const auto& link : links_) link->is_counted = true;
+        // No swap of the source can be applied any more, so the record says who counts.
+        for (const auto& link : links_) link->is_suspended = false;
         adopt_record();
       },
       kHandoverRecordDelay);
@@ -138,7 +148,7 @@ void Owner::handle_record_change() {
 void Owner::adopt_record() {
   record_ = writer_.get_volume().record;
   record_revision_ = writer_.get_volume().revision;
-  stream_.forget_members(links_.update(record_));
+  stream_.forget_members(links_.update(record_, record_revision_));
   stream_.handle_link_change();
   sync_members();
 }
@@ -168,7 +178,10 @@ void Owner::end_epoch(const absl::Status& status, AttachmentId successor_id) {
       [this, status, successor_id] { listener_.handle_epoch_end(status, successor_id); }));
 }
 
-void Owner::handle_release_start() { set_phase(Phase::kReleasing); }
+void Owner::handle_release_start() {
+  exclusion_.stop_excluding();
+  set_phase(Phase::kReleasing);
+}
 
 void Owner::handle_release_end(AttachmentId successor_id) {
   end_epoch(absl::OkStatus(), successor_id);
@@ -204,7 +217,12 @@ void Owner::handle_report() {
                                          [](const MemberLink& link) { return link.lease_start; }));
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
   start_serving_if_ready();
-  if (phase_ == Phase::kAwaitingLeaseExpiry || is_serving()) membership_.advance();
+  if (links_.update_announcements()) stream_.handle_link_change();
+  if (is_sealed() && phase_ != Phase::kEnded) exclusion_.include_returned_members();
+  if (phase_ == Phase::kAwaitingLeaseExpiry || is_serving()) {
+    exclusion_.exclude_failed_members();
+    membership_.advance();
+  }
   if (!is_serving()) return;
   reads_->retry_waiting_reads();
   listener_.handle_write_progress();
@@ -220,6 +238,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
     sync_interval_ = kReconnectDelay;
     sync_timer_.start(kReconnectDelay, [this] { sync_members(); });
   }
+  if (link.state != MemberLink::State::kFailed) link.failure_time = host_.loop.get_time();
   link.state = MemberLink::State::kFailed;
   link.is_nearly_full |= is_full;
   link.is_reported_lost |= absl::IsFailedPrecondition(status);
@@ -271,6 +290,13 @@ bool Owner::is_sealed() const {
 }
 
 void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
+  if (!request.abandoned_replica_ids().empty()) {
+    for (const uint64_t id : request.abandoned_replica_ids()) {
+      if (phase_ != Phase::kTakingOver || request.record_revision() != get_record_revision()) break;
+      takeover_->abandon_member(ReplicaId(id));
+    }
+    return done(absl::OkStatus());
+  }
   if (!is_sealed() || phase_ == Phase::kEnded ||
       (request.removed_replica_id() != 0 && !is_serving())) {
     return done(absl::FailedPreconditionError("the volume is changing its owner"));
@@ -301,6 +327,9 @@ proto::OwnedVolumeReport Owner::make_report() const {
     member.set_replica_id(link->address.replica_id.value());
     member.set_is_accepting_writes(link->is_accepting_writes());
     member.set_is_complete(link->session.is_complete);
+    if (phase_ == Phase::kTakingOver && takeover_->is_awaited(*link)) {
+      report.add_awaited_replica_ids(member.replica_id());
+    }
   }
   report.set_is_stalled(is_sealed() && !links_.has_quorum([](const MemberLink& link) {
     return link.is_accepting_writes();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "replication/owner/epoch_closer.h"
+#include "replication/owner/member_exclusion.h"
 #include "replication/owner/membership.h"
 #include "replication/owner/read_router.h"
 #include "replication/owner/record_changes.h"
@@ -34,9 +35,10 @@ class Owner final : public BlockReader,
   // One of the two start methods must follow.
   Owner(HostContext& host, proto::Attachment attachment, metadata::VersionedVolume volume,
         Listener& listener);
-  void start_takeover(ClaimKind kind);
+  // No claim is sent from `deadline` on.
+  void start_takeover(ClaimKind kind, Instant deadline);
   // `volume` was the record in the source's reply to the release. Serves at once.
-  void start_after_handover(Sequence release_sequence, ReplicaId uncounted_id);
+  void start_after_handover(const proto::ReleaseResponse& release);
 
   bool is_serving() const { return phase_ == Phase::kServing; }
   // Zero until the claim has succeeded.
@@ -114,6 +116,7 @@ class Owner final : public BlockReader,
   ReadLease lease_;
   std::optional<ReadRouter> reads_;  // While serving.
   Membership membership_;
+  MemberExclusion exclusion_;
   EpochCloser closer_;
   std::optional<Takeover> takeover_;
 

@@ -11,9 +11,13 @@ uint64_t get_unused_epoch(const proto::VolumeRecord& record) {
   return std::max(record.epoch(), record.successor().reserved_epoch()) + 1;
 }
 
+bool is_epoch_closed(const proto::VolumeRecord& record, uint64_t epoch) {
+  return epoch == 0 || std::ranges::count(record.ends(), epoch, &proto::EpochEnd::epoch) != 0;
+}
+
 void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {
   record.set_last_end(end.value());
-  if (epoch == 0 || std::ranges::count(record.ends(), epoch, &proto::EpochEnd::epoch) != 0) return;
+  if (is_epoch_closed(record, epoch)) return;
   proto::EpochEnd& entry = *record.add_ends();
   entry.set_epoch(epoch);
   entry.set_sequence(end.value());
@@ -35,6 +39,10 @@ void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
 }
 
 }  // namespace
+
+bool is_opened_epoch_closed(const proto::VolumeRecord& record) {
+  return is_epoch_closed(record, record.opened_epoch());
+}
 
 bool can_epoch_hold_lease(const proto::VolumeRecord& record) {
   return record.has_attachment() && record.leaseless_epoch() != record.epoch();
@@ -67,6 +75,7 @@ void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& r
   close_epoch(record, record.opened_epoch(), end);
   close_epoch(record, record.successor().reserved_epoch(), end);
   record.set_needs_repair(false);
+  record.set_opened_epoch(record.epoch());
   if (record.is_forced()) {
     record.clear_predecessor();
   } else if (release.epoch != Epoch()) {
@@ -78,9 +87,12 @@ void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& r
     }
   } else if (record.successor().attachment().id() == record.attachment().id()) {
     // The successor took the volume from a source that never released it.
-    record.clear_predecessor();
+    pass_to_successor(record, end);
+  } else if (record.has_successor() && !record.successor().is_abort()) {
+    // The source has restarted, or was fenced, and the destination's guest is still connected.
+    record.mutable_successor()->set_reserved_epoch(get_unused_epoch(record));
+    return;
   }
-  record.set_opened_epoch(record.epoch());
   record.clear_successor();
   record.set_is_forced(false);
 }

@@ -15,13 +15,17 @@ enum class ClaimKind : uint8_t {
   kRecovery,      // From itself, or as the recorded successor.
 };
 
+// True for a new volume, and from a detach until the next epoch opens.
+bool is_opened_epoch_closed(const proto::VolumeRecord& record);
+
 // Returns whether a takeover that starts from `record` must wait for a read lease to expire.
 bool can_epoch_hold_lease(const proto::VolumeRecord& record);
 // Step 1 of a takeover: names `attachment`, with an epoch above every recorded and reserved one.
 absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
                          ClaimKind kind);
 // Step 4 of a takeover. `release` is the last opened epoch's release, or has epoch zero. Unless the
-// takeover is forced, a release passes the volume on as the released owner would have.
+// takeover is forced, a release passes the volume on as the released owner would have, and a
+// source that recovers the volume keeps its preparation.
 void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& release);
 
 // Names `successor`, and gives `member`'s host an incoming replica if `member` is not null.

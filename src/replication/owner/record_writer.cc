@@ -2,6 +2,8 @@
 
 #include "base/check.h"
 #include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 
 namespace remora {
 
@@ -25,15 +27,18 @@ void RecordWriter::start_change() {
   }
   REMORA_CHECK_LE(volume_.record.epoch(), proposed_.epoch());
   proposed_.set_swap_token(host_.loop.draw_random());
-  send_swap();
+  send_swap(/*is_expired=*/false);
 }
 
-void RecordWriter::send_swap() {
-  host_.key_values.commit(metadata::make_volume_transaction(volume_, &proposed_),
-                          lifetime_.guard([this](absl::StatusOr<TransactionResult> result) {
-                            if (result.ok()) return handle_result(*result);
-                            timer_.start(kRetryDelay, [this] { send_swap(); });
-                          }));
+void RecordWriter::send_swap(bool is_expired) {
+  const std::string key = metadata::get_volume_key(VolumeId(proposed_.id()));
+  host_.key_values.commit(
+      is_expired ? metadata::make_read_transaction({key})
+                 : metadata::make_volume_transaction(volume_, &proposed_),
+      lifetime_.guard([this](absl::StatusOr<TransactionResult> result) {
+        if (result.ok()) return handle_result(*result);
+        timer_.start(kRetryDelay, [this] { send_swap(host_.loop.get_time() >= resend_deadline_); });
+      }));
 }
 
 void RecordWriter::handle_result(const TransactionResult& result) {

@@ -34,6 +34,9 @@ class RecordWriter {
   // `done` runs before the next change does. It gets kNotFound if the volume was deleted.
   // An idle writer starts the change after `max_delay`, or when another one is submitted.
   void submit_change(Change change, StatusCallback done, Duration max_delay = Duration::zero());
+  // From `deadline` on, an unanswered swap is not resent. Its change runs again on the current
+  // record instead, and can refuse.
+  void set_resend_deadline(Instant deadline) { resend_deadline_ = deadline; }
   // Runs `done` once the changes that were submitted so far have finished.
   void await_changes(StatusCallback done);
   bool is_idle() const { return requests_.empty(); }
@@ -46,7 +49,7 @@ class RecordWriter {
   };
 
   void start_change();
-  void send_swap();
+  void send_swap(bool is_expired);
   void handle_result(const TransactionResult& result);
   void finish_change(const absl::Status& status);
 
@@ -54,6 +57,7 @@ class RecordWriter {
   metadata::VersionedVolume volume_;
   Callback<void()> on_finish_;
   std::optional<Epoch> required_epoch_;
+  Instant resend_deadline_ = Instant::max();
   proto::VolumeRecord proposed_;
   std::deque<Request> requests_;
   bool is_change_running_ = false;

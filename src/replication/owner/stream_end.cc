@@ -7,7 +7,7 @@ namespace remora {
 StreamEnd find_stream_end(const proto::VolumeRecord& record,
                           std::span<const ReplicaReport* const> reports) {
   const Epoch opened_epoch(record.opened_epoch());
-  StreamEnd end{.committed = Sequence(record.last_end())};
+  StreamEnd end{.committed = Sequence(std::max(record.last_end(), record.committed_sequence()))};
   Release release;
   for (const ReplicaReport* report : reports) {
     end.committed = std::max({end.committed, report->commit_point, report->highest_sequence});

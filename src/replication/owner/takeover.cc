@@ -5,6 +5,7 @@
 #include <set>
 
 #include "metadata/host_stores.h"
+#include "replication/owner/record_changes.h"
 
 namespace remora {
 namespace {
@@ -37,23 +38,41 @@ bool Takeover::is_store_lost(const MemberLink& link) const {
          !metadata::has_store(*host, member.store_id());
 }
 
+bool Takeover::is_missing(const MemberLink& link) const {
+  return !has_replied(link) && !link.member.is_excluded();
+}
+
+// Each commit that the record does not show is on three hosts, so one of them has replied unless
+// three are missing. An unconfirmed reply may come from a store that was rolled back, so its host
+// counts as missing too, for as long as waiting can bring another reply.
 bool Takeover::has_enough_replies() const {
-  // Each committed record is on three hosts, so one replies unless members on three are missing.
-  // An unconfirmed reply may come from a rolled-back store, and counts as one more missing host.
   std::set<std::string_view> missing_hosts;
-  bool is_reply_unconfirmed = false;
+  int unconfirmed_count = 0;
   bool can_missing_member_reply = false;
   for (const auto& link : links_) {
-    if (has_replied(*link)) {
-      is_reply_unconfirmed |= link->session.report->is_unconfirmed;
-    } else {
+    const ReplicaId id = link->address.replica_id;
+    if (is_missing(*link)) {
       missing_hosts.insert(link->member.host());
-      can_missing_member_reply |=
-          !is_store_lost(*link) && !ignored_members_.contains(link->address.replica_id);
+      can_missing_member_reply |= !is_store_lost(*link) && !ignored_members_.contains(id) &&
+                                  !abandoned_members_.contains(id);
+    } else if (!link->member.is_excluded() && link->session.report->is_unconfirmed) {
+      ++unconfirmed_count;
     }
   }
-  const auto missing_count = std::ssize(missing_hosts);
-  return missing_count + (is_reply_unconfirmed && can_missing_member_reply ? 1 : 0) < kCopyCount;
+  // With a recorded end, the replies only have to show that etcd is not outdated.
+  if (is_opened_epoch_closed(record_)) unconfirmed_count = std::min(unconfirmed_count, 1);
+  return std::ssize(missing_hosts) + (can_missing_member_reply ? unconfirmed_count : 0) <
+         kCopyCount;
+}
+
+void Takeover::abandon_member(ReplicaId id) {
+  abandoned_members_.insert(id);
+  advance_seal();
+}
+
+bool Takeover::is_awaited(const MemberLink& link) const {
+  return !end_ && link.state != MemberLink::State::kNew && is_missing(link) &&
+         !has_enough_replies();
 }
 
 void Takeover::advance_seal() {

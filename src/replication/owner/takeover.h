@@ -18,6 +18,10 @@ class Takeover {
 
   // Call after every report and link failure.
   void advance_seal();
+  // Stops expecting a reply from a member whose host the cluster has given up.
+  void abandon_member(ReplicaId id);
+  // True if the member has failed to answer, and the seal lacks replies.
+  bool is_awaited(const MemberLink& link) const;
 
   bool is_copying() const { return is_copying_; }
   // True once the end may be recorded.
@@ -34,6 +38,7 @@ class Takeover {
 
   bool has_replied(const MemberLink& link) const;
   bool is_store_lost(const MemberLink& link) const;
+  bool is_missing(const MemberLink& link) const;
   bool has_enough_replies() const;
   void fetch_records();
   void fetch_record(size_t index);
@@ -49,6 +54,7 @@ class Takeover {
   std::optional<Instant> seal_time_;
   // Members with a damaged tail. They count as not having replied.
   std::set<ReplicaId> ignored_members_;
+  std::set<ReplicaId> abandoned_members_;
   Timer timer_;
   std::optional<StreamEnd> end_;
   std::vector<FetchedRecord> fetched_records_;  // One for each adopted record.

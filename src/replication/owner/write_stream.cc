@@ -137,7 +137,8 @@ void WriteStream::handle_reply(MemberLink& link, Sequence sequence, const absl::
 void WriteStream::advance_commit_point() {
   std::optional<Instant> issue_time;
   while (commit_point_ < get_last_sequence() &&
-         links_.has_quorum(get_entry(commit_point_ + 1).acknowledged)) {
+         links_.has_quorum(static_cast<MemberMask>(get_entry(commit_point_ + 1).acknowledged &
+                                                   ~links_.get_unannounced_members()))) {
     const Entry& entry = get_entry(++commit_point_);
     uncommitted_bytes_ -= entry.data.size();
     issue_time = entry.issue_time;

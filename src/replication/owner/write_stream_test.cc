@@ -64,7 +64,7 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
   }
 
   void start_stream() {
-    links.update(record);
+    links.update(record, 1);
     stream.start(Epoch(1), Sequence());
     for (const auto& link : links) stream.start_link(*link);
     stream.handle_link_change();
@@ -162,7 +162,7 @@ TEST_F(WriteStreamTest, CountsTwoMembersOfOneHostOnce) {
 
 TEST_F(WriteStreamTest, DoesNotCountAMemberThatIsBeingRemoved) {
   start_stream();
-  links.find_link(ReplicaId(1))->is_counted = false;
+  links.find_link(ReplicaId(1))->is_suspended = true;
   members[3].set_stalled(true);
   EXPECT_EQ(append_records(1, 1s), 0);
 }

@@ -23,6 +23,8 @@ struct HostContext {
   std::string host_name;
   const HostStores& stores;
   uint64_t boot_count = 0;
+  // Freezes the metadata, because a result that is being handled is outdated.
+  Callback<void(const std::string& cause)> report_metadata_loss{};
   // Owners call this when a guest's record that was issued at the given time has been committed.
   Callback<void(Instant)> record_commit = [](Instant) {};
 };

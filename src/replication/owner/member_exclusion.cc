@@ -1,0 +1,67 @@
+#include "replication/owner/member_exclusion.h"
+
+namespace remora {
+namespace {
+
+void set_excluded(proto::VolumeRecord& record, const MemberLinks& links, MemberMask members,
+                  bool is_excluded) {
+  for (proto::Member& member : *record.mutable_members()) {
+    if ((links.find_link(ReplicaId(member.replica_id()))->bit & members) != 0) {
+      member.set_is_excluded(is_excluded);
+    }
+  }
+}
+
+}  // namespace
+
+MemberMask MemberExclusion::find_excludable_members() const {
+  const Instant now = host_.loop.get_time();
+  // While writes wait for a member, its return must not depend on etcd.
+  const bool can_commit =
+      links_.has_quorum([](const MemberLink& link) { return link.is_streaming(); });
+  return links_.select([&](const MemberLink& link) {
+    return link.is_counted() && link.state == MemberLink::State::kFailed &&
+           (link.is_reported_lost || (can_commit && now >= link.failure_time + kExclusionDelay));
+  });
+}
+
+// The read shows that etcd is available. A swap that waited for it would keep a member that returns
+// meanwhile from counting.
+void MemberExclusion::exclude_failed_members() {
+  if (is_reading_record_ || !writer_.is_idle() || find_excludable_members() == 0) return;
+  is_reading_record_ = true;
+  metadata::read_volume(host_.key_values, VolumeId(writer_.get_volume().record.id()),
+                        lifetime_.guard([this](const auto& volume) {
+                          is_reading_record_ = false;
+                          if (volume.ok()) exclude_members(find_excludable_members());
+                        }));
+}
+
+void MemberExclusion::exclude_members(MemberMask members) {
+  if (members == 0 || !writer_.is_idle()) return;
+  for (const auto& link : links_) {
+    if ((link->bit & members) != 0) link->member.set_is_excluded(true);
+  }
+  stream_.handle_link_change();
+  writer_.submit_change(
+      [this, members, commit_point = stream_.get_commit_point()](proto::VolumeRecord& record) {
+        set_excluded(record, links_, members, true);
+        record.set_committed_sequence(commit_point.value());
+        return absl::OkStatus();
+      },
+      [](const absl::Status&) {});
+}
+
+void MemberExclusion::include_returned_members() {
+  const MemberMask members = links_.select(
+      [](const MemberLink& link) { return link.member.is_excluded() && link.session.report; });
+  if (members == 0 || !writer_.is_idle()) return;
+  writer_.submit_change(
+      [this, members](proto::VolumeRecord& record) {
+        set_excluded(record, links_, members, false);
+        return absl::OkStatus();
+      },
+      [](const absl::Status&) {});
+}
+
+}  // namespace remora

@@ -1,0 +1,99 @@
+"""Changes of owner that meet lost hosts, restarts and late commands."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import assert_fenced, connect_nbd, create_filled_guest
+
+# Long enough for a command that was wrongly kept to take effect. A shorter one only misses faults.
+LATE_EFFECT_WAIT_S = 3
+
+
+def wipe_hosts(cluster, hosts):
+    cluster.kill(*hosts)
+    for host in hosts:
+        cluster.run(f"dev wipe {host}")
+    cluster.restart(*hosts)
+
+
+@pytest.mark.cluster(nodes=7)
+def test_two_hosts_are_destroyed_whenever_three_copies_are_reported(cluster):
+    guest = create_filled_guest(cluster, 4 * MIB)
+    volume = guest.volume
+    spare = next(member["host"] for member in volume.wait_until_converged()["members"]
+                 if member["role"] == "spare")
+    cluster.kill(spare)
+    guest.write()
+    status = volume.wait_for_status(lambda status: status["min_durable_copies"] == 3, "3 copies")
+    survivor = volume.get_remote_hosts()[0]
+    wipe_hosts(cluster, sorted(set(status["replica_hosts"]) - {survivor}))
+    guest.connect(volume.attach(survivor, is_forced=True))
+    guest.check_content()
+    guest.write()
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_preparation_survives_a_restart_of_the_source(cluster, is_killed):
+    guest = create_filled_guest(cluster, 4 * MIB)
+    source_uri = guest.uri
+    guest.connect(guest.volume.prepare_migration("host4"))
+    if is_killed:
+        cluster.kill("host0")
+    cluster.restart("host0")
+    source = connect_nbd(source_uri)
+    source.pwrite(bytes(guest.expected[:512]), 0)
+    guest.check_content()
+    guest.write()
+    assert guest.volume.get_status()["owner"] == "host4"
+    assert_fenced(source, source_uri)
+    guest.check_content()
+
+
+def test_migration_from_a_dead_source_is_aborted_once_it_returns(cluster):
+    guest = create_filled_guest(cluster, 4 * MIB)
+    guest.volume.prepare_migration("host4")
+    cluster.kill("host0")
+    guest.volume.migrate("host4")
+    cluster.restart("host0")
+    guest.volume.run("abort-migration")
+    guest.connect(guest.uri)
+    guest.write()
+    guest.check_content()
+    assert guest.volume.get_status()["owner"] == "host0"
+
+
+@pytest.mark.parametrize("verb, options", [("detach", ""), ("attach", "--host host1 --force")])
+def test_command_that_failed_in_a_paused_placement_service_has_no_effect(cluster, verb, options):
+    guest = create_filled_guest(cluster, MIB)
+    guest.connect(guest.volume.prepare_migration("host4"))
+    cluster.run("dev pause host4")
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(guest.volume.run, verb, options)
+        time.sleep(0.4)  # The command waits a second for the destination.
+        cluster.run("dev pause placement")
+        cluster.run("dev resume host4")
+        if command.exception() is None:
+            pytest.skip("the command finished before the pause")
+    guest.write()
+    cluster.run("dev resume placement")
+    time.sleep(LATE_EFFECT_WAIT_S)
+    guest.write()
+    guest.check_content()
+
+
+@pytest.mark.parametrize("verb, options, host", [
+    ("detach", "", "host0"), ("attach", "--host host1 --force", "host1"),
+    ("migrate", "--to host1", "host1")])
+def test_command_that_failed_on_a_paused_host_has_no_effect(cluster, verb, options, host):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run(f"dev pause {host}")
+    with pytest.raises(CommandError):
+        guest.volume.run(verb, options)
+    cluster.run(f"dev resume {host}")
+    time.sleep(LATE_EFFECT_WAIT_S)
+    guest.write()
+    assert guest.volume.get_status()["owner"] == "host0"
