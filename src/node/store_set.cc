@@ -21,6 +21,8 @@ proto::StoreReport make_open_report(const Store& store) {
   report.set_failure(std::string(store.get_health().message()));
   report.set_capacity_bytes(usage.capacity_bytes);
   report.set_live_bytes(usage.live_bytes);
+  report.set_available_bytes(usage.available_bytes);
+  report.set_is_unresponsive(store.get_activity().is_unresponsive);
   report.set_is_copy_blocked(!usage.has_space_for_copies());
   return report;
 }

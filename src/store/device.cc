@@ -11,6 +11,14 @@ void Device::record_status(const absl::Status& status) {
   if (failure_listener_) defer([this] { failure_listener_(); });
 }
 
+bool Device::detect_hang() {
+  constexpr Duration kHangTimeout = 5s;
+  if (pending_request_count_ == 0) return false;
+  const Instant now = loop_.get_time();
+  silent_since_ = std::min(silent_since_, now);
+  return now - silent_since_ >= kHangTimeout;
+}
+
 void Device::close(Callback<void()> done) {
   health_.Update(absl::UnavailableError("the store is closed"));
   on_closed_ = std::move(done);

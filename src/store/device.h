@@ -22,6 +22,9 @@ class Device {
   IoError get_error() const { return health_.ok() ? IoError::kNone : IoError::kDeviceFailed; }
   bool is_failed() const { return !health_.ok(); }
   StoreActivity& get_activity() { return activity_; }
+  // True if no request of the data file has completed since a call, at least 5 s ago, that found
+  // one pending. Call it periodically; requests then need no reading of the clock.
+  bool detect_hang();
   void set_failure_listener(Callback<void()> listener) { failure_listener_ = std::move(listener); }
   // Keeps the first `status` that is not OK.
   void record_status(const absl::Status& status);
@@ -40,8 +43,10 @@ class Device {
   template <class Function>
   void read(Address address, Buffer buffer, Function done) {
     activity_.read_bytes += buffer.size();
+    ++pending_request_count_;
     disk_.read(address.value() * kBlockBytes, std::move(buffer),
                lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+                 count_completion();
                  count_read_result(error);
                  done(error);
                }));
@@ -69,7 +74,9 @@ class Device {
  private:
   template <class Function>
   Disk::Completion wrap_disk_completion(Function done) {
+    ++pending_request_count_;
     return lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+      count_completion();
       if (error != IoError::kNone) {
         record_status(absl::UnavailableError("a write or sync of the data file failed"));
       }
@@ -80,6 +87,10 @@ class Device {
   StatusCallback wrap_map_completion(Disk::Completion done);
   void notify_if_closed();
   bool reject_if_failed(Disk::Completion& done);
+  void count_completion() {
+    --pending_request_count_;
+    silent_since_ = Instant::max();
+  }
   void count_read_result(IoError error);
 
   EventLoop& loop_;
@@ -89,6 +100,8 @@ class Device {
   absl::Status health_;
   StoreActivity activity_;
   int consecutive_read_failures_ = 0;
+  int pending_request_count_ = 0;
+  Instant silent_since_ = Instant::max();
   int pending_job_count_ = 0;
   Callback<void()> failure_listener_;
   Callback<void()> on_closed_;

@@ -39,6 +39,7 @@ class LogStore final : public Store {
   StoreActivity get_activity() const override {
     StoreActivity activity = parts_->device.get_activity();
     activity.cleaning_pressure = std::clamp(parts_->cleaner.get_pressure(), 0.0, 1.0);
+    activity.is_unresponsive = parts_->device.detect_hang();
     return activity;
   }
 

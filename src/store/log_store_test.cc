@@ -195,6 +195,25 @@ TEST_F(LogStoreTest, BootCountIsDurable) {
   EXPECT_EQ(store->get_watermark().boot_count, 7);
 }
 
+TEST_F(LogStoreTest, IsUnresponsiveOnlyWhileItsDiskCompletesNothing) {
+  const auto poll_for_hang = [this] {
+    for (int count = 0; count < 10; ++count) {
+      scheduler.run_for(1s);
+      if (store->get_activity().is_unresponsive) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(poll_for_hang());
+  disk.get_options().latency = {60s, 60s};
+  bool is_durable = false;
+  store->set_boot_count(1, [&](const absl::Status&) { is_durable = true; });
+  EXPECT_TRUE(poll_for_hang());
+  disk.get_options() = {};
+  scheduler.run_for(61s);
+  EXPECT_TRUE(is_durable);
+  EXPECT_FALSE(poll_for_hang());
+}
+
 enum class Failure : uint8_t { kWrite, kSync, kMapUpdate };
 
 class StoreFailureTest : public StoreFixture, public testing::WithParamInterface<Failure> {};

@@ -167,6 +167,7 @@ struct StoreActivity {
   uint64_t filled_bytes = 0;     // Accepted by write_blocks().
   uint64_t cleaned_bytes = 0;    // Of whole segments.
   double cleaning_pressure = 0;  // From 0 while cleaning is idle to 1 at its full speed.
+  bool is_unresponsive = false;  // The data file has stopped completing requests.
 };
 
 // The marker that delete_replica() leaves.

@@ -17,6 +17,8 @@ proto::HostReport make_host_report(const DataModel& data, const std::string& hos
     if (store.is_failed) entry.set_failure("simulated device failure");
     entry.set_capacity_bytes(store.capacity_bytes);
     entry.set_live_bytes(store.live_bytes);
+    entry.set_available_bytes(store.capacity_bytes -
+                              std::min(store.capacity_bytes, store.live_bytes));
   }
   proto::HostReport report;
   metadata::set_store_reports(report, stores);
@@ -25,6 +27,7 @@ proto::HostReport make_host_report(const DataModel& data, const std::string& hos
     report.add_replica_ids(id.value());
     report.add_replica_volume_ids(replica.volume.value());
     report.add_replica_bytes(replica.stored_bytes);
+    report.add_replica_filled_bytes(replica.filled_bytes);
     if (replica.is_unconfirmed) report.add_unsettled_volume_ids(replica.volume.value());
   }
   return report;

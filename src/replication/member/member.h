@@ -27,6 +27,7 @@ class Member {
 
   const ReplicaInfo& get_info() const { return replica_.get_info(); }
   uint64_t estimate_live_bytes() const { return replica_.estimate_live_bytes(); }
+  uint64_t get_filled_bytes() const { return fill_target_.get_totals().byte_count; }
   // True while the replica is unconfirmed or damaged, which only an owner can resolve.
   bool needs_owner() const { return is_unconfirmed_ || !replica_.get_damaged_blocks().empty(); }
 

@@ -171,12 +171,12 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
   }
   // An empty replica in its place would tell a takeover that nothing was written.
   const std::vector<DeletedReplica> markers = context.store.get_deleted_replicas();
-  if (const auto marker = std::ranges::find(markers, id, &DeletedReplica::id); marker != markers.end()) {
+  if (const auto marker = std::ranges::find(markers, id, &DeletedReplica::id);
+      marker != markers.end()) {
     const std::string cause =
         fmt::format("volume '{}' lists replica {:016x}, which was deleted", record.name(), id);
     // A rebuilt record may lack the last removal.
-    if (metadata::get_generation(marker->revision) >=
-        metadata::get_generation(volume.revision)) {
+    if (metadata::get_generation(marker->revision) >= metadata::get_generation(volume.revision)) {
       host_.report_metadata_loss(cause);
       return absl::UnavailableError(cause);
     }
@@ -222,6 +222,7 @@ void MemberService::fill_report(proto::HostReport& report) const {
       report.add_replica_ids(id.value());
       report.add_replica_volume_ids(member->get_info().volume_id.value());
       report.add_replica_bytes(member->estimate_live_bytes());
+      report.add_replica_filled_bytes(member->get_filled_bytes());
       if (member->needs_owner())
         report.add_unsettled_volume_ids(member->get_info().volume_id.value());
     }
