@@ -5,7 +5,7 @@ import dataclasses
 import json
 import shlex
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -59,17 +59,42 @@ def run_nbd_server(command: Sequence[str], pid_path: Path) -> Iterator[int]:
 
 
 @contextlib.contextmanager
+def run_interactive_loads(commands: Sequence[Sequence[str]]) -> Iterator[list[Any]]:
+    """Runs each `remora-bench load` during the block. The list then receives their reports.
+
+    The workloads start together and end together.
+    """
+    reports: list[Any] = []
+    with contextlib.ExitStack() as stack:
+        processes: list[Any] = [stack.enter_context(subprocess.Popen(
+            [*command, "--interactive", "--wait-for-start"], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE, bufsize=0)) for command in commands]
+
+        def wait_for_prompts() -> None:
+            for process in processes:
+                if process.stdout.readline() != b"ok\n":
+                    check_exit_status(process.args, process.wait())
+
+        wait_for_prompts()
+        for process in processes:
+            process.stdin.write(b"\n")
+        wait_for_prompts()
+        yield reports
+        for process in processes:
+            process.stdin.close()
+        for process in processes:
+            output = process.stdout.read()
+            check_exit_status(process.args, process.wait())
+            reports.append(json.loads(output))
+
+
+@contextlib.contextmanager
 def run_interactive_load(command: Sequence[str]) -> Iterator[dict[str, Any]]:
-    """Runs a `remora-bench load` during the block. The dictionary then receives its report."""
+    """The same for one command. The dictionary receives its report."""
     report: dict[str, Any] = {}
-    with subprocess.Popen([*command, "--interactive"], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, text=True) as process:
-        assert process.stdout is not None
-        process.stdout.readline()  # `ok`, or the report of a failure to start.
+    with run_interactive_loads([command]) as reports:
         yield report
-        output, _ = process.communicate()
-    check_exit_status(command, process.returncode)
-    report.update(json.loads(output))
+    report.update(reports[0])
 
 
 def get_statistics(report: Any, phase: str = "load", guest: str = "database") -> Any:
@@ -86,25 +111,36 @@ class Guest:
 
     def run_load(self, arguments: str) -> Any:
         """Returns the statistics of the `write` and `read` requests."""
-        return get_statistics(json.loads(run_command(self._make_load_command(arguments))))
+        return get_statistics(json.loads(run_command(self.make_load_command(arguments))))
 
     @contextlib.contextmanager
     def run_background_load(self, arguments: str) -> Iterator[dict[str, Any]]:
         """The workload runs during the block. The dictionary receives its statistics afterwards."""
         statistics: dict[str, Any] = {}
-        with run_interactive_load(self._make_load_command(arguments)) as report:
+        with run_interactive_load(self.make_load_command(arguments)) as report:
             yield statistics
         statistics.update(get_statistics(report))
 
     def prefill(self, is_aged: bool) -> None:
         self.run_load(f"--prefill --duration 0 {'--age' if is_aged else ''}")
 
-    def verify(self) -> None:
-        run_command(self._make_command("verify"))
+    def verify(self, arguments: str = "") -> None:
+        run_command(self._make_command(f"verify {arguments}"))
 
-    def _make_load_command(self, arguments: str) -> list[str]:
+    def make_load_command(self, arguments: str) -> list[str]:
         return self._make_command(f"load --no-read-back {arguments}")
 
     def _make_command(self, arguments: str) -> list[str]:
         return make_command(self.bench_path, f"{arguments} --json --quiet",
                             "--uri", self.uri, "--state", self.state_path)
+
+
+@contextlib.contextmanager
+def run_background_loads(guests: Iterable[Guest], arguments: str, seed: int) -> Iterator[list[Any]]:
+    """Guest.run_background_load for several guests, each with a seed derived from `seed`."""
+    statistics: list[Any] = []
+    commands = [guest.make_load_command(f"{arguments} --seed {seed + 1000 * index}")
+                for index, guest in enumerate(guests)]
+    with run_interactive_loads(commands) as reports:
+        yield statistics
+    statistics += map(get_statistics, reports)

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from bench.commands import Guest
 from tests.qemu.machine import Machine, make_vhost_user_disk, make_volume_disk, run_machines
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Json, run_cluster
 from tests.support.volume import Volume
@@ -49,13 +50,16 @@ def run_storage_daemon(directory: Path) -> Iterator[Path]:
             daemon.kill()
 
 
-def measure_on_host(socket_path: Path | str, load: Load, duration_s: int) -> Json:
+def measure_on_host(guest: Guest, load: Load, duration_s: int) -> Json:
     _, read_percent, depth, rate = load
-    result: Json = json.loads(subprocess.run(
-        [BUILD_DIRECTORY / "remora-vhost-load", socket_path, f"--size-mib={SIZE_MIB}",
-         f"--read-percent={read_percent}", f"--depth={depth}", f"--rate={rate}",
-         f"--duration={duration_s}"], check=True, capture_output=True).stdout)
-    return result
+    total_rate = rate or 100
+    result = guest.run_load(
+        f"--distribution uniform --polling off --duration {duration_s} "
+        f"--depth {0 if rate else depth} --read-rate {total_rate * read_percent / 100} "
+        f"--write-rate {total_rate * (100 - read_percent) / 100}"
+    )["read" if read_percent else "write"]
+    return {"iops": result["per_second"], "error_count": 0,
+            **{key: result[key] for key in ("p50_us", "p99_us", "p999_us", "max_us")}}
 
 
 def measure_in_guest(machine: Machine, device: str, load: Load, duration_s: int) -> Json:
@@ -91,8 +95,13 @@ def main() -> None:
         if options.client == "host":
             sockets = {"vhost-user": attachments["vhost-user"]["vhost_user_socket"],
                        "file": file_socket}
+            guests = {name: Guest(BUILD_DIRECTORY / "remora-bench", f"vhost-user:{path}",
+                                  machines.directory / f"{name}.state")
+                      for name, path in sockets.items()}
+            for guest in guests.values():
+                guest.prefill(is_aged=False)
             for load in HOST_LOADS * options.repeats:
-                print_result(load, measure_on_host(sockets[load[0]], load, options.duration))
+                print_result(load, measure_on_host(guests[load[0]], load, options.duration))
             return
         disks = [make_volume_disk(*entry) for entry in attachments.items()]
         machine = machines.start([*disks, make_vhost_user_disk(file_socket)],

@@ -1,14 +1,13 @@
 """The rows that need only an NBD export, and so apply to every system."""
 
 import dataclasses
-import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from bench.commands import Guest
 from bench.floors import Floors
 from bench.report import Figure
-from bench.systems import COPY_COUNT, NEIGHBOUR_BYTES, System
+from bench.systems import COPY_COUNT, NEIGHBOUR_BYTES, System, measure_core_count
 
 HEADLINE_WRITE_RATE = 20_000
 PERCENTILES = {"p50": "p50_us", "p99": "p99_us", "p99.9": "p999_us", "max": "max_us"}
@@ -52,9 +51,7 @@ def measure_steady_writes(run: LoadRun) -> Iterator[Figure]:
 def measure_peak_writes(run: LoadRun) -> Iterator[Figure]:
     floor = run.floors.run_probe(f"rate=0 depth={PEAK_DEPTH * PEAK_CONNECTION_COUNT}")
     with run.guest.run_background_load(f"{PEAK_LOAD} --read-rate 0 --seed {run.seed}") as result:
-        start_cpu_s, start_time = run.system.get_cpu_time_s(), time.monotonic()
-        time.sleep(run.duration_s)
-        core_count = (run.system.get_cpu_time_s() - start_cpu_s) / (time.monotonic() - start_time)
+        core_count = measure_core_count(run.system.list_server_pids(), run.duration_s)
     write_rate = result["write"]["per_second"]
     yield Figure("Peak 4 KiB writes (1/s)", write_rate, floor.get("iops"))
     yield Figure("CPU per write at peak, all hosts (µs)", core_count / write_rate * 1e6)

@@ -49,4 +49,31 @@ def format_table(samples: Sequence[Sample]) -> str:
     lines = [["Measure", "Store", "System", "Runs", "Median", "Reference", "Ratio"], ["---"] * 7]
     for measure, series in groups.items():
         lines += [[measure, *labels, *format_cells(figures)] for labels, figures in series.items()]
+    return format_markdown(lines)
+
+
+def format_range(values: Sequence[float], repetition_count: int) -> str:
+    if not values:
+        return "no result"
+    text = format_number(statistics.median(values))
+    if min(values) != max(values):
+        text += f" ({format_number(min(values))} to {format_number(max(values))})"
+    if len(values) < repetition_count:
+        text += f", {len(values)} of {repetition_count} runs"
+    return text
+
+
+def format_ranges(samples: Sequence[Sample], systems: Sequence[str], repetition_count: int) -> str:
+    """One line for each measure, with each system's median and range."""
+    values: dict[str, dict[str, list[float]]] = {}
+    for sample in samples:
+        series = values.setdefault(sample.figure.measure, {system: [] for system in systems})
+        series[sample.system].append(sample.figure.value)
+    return format_markdown([
+        ["Measure", *systems], ["---"] * (1 + len(systems)),
+        *([measure, *(format_range(series[system], repetition_count) for system in systems)]
+          for measure, series in values.items())])
+
+
+def format_markdown(lines: Iterable[Sequence[str]]) -> str:
     return "\n".join(f"| {' | '.join(cells)} |" for cells in lines)

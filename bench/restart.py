@@ -8,12 +8,12 @@ import argparse
 import json
 import re
 import shutil
-import subprocess
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
+from bench.commands import Guest
 from tests.support.cluster import BUILD_DIRECTORY, GIB, MIB, Cluster, run_cluster
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import BLOCK_BYTES, connect_nbd
@@ -48,21 +48,18 @@ def replace_store(cluster: Cluster, directory: Path) -> None:
     cluster.restart(OWNER_HOST)
 
 
-def measure_restart(cluster: Cluster, socket_path: str, host: str, method: str,
+def measure_restart(cluster: Cluster, guest: Guest, host: str, method: str,
                     options: argparse.Namespace) -> None:
-    with subprocess.Popen(
-            [BUILD_DIRECTORY / "remora-vhost-load", socket_path, f"--size-mib={SIZE_MIB}",
-             f"--rate={options.rate}", "--depth=1024", f"--duration={options.duration}"],
-            stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
-        assert load.stderr is not None and load.stderr.readline() == b"measuring\n"
+    with guest.run_background_load(
+            f"--write-rate {options.rate} --read-rate 0 --distribution uniform") as result:
         time.sleep(1)
         if method == "reload":
             cluster.reload(host)
         else:
             cluster.restart(host)
-        assert load.poll() is None, "the restart outlasted the load; raise --duration"
-        result = json.loads(load.communicate()[0])
-    rounded = {name: round(value) for name, value in result.items()}
+        time.sleep(options.duration)
+    guest.verify()
+    rounded = {name: round(value) for name, value in result["write"].items()}
     print(json.dumps({"host": host, "method": method} | rounded), flush=True)
 
 
@@ -72,7 +69,7 @@ def main() -> None:
     parser.add_argument("--store", type=Path, help="of 36 TiB, from remora-store-bench --host "
                         f"{OWNER_HOST}; the restarted host gets a copy, which is made beside it")
     parser.add_argument("--rate", type=int, default=20_000, help="writes per second, on one volume")
-    parser.add_argument("--duration", type=int, default=3, help="seconds of load per restart")
+    parser.add_argument("--duration", type=int, default=1, help="seconds of load after a restart")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with ExitStack() as stack:
@@ -88,9 +85,13 @@ def main() -> None:
         attachments = [volume.run("attach", f"--host {OWNER_HOST}") for volume in volumes]
         idle_handles = [connect_nbd(attachment["nbd_uri"]) for attachment in attachments]
         member_host = volumes[-1].get_remote_hosts()[0]
+        guest = Guest(BUILD_DIRECTORY / "remora-bench",
+                      f"vhost-user:{attachments[-1]['vhost_user_socket']}",
+                      Path(stack.enter_context(tempfile.TemporaryDirectory()), "state"))
+        guest.prefill(is_aged=False)
         for host, method in options.repeats * [
                 (OWNER_HOST, "restart"), (OWNER_HOST, "reload"), (member_host, "restart")]:
-            measure_restart(cluster, attachments[-1]["vhost_user_socket"], host, method, options)
+            measure_restart(cluster, guest, host, method, options)
         for handle in idle_handles:
             handle.pread(512, 0)
 

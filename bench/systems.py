@@ -2,16 +2,17 @@
 
 import abc
 import contextlib
+import ctypes
 import dataclasses
 import json
-import os
 import tempfile
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from bench.commands import (DATA_TIMEOUT_S, GIB, MIB, Guest, make_command, run_command,
-                            run_nbd_server, run_remora)
+from bench.commands import (DATA_TIMEOUT_S, GIB, MIB, BenchmarkError, Guest, make_command,
+                            run_command, run_nbd_server, run_remora)
 from tests.support.waiting import wait_until
 
 AGED_FULLNESS = 0.7
@@ -20,6 +21,20 @@ HOST_COUNT = 5
 NEIGHBOUR_BYTES = 32 * MIB
 CEPH_OSD_COUNT = 4
 CEPH_OSD_BYTES = 6 * GIB
+
+
+def get_cpu_time_s(pid: int) -> float:
+    clock_id = ctypes.c_int()
+    if ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock_id)) != 0:
+        raise BenchmarkError(f"the server with pid={pid} has exited")
+    return time.clock_gettime(clock_id.value)
+
+
+def measure_core_count(pids: Sequence[int], duration_s: float) -> float:
+    """Sleeps for `duration_s`, and returns how many cores the processes used meanwhile."""
+    start_cpu_s, start_time = sum(map(get_cpu_time_s, pids)), time.monotonic()
+    time.sleep(duration_s)
+    return (sum(map(get_cpu_time_s, pids)) - start_cpu_s) / (time.monotonic() - start_time)
 
 
 @dataclasses.dataclass
@@ -55,14 +70,6 @@ class System(abc.ABC):
             guest.verify()
             guest.state_path.unlink()
 
-    def get_cpu_time_s(self) -> float:
-        tick_count = 0
-        for pid in self.list_server_pids():
-            # proc(5): utime and stime are fields 14 and 15, and the command name is field 2.
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-            tick_count += int(fields[11]) + int(fields[12])
-        return tick_count / os.sysconf("SC_CLK_TCK")
-
 
 @dataclasses.dataclass
 class Remora(System):
@@ -95,18 +102,31 @@ class Remora(System):
 
     @contextlib.contextmanager
     def export_volume(self, name: str, size_bytes: int) -> Iterator[str]:
-        self.run_cli(f"volume create {name} --size {size_bytes} --host host0")
-        yield self.run_cli(f"volume attach {name} --host host0")["nbd_uri"]
+        yield self.attach_guest(name, size_bytes).uri
         self.run_cli(f"volume detach {name}")
         self.run_cli(f"volume delete {name}")
+
+    def attach_guest(self, name: str, size_bytes: int, host: str = "host0",
+                     frontend: str = "nbd") -> Guest:
+        """Returns the guest of a new, empty volume."""
+        self.run_cli(f"volume create {name} --size {size_bytes} --host {host}")
+        attachment = self.run_cli(f"volume attach {name} --host {host}")
+        uri = (attachment["nbd_uri"] if frontend == "nbd"
+               else f"vhost-user:{attachment['vhost_user_socket']}")
+        return Guest(self.bench_path, uri, self.directory / f"{name}.state")
 
     def list_server_pids(self) -> list[int]:
         return [process["pid"] for process in self.run_cli("dev status")["processes"]
                 if process["name"].startswith("host")]
 
+    def has_complete_copies(self, name: str) -> bool:
+        status = self.run_cli(f"volume show {name}")
+        return (status["min_durable_copies"] or 0) >= COPY_COUNT and all(
+            member["completeness"] == 1 or member["role"] == "spare"
+            for member in status["members"])
+
     def wait_for_copies(self, name: str) -> None:
-        wait_until(lambda: all(member["completeness"] >= 1 or member["role"] == "spare"
-                               for member in self.run_cli(f"volume show {name}")["members"]),
+        wait_until(lambda: self.has_complete_copies(name),
                    description=f"complete copies of volume {name}", timeout_s=DATA_TIMEOUT_S)
 
     def wait_for_deletions(self) -> None:

@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
 # Builds remora, starts a temporary cluster, and drains a host while a database-like guest runs.
 #
-# Arguments are passed to `remora-bench drain`. The cluster needs 20 GiB under
-# $REMORA_DEMO_DIRECTORY (default /var/tmp); set it to /dev/shm to measure without a disk.
+# Arguments are passed to `remora-bench drain`. The default is `--shape large`, whose cluster needs
+# 20 GiB under $REMORA_DEMO_DIRECTORY (default /var/tmp); docs/bench.md lists the other shapes.
+# Set that variable to /dev/shm to measure without a disk.
 set -euo pipefail
 
-readonly host_count=5
-readonly host_capacity=4GiB
 repository=$(cd "$(dirname "$0")/.." && pwd)
 readonly remora=$repository/build/release/remora
 readonly parent_directory=${REMORA_DEMO_DIRECTORY:-/var/tmp}
@@ -31,6 +30,7 @@ trap remove_cluster EXIT
 # With a trap, bash waits for the foreground command, so the cluster outlives remora-bench.
 trap 'exit 130' HUP INT TERM
 
-echo "Starting $host_count hosts, each with a preallocated store of $host_capacity." >&2
-"$remora" dev up --nodes "$host_count" --capacity "$host_capacity" --preallocate >&2
+[[ " $*" == *" --shape"* ]] || set -- --shape large "$@"
+[[ " $*" == *" --dev-up"* ]] || set -- --dev-up preallocated "$@"
+echo "Starting a cluster in $REMORA_CLUSTER for: remora-bench drain $*" >&2
 "$remora-bench" drain "$@"

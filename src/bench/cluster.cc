@@ -11,8 +11,13 @@
 namespace remora::bench {
 namespace {
 
+template <class Value>
+Value get_or_default(const Json& object, const char* key) {
+  return object.at(key).is_null() ? Value() : object.at(key).get<Value>();
+}
+
 VolumeStatus parse_volume(const Json& json) {
-  VolumeStatus volume{.owner = json.at("owner").is_null() ? Json("") : json.at("owner"),
+  VolumeStatus volume{.owner = get_or_default<std::string>(json, "owner"),
                       .locality = json.at("locality"),
                       .min_durable_copies = json.at("min_durable_copies"),
                       .replica_hosts = json.at("replica_hosts")};
@@ -29,10 +34,20 @@ VolumeStatus parse_volume(const Json& json) {
 std::vector<HostStatus> parse_hosts(const Json& json) {
   std::vector<HostStatus> hosts;
   for (const Json& host : json.at("hosts")) {
-    hosts.push_back(
-        {host.at("name"), host.at("is_up"), host.at("is_draining"), host.at("replica_count")});
+    hosts.push_back({host.at("name"), host.at("is_up"), host.at("is_draining"),
+                     host.at("replica_count"), get_or_default<uint64_t>(host, "capacity_bytes"),
+                     get_or_default<uint64_t>(host, "live_bytes")});
   }
   return hosts;
+}
+
+std::map<std::string, ProcessStatus> parse_processes(const Json& json) {
+  std::map<std::string, ProcessStatus> processes;
+  for (const Json& process : json.at("processes")) {
+    processes[process.at("name")] = {get_or_default<int>(process, "pid"),
+                                     process.at("config_path")};
+  }
+  return processes;
 }
 
 }  // namespace
@@ -46,8 +61,11 @@ int VolumeStatus::count_complete_copies() const {
   return static_cast<int>(std::ranges::count_if(members, &MemberStatus::is_complete_copy));
 }
 
-Cluster::Cluster(std::string cli_path, std::string directory, Seconds timeout)
-    : cli_path_(std::move(cli_path)), directory_(std::move(directory)), timeout_(timeout) {}
+Cluster::Cluster(std::string cli_path, std::string directory, Seconds timeout, Frontend frontend)
+    : cli_path_(std::move(cli_path)),
+      directory_(std::move(directory)),
+      timeout_(timeout),
+      frontend_(frontend) {}
 
 template <class Result, class Parse>
 absl::StatusOr<Result> Cluster::run_query(const std::vector<std::string>& arguments,
@@ -71,8 +89,14 @@ absl::Status Cluster::run_command(std::vector<std::string> arguments) const {
 }
 
 absl::StatusOr<std::string> Cluster::request_uri(const std::vector<std::string>& arguments) const {
-  return run_query<std::string>(
-      arguments, [](const Json& json) { return json.at("nbd_uri").get<std::string>(); });
+  return run_query<std::string>(arguments, [&](const Json& json) {
+    if (frontend_ == Frontend::kNbd) return json.at("nbd_uri").get<std::string>();
+    return std::string(kVhostUriPrefix) + json.at("vhost_user_socket").get<std::string>();
+  });
+}
+
+absl::StatusOr<std::map<std::string, ProcessStatus>> Cluster::list_processes() const {
+  return run_query<std::map<std::string, ProcessStatus>>({"dev", "status"}, parse_processes);
 }
 
 absl::StatusOr<VolumeStatus> Cluster::get_volume(const std::string& name) const {

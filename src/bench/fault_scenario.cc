@@ -36,7 +36,7 @@ class FaultTrial {
     REMORA_RETURN_IF_ERROR(status);
     get_result()["baseline_max_write_ms"] = get_max_write_ms("/baseline");
     get_result()["max_write_ms"] = get_max_write_ms("/fault");
-    REMORA_RETURN_IF_ERROR(session_.read_back(*instance_.machine, options_.workload.range));
+    REMORA_RETURN_IF_ERROR(session_.read_back(*instance_.machine, options_.workload));
     REMORA_RETURN_IF_ERROR(wait_until_host_is_up());
     return session_.release_resources();
   }

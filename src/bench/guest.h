@@ -28,11 +28,13 @@ struct GuestCounters {
 class Guest {
  public:
   // The guest fails if it has pending requests and none completes for `timeout`.
-  Guest(Connection connection, VolumeModel& model, Seconds timeout);
+  Guest(Connection connection, VolumeModel& model, Seconds timeout, uint64_t request_memory_bytes);
 
   void set_workload(std::optional<Workload> workload) { workload_ = std::move(workload); }
   // A paused guest completes its pending requests and takes no arrival, so they accumulate.
-  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  void set_paused(bool is_paused);
+  // Adds a write ahead of the workload's arrivals.
+  void insert_write();
   // Pending requests are resent on `connection`. Returns the previous connection if it is open and
   // had no request in flight.
   std::optional<Connection> replace_connection(Connection connection);
@@ -58,23 +60,21 @@ class Guest {
   void handle_events(int events);
 
  private:
-  struct Request {
-    Guest* guest = nullptr;
-    Arrival arrival;
+  struct Request : BlockRequest {
+    Clock::time_point intended_time;
     std::optional<Tick> start;  // Set while the request is in flight.
-    std::vector<std::byte> buffer;
-
-    MutableBytes get_data() { return {buffer.data(), arrival.range.length_bytes}; }
   };
 
-  int get_pending_count() const { return kQueueDepth - static_cast<int>(free_requests_.size()); }
+  int get_pending_count() const { return kMaxDepth - static_cast<int>(free_requests_.size()); }
   bool is_taking_arrivals() const;
   Clock::time_point get_next_arrival_time() const;
   void take_arrivals(Clock::time_point now);
   void send_request(Request& request);
+  Tick begin_request(const Request& request);
+  // `is_successful` is false after an error reply, or without a reply.
+  void end_request(Request& request, bool is_successful);
   void handle_reply(Request& request, int error_number);
-  void record_success(const Arrival& arrival, Clock::time_point now);
-  void abandon_request(Request& request);
+  void record_success(const Request& request, Clock::time_point now);
   void reconnect(Clock::time_point now);
   void update_connection_state(const absl::Status& status);
   void close_connection();
@@ -85,9 +85,12 @@ class Guest {
   Seconds timeout_;
   std::optional<Workload> workload_;
   bool is_paused_ = false;
+  // Until then, a pause, the connection or a full queue kept arrivals from being sent.
+  Clock::time_point last_blocked_time_;
 
   // Each request is free, unsent or in flight. The last two are the pending ones.
-  std::array<Request, kQueueDepth> requests_;
+  std::array<Request, kMaxDepth> requests_;
+  RequestMemory memory_;
   std::vector<Request*> free_requests_;
   std::vector<Request*> unsent_requests_;
   Clock::time_point last_progress_time_;

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
+#include <memory>
 
 #include "base/check.h"
 
@@ -12,6 +14,8 @@ namespace remora::bench {
 namespace {
 
 constexpr std::chrono::milliseconds kMaxSleep{50};
+// Below the threshold from which malloc() maps a separate region; see reserve_heaps().
+constexpr size_t kResidentHeapBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -33,6 +37,13 @@ void IoThread::add_guest(Guest& guest) {
 
 void IoThread::remove_guest(Guest& guest) {
   call([&] { std::erase(guests_, &guest); });
+}
+
+void IoThread::prefault_heap() {
+  call([] {
+    const auto memory = std::make_unique_for_overwrite<std::array<char, kResidentHeapBytes>>();
+    explicit_bzero(memory->data(), memory->size());
+  });
 }
 
 void IoThread::wait_until(absl::FunctionRef<bool()> predicate) {

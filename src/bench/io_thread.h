@@ -25,6 +25,8 @@ class IoThread {
 
   void add_guest(Guest& guest);
   void remove_guest(Guest& guest);
+  // Makes free memory in the thread's heap resident, so that later allocations cause no page fault.
+  void prefault_heap();
 
   // Evaluates `predicate` on the I/O thread after each event, and at least every 50 ms, until it
   // returns true. Thread-safe.

@@ -33,8 +33,10 @@ absl::StatusOr<Connection> connect_target(const Session& session, const Target& 
   return session.connect(uri);
 }
 
-// Returns kCancelled at the end of stdin. Unlike std::getline, it ends when a guest fails.
+// Prints the prompt first. Returns kCancelled at the end of stdin. Unlike std::getline, it ends
+// when a guest fails.
 absl::StatusOr<std::string> read_command(Session& session) {
+  std::cout << "ok\n" << std::flush;
   std::string line;
   while (true) {
     REMORA_RETURN_IF_ERROR(session.check_health());
@@ -67,7 +69,6 @@ absl::Status execute_command(const Session& session, VirtualMachine& machine,
 
 absl::Status serve_commands(Session& session, const Machines& machines) {
   while (true) {
-    std::cout << "ok\n" << std::flush;
     REMORA_ASSIGN_OR_RETURN(const std::string command, read_command(session));
     for (VirtualMachine* machine : machines) {
       REMORA_RETURN_IF_ERROR(execute_command(session, *machine, command));
@@ -76,8 +77,7 @@ absl::Status serve_commands(Session& session, const Machines& machines) {
 }
 
 absl::Status start_workloads(const Machines& machines, WorkloadOptions workload) {
-  workload.write_rate /= static_cast<double>(machines.size());
-  workload.read_rate /= static_cast<double>(machines.size());
+  workload.scale_rates(1 / static_cast<double>(machines.size()));
   for (VirtualMachine* machine : machines) {
     REMORA_RETURN_IF_ERROR(machine->start_workload(workload));
     ++workload.seed;
@@ -88,8 +88,10 @@ absl::Status start_workloads(const Machines& machines, WorkloadOptions workload)
 absl::Status run_workload(Session& session, const Machines& machines, const LoadOptions& options) {
   if (options.is_prefilled) {
     session.get_monitor().start_unmeasured_phase("prefill");
-    REMORA_RETURN_IF_ERROR(session.prefill(*machines.front(), options.workload.range));
+    REMORA_RETURN_IF_ERROR(session.prefill(*machines.front(), options.workload));
   }
+  session.prefault_heaps();
+  if (options.is_waiting_for_start) REMORA_RETURN_IF_ERROR(read_command(session).status());
   session.get_monitor().start_measured_phase("load");
   REMORA_RETURN_IF_ERROR(start_workloads(machines, options.workload));
   const absl::Status status = options.is_interactive ? serve_commands(session, machines)
@@ -98,7 +100,7 @@ absl::Status run_workload(Session& session, const Machines& machines, const Load
   clear_interrupt();
   REMORA_RETURN_IF_ERROR(session.stop_workloads());
   if (options.is_read_back_skipped) return absl::OkStatus();
-  return session.read_back(*machines.front(), options.workload.range);
+  return session.read_back(*machines.front(), options.workload);
 }
 
 }  // namespace
@@ -120,7 +122,8 @@ absl::Status run_load(Session& session, const LoadOptions& options) {
   Machines machines = {&session.add_machine(kDatabaseGroup, std::move(connection), model)};
   for (int index = 1; index < options.connection_count; ++index) {
     REMORA_ASSIGN_OR_RETURN(connection, session.connect(uri));
-    machines.push_back(&session.add_machine(kDatabaseGroup, std::move(connection), model, index));
+    machines.push_back(
+        &session.add_machine(kDatabaseGroup, std::move(connection), model, {machines.size()}));
   }
   absl::Status status = run_workload(session, machines, options);
   status.Update(session.stop_workloads());
@@ -134,7 +137,7 @@ absl::Status run_verify(Session& session, const VerifyOptions& options) {
                           read_state_file(options.target.state_path, connection.get_size_bytes()));
   VirtualMachine& machine =
       session.add_machine(kDatabaseGroup, std::move(connection), session.add_model(snapshot));
-  return session.read_back(machine, options.range);
+  return session.read_back(machine, options.coverage);
 }
 
 }  // namespace remora::bench

@@ -22,11 +22,12 @@ struct LoadOptions {
   bool is_prefilled = false;
   bool is_read_back_skipped = false;
   bool is_interactive = false;
+  bool is_waiting_for_start = false;
 };
 
 struct VerifyOptions {
   Target target;
-  ByteRange range;
+  WorkloadOptions coverage;  // Only `range` and `covers_all_chunks` apply.
 };
 
 absl::Status run_load(Session& session, const LoadOptions& options);

@@ -30,7 +30,7 @@ class MaintenanceScenario final : public Hypervisor {
     REMORA_RETURN_IF_ERROR(session_.stop_workloads());
     session_.get_result().update(watcher.summarize());
     for (const auto& [name, instance] : instances_) {
-      REMORA_RETURN_IF_ERROR(session_.read_back(*instance.machine, instance.workload.range));
+      REMORA_RETURN_IF_ERROR(session_.read_back(*instance.machine, instance.workload));
     }
     return absl::OkStatus();
   }

@@ -94,7 +94,7 @@ absl::Status run_migrate(Session& session, const MigrateOptions& options) {
   REMORA_RETURN_IF_ERROR(session.stop_workloads());
   session.get_result().update(watcher.summarize());
   for (const Instance& instance : instances) {
-    REMORA_RETURN_IF_ERROR(session.read_back(*instance.machine, instance.workload.range));
+    REMORA_RETURN_IF_ERROR(session.read_back(*instance.machine, instance.workload));
   }
   return absl::OkStatus();
 }

@@ -3,10 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <future>
-#include <latch>
 
 #include "base/status_macros.h"
+#include "bench/parallel.h"
 
 namespace remora::bench {
 namespace {
@@ -40,6 +39,7 @@ class Migration {
       : session_(session),
         instance_(*move.instance),
         destination_(std::move(move.destination)),
+        handle_resume_(std::move(move.handle_resume)),
         options_(options) {}
 
   absl::Status prepare() {
@@ -60,9 +60,10 @@ class Migration {
       }
     }
     REMORA_ASSIGN_OR_RETURN(connection_, machine.replace_connection(*std::move(connection_)));
-    REMORA_RETURN_IF_ERROR(resume_guest());
+    resume_guest();
     REMORA_ASSIGN_OR_RETURN(pause_, machine.wait_for_first_write(stop_time));
     instance_.host = destination_;
+    if (handle_resume_) handle_resume_();
     return absl::OkStatus();
   }
 
@@ -89,42 +90,24 @@ class Migration {
   }
 
   // The pause ends with a write, so a guest that writes rarely must send one at once.
-  absl::Status resume_guest() {
-    VirtualMachine& machine = *instance_.machine;
-    WorkloadOptions& workload = instance_.workload;
+  void resume_guest() {
+    const WorkloadOptions& workload = instance_.workload;
     if (workload.write_rate >= kMinFrequentWriteRate || workload.depth != 0) {
-      machine.resume();
-      return absl::OkStatus();
+      instance_.machine->resume();
+    } else {
+      instance_.machine->resume_with_write();
     }
-    REMORA_RETURN_IF_ERROR(
-        machine.sweep(Operation::kWrite, {workload.range.offset_bytes, kBlockBytes}));
-    ++workload.seed;
-    return machine.start_workload(workload);
   }
 
   Session& session_;
   Instance& instance_;
   std::string destination_;
+  std::function<void()> handle_resume_;
   const MigrationOptions& options_;
   std::optional<Connection>
       connection_;  // The destination's, and after the switchover the old one.
   Seconds pause_{};
 };
-
-absl::Status run_step(std::vector<Migration>& migrations, absl::Status (Migration::*step)()) {
-  std::latch start(std::ssize(migrations));
-  std::vector<std::future<absl::Status>> results;
-  results.reserve(migrations.size());
-  for (Migration& migration : migrations) {
-    results.push_back(std::async(std::launch::async, [&] {
-      start.arrive_and_wait();
-      return (migration.*step)();
-    }));
-  }
-  absl::Status status;
-  for (auto& result : results) status.Update(result.get());
-  return status;
-}
 
 }  // namespace
 
@@ -150,7 +133,7 @@ absl::StatusOr<std::vector<Seconds>> migrate_together(Session& session,
   for (const Move& move : moves) migrations.emplace_back(session, move, options);
   for (const auto step :
        {&Migration::prepare, &Migration::switch_over, &Migration::check_fencing}) {
-    REMORA_RETURN_IF_ERROR(run_step(migrations, step));
+    REMORA_RETURN_IF_ERROR(run_in_parallel(migrations, migrations.size(), step));
   }
   // Sequential: a hypervisor does not run these commands, and a burst of them occupies every core.
   for (Migration& migration : migrations) REMORA_RETURN_IF_ERROR(migration.wait_for_record());

@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -31,6 +32,8 @@ absl::StatusOr<Seconds> migrate_instance(Session& session, Instance& instance,
 struct Move {
   Instance* instance;
   std::string destination;
+  // If set, runs on another thread when the first write has completed on `destination`.
+  std::function<void()> handle_resume = nullptr;
 };
 
 // The same for several VMs: all are prepared, and then all switch over at the same moment.

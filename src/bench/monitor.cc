@@ -44,6 +44,7 @@ Json Monitor::get_timeline() const {
 
 void Monitor::change_phase(const std::string& name, bool is_measured) {
   const std::lock_guard lock(mutex_);
+  if (!is_measured && name == phase_name_) return;
   end_interval();
   if (is_phase_measured_) {
     Json& phase = phases_[phase_name_];

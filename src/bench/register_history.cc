@@ -27,8 +27,12 @@ void RegisterHistory::end_write(WriteNumber value, WriteOutcome outcome, Tick no
 void RegisterHistory::begin_read(Tick now) { read_starts_.push_back(now); }
 
 bool RegisterHistory::accept_read(Tick start, WriteNumber value, Tick now) {
-  Candidate* candidate = find_candidate(value);
-  if (candidate == nullptr || !candidate->is_allowed(start)) return false;
+  const auto is_match = [&](const Candidate& other) {
+    return other.get_read_value() == value && other.is_allowed(start);
+  };
+  auto* candidate = std::ranges::find_if(candidates_, is_match);
+  if (candidate == candidates_.end()) return false;
+  if (std::any_of(candidate + 1, candidates_.end(), is_match)) return true;
   candidate->last_start = std::max(candidate->last_start, start);
   candidate->first_end = std::min(candidate->first_end, now);
   expire_predecessors(*candidate);
@@ -43,14 +47,14 @@ void RegisterHistory::end_read(Tick start) {
 std::vector<WriteNumber> RegisterHistory::get_allowed_values(Tick start) const {
   std::vector<WriteNumber> values;
   for (const Candidate& candidate : candidates_) {
-    if (candidate.is_allowed(start)) values.push_back(candidate.value);
+    if (candidate.is_allowed(start)) values.push_back(candidate.get_read_value());
   }
   return values;
 }
 
 std::optional<WriteNumber> RegisterHistory::get_settled_value() const {
   if (candidates_.size() != 1 || !read_starts_.empty()) return std::nullopt;
-  return candidates_.front().value;
+  return candidates_.front().get_read_value();
 }
 
 RegisterHistory::Candidate* RegisterHistory::find_candidate(WriteNumber value) {

@@ -4,6 +4,9 @@
 // value B if some operation on A finished before some operation on B started, and a history is
 // linearizable exactly when no two values precede each other (Gibbons and Korach, "Testing Shared
 // Memories"). Only the values that a read in flight or a later read could return are kept.
+//
+// Discards are the exception to distinct values. A read of zeros that several of them can explain
+// is accepted and not recorded, so it never causes a false alarm.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -20,6 +23,9 @@ namespace remora::bench {
 
 // Logical time, from 1. Each start and each end of a request has a higher tick than the last.
 using Tick = StrongInteger<struct TickTag>;
+
+// Set in the value of a discard, which a read returns as 0.
+inline constexpr uint64_t kDiscardFlag = uint64_t{1} << 62;
 
 enum class WriteOutcome : uint8_t {
   kAcknowledged,
@@ -54,6 +60,9 @@ class RegisterHistory {
     Tick first_end = kNever;  // Of the same operations.
     Tick expiry = kNever;     // The earliest first_end of a value that is known to follow.
 
+    WriteNumber get_read_value() const {
+      return (value.value() & kDiscardFlag) != 0 ? WriteNumber() : value;
+    }
     bool is_allowed(Tick read_start) const { return read_start < expiry && last_start < expiry; }
   };
 

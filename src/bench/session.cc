@@ -12,13 +12,20 @@ namespace {
 
 constexpr std::chrono::milliseconds kHealthCheckInterval{10};
 
+absl::Status sweep_volume(VirtualMachine& machine, Operation operation,
+                          const WorkloadOptions& workload) {
+  if (workload.covers_all_chunks) {
+    REMORA_RETURN_IF_ERROR(machine.run_pass(make_chunk_sweep_options(operation)));
+  }
+  return machine.run_pass(make_sweep_options(operation, workload.range));
+}
+
 }  // namespace
 
 Session::Session(const SessionOptions& options)
     : options_(options),
-      cluster_(options.cli_path, options.cluster_directory, options.timeout),
+      cluster_(options.cli_path, options.cluster_directory, options.timeout, options.frontend),
       volume_name_prefix_(fmt::format("bench-{:08x}-", std::random_device()())),
-
       monitor_(options.is_quiet) {}
 
 absl::StatusOr<Connection> Session::connect(const std::string& uri) const {
@@ -26,46 +33,64 @@ absl::StatusOr<Connection> Session::connect(const std::string& uri) const {
 }
 
 VirtualMachine& Session::add_machine(const std::string& group, Connection connection,
-                                     VolumeModel& model, size_t thread_index) {
-  IoThread& io_thread = io_threads_.try_emplace(thread_index, options_.is_polling).first->second;
-  VirtualMachine& machine =
-      machines_.emplace_back(io_thread, std::move(connection), model, options_.timeout);
-  monitor_.add_machine(group, machine);
+                                     VolumeModel& model, const MachineOptions& options) {
+  const bool is_polling = options_.is_polling && options.thread_index < kFirstSleepingThreadIndex;
+  IoThread& io_thread = io_threads_.try_emplace(options.thread_index, is_polling).first->second;
+  VirtualMachine& machine = machines_.emplace_back(io_thread, std::move(connection), model,
+                                                   options_.timeout, options.request_memory_bytes);
+  if (!group.empty()) monitor_.add_machine(group, machine);
   return machine;
 }
 
-absl::StatusOr<Instance> Session::create_instance(const std::string& group, const std::string& host,
-                                                  uint64_t size_bytes,
-                                                  const WorkloadOptions& workload,
-                                                  size_t thread_index) {
-  REMORA_RETURN_IF_ERROR(Workload::create(workload, size_bytes, Clock::now()).status());
+absl::StatusOr<Instance> Session::attach_instance(const std::string& host,
+                                                  const InstancePlan& plan) {
+  REMORA_RETURN_IF_ERROR(check_health());
+  REMORA_RETURN_IF_ERROR(Workload::create(plan.workload, plan.size_bytes, Clock::now()).status());
   const std::string name = volume_name_prefix_ + std::to_string(volume_count_++);
   REMORA_RETURN_IF_ERROR(cluster_.run_command(
-      {"volume", "create", name, "--size", std::to_string(size_bytes), "--host", host}));
+      {"volume", "create", name, "--size", std::to_string(plan.size_bytes), "--host", host}));
   add_cleanup_command({"volume", "delete", name});
   REMORA_ASSIGN_OR_RETURN(const std::string uri,
                           cluster_.request_uri({"volume", "attach", name, "--host", host}));
   add_cleanup_command({"volume", "detach", name});
   REMORA_ASSIGN_OR_RETURN(Connection connection, connect(uri));
   VolumeModel& model = add_model(make_empty_snapshot(connection.get_size_bytes()));
-  VirtualMachine& machine = add_machine(group, std::move(connection), model, thread_index);
-  REMORA_RETURN_IF_ERROR(prefill(machine, workload.range));
+  return Instance{name, host, plan.workload,
+                  &add_machine(plan.group, std::move(connection), model, plan.machine)};
+}
+
+absl::StatusOr<Instance> Session::create_instance(const std::string& group, const std::string& host,
+                                                  uint64_t size_bytes,
+                                                  const WorkloadOptions& workload,
+                                                  size_t thread_index) {
+  REMORA_ASSIGN_OR_RETURN(Instance instance,
+                          attach_instance(host, {group, size_bytes, workload, {thread_index}}));
+  REMORA_RETURN_IF_ERROR(prefill(*instance.machine, workload));
   // A member may have fallen behind during the prefill, and its catch-up would distort a baseline.
-  REMORA_RETURN_IF_ERROR(
-      wait_until(name + " has three complete copies", [&]() -> absl::StatusOr<bool> {
-        REMORA_ASSIGN_OR_RETURN(const VolumeStatus status, cluster_.get_volume(name));
-        return status.count_complete_copies() >= kCopyCount;
-      }));
-  return Instance{name, host, workload, &machine};
+  REMORA_RETURN_IF_ERROR(wait_for_copies(instance.volume_name));
+  io_threads_.at(thread_index).prefault_heap();
+  return instance;
 }
 
-absl::Status Session::prefill(VirtualMachine& machine, ByteRange range) const {
-  REMORA_RETURN_IF_ERROR(machine.sweep(Operation::kWrite, range));
-  return options_.is_aging ? machine.run_pass(make_overwrite_options(range)) : absl::OkStatus();
+absl::Status Session::wait_for_copies(const std::string& volume_name) {
+  return wait_until(volume_name + " has three complete copies", [&]() -> absl::StatusOr<bool> {
+    REMORA_ASSIGN_OR_RETURN(const VolumeStatus status, cluster_.get_volume(volume_name));
+    return status.count_complete_copies() >= kCopyCount;
+  });
 }
 
-const VolumeWatcher& Session::watch_volume(const std::string& volume_name) {
-  const VolumeWatcher& watcher = watcher_.emplace(cluster_, volume_name);
+absl::Status Session::prefill(VirtualMachine& machine, const WorkloadOptions& workload) const {
+  REMORA_RETURN_IF_ERROR(sweep_volume(machine, Operation::kWrite, workload));
+  return options_.is_aging ? machine.run_pass(make_overwrite_options(workload.range))
+                           : absl::OkStatus();
+}
+
+void Session::prefault_heaps() {
+  for (auto& [index, io_thread] : io_threads_) io_thread.prefault_heap();
+}
+
+VolumeWatcher& Session::watch_volume(const std::string& volume_name) {
+  VolumeWatcher& watcher = watcher_.emplace(cluster_, volume_name);
   monitor_.set_watcher(&watcher);
   return watcher;
 }
@@ -99,8 +124,9 @@ absl::Status Session::warm_up(Seconds duration) {
 }
 
 absl::Status Session::wait_until(const std::string& description,
-                                 absl::FunctionRef<absl::StatusOr<bool>()> condition) {
-  const Clock::time_point deadline = add_seconds(Clock::now(), options_.copy_timeout);
+                                 absl::FunctionRef<absl::StatusOr<bool>()> condition,
+                                 Clock::time_point start_time) {
+  const Clock::time_point deadline = add_seconds(start_time, options_.copy_timeout);
   while (true) {
     const absl::StatusOr<bool> is_satisfied = condition();
     if (is_satisfied.value_or(false)) return absl::OkStatus();
@@ -120,10 +146,10 @@ absl::Status Session::stop_workloads() {
   return get_guest_status();
 }
 
-absl::Status Session::read_back(VirtualMachine& machine, ByteRange range) {
+absl::Status Session::read_back(VirtualMachine& machine, const WorkloadOptions& workload) {
   monitor_.start_unmeasured_phase("read-back");
   const uint64_t initial_read_bytes = machine.get_counters().read_bytes;
-  const absl::Status status = machine.sweep(Operation::kRead, range);
+  const absl::Status status = sweep_volume(machine, Operation::kRead, workload);
   read_back_bytes_ += machine.get_counters().read_bytes - initial_read_bytes;
   return status;
 }
@@ -154,7 +180,7 @@ Json Session::make_report(const std::string& scenario, const absl::Status& statu
           {"wrong_read_count", totals_.wrong_read_count},
           {"io_error_count", totals_.io_error_count},
           {"reconnect_count", totals_.reconnect_count},
-          {"read_back_bytes", read_back_bytes_},
+          {"read_back_bytes", read_back_bytes_.load()},
           {"result", result_},
           {"phases", monitor_.get_phases()},
           {"timeline", monitor_.get_timeline()}};

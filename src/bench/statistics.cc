@@ -39,13 +39,20 @@ std::chrono::nanoseconds get_worse_p99(std::chrono::nanoseconds worst_p99,
 void Statistics::merge(const Statistics& other) {
   merge_operation(writes, other.writes);
   merge_operation(reads, other.reads);
+  merge_operation(discards, other.discards);
+  merge_operation(flushes, other.flushes);
   send_delay.merge(other.send_delay);
+  lateness.merge(other.lateness);
 }
 
 Json Statistics::summarize(Seconds duration) const {
   return {{"write", summarize_operation(writes, duration)},
           {"read", summarize_operation(reads, duration)},
-          {"send_delay_p99_us", to_microseconds(send_delay.get_percentile(99))}};
+          {"discard", summarize_operation(discards, duration)},
+          {"flush", summarize_operation(flushes, duration)},
+          {"send_delay_p99_us", to_microseconds(send_delay.get_percentile(99))},
+          {"lateness_p99_us", to_microseconds(lateness.get_percentile(99))},
+          {"lateness_max_us", to_microseconds(lateness.get_maximum())}};
 }
 
 void PhaseStatistics::add_interval(const Statistics& interval, Seconds duration) {

@@ -14,11 +14,14 @@ struct OperationStatistics {
   uint64_t total_bytes = 0;
 };
 
-// About 100 KiB, so keep it off the stack of the I/O thread.
+// About 200 KiB, so keep it off the stack of the I/O thread.
 struct Statistics {
   OperationStatistics writes;
   OperationStatistics reads;
+  OperationStatistics discards;
+  OperationStatistics flushes;
   Histogram send_delay;
+  Histogram lateness;  // The send delay of requests that only the generator delayed.
 
   void merge(const Statistics& other);
   // One element of `guests` in docs/bench.md.

@@ -43,6 +43,28 @@ std::string format_phases(const Json& phases) {
   return format_table(rows, kLabelColumnCount) + '\n';
 }
 
+// One row for each element of `objects`, which all have the same keys.
+std::string format_objects(const std::string& title, const Json& objects) {
+  if (objects.empty()) return "";
+  Table rows = {{title}};
+  for (const auto& field : objects.front().items()) rows.front().push_back(field.key());
+  for (const auto& [name, object] : objects.items()) {
+    Row& row = rows.emplace_back(1, name);
+    for (const Json& value : object) row.push_back(format_json(value));
+  }
+  return format_table(rows, 1) + '\n';
+}
+
+std::string format_lateness(const Json& phases) {
+  Json groups;
+  for (const auto& [phase_name, phase] : phases.items()) {
+    for (const auto& [group, summary] : phase.at("guests").items()) {
+      groups[group][phase_name] = std::lround(summary.at("lateness_p99_us").get<double>());
+    }
+  }
+  return format_objects("generator lateness, p99 us", groups);
+}
+
 std::string format_fields(const Json& fields, size_t indentation) {
   std::string text;
   for (const auto& [key, value] : fields.items()) {
@@ -50,7 +72,7 @@ std::string format_fields(const Json& fields, size_t indentation) {
     if (value.is_object()) {
       text += label + '\n' + format_fields(value, indentation + 2);
     } else if (value.size() <= kMaxPrintedListSize) {
-      text += fmt::format("{:<26}{}\n", label,
+      text += fmt::format("{:<33} {}\n", label,
                           value.is_string() ? value.get<std::string>() : format_json(value));
     }
   }
@@ -84,7 +106,10 @@ std::string format_report(const Json& report) {
        {"wrong_read_count", "io_error_count", "reconnect_count", "read_back_bytes", "passed"}) {
     fields[key] = report.at(key);
   }
-  return format_phases(report.at("phases")) + format_fields(fields, 0);
+  const std::string daemons = format_objects("daemon", fields["daemons"]);
+  fields.erase("daemons");
+  const Json& phases = report.at("phases");
+  return format_phases(phases) + format_lateness(phases) + daemons + format_fields(fields, 0);
 }
 
 }  // namespace remora::bench

@@ -10,10 +10,10 @@
 namespace remora::bench {
 
 VirtualMachine::VirtualMachine(IoThread& io_thread, Connection connection, VolumeModel& model,
-                               Seconds timeout)
+                               Seconds timeout, uint64_t request_memory_bytes)
     : io_thread_(io_thread),
       size_bytes_(model.get_size_bytes()),
-      guest_(std::move(connection), model, timeout) {
+      guest_(std::move(connection), model, timeout, request_memory_bytes) {
   io_thread_.add_guest(guest_);
 }
 
@@ -55,6 +55,13 @@ void VirtualMachine::pause() {
 
 void VirtualMachine::resume() {
   io_thread_.call([&] { guest_.set_paused(false); });
+}
+
+void VirtualMachine::resume_with_write() {
+  io_thread_.call([&] {
+    guest_.insert_write();
+    guest_.set_paused(false);
+  });
 }
 
 absl::StatusOr<std::optional<Connection>> VirtualMachine::replace_connection(

@@ -15,7 +15,8 @@ namespace remora::bench {
 
 class VirtualMachine {
  public:
-  VirtualMachine(IoThread& io_thread, Connection connection, VolumeModel& model, Seconds timeout);
+  VirtualMachine(IoThread& io_thread, Connection connection, VolumeModel& model, Seconds timeout,
+                 uint64_t request_memory_bytes);
   ~VirtualMachine();
   VirtualMachine(const VirtualMachine&) = delete;
   VirtualMachine& operator=(const VirtualMachine&) = delete;
@@ -26,14 +27,12 @@ class VirtualMachine {
   void stop_workload();
   // Runs a single-pass workload. Returns the guest's failure, or kCancelled on an interrupt.
   absl::Status run_pass(const WorkloadOptions& options);
-  // Reads or writes all of `range`, as one pass.
-  absl::Status sweep(Operation operation, ByteRange range) {
-    return run_pass(make_sweep_options(operation, range));
-  }
 
   // Waits for the pending requests. Arrivals accumulate until resume().
   void pause();
   void resume();
+  // Resumes with an additional write, ahead of the accumulated arrivals.
+  void resume_with_write();
   // See Guest::replace_connection. Fails if the export has another size.
   absl::StatusOr<std::optional<Connection>> replace_connection(Connection connection);
   // Waits until a connection's first write completes after `time`, and returns the time since.

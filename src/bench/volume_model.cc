@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <random>
 #include <thread>
+#include <utility>
 
 namespace remora::bench {
 namespace {
@@ -22,7 +24,9 @@ class SpinLockGuard {
   std::atomic<bool>& is_locked_;
 };
 
-WriteNumber get_write_number(Tick start) { return WriteNumber(start.value()); }
+WriteNumber get_write_number(Tick start, uint64_t flags = 0) {
+  return WriteNumber(start.value() | flags);
+}
 
 template <class Span>
 Span get_sector_data(Span data, ByteRange range, uint64_t sector_index) {
@@ -50,35 +54,41 @@ VolumeSnapshot make_empty_snapshot(uint64_t size_bytes) {
           .volume_tag = std::uniform_int_distribution<uint64_t>(1)(device)};
 }
 
-// Calls update(sector_index, history) for each sector. A history exists only while it is needed.
+// A history exists only while it is needed.
+template <class Update>
+void VolumeModel::update_sector(uint64_t sector_index, uint64_t& entry, Update& update) {
+  if ((entry & kIndexFlag) == 0) {
+    const WriteNumber value(std::exchange(entry, histories_.allocate_entry()));
+    histories_[entry].reset(std::array{value});
+  }
+  RegisterHistory& history = histories_[entry];
+  update(sector_index, history);
+  if (const std::optional<WriteNumber> value = history.get_settled_value()) {
+    histories_.release_entry(std::exchange(entry, value->value()));
+  }
+}
+
+// Calls update(sector_index, history) for each sector.
 template <class Update>
 void VolumeModel::update_sectors(ByteRange range, Update update) {
-  for (uint64_t index = range.get_first_sector(); index < range.get_end_sector(); ++index) {
-    uint64_t& entry = get_entry(index);
-    if ((entry & kHistoryFlag) == 0) {
-      if (free_history_indexes_.empty()) {
-        free_history_indexes_.push_back(histories_.size());
-        histories_.emplace_back();
-      }
-      histories_[free_history_indexes_.back()].reset(std::array{WriteNumber(entry)});
-      entry = kHistoryFlag | free_history_indexes_.back();
-      free_history_indexes_.pop_back();
+  for (uint64_t index = range.get_first_sector(); index < range.get_end_sector();) {
+    const auto block = block_entries_.try_emplace(index / kBlockSectorCount, 0).first;
+    uint64_t& entry = block->second;
+    if ((entry & kIndexFlag) == 0) {
+      const uint64_t write_number = std::exchange(entry, sector_tables_.allocate_entry());
+      sector_tables_[entry].fill(write_number);
     }
-    const uint64_t history_index = entry & ~kHistoryFlag;
-    RegisterHistory& history = histories_[history_index];
-    update(index, history);
-    if (const std::optional<WriteNumber> value = history.get_settled_value()) {
-      free_history_indexes_.push_back(history_index);
-      entry = value->value();
-    }
+    SectorTable& sectors = sector_tables_[entry];
+    const uint64_t end = std::min(range.get_end_sector(), (block->first + 1) * kBlockSectorCount);
+    for (; index < end; ++index) update_sector(index, sectors[index % kBlockSectorCount], update);
+    if (std::ranges::count(sectors, sectors[0]) != std::ssize(sectors)) continue;
+    sector_tables_.release_entry(std::exchange(entry, sectors[0]));
+    if (entry == 0) block_entries_.erase(block);
   }
 }
 
 VolumeModel::VolumeModel(const VolumeSnapshot& snapshot)
-    : size_bytes_(snapshot.size_bytes),
-      volume_tag_(snapshot.volume_tag),
-      now_(snapshot.last_tick),
-      pages_(divide_rounding_up(size_bytes_, kSectorsPerPage * kSectorBytes)) {
+    : size_bytes_(snapshot.size_bytes), volume_tag_(snapshot.volume_tag), now_(snapshot.last_tick) {
   for (const VolumeSnapshot::Extent& extent : snapshot.extents) {
     update_sectors(
         {extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes},
@@ -86,15 +96,24 @@ VolumeModel::VolumeModel(const VolumeSnapshot& snapshot)
   }
 }
 
+Tick VolumeModel::begin_mutation(ByteRange range, uint64_t flags) {
+  const SpinLockGuard lock(is_locked_);
+  ++now_;
+  update_sectors(range, [&](uint64_t, RegisterHistory& history) {
+    history.begin_write(get_write_number(now_, flags), now_);
+  });
+  return now_;
+}
+
+void VolumeModel::end_mutation(ByteRange range, WriteNumber value, WriteOutcome outcome) {
+  const SpinLockGuard lock(is_locked_);
+  ++now_;
+  update_sectors(
+      range, [&](uint64_t, RegisterHistory& history) { history.end_write(value, outcome, now_); });
+}
+
 Tick VolumeModel::begin_write(ByteRange range, MutableBytes data) {
-  Tick start;
-  {
-    const SpinLockGuard lock(is_locked_);
-    start = ++now_;
-    update_sectors(range, [&](uint64_t, RegisterHistory& history) {
-      history.begin_write(get_write_number(start), start);
-    });
-  }
+  const Tick start = begin_mutation(range, 0);
   for (uint64_t index = range.get_first_sector(); index < range.get_end_sector(); ++index) {
     generate_sector({volume_tag_, index, get_write_number(start)},
                     get_sector_data(data, range, index));
@@ -103,11 +122,13 @@ Tick VolumeModel::begin_write(ByteRange range, MutableBytes data) {
 }
 
 void VolumeModel::end_write(ByteRange range, Tick start, WriteOutcome outcome) {
-  const SpinLockGuard lock(is_locked_);
-  ++now_;
-  update_sectors(range, [&](uint64_t, RegisterHistory& history) {
-    history.end_write(get_write_number(start), outcome, now_);
-  });
+  end_mutation(range, get_write_number(start), outcome);
+}
+
+Tick VolumeModel::begin_discard(ByteRange range) { return begin_mutation(range, kDiscardFlag); }
+
+void VolumeModel::end_discard(ByteRange range, Tick start, WriteOutcome outcome) {
+  end_mutation(range, get_write_number(start, kDiscardFlag), outcome);
 }
 
 Tick VolumeModel::begin_read(ByteRange range) {
@@ -139,26 +160,25 @@ VolumeSnapshot VolumeModel::take_snapshot() const {
   const SpinLockGuard lock(is_locked_);
   VolumeSnapshot snapshot{size_bytes_, volume_tag_, now_.value(), {}};
   std::vector<WriteNumber> write_numbers;
-  for (uint64_t page_index = 0; page_index < pages_.size(); ++page_index) {
-    if (pages_[page_index] == nullptr) continue;
-    for (uint64_t entry_index = 0; entry_index < kSectorsPerPage; ++entry_index) {
-      const uint64_t entry = (*pages_[page_index])[entry_index];
+  for (const auto& [block_index, block_entry] : block_entries_) {
+    for (uint64_t index = 0; index < kBlockSectorCount; ++index) {
+      const uint64_t entry =
+          (block_entry & kIndexFlag) == 0 ? block_entry : sector_tables_[block_entry][index];
       if (entry == 0) continue;
-      if ((entry & kHistoryFlag) == 0) {
+      if ((entry & kIndexFlag) == 0) {
         write_numbers.assign(1, WriteNumber(entry));
       } else {
-        write_numbers = histories_[entry & ~kHistoryFlag].get_allowed_values(now_ + 1);
+        write_numbers = histories_[entry].get_allowed_values(now_ + 1);
       }
-      append_sector(snapshot.extents, (page_index * kSectorsPerPage) + entry_index, write_numbers);
+      append_sector(snapshot.extents, (block_index * kBlockSectorCount) + index, write_numbers);
     }
   }
   return snapshot;
 }
 
-uint64_t& VolumeModel::get_entry(uint64_t sector_index) {
-  std::unique_ptr<Page>& page = pages_[sector_index / kSectorsPerPage];
-  if (page == nullptr) page = std::make_unique<Page>();
-  return (*page)[sector_index % kSectorsPerPage];
+size_t VolumeModel::get_block_count() const {
+  const SpinLockGuard lock(is_locked_);
+  return block_entries_.size();
 }
 
 absl::Status VolumeModel::check_sector(uint64_t sector_index, RegisterHistory& history, Tick start,

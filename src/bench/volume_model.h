@@ -1,15 +1,16 @@
 // The expected content of a volume: generates the data of writes and checks the data of reads.
-// Each sector is an independent linearizable register. Performs no I/O.
+// Each sector is an independent linearizable register. Performs no I/O. Its memory is
+// proportional to the blocks that hold data or have a request in flight.
 // Thread-safe, so that requests on different connections are checked against each other.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/status/status.h>
 
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <deque>
-#include <memory>
 #include <vector>
 
 #include "base/bytes.h"
@@ -54,6 +55,9 @@ class VolumeModel {
   // that begin_* returned. `data` has range.length_bytes.
   Tick begin_write(ByteRange range, MutableBytes data);
   void end_write(ByteRange range, Tick start, WriteOutcome outcome);
+  // A discarded range must read as zeros.
+  Tick begin_discard(ByteRange range);
+  void end_discard(ByteRange range, Tick start, WriteOutcome outcome);
   Tick begin_read(ByteRange range);
   // Returns kDataLoss with a description of the first wrong sector.
   absl::Status check_read(ByteRange range, Tick start, Bytes data);
@@ -62,14 +66,43 @@ class VolumeModel {
   // No request may be in flight.
   VolumeSnapshot take_snapshot() const;
 
- private:
-  // An entry holds the sector's write number, or kHistoryFlag plus an index into histories_.
-  // Unlike a hash table, this never stalls the I/O thread to grow.
-  static constexpr uint64_t kHistoryFlag = uint64_t{1} << 63;
-  static constexpr uint64_t kSectorsPerPage = 512;
-  using Page = std::array<uint64_t, kSectorsPerPage>;
+  // The blocks that take memory.
+  size_t get_block_count() const;
 
-  uint64_t& get_entry(uint64_t sector_index);
+ private:
+  // An entry holds a write number, or kIndexFlag plus an index: into sector_tables_ for a block
+  // whose sectors differ or are unsettled, and into histories_ for an unsettled sector.
+  static constexpr uint64_t kIndexFlag = uint64_t{1} << 63;
+  static constexpr uint64_t kBlockSectorCount = kBlockBytes / kSectorBytes;
+  using SectorTable = std::array<uint64_t, kBlockSectorCount>;
+
+  // Reuses released elements, without resetting them.
+  template <class Element>
+  class Pool {
+   public:
+    uint64_t allocate_entry() {
+      if (free_entries_.empty()) {
+        elements_.emplace_back();
+        return kIndexFlag | (elements_.size() - 1);
+      }
+      const uint64_t entry = free_entries_.back();
+      free_entries_.pop_back();
+      return entry;
+    }
+    void release_entry(uint64_t entry) { free_entries_.push_back(entry); }
+    Element& operator[](uint64_t entry) { return elements_[entry & ~kIndexFlag]; }
+    const Element& operator[](uint64_t entry) const { return elements_[entry & ~kIndexFlag]; }
+
+   private:
+    std::deque<Element> elements_;
+    std::vector<uint64_t> free_entries_;
+  };
+
+  // `flags` is 0 or kDiscardFlag.
+  Tick begin_mutation(ByteRange range, uint64_t flags);
+  void end_mutation(ByteRange range, WriteNumber value, WriteOutcome outcome);
+  template <class Update>
+  void update_sector(uint64_t sector_index, uint64_t& entry, Update& update);
   template <class Update>
   void update_sectors(ByteRange range, Update update);
   absl::Status check_sector(uint64_t sector_index, RegisterHistory& history, Tick start,
@@ -80,9 +113,10 @@ class VolumeModel {
 
   mutable std::atomic<bool> is_locked_ = false;  // Guards the members below.
   Tick now_;
-  std::vector<std::unique_ptr<Page>> pages_;
-  std::deque<RegisterHistory> histories_;
-  std::vector<uint64_t> free_history_indexes_;
+  // By block index. Unlike a hash table, a tree never stalls the I/O thread to grow.
+  absl::btree_map<uint64_t, uint64_t> block_entries_;
+  Pool<SectorTable> sector_tables_;
+  Pool<RegisterHistory> histories_;
 };
 
 }  // namespace remora::bench

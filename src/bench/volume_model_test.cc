@@ -119,6 +119,34 @@ TEST_F(VolumeModelTest, SnapshotKeepsBothOutcomesOfAnUnacknowledgedWrite) {
   }
 }
 
+TEST_F(VolumeModelTest, ExpectsZerosAfterOverlappingDiscardsUntilTheNextWrite) {
+  const Data old_data = write_range(kFirstBlock);
+  const Tick first = model->begin_discard(kFirstBlock);
+  EXPECT_EQ(check_read(kFirstBlock, old_data), "");
+  EXPECT_EQ(check_read(kFirstBlock, zeros), "");
+  EXPECT_THAT(check_read(kFirstBlock, old_data), HasSubstr("stale"));
+  const Tick second = model->begin_discard(kFirstBlock);
+  model->end_discard(kFirstBlock, first, WriteOutcome::kAcknowledged);
+  // This read may have seen either discard, so the second can still follow the write.
+  EXPECT_EQ(check_read(kFirstBlock, zeros), "");
+  EXPECT_EQ(check_read(kFirstBlock, write_range(kFirstBlock)), "");
+  model->end_discard(kFirstBlock, second, WriteOutcome::kAcknowledged);
+  model.emplace(model->take_snapshot());
+  EXPECT_EQ(check_read(kFirstBlock, zeros), "");
+  write_range(kFirstBlock);
+  EXPECT_THAT(check_read(kFirstBlock, zeros), HasSubstr("stale"));
+}
+
+TEST_F(VolumeModelTest, KeepsOnlyBlocksThatHoldData) {
+  model.emplace(make_empty_snapshot(kMaxVolumeBytes));
+  const ByteRange last_block{kMaxVolumeBytes - kBlockBytes, kBlockBytes};
+  EXPECT_EQ(check_read(last_block, write_range(last_block)), "");
+  EXPECT_EQ(check_read(kSecondBlock, zeros), "");
+  EXPECT_EQ(model->get_block_count(), 1);
+  model->end_discard(last_block, model->begin_discard(last_block), WriteOutcome::kAcknowledged);
+  EXPECT_EQ(model->get_block_count(), 0);
+}
+
 TEST_F(VolumeModelTest, GeneratesNoRepeatedWordsOutsideTheIdentities) {
   std::set<uint64_t> words;
   for (const Data& data : {write_range({0, kMiB}), write_range({0, kMiB})}) {

@@ -27,8 +27,21 @@ Json VolumeWatcher::summarize() const {
           {"failed_poll_count", failed_poll_count_}};
 }
 
+void VolumeWatcher::set_poll_interval(Seconds interval) {
+  const std::lock_guard lock(mutex_);
+  poll_interval_ = interval;
+  interval_condition_.notify_all();
+}
+
+void VolumeWatcher::wait_for_interval(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  const Seconds interval = poll_interval_;
+  interval_condition_.wait_for(lock, stop_token, interval,
+                               [&] { return poll_interval_ != interval; });
+}
+
 void VolumeWatcher::run(const std::stop_token& stop_token) {
-  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kStatusPollInterval)) {
+  for (; !stop_token.stop_requested(); wait_for_interval(stop_token)) {
     const absl::StatusOr<VolumeStatus> status = cluster_.get_volume(volume_name_);
     const std::lock_guard lock(mutex_);
     if (!status.ok()) {

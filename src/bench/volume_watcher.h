@@ -2,6 +2,7 @@
 // Thread-safe.
 #pragma once
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -19,6 +20,8 @@ class VolumeWatcher {
  public:
   VolumeWatcher(const Cluster& cluster, std::string volume_name);
 
+  void set_poll_interval(Seconds interval);
+
   std::optional<VolumeStatus> get_latest_status() const;
   // When a sample first showed `host` as the owner with locality 1.
   std::optional<Clock::time_point> get_locality_time(const std::string& host) const;
@@ -27,16 +30,19 @@ class VolumeWatcher {
 
  private:
   void run(const std::stop_token& stop_token);
+  void wait_for_interval(const std::stop_token& stop_token);
 
   const Cluster& cluster_;
   const std::string volume_name_;
 
   mutable std::mutex mutex_;
+  Seconds poll_interval_ = kStatusPollInterval;
   std::optional<VolumeStatus> latest_status_;
   std::map<std::string, Clock::time_point> locality_times_;
   std::optional<int> min_durable_copies_;
   int failed_poll_count_ = 0;
 
+  std::condition_variable_any interval_condition_;
   std::jthread thread_;
 };
 

@@ -19,6 +19,50 @@ std::vector<Arrival> take_arrivals(const WorkloadOptions& options, size_t max_co
   return arrivals;
 }
 
+TEST(WorkloadTest, ChunkSweepVisitsTheFirstBlockOfEachChunkOnce) {
+  const auto arrivals = take_arrivals(make_chunk_sweep_options(Operation::kWrite), 1'000);
+  ASSERT_EQ(arrivals.size(), get_chunk_count(kGiB));
+  for (size_t index = 0; index < arrivals.size(); ++index) {
+    EXPECT_EQ(arrivals[index].range.offset_bytes, index * kChunkBytes);
+    EXPECT_EQ(arrivals[index].range.length_bytes, kBlockBytes);
+  }
+}
+
+TEST(WorkloadTest, ScatteredReadsReachEveryChunkWhileWritesStayInTheRange) {
+  std::set<uint64_t> read_offsets;
+  for (const Arrival& arrival :
+       take_arrivals({.range = {0, kMiB}, .scattered_read_fraction = 1}, 200'000)) {
+    if (arrival.operation == Operation::kRead) {
+      read_offsets.insert(arrival.range.offset_bytes);
+    } else {
+      ASSERT_LT(arrival.range.offset_bytes, kMiB);
+    }
+  }
+  EXPECT_EQ(read_offsets.size(), get_chunk_count(kGiB));
+}
+
+TEST(WorkloadTest, BurstsKeepTheMeanRateOfEachOperation) {
+  const std::vector<Arrival> arrivals = take_arrivals({.write_rate = 400,
+                                                       .read_rate = 300,
+                                                       .discard_rate = 200,
+                                                       .flush_rate = 100,
+                                                       .burst_length = 8,
+                                                       .unaligned_fraction = 0.1},
+                                                      100'000);
+  EXPECT_NEAR(Seconds(arrivals.back().intended_time - kStart).count(), 100, 6);
+  EXPECT_NEAR(std::ranges::count(arrivals, Operation::kDiscard, &Arrival::operation), 20'000, 700);
+  EXPECT_NEAR(std::ranges::count(arrivals, Operation::kFlush, &Arrival::operation), 10'000, 700);
+  int short_gap_count = 0;
+  int unaligned_count = 0;
+  for (size_t index = 1; index < arrivals.size(); ++index) {
+    if (arrivals[index].intended_time - arrivals[index - 1].intended_time < Seconds(3e-4))
+      ++short_gap_count;
+    if (arrivals[index].range.offset_bytes % kBlockBytes != 0) ++unaligned_count;
+  }
+  EXPECT_GT(short_gap_count, 85'000);
+  EXPECT_NEAR(unaligned_count, 9'000, 700);
+}
+
 TEST(WorkloadTest, OpenLoopKeepsItsPoissonScheduleWhenArrivalsAreTakenLate) {
   const std::vector<Arrival> arrivals = take_arrivals({}, 210'000);
   EXPECT_NEAR(Seconds(arrivals.back().intended_time - kStart).count(), 10, 0.1);

@@ -1,15 +1,19 @@
 import json
+import shlex
 import subprocess
 import sys
 
 import pytest
 
-from tests.support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
-from tests.support.guest import create_filled_guest
+from bench.commands import BenchmarkError, Guest, run_interactive_load
+from tests.support.cluster import BUILD_DIRECTORY, MIB, REPOSITORY_DIRECTORY
+from tests.support.guest import connect_nbd, create_filled_guest
+from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S
 
 
-def run_module(name, arguments):
-    return subprocess.run([sys.executable, "-m", name, *arguments.split()], text=True,
+def run_module(name, arguments, *suffix):
+    return subprocess.run([sys.executable, "-m", name, *arguments.split(), *suffix], text=True,
                           capture_output=True, cwd=REPOSITORY_DIRECTORY)
 
 
@@ -57,6 +61,88 @@ def test_compare_reports_each_run_and_leaves_no_file(tmp_path):
                         f"{output_directory}/build0-fresh-run1-locality.json {plot_path}")
     assert result.returncode == 0, result.stderr
     assert "Locality (%)" in plot_path.read_text()
+
+
+def run_driver(name, tmp_path, arguments):
+    """Returns the process's result, and the values of each measure."""
+    parent_directory = tmp_path / "clusters"
+    parent_directory.mkdir()
+    result = run_module(name, f"--directory {parent_directory} --output-directory {tmp_path} "
+                        f"--build {BUILD_DIRECTORY} --repetitions 1 --duration 1 "
+                        "--provisioning thin", *shlex.split(arguments))
+    assert not list(parent_directory.iterdir())
+    samples = json.loads((tmp_path / "results.json").read_text())["samples"]
+    return result, {sample["figure"]["measure"]: sample["figure"]["value"] for sample in samples}
+
+
+@pytest.mark.parametrize("shape, frontend, mode, migration_count", [
+    ("small", "vhost-user-blk", "unprepared", 3), ("large", "nbd", "prepared", 3),
+    ("host", "nbd", "first-write", 48), ("busy", "vhost-user-blk", "first-write", 48)])
+def test_scaled_shape_drains_with_correct_reads(tmp_path, shape, frontend, mode, migration_count):
+    result, _ = run_driver(
+        "bench.shapes", tmp_path,
+        f"--rows {shape} --drain-arguments='--scale 0.004 --neighbour-rate 5000 --warm-up 0 "
+        f"--memory-copy-time 0 --polling off --frontend {frontend} --mode {mode} "
+        f"--age-stores {'on' if migration_count == 3 else 'off'} --fullness 0.2'")
+    assert result.returncode == 0, result.stderr
+    assert f"| `{shape}`: finished (1 is yes) | 1 |" in result.stdout
+    report = json.loads((tmp_path / f"build0-run1-{shape}.json").read_text())
+    assert report["wrong_read_count"] == report["io_error_count"] == 0
+    assert len(report["result"]["pauses_ms"]) == migration_count
+    assert report["result"]["daemons"]["host0"]["peak_memory_mib"] > 0
+    if shape == "large":
+        # 512 chunks, a dense range of 8 MiB, and four neighbours of 4 MiB.
+        assert report["read_back_bytes"] == 512 * 4096 + 24 * MIB
+    if migration_count == 48:
+        for operation in ("write", "read", "discard", "flush"):
+            assert any(phase["guests"]["source_neighbours"][operation]["count"]
+                       for phase in report["phases"].values())
+
+
+def test_drain_that_exceeds_its_timeout_fails_and_keeps_its_figures(tmp_path):
+    # At this copy rate, the database's 128 MiB take two minutes.
+    result, values = run_driver(
+        "bench.shapes", tmp_path,
+        "--rows small --copy-timeout 1 --up-arguments='--copy-rate 1MiB' --drain-arguments='--size "
+        "128MiB --write-rate 100 --read-rate 0 --neighbours 0 --warm-up 0 --age-stores off "
+        "--polling off'")
+    assert result.returncode == 1
+    assert "the drain did not finish: copy_timeout=1 s expired" in result.stderr
+    assert not values["`small`: finished (1 is yes)"]
+    assert values["`small`: database, write p99 during (ms)"] > 0
+
+
+@pytest.mark.parametrize("row", ["discards", "spare-trim"])
+def test_large_volume_case_finishes_beside_checked_neighbours(tmp_path, row):
+    result, values = run_driver("bench.large_volumes", tmp_path,
+                                f"--rows {row} --size-gib 1 --copy-timeout {TIMEOUT_S}")
+    assert result.returncode == 0, result.stderr
+    assert values[f"`{row}`: finished (1 is yes)"]
+    assert values[f"`{row}`: neighbours' slowest request (ms)"] > 0
+
+
+def test_full_host_measures_a_peak_by_both_frontends(tmp_path):
+    result, values = run_driver("bench.full_host", tmp_path,
+                                "--rows host-peak --size-mib 4 --capacity-mib 1024")
+    assert result.returncode == 0, result.stderr
+    for frontend in ("nbd", "vhost-user-blk"):
+        assert values[f"`host-peak`: {frontend}, 8 volumes, 4 KiB writes (1/s)"] > 0
+
+
+def test_vhost_user_guest_resends_after_a_crash_and_detects_a_wrong_read(cluster, tmp_path):
+    attachment = Volume(cluster, "db", 8 * MIB).run("attach", "--host host0")
+    guest = Guest(BUILD_DIRECTORY / "remora-bench", f"vhost-user:{attachment['vhost_user_socket']}",
+                  tmp_path / "state")
+    with run_interactive_load(guest.make_load_command(
+            "--prefill --depth 16 --read-rate 20000 --discard-rate 2000 --flush-rate 2000 "
+            "--block-size 512,4KiB,64KiB --polling off")) as report:
+        cluster.kill("host0")
+        cluster.restart("host0")
+    assert report["reconnect_count"] >= 1
+    guest.verify()
+    connect_nbd(attachment["nbd_uri"]).pwrite(b"x" * 512, 1024)
+    with pytest.raises(BenchmarkError, match="wrong read at offset=1024"):
+        guest.verify()
 
 
 def test_compare_rejects_an_unknown_row(tmp_path):

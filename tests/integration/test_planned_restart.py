@@ -1,14 +1,13 @@
-import json
 import os
 import shutil
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
 import pytest
 
+from bench.commands import Guest, run_interactive_load
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster
 from tests.support.guest import create_filled_guest, is_command_complete
 from tests.support.vhost_user import VhostUserClient
@@ -97,12 +96,14 @@ def test_stop_closes_the_connections(cluster):
         guest.check_content()
 
 
-def test_full_ring_completes_each_request_once_across_restarts(cluster):
+def test_full_ring_completes_each_request_once_across_restarts(cluster, tmp_path):
     attachment = Volume(cluster, "db", 8 * MIB).run("attach", "--host host0")
-    arguments = "--size-mib 8 --depth 1024 --read-percent 50 --duration 2".split()
-    with subprocess.Popen([BUILD_DIRECTORY / "remora-vhost-load", attachment["vhost_user_socket"],
-                           *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
-        assert load.stderr.readline() == b"measuring\n"
+    guest = Guest(BUILD_DIRECTORY / "remora-bench", f"vhost-user:{attachment['vhost_user_socket']}",
+                  tmp_path / "state")
+    with run_interactive_load(guest.make_load_command(
+            "--prefill --depth 1024 --write-rate 1 --read-rate 1 --distribution uniform "
+            f"--polling off --timeout {TIMEOUT_S}")) as report:
         for restart_host in RESTART_FUNCTIONS.values():
             restart_host(cluster, "host0")
-        assert json.loads(load.communicate(timeout=TIMEOUT_S)[0])["error_count"] == 0
+    assert report["passed"] and report["reconnect_count"] == 0
+    guest.verify()
