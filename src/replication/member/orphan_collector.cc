@@ -52,8 +52,7 @@ void OrphanCollector::handle_record(const Candidate& candidate,
   collect_proofs(id, volume->record, volume->revision, kCopyCount,
                  [through = candidate.highest_sequence](const auto& response) {
                    if (!response.ok()) return false;
-                   const auto report =
-                       ReplicaReport::decode(response->report(), get_chunk_count(kMaxVolumeBytes));
+                   const auto report = ReplicaReport::decode(response->report());
                    return report.ok() && report->get_complete_through() >= through;
                  });
 }
