@@ -3,22 +3,28 @@
 import contextlib
 import functools
 import re
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+
+import nbd
 
 from bench.commands import (GIB, MIB, BenchmarkError, Guest, make_command, run_background_loads,
                             run_command)
 from bench.driver import Run, add_integer_options, make_parser, run_rows
 from bench.report import Figure
 from bench.systems import HOST_COUNT, Remora
+from tests.support.guest import BLOCK_BYTES, connect_nbd
 from tests.support.waiting import wait_until
 
-BLOCK_BYTES = 4096
 CHUNK_BYTES = 4 * MIB
 NEIGHBOUR_BYTES = 4 * MIB
 VOLUME_COUNT = 48
+CONNECTION_COUNT = 64
+LARGE_READ_BYTES = 32 * MIB
 FULLNESS = 0.65
 # A stall is to be measured, so the guests wait longer than by default.
 GUEST_TIMEOUT = "--timeout 300"
@@ -179,8 +185,26 @@ def discard_free_space(case: Case) -> None:
 
 
 def send_large_reads(case: Case) -> None:
-    with case.create_database() as guest, case.measure_neighbours():
-        run_fio(guest, "--rw=read --bs=32M --size=32M --numjobs=64")
+    with case.create_database() as guest:
+        handles = [connect_nbd(guest.uri) for _ in range(CONNECTION_COUNT)]
+        expected_data = b"".join(handles[0].pread(MIB, offset)
+                                 for offset in range(0, LARGE_READ_BYTES, MIB))
+        barrier = threading.Barrier(CONNECTION_COUNT)
+
+        def read_and_compare(handle: Any) -> bool:
+            handle.set_pread_initialize(False)  # Zeroing the buffers would stagger the requests.
+            buffer = nbd.Buffer(LARGE_READ_BYTES)
+            barrier.wait()
+            cookie = handle.aio_pread(buffer, 0)
+            barrier.wait()
+            while not handle.aio_command_completed(cookie):
+                handle.poll(-1)
+            handle.shutdown()
+            return bool(buffer.to_bytearray() == expected_data)
+
+        with case.measure_neighbours(), ThreadPoolExecutor(CONNECTION_COUNT) as pool:
+            if not all(pool.map(read_and_compare, handles)):
+                raise BenchmarkError(f"a read of length={LARGE_READ_BYTES} returned wrong data")
 
 
 def show_fragmented_volume(case: Case) -> None:
