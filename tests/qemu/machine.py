@@ -78,19 +78,30 @@ class Machine(GuestShell):
     def call_agent(self, command: str, arguments: Json) -> Any:
         return self._agent.call(command, arguments)
 
-    def migrate_to(self, destination: "Machine") -> float:
-        """Returns the seconds from the guest's stop here until it runs in `destination`.
-
-        This process stays, with a paused guest.
-        """
+    def send_state(self, destination: "Machine") -> None:
         self.monitor.call("migrate-set-parameters", {"max-bandwidth": 16 * GIB})
         self.monitor.call("migrate", {"uri": f"unix:{destination.directory}/migration"})
         wait_until(lambda: self.monitor.call("query-migrate")["status"] in ("completed", "failed"),
                    description="the migration to end")
         assert (result := self.monitor.call("query-migrate"))["status"] == "completed", result
+
+    def migrate_to(self, destination: "Machine") -> float:
+        """Returns the seconds from the guest's stop here until it runs in `destination`.
+
+        This process stays, with a paused guest.
+        """
+        self.send_state(destination)
         wait_until(lambda: bool(destination.monitor.call("query-status")["running"]),
                    description="the destination to resume")
         return destination._get_event_time_s("RESUME") - self._get_event_time_s("STOP")
+
+    def assert_start_is_blocked(self) -> None:
+        """QEMU starts its devices before its CPUs, and answers no command in between."""
+        try:
+            status = self.monitor.call("query-status", timeout_s=1)
+        except TimeoutError:
+            return
+        raise AssertionError(f"QEMU has started its devices: {status}")
 
     def kill(self) -> None:
         self.process.kill()

@@ -36,7 +36,9 @@ class JsonConnection:
         self._lines.close()
         self._socket.close()
 
-    def call(self, command: str, arguments: Json | None = None) -> Any:
+    def call(self, command: str, arguments: Json | None = None,
+             timeout_s: float = TIMEOUT_S) -> Any:
+        self._socket.settimeout(timeout_s)
         request = {"execute": command, "arguments": arguments or {}, "id": next(self._request_ids)}
         self._socket.sendall(json.dumps(request).encode() + b"\n")
         while (message := self._read_message()).get("id") != request["id"]:

@@ -126,6 +126,24 @@ def test_source_keeps_working_disks_after_a_cancelled_or_failed_migration(site):
     assert site.source.find_io_errors() == []
 
 
+@pytest.mark.parametrize("frontend", ["vhost-user"])
+def test_migration_fails_after_a_crash_of_the_source_daemon(site):
+    with site.run_failing_migration():
+        site.deployment.kill("host0")
+        site.source.run_domain_command("migrate-setspeed", "10000")
+    site.deployment.start("host0")
+    site.wait_for_release(site.destination)
+    assert site.source.is_running()
+    for device, volume in zip(DEVICES, site.volumes):
+        write_block(site.source, device, "source")
+        assert volume.get_status()["owner"] == "host0"
+    site.source.migrate_to(site.destination, *LIVE_OPTIONS)
+    site.destination.wait_for_agent()
+    assert read_block(site.destination, DEVICES[0]) == "source"
+    wait_until(lambda: list(site.deployment.directory.glob("*/run/guests/*.start")),
+               lambda paths: not paths, "the hook's background process to end")
+
+
 def test_source_is_rejected_once_the_destination_has_written(site):
     with site.run_failing_migration():
         handle = connect_nbd(site.volumes[0].prepare_migration("host1"))

@@ -76,7 +76,7 @@ def test_resumed_source_takes_no_unwritten_disk_from_the_running_guest(cluster, 
 
 
 @pytest.mark.cluster(nodes=3)
-def test_reordered_queue_halts_after_a_migration_without_its_daemon(cluster, machines):
+def test_reordered_queue_is_refused_after_a_migration_without_its_daemon(cluster, machines):
     guest = ClusterGuest(machines, [Volume(cluster, "db", 4 * MIB)], "vhost-user", "host0")
     source = guest.machine
     write_block(source, "vdb", "before")
@@ -89,7 +89,12 @@ def test_reordered_queue_halts_after_a_migration_without_its_daemon(cluster, mac
     source.run_command("taskset 1 dd if=/dev/vdb of=/dev/null bs=4096 count=1 iflag=direct")
     cluster.kill("host0")
     cluster.run("dev resume host2")
-    source.migrate_to(destination)
+    source.send_state(destination)
     wait_until(lambda: "unfinished requests are unknown" in cluster.read_log("host1"),
-               description="the queue to be halted")
-    assert "is not a head" not in destination.run_command("dmesg")
+               description="the refusal")
+    destination.assert_start_is_blocked()
+    destination.kill()
+    cluster.restart("host0")
+    source.monitor.call("cont")
+    assert read_block(source, "vdb") == "before"
+    assert "is not a head" not in source.run_command("dmesg")

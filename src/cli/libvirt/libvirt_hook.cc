@@ -1,9 +1,7 @@
 #include "cli/libvirt/libvirt_hook.h"
 
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <iostream>
 #include <iterator>
 
@@ -11,7 +9,7 @@
 #include "cli/libvirt/guest_exit.h"
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
-#include "os/files.h"
+#include "cli/libvirt/start_watcher.h"
 
 namespace remora::cli {
 namespace {
@@ -68,19 +66,12 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   return absl::OkStatus();
 }
 
-bool has_incoming_qemu_process(const std::string& uuid) {
-  return std::ranges::any_of(fs::directory_iterator("/proc"), [&](const fs::path& process) {
-    const auto arguments = read_file(process / "cmdline");
-    return arguments.ok() && absl::StrContains(*arguments, fmt::format("-uuid{}{}", '\0', uuid)) &&
-           absl::StrContains(*arguments, fmt::format("{0}-incoming{0}", '\0'));
-  });
-}
-
 // Catches a start right after `virsh migrate --offline` of a running domain, which `prepare` cannot
 // tell from a live migration. The new guest's first write would take the running one's disks.
 absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLinks& links) {
-  if (!links.remove_incoming_mark() || has_incoming_qemu_process(domain.uuid)) {
-    return absl::OkStatus();
+  const std::vector<Process> processes = find_incoming_qemu_processes(domain.uuid);
+  if (!links.remove_incoming_mark() || !processes.empty()) {
+    return watch_guest_start(processes, domain.vhost_user_sockets);
   }
   return absl::FailedPreconditionError(
       fmt::format("volume {} is attached to another host", *domain.volumes.begin()));

@@ -56,6 +56,9 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
     if (!domain.volumes.insert(volume).second) {
       return absl::InvalidArgumentError(fmt::format("two disks use volume {}", volume));
     }
+    if (relative_path.filename() == kVhostUserLinkName) {
+      domain.vhost_user_sockets.push_back(link_directory / relative_path);
+    }
   }
   return domain;
 }

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <set>
 #include <string>
+#include <vector>
 
 namespace remora::cli {
 
@@ -16,6 +17,7 @@ inline constexpr const char* kVhostUserLinkName = "vhost-user";
 struct LibvirtDomain {
   std::string uuid;  // Safe as a file name.
   std::set<std::string> volumes;
+  std::vector<std::filesystem::path> vhost_user_sockets;
 };
 
 // Fails if a disk has any other socket inside `link_directory`, or two disks use one volume.

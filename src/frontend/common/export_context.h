@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "frontend/common/guest_start.h"
 #include "io/block_device.h"
 
 namespace remora {
@@ -13,6 +14,7 @@ struct ExportContext {
   // Asks the owner to call update_sessions() on each of the export's servers, once control has
   // returned to the event loop.
   Callback<void()> schedule_update;
+  Callback<void(GuestStart)> report_start = [](GuestStart /*start*/) {};
   // Mutations in flight whose client has disconnected. The client may resend them on another
   // connection and then overwrite them, so no request reaches the device until this is zero.
   size_t orphaned_mutation_count = 0;

@@ -1,5 +1,8 @@
 #include "frontend/exporter/socket_export.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "base/status_macros.h"
 #include "reactor/socket_stream.h"
 #include "reactor/sockets.h"
@@ -10,7 +13,8 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevic
                            Callback<void(SocketExport&)> on_destruction)
     : reactor_(reactor),
       on_destruction_(std::move(on_destruction)),
-      context_{std::move(volume_name), device, [this] { schedule_update(); }},
+      context_{std::move(volume_name), device, [this] { schedule_update(); },
+               [this](GuestStart start) { report_start(start); }},
       nbd_server_(context_),
       vhost_server_(reactor, context_) {}
 
@@ -60,6 +64,13 @@ ExportAddresses SocketExport::get_addresses() const {
 
 size_t SocketExport::get_connection_count() const {
   return nbd_server_.get_connection_count() + vhost_server_.get_connection_count();
+}
+
+// O_RDWR prevents SIGPIPE.
+void SocketExport::report_start(GuestStart start) const {
+  const std::string path = vhost_listener_->get_address() + kGuestStartFifoSuffix;
+  const FileDescriptor fifo(open(path.c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  if (fifo.is_open()) std::ignore = write(fifo.get(), &start, sizeof start);
 }
 
 void SocketExport::schedule_update() {

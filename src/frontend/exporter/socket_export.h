@@ -33,6 +33,7 @@ class SocketExport final : public Export {
  private:
   absl::StatusOr<std::unique_ptr<Listener>> create_listener(
       const std::string& path, SocketListener::AcceptCallback on_accept);
+  void report_start(GuestStart start) const;
   void schedule_update();
 
   Reactor& reactor_;

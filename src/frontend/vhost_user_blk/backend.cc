@@ -41,6 +41,7 @@ Backend::~Backend() {
 }
 
 absl::StatusOr<Backend::Outcome> Backend::handle_message(const Message& message, Message& reply) {
+  if (is_guest_refused_) return Outcome::kDeferred;
   switch (message.header.type) {
     case RequestType::kGetFeatures:
       reply.append(kOfferedFeatures);
@@ -61,19 +62,20 @@ absl::StatusOr<Backend::Outcome> Backend::handle_message(const Message& message,
       REMORA_ASSIGN_OR_RETURN(reply.descriptors.emplace_back(), InflightRegion::create_file());
       break;
     }
-    case RequestType::kSetLogBase: {
-      REMORA_ASSIGN_OR_RETURN(const auto range, message.parse<FileRange>());
-      REMORA_ASSIGN_OR_RETURN(auto file, message.get_descriptor());
-      REMORA_RETURN_IF_ERROR(environment_.memory.set_log(std::move(file), range));
-      reply.append(uint64_t{0});
+    case RequestType::kGetStatus:
+      reply.append(status_);
       break;
-    }
+    case RequestType::kSetLogBase:
+      return set_log(message, reply);
     case RequestType::kGetRingBase:
       return stop_queue(message, reply);
-    default:
-      REMORA_RETURN_IF_ERROR(apply_message(message));
+    default: {
+      const absl::Status status = apply_message(message);
+      if (absl::IsDataLoss(status)) return refuse_guest(status);
+      REMORA_RETURN_IF_ERROR(status);
       update_guest_state();
       return Outcome::kApplied;
+    }
   }
   return Outcome::kAnswered;
 }
@@ -81,10 +83,15 @@ absl::StatusOr<Backend::Outcome> Backend::handle_message(const Message& message,
 absl::Status Backend::apply_message(const Message& message) {
   switch (message.header.type) {
     case RequestType::kSetOwner:
+      is_new_connection_ = true;
+      return absl::OkStatus();
     case RequestType::kSetProtocolFeatures:  // Each feature only permits further messages.
     case RequestType::kSetRingError:
-    case RequestType::kSetRingBase:  // The used ring and the in-flight record determine it.
       return absl::OkStatus();
+    case RequestType::kSetStatus: {
+      REMORA_ASSIGN_OR_RETURN(status_, message.parse<uint64_t>());
+      return absl::OkStatus();
+    }
     case RequestType::kSetFeatures: {
       REMORA_ASSIGN_OR_RETURN(features_, parse_features(message));
       environment_.memory.set_logging((features_ & kFeatureLogAll) != 0);
@@ -99,6 +106,7 @@ absl::Status Backend::apply_message(const Message& message) {
       return absl::OkStatus();
     }
     case RequestType::kSetRingSize:
+    case RequestType::kSetRingBase:
     case RequestType::kSetRingEnable: {
       REMORA_ASSIGN_OR_RETURN(const auto state, message.parse<RingState>());
       return apply_ring_state(message.header.type, state);
@@ -119,7 +127,8 @@ absl::Status Backend::apply_message(const Message& message) {
 absl::Status Backend::apply_ring_state(RequestType type, RingState state) {
   REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(state.queue_index));
   if (type == RequestType::kSetRingSize) return queue->set_size(state.value);
-  queue->set_enabled(state.value != 0);
+  if (type == RequestType::kSetRingBase) queue->set_base_index(state.value);
+  if (type == RequestType::kSetRingEnable) queue->set_enabled(state.value != 0);
   return absl::OkStatus();
 }
 
@@ -137,7 +146,8 @@ absl::Status Backend::apply_ring_descriptor(const Message& message) {
   }
   if ((features_ & kFeatureProtocolFeatures) == 0) queue->set_enabled(true);
   return queue->start(std::move(descriptor), inflight_region_->get_record(index),
-                      (features_ & kFeatureEventIndex) != 0);
+                      {.has_event_index = (features_ & kFeatureEventIndex) != 0,
+                       .is_reconnection = is_new_connection_});
 }
 
 absl::Status Backend::set_memory_table(const Message& message) {
@@ -180,6 +190,44 @@ absl::Status Backend::read_config(const Message& message, Message& reply) {
   return absl::OkStatus();
 }
 
+// Rings that first start during a migration follow a disconnection, at which QEMU discarded the
+// log. QEMU cannot finish the migration while it waits for this reply.
+absl::StatusOr<Backend::Outcome> Backend::set_log(const Message& message, Message& reply) {
+  GuestMemory& memory = environment_.memory;
+  if (!is_logging_all_pages_) {
+    REMORA_ASSIGN_OR_RETURN(const auto range, message.parse<FileRange>());
+    REMORA_ASSIGN_OR_RETURN(auto file, message.get_descriptor());
+    REMORA_RETURN_IF_ERROR(memory.set_log(std::move(file), range));
+  }
+  is_logging_all_pages_ = guest_state_ == GuestState::kNeverStarted &&
+                          has_queue(&Queue::is_started) && memory.log_next_slice();
+  if (is_logging_all_pages_) {
+    environment_.reactor.schedule_flush(Reactor::FlushPhase::kBulkOutput, lifetime_.guard([this] {
+      environment_.context.schedule_update();
+    }));
+    return Outcome::kDeferred;
+  }
+  reply.append(uint64_t{0});
+  return Outcome::kAnswered;
+}
+
+// QEMU runs the guest after an error or a disconnection, but not while it waits for a reply.
+Backend::Outcome Backend::refuse_guest(const absl::Status& cause) {
+  spdlog::error(
+      "volume {}: refusing to start a guest that was migrated or saved while it was disconnected "
+      "from its daemon: {}; kill this QEMU process, and resume the source",
+      environment_.context.name, std::string(cause.message()));
+  is_guest_refused_ = true;
+  environment_.context.report_start(GuestStart::kRefused);
+  return Outcome::kDeferred;
+}
+
+void Backend::clear_log_marks() {
+  for (const auto& [index, queue] : queues_) {
+    SplitRing::clear_log_mark(environment_.memory, inflight_region_->get_record(index));
+  }
+}
+
 absl::StatusOr<Backend::Outcome> Backend::stop_queue(const Message& message, Message& reply) {
   REMORA_ASSIGN_OR_RETURN(const auto state, message.parse<RingState>());
   REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(state.queue_index));
@@ -187,7 +235,9 @@ absl::StatusOr<Backend::Outcome> Backend::stop_queue(const Message& message, Mes
   if (!available_index) return Outcome::kDeferred;
   update_guest_state();
   reply.append(RingState{state.queue_index, *available_index});
-  return Outcome::kAnswered;
+  const bool ends_logging =
+      environment_.memory.is_logging() && has_inflight_region() && !has_queue(&Queue::is_started);
+  return ends_logging ? Outcome::kStopped : Outcome::kAnswered;
 }
 
 absl::StatusOr<Queue*> Backend::open_queue(uint32_t index) {
@@ -213,6 +263,8 @@ void Backend::update_guest_state() {
     const bool was_paused =
         std::exchange(guest_state_, GuestState::kRunning) == GuestState::kPaused;
     device.handle_guest_event(was_paused ? GuestEvent::kResumed : GuestEvent::kStarted);
+    is_new_connection_ = false;
+    if (!was_paused) environment_.context.report_start(GuestStart::kAccepted);
     announce_size();
   }
 }

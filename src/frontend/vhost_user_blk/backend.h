@@ -16,6 +16,7 @@ class Backend {
   enum class Outcome : uint8_t {
     kApplied,   // Nothing: it has changed the configuration, and has no reply of its own.
     kAnswered,  // Its reply is ready.
+    kStopped,   // Its reply is ready, and makes the client read the dirty log for the last time.
     kDeferred,  // To be handled again after the export's next update.
   };
 
@@ -29,7 +30,11 @@ class Backend {
   void resume_queues();
   // Tells the client if the device's size differs from the one that it has read.
   void announce_size();
+  // Call it after kStopped, once the end of this process can no longer discard the log.
+  void clear_log_marks();
 
+  // QEMU 8.0 and later reset the status between their last ring stop and their reading of the log.
+  bool expects_status_reset() const { return status_ != 0; }
   bool has_inflight_region() const { return inflight_region_.has_value(); }
 
  private:
@@ -41,6 +46,8 @@ class Backend {
   absl::Status set_memory_table(const Message& message);
   absl::Status set_inflight_region(const Message& message);
   absl::Status read_config(const Message& message, Message& reply);
+  absl::StatusOr<Outcome> set_log(const Message& message, Message& reply);
+  Outcome refuse_guest(const absl::Status& cause);
   absl::StatusOr<Outcome> stop_queue(const Message& message, Message& reply);
 
   absl::StatusOr<Queue*> open_queue(uint32_t index);
@@ -49,12 +56,17 @@ class Backend {
 
   const Queue::Environment environment_;
   uint64_t features_ = 0;
+  uint64_t status_ = 0;
+  bool is_new_connection_ = false;  // Until the rings run. False after a planned restart.
+  bool is_logging_all_pages_ = false;
+  bool is_guest_refused_ = false;
   std::optional<InflightRegion> inflight_region_;
   std::map<uint32_t, Queue> queues_;
   uint32_t first_resumed_index_ = 0;  // Rotates, so that the queues share the executor's capacity.
   SharedDescriptor backend_channel_;
   uint64_t announced_size_bytes_ = 0;
   GuestState guest_state_ = GuestState::kNeverStarted;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora::vhost

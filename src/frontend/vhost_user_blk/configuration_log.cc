@@ -8,9 +8,10 @@ namespace {
 using enum RequestType;
 
 // Those from kSetRingSize on apply to one queue, whose index is the first byte of the payload.
-constexpr std::array kRankedTypes{
-    kSetFeatures, kSetBackendChannel, kSetMemoryTable, kSetInflightRegion, kSetLogBase,
-    kSetRingSize, kSetRingAddresses,  kSetRingCall,    kSetRingEnable,     kSetRingKick};
+constexpr std::array kRankedTypes{kSetFeatures,    kSetStatus,         kSetBackendChannel,
+                                  kSetMemoryTable, kSetInflightRegion, kSetLogBase,
+                                  kSetRingSize,    kSetRingBase,       kSetRingAddresses,
+                                  kSetRingCall,    kSetRingEnable,     kSetRingKick};
 
 size_t get_rank(RequestType type) {
   return std::ranges::find(kRankedTypes, type) - kRankedTypes.begin();

@@ -40,6 +40,7 @@ absl::Status GuestMemory::set_log(SharedDescriptor file, FileRange range) {
         fmt::format("log size_bytes={} exceeds the maximum of {}", range.size_bytes, kMaxLogBytes));
   }
   REMORA_ASSIGN_OR_RETURN(log_, SharedMemory::map_file(std::move(file), range));
+  next_slice_address_ = 0;
   return absl::OkStatus();
 }
 
@@ -96,10 +97,28 @@ void GuestMemory::log_write(uint64_t guest_address, uint64_t size_bytes) {
     has_overflowed_log_ = true;
     return;
   }
-  for (uint64_t page = first_page; page < end_page; ++page) {
+  for (uint64_t page = first_page; page < end_page;) {
+    const uint64_t page_count = std::min(end_page - page, CHAR_BIT - page % CHAR_BIT);
     std::atomic_ref(reinterpret_cast<uint8_t&>(log[page / CHAR_BIT]))
-        .fetch_or(1 << page % CHAR_BIT);
+        .fetch_or(((1 << page_count) - 1) << page % CHAR_BIT);
+    page += page_count;
   }
+}
+
+bool GuestMemory::log_next_slice() {
+  constexpr uint64_t kSliceBytes = kGiB;  // 32 KiB of the log.
+  uint64_t start_address = UINT64_MAX;
+  for (const auto& [layout, memory] : regions_) {
+    const uint64_t address = std::max(layout.guest_address, next_slice_address_);
+    if (address - layout.guest_address < layout.size_bytes) {
+      start_address = std::min(start_address, address);
+    }
+  }
+  const size_t size_bytes = find_prefix(start_address, kSliceBytes).size();
+  if (size_bytes == 0) return false;
+  log_write(start_address, size_bytes);
+  next_slice_address_ = start_address + size_bytes;
+  return true;
 }
 
 bool GuestMemory::has_failed() const {

@@ -31,6 +31,10 @@ class GuestMemory {
   [[nodiscard]] bool write(uint64_t guest_address, Bytes source);
   // Call it after changing memory that find_user_range() returned.
   void log_write(uint64_t guest_address, uint64_t size_bytes);
+  // Logs a bounded part of all regions as changed. Returns false once the calls since set_log()
+  // have logged them all.
+  bool log_next_slice();
+  bool is_logging() const { return is_logging_; }
 
   // True once a file was found truncated, or a changed page lay outside the log.
   bool has_failed() const;
@@ -46,6 +50,7 @@ class GuestMemory {
 
   std::vector<Region> regions_;
   std::unique_ptr<SharedMemory> log_;
+  uint64_t next_slice_address_ = 0;
   bool is_logging_ = false;
   bool has_overflowed_log_ = false;
 };

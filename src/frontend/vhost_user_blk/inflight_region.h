@@ -14,7 +14,11 @@ struct InflightRecord {
   // The used ring's elements from this index on may still be marked in `is_in_flight`.
   uint16_t cleared_used_index;
   uint8_t is_current;  // A ring has started with this record, so it has all unfinished requests.
-  std::array<uint8_t, 59> padding;
+  // The guest has added no chain since a reconnection, at which its available index was as below.
+  uint8_t may_be_paused;
+  uint16_t reconnection_available_index;
+  uint64_t log_mark_address;  // The guest address of the ring's log mark while it is set, or zero.
+  std::array<uint8_t, 48> padding;
   std::array<uint8_t, kMaxRingSize> is_in_flight;  // By the index of a chain's head.
 };
 static_assert(sizeof(InflightRecord) == 1088);

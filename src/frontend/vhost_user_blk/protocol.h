@@ -27,6 +27,8 @@ enum class RequestType : uint32_t {
   kGetConfig = 24,
   kGetInflightRegion = 31,
   kSetInflightRegion = 32,
+  kSetStatus = 39,
+  kGetStatus = 40,
 };
 // The backend channel numbers its requests separately.
 inline constexpr RequestType kBackendConfigChange{2};
@@ -60,9 +62,11 @@ inline constexpr uint64_t kProtocolReplyAck = 1 << 3;
 inline constexpr uint64_t kProtocolBackendChannel = 1 << 5;
 inline constexpr uint64_t kProtocolConfig = 1 << 9;
 inline constexpr uint64_t kProtocolInflightRegion = 1 << 12;
-inline constexpr uint64_t kOfferedProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog |
-                                                     kProtocolReplyAck | kProtocolBackendChannel |
-                                                     kProtocolConfig | kProtocolInflightRegion;
+// Makes QEMU before 8.2 wait for a reply between the start of the rings and that of the vCPUs.
+inline constexpr uint64_t kProtocolStatus = 1 << 16;
+inline constexpr uint64_t kOfferedProtocolFeatures =
+    kProtocolMultipleQueues | kProtocolSharedLog | kProtocolReplyAck | kProtocolBackendChannel |
+    kProtocolConfig | kProtocolInflightRegion | kProtocolStatus;
 
 // Messages with a ring's descriptor carry its index in 8 bits.
 inline constexpr uint32_t kMaxQueueCount = 256;

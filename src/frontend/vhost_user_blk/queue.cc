@@ -33,7 +33,9 @@ absl::Status Queue::set_size(uint32_t size) {
 
 absl::Status Queue::set_addresses(const RingAddresses& addresses) {
   addresses_ = addresses;
-  return remap_ring();
+  REMORA_RETURN_IF_ERROR(remap_ring());
+  if (is_running()) ring_->update_log_mark();
+  return absl::OkStatus();
 }
 
 absl::Status Queue::remap_ring() {
@@ -49,16 +51,18 @@ void Queue::set_call_descriptor(SharedDescriptor descriptor) {
 void Queue::set_enabled(bool is_enabled) {
   is_enabled_ = is_enabled;
   if (!is_running()) return;
+  ring_->update_log_mark();
   start_polling();
   send_interrupt();  // The previous daemon may have ended between a publication and its interrupt.
 }
 
-absl::Status Queue::start(SharedDescriptor kick, InflightRecord& record, bool has_event_index) {
+absl::Status Queue::start(SharedDescriptor kick, InflightRecord& record, StartOptions options) {
   if (size_ == 0) return absl::FailedPreconditionError("the ring has no size");
   if (!is_started()) {
-    ring_.emplace(environment_.memory, record, size_, has_event_index);
-    REMORA_RETURN_IF_ERROR(remap_ring());
-    ring_->recover_state();
+    SplitRing ring(environment_.memory, record, size_, options.has_event_index);
+    REMORA_RETURN_IF_ERROR(ring.set_addresses(addresses_));
+    REMORA_RETURN_IF_ERROR(ring.check_migrated_state(base_index_));
+    ring_.emplace(std::move(ring)).recover_state(options.is_reconnection);
   }
   set_kick_descriptor(std::move(kick));
   set_enabled(is_enabled_);

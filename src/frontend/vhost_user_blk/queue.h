@@ -23,11 +23,17 @@ class Queue final : private Reactor::DescriptorHandler,
     RequestExecutor& executor;
   };
 
+  struct StartOptions {
+    bool has_event_index = false;
+    bool is_reconnection = false;  // See SplitRing::recover_state().
+  };
+
   Queue(Environment environment, uint32_t index) : environment_(environment), index_(index) {}
   // Requires that no request is in flight, or that the executor has abandoned them.
   ~Queue() override;
 
   absl::Status set_size(uint32_t size);
+  void set_base_index(uint16_t index) { base_index_ = index; }
   absl::Status set_addresses(const RingAddresses& addresses);
   // Call it after the memory's regions have changed. After an error only destruction is allowed.
   absl::Status remap_ring();
@@ -37,7 +43,8 @@ class Queue final : private Reactor::DescriptorHandler,
 
   // Requests are taken while the queue is started and enabled. On a started queue this only
   // replaces `kick`, the descriptor of the guest's notifications. `record` is valid until the stop.
-  absl::Status start(SharedDescriptor kick, InflightRecord& record, bool has_event_index);
+  // Fails with kDataLoss, and changes nothing, if the guest must not run.
+  absl::Status start(SharedDescriptor kick, InflightRecord& record, StartOptions options);
   // Takes no new request. Returns the available index once all others are published, and the queue
   // is then stopped. If it returns nothing, call it again in each of the export's updates.
   std::optional<uint16_t> try_stop();
@@ -75,6 +82,7 @@ class Queue final : private Reactor::DescriptorHandler,
   const Environment environment_;
   const uint32_t index_;
   uint32_t size_ = 0;
+  std::optional<uint16_t> base_index_;
   RingAddresses addresses_;
   SharedDescriptor kick_;
   SharedDescriptor call_;

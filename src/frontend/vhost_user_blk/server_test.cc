@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
 #include <climits>
 #include <set>
@@ -224,6 +225,7 @@ TEST_F(VhostServerTest, ReconnectionRepeatsExactlyTheUnfinishedRequestsAfterItsO
 TEST_F(VhostServerTest, LogsEveryChangedPage) {
   const MemoryFile log(client.memory.bytes.size() / kLogPageBytes / CHAR_BIT);
   client.start_logging(log);
+  std::ranges::fill(log.bytes, std::byte{0});
   ASSERT_EQ(run_request(Command::kWrite, 0, {{kDataAddress, 4096}}), RequestStatus::kOk);
   ASSERT_EQ(run_request(Command::kRead, 0, {{kRegionBoundary - 1, 4608}}), RequestStatus::kOk);
   std::set<uint64_t> pages;
@@ -237,6 +239,70 @@ TEST_F(VhostServerTest, LogsEveryChangedPage) {
   EXPECT_THAT(pages, ElementsAre(used_address, event_index_page,
                                  ring.get_status_address(0) / kLogPageBytes * kLogPageBytes,
                                  kRegionBoundary - 4096, kRegionBoundary, kRegionBoundary + 4096));
+}
+
+class VhostMigrationTest : public VhostServerTest {
+ protected:
+  VhostMigrationTest() {
+    server.context.report_start = [this](GuestStart start) { starts.push_back(start); };
+    client.start_logging(log);
+  }
+
+  void start_destination() {
+    client.discard_inflight_region();
+    client.connect(server.connect());
+    device.guest_events.clear();
+    submit_sector_write(0, 'a');
+    client.request_start();
+    client.send(TestClient::make_message(RequestType::kGetStatus));
+    server.run_iterations();
+  }
+  size_t count_full_log_bytes() const { return std::ranges::count(log.bytes, std::byte{0xff}); }
+
+  const MemoryFile log{client.memory.bytes.size() / kLogPageBytes / CHAR_BIT};
+  std::vector<GuestStart> starts;
+};
+
+TEST_F(VhostMigrationTest, DestinationRunsAfterAllRingsWereStopped) {
+  client.stop_rings();
+  start_destination();
+  EXPECT_NE(client.try_receive().value(), std::nullopt);
+  EXPECT_THAT(starts, ElementsAre(GuestStart::kAccepted));
+  EXPECT_EQ(device.request_count, 1);
+}
+
+TEST_F(VhostMigrationTest, DestinationGetsNoReplyAfterADisconnectionBeforeTheLastStop) {
+  client.request_stop(0);
+  ASSERT_TRUE(client.receive().ok());
+  start_destination();
+  EXPECT_EQ(client.try_receive().value(), std::nullopt);
+  EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused));
+  EXPECT_THAT(device.guest_events, ElementsAre());
+  EXPECT_EQ(device.request_count, 0);
+}
+
+TEST_F(VhostMigrationTest, OnlyAReconnectionLogsAllPages) {
+  client.stop_rings();
+  client.start_rings(&log);
+  for (auto& state : server.server->suspend_sessions()) server.server->resume_session(state);
+  client.synchronize();
+  EXPECT_EQ(count_full_log_bytes(), 0);
+  client.connect(server.connect());
+  client.start_rings(&log);
+  EXPECT_EQ(count_full_log_bytes(), log.bytes.size());
+}
+
+TEST_F(VhostMigrationTest, LastStopHoldsTheConnectionUntilTheStatusReset) {
+  client.send(TestClient::make_message(RequestType::kSetStatus, uint64_t{15}));
+  client.request_stop(0);
+  ASSERT_THAT(client.receive().value().descriptors, ElementsAre());
+  client.request_stop(1);
+  const SharedDescriptor hold = client.receive().value().get_descriptor().value();
+  char unused = 0;
+  EXPECT_EQ(recv(hold->get(), &unused, 1, MSG_PEEK), 1);
+  client.send(TestClient::make_message(RequestType::kSetStatus, uint64_t{0}));
+  server.run_iterations();
+  EXPECT_EQ(recv(hold->get(), &unused, 1, MSG_PEEK), 0);
 }
 
 TEST_F(VhostServerTest, PageOutsideTheLogClosesTheConnection) {

@@ -42,10 +42,7 @@ absl::Status Session::restore_state(State state) {
 
 void Session::update() {
   if (!is_connected()) return;
-  if (memory_.has_failed()) {
-    return close_on_error(absl::DataLossError(
-        "a shared memory file was truncated, or the dirty-page log is too small"));
-  }
+  if (memory_.has_failed()) return close_on_error(check_memory());
   backend_->resume_queues();
   if (!deferred_message_) return;
   const absl::Status status = answer_message(*std::exchange(deferred_message_, {}));
@@ -72,6 +69,7 @@ absl::Status Session::receive_messages() {
 }
 
 absl::Status Session::answer_message(Message message) {
+  hold_.reset();
   Message reply{.header = {message.header.type, kFlagVersion | kFlagReply}};
   REMORA_ASSIGN_OR_RETURN(const Backend::Outcome outcome, apply_message(message, reply));
   if (outcome == Backend::Outcome::kDeferred) {
@@ -79,11 +77,31 @@ absl::Status Session::answer_message(Message message) {
     reactor_.modify_descriptor(socket_->get(), 0, *this);
     return absl::OkStatus();
   }
+  if (outcome == Backend::Outcome::kStopped) return send_last_stop_reply(reply);
   if (outcome == Backend::Outcome::kApplied) {
     if ((message.header.flags & kFlagNeedsReply) == 0) return absl::OkStatus();
     reply.append(uint64_t{0});
   }
   return send_message(socket_->get(), reply);
+}
+
+// A disconnection between the clearing of the marks and QEMU's reading of the log would go
+// undetected. With the hold, a crash there leaves QEMU waiting for the payload, or unaffected.
+absl::Status Session::send_last_stop_reply(const Message& reply) {
+  REMORA_RETURN_IF_ERROR(check_memory());
+  REMORA_ASSIGN_OR_RETURN(hold_, ConnectionHold::create(socket_));
+  REMORA_RETURN_IF_ERROR(send_with_descriptors(socket_->get(), view_struct(reply.header),
+                                               {&hold_->get_descriptor(), 1}));
+  backend_->clear_log_marks();
+  REMORA_RETURN_IF_ERROR(send_with_descriptors(socket_->get(), reply.payload, {}));
+  if (!backend_->expects_status_reset()) hold_.reset();
+  return absl::OkStatus();
+}
+
+absl::Status Session::check_memory() const {
+  if (!memory_.has_failed()) return absl::OkStatus();
+  return absl::DataLossError(
+      "a shared memory file was truncated, or the dirty-page log is too small");
 }
 
 absl::StatusOr<Backend::Outcome> Session::apply_message(const Message& message, Message& reply) {
@@ -112,6 +130,7 @@ void Session::close_on_error(const absl::Status& status) {
   }
   executor_.abandon_requests();
   backend_.reset();
+  hold_.reset();
   deferred_message_.reset();
   configuration_ = {};
   memory_ = {};  // Last, so that the thread that unmaps a file also frees it.

@@ -4,6 +4,7 @@
 
 #include "frontend/vhost_user_blk/backend.h"
 #include "frontend/vhost_user_blk/configuration_log.h"
+#include "frontend/vhost_user_blk/connection_hold.h"
 
 namespace remora::vhost {
 
@@ -39,12 +40,15 @@ class Session final : private Reactor::DescriptorHandler {
   absl::Status restore_state(State state);
   absl::Status receive_messages();
   absl::Status answer_message(Message message);
+  absl::Status send_last_stop_reply(const Message& reply);
   absl::StatusOr<Backend::Outcome> apply_message(const Message& message, Message& reply);
+  absl::Status check_memory() const;
   void close_on_error(const absl::Status& status);
 
   Reactor& reactor_;
   ExportContext& context_;
   SharedDescriptor socket_;
+  std::unique_ptr<ConnectionHold> hold_;
   MessageReader reader_;
   std::optional<Message> deferred_message_;  // No other message is read until it is answered.
   ConfigurationLog configuration_;

@@ -6,6 +6,7 @@ namespace remora::vhost {
 namespace {
 
 constexpr uint16_t kReorderMark = 1;
+constexpr uint16_t kLogMark = 2;
 
 template <class T>
 T load_shared(T& value) {
@@ -52,7 +53,25 @@ absl::Status SplitRing::set_addresses(const RingAddresses& addresses) {
   return absl::OkStatus();
 }
 
-void SplitRing::recover_state() {
+absl::Status SplitRing::check_migrated_state(std::optional<uint16_t> base_index) const {
+  if (load_shared(record_.is_current) != 0) return absl::OkStatus();
+  const uint16_t marks = load_shared(get_marks());
+  const uint16_t used_index = load_shared(used_header_->index);
+  if ((marks & kLogMark) != 0) {
+    return absl::DataLossError("its memory may be stale, because the dirty log was incomplete");
+  }
+  // The ring's own page is stale if it was copied before the ring started.
+  if (base_index && *base_index != used_index) {
+    return absl::DataLossError(fmt::format(
+        "its memory is stale: used_index={} differs from base_index={}", used_index, *base_index));
+  }
+  if ((marks & kReorderMark) != 0 && load_shared(available_header_->index) != used_index) {
+    return absl::DataLossError("its unfinished requests are unknown");
+  }
+  return absl::OkStatus();
+}
+
+void SplitRing::recover_state(bool is_reconnection) {
   used_index_ = load_shared(used_header_->index);
   // The previous daemon may have ended inside publish_chains(). In a new record nothing is marked.
   const uint16_t uncleared_count = used_index_ - load_shared(record_.cleared_used_index);
@@ -67,9 +86,27 @@ void SplitRing::recover_state() {
   }
   available_index_ = used_index_ + recovered_heads_.size();
   next_position_ = completed_end_position_ = recovered_heads_.size();
-  is_record_lost_ = load_shared(record_.is_current) == 0 &&
-                    load_shared(get_reorder_mark()) == kReorderMark && has_chains();
-  if (!is_record_lost_) store_shared(record_.is_current, 1);
+  if (is_reconnection && load_shared(record_.is_current) != 0) {
+    store_shared(record_.reconnection_available_index, load_shared(available_header_->index));
+    store_shared(record_.may_be_paused, 1);
+  }
+  store_shared(record_.is_current, 1);
+}
+
+void SplitRing::update_log_mark() {
+  if ((addresses_.flags & RingAddresses::kFlagLog) == 0) return clear_log_mark(memory_, record_);
+  // At a reconnection QEMU also starts a paused guest's rings, and migrates them without a stop.
+  if (load_shared(record_.may_be_paused) != 0) return;
+  store_shared(record_.log_mark_address, get_log_address(&get_marks()));
+  store_used_field(get_marks(), load_shared(get_marks()) | kLogMark);
+}
+
+void SplitRing::clear_log_mark(GuestMemory& memory, InflightRecord& record) {
+  const uint64_t guest_address = load_shared(record.log_mark_address);
+  uint16_t marks = 0;
+  if (guest_address == 0 || !memory.read(guest_address, view_mutable_struct(marks))) return;
+  marks &= ~kLogMark;
+  if (memory.write(guest_address, view_struct(marks))) store_shared(record.log_mark_address, 0);
 }
 
 bool SplitRing::has_chains() const {
@@ -77,10 +114,6 @@ bool SplitRing::has_chains() const {
 }
 
 absl::Status SplitRing::take_chain(DescriptorChain& chain) {
-  if (is_record_lost_) {
-    return absl::DataLossError(
-        "its unfinished requests are unknown, because the VM migrated while its daemon was down");
-  }
   if (has_recovered_chains()) {
     const uint16_t head_index = recovered_heads_.back();
     absl::Status status = parse_chain(memory_, descriptor_table_, head_index, chain);
@@ -102,6 +135,11 @@ absl::Status SplitRing::take_chain(DescriptorChain& chain) {
   }
   const uint16_t head_index = load_shared(available_heads_[get_slot(available_index_)]);
   REMORA_RETURN_IF_ERROR(parse_chain(memory_, descriptor_table_, head_index, chain));
+  if (load_shared(record_.may_be_paused) != 0 &&
+      available_index_ == load_shared(record_.reconnection_available_index)) {
+    store_shared(record_.may_be_paused, 0);
+    update_log_mark();
+  }
   store_shared(record_.is_in_flight[head_index], 1);
   positions_[head_index] = next_position_++;
   ++available_index_;
@@ -122,9 +160,10 @@ bool SplitRing::publish_chains() {
   const uint16_t old_index = std::exchange(used_index_, used_index_ + count);
   const uint16_t unfinished_count = available_index_ - used_index_;
   const bool is_reordered = unfinished_count > next_position_ - completed_end_position_;
-  if (is_reordered) store_used_field(get_reorder_mark(), kReorderMark);
+  const uint16_t log_mark = load_shared(record_.log_mark_address) != 0 ? kLogMark : 0;
+  if (is_reordered) store_used_field(get_marks(), log_mark | kReorderMark);
   store_used_field(used_header_->index, used_index_);
-  if (!is_reordered) store_used_field(get_reorder_mark(), 0);
+  if (!is_reordered) store_used_field(get_marks(), log_mark);
   for (const uint16_t head_index : unpublished_heads_) {
     store_shared(record_.is_in_flight[head_index], 0);
   }
@@ -159,7 +198,7 @@ uint16_t& SplitRing::get_available_event() const {
 }
 
 // Of the two ways to suppress notifications, the driver must ignore the one that is not negotiated.
-uint16_t& SplitRing::get_reorder_mark() const {
+uint16_t& SplitRing::get_marks() const {
   return has_event_index_ ? used_header_->flags : get_available_event();
 }
 
@@ -170,9 +209,13 @@ void SplitRing::store_used_field(uint16_t& field, uint16_t value) {
 
 void SplitRing::log_used_write(const void* field, size_t size_bytes) {
   if ((addresses_.flags & RingAddresses::kFlagLog) == 0) return;
+  memory_.log_write(get_log_address(field), size_bytes);
+}
+
+uint64_t SplitRing::get_log_address(const void* used_field) const {
   const size_t offset_bytes =
-      static_cast<const std::byte*>(field) - reinterpret_cast<const std::byte*>(used_header_);
-  memory_.log_write(addresses_.used_log_address + offset_bytes, size_bytes);
+      static_cast<const std::byte*>(used_field) - reinterpret_cast<const std::byte*>(used_header_);
+  return addresses_.used_log_address + offset_bytes;
 }
 
 }  // namespace remora::vhost

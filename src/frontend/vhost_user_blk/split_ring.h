@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "frontend/vhost_user_blk/descriptor_chain.h"
@@ -17,6 +18,10 @@ namespace remora::vhost {
 // identify the unfinished requests only if the published ones are a prefix of the available ring.
 // While they are not, the used ring has a reorder mark, in a field that the guest ignores. A marked
 // ring without its record is refused, because it would run descriptors that the guest has freed.
+//
+// QEMU also discards the dirty log at a disconnection, and completes the migration without those
+// pages. So the same field has a log mark, from before QEMU copies the first page until it is
+// certain to read the whole log. A guest that arrives with the mark may have stale memory.
 class SplitRing {
  public:
   // `size` is a power of two, at most kMaxRingSize. `memory` and `record` outlive the ring.
@@ -29,8 +34,17 @@ class SplitRing {
 
   // Must succeed before any other call, and again after the memory's regions have changed.
   absl::Status set_addresses(const RingAddresses& addresses);
+  // Fails with kDataLoss if the ring comes from another client, and its guest must not run.
+  // `base_index` is the client's copy of the available index at which the ring was stopped.
+  absl::Status check_migrated_state(std::optional<uint16_t> base_index) const;
   // Continues from the used ring and the record. Only reads guest memory. Call it once.
-  void recover_state();
+  // `is_reconnection` says that this is the first start of the rings on a new connection.
+  void recover_state(bool is_reconnection);
+
+  // Sets the log mark if the ring's addresses ask for logging, and otherwise clears it.
+  void update_log_mark();
+  // Also valid after the ring's destruction.
+  static void clear_log_mark(GuestMemory& memory, InflightRecord& record);
 
   // True while chains that were in flight before recover_state() have not been taken again.
   bool has_recovered_chains() const { return !recovered_heads_.empty(); }
@@ -53,9 +67,10 @@ class SplitRing {
  private:
   uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
   uint16_t& get_available_event() const;
-  uint16_t& get_reorder_mark() const;
+  uint16_t& get_marks() const;
   void store_used_field(uint16_t& field, uint16_t value);
   void log_used_write(const void* field, size_t size_bytes);
+  uint64_t get_log_address(const void* used_field) const;
 
   GuestMemory& memory_;
   InflightRecord& record_;
@@ -75,7 +90,6 @@ class SplitRing {
   std::vector<uint64_t> positions_;  // By the index of a chain's head.
   uint64_t next_position_ = 0;
   uint64_t completed_end_position_ = 0;  // Above that of every completed chain.
-  bool is_record_lost_ = false;
   std::vector<uint16_t> unpublished_heads_;
   std::vector<uint16_t> recovered_heads_;
 };

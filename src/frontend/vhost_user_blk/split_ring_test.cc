@@ -20,10 +20,14 @@ class SplitRingTest : public testing::Test {
     REMORA_CHECK(memory.set_regions({&region, 1}, {&file.descriptor, 1}).ok());
   }
 
-  SplitRing start_ring(bool has_event_index = true) {
-    SplitRing ring(memory, record, kRingSize, has_event_index);
+  SplitRing map_ring(InflightRecord& ring_record, bool has_event_index) {
+    SplitRing ring(memory, ring_record, kRingSize, has_event_index);
     REMORA_CHECK(ring.set_addresses(guest.get_addresses(0)).ok());
-    ring.recover_state();
+    return ring;
+  }
+  SplitRing start_ring(bool has_event_index = true, bool is_reconnection = false) {
+    SplitRing ring = map_ring(record, has_event_index);
+    ring.recover_state(is_reconnection);
     return ring;
   }
   static std::vector<uint16_t> take_heads(SplitRing& ring) {
@@ -112,6 +116,15 @@ class LostRecordTest : public SplitRingTest, public testing::WithParamInterface<
     for (uint16_t slot = 0; slot < 3; ++slot) guest.add_request(slot, {}, {});
   }
 
+  bool is_refused(std::optional<uint16_t> base_index = {}) {
+    InflightRecord new_record{};
+    return absl::IsDataLoss(map_ring(new_record, GetParam()).check_migrated_state(base_index));
+  }
+  void set_logging(SplitRing& ring, bool is_enabled) {
+    const uint32_t flags = is_enabled ? RingAddresses::kFlagLog : 0;
+    REMORA_CHECK(ring.set_addresses(guest.get_addresses(0, flags)).ok());
+    ring.update_log_mark();
+  }
   static void publish_heads(SplitRing& ring, const std::vector<uint16_t>& heads) {
     for (const uint16_t head_index : heads) {
       ring.complete_chain(head_index, 0);
@@ -124,6 +137,7 @@ TEST_P(LostRecordTest, ContinuesIfThePublishedChainsAreAPrefix) {
   SplitRing source = start_ring(GetParam());
   ASSERT_EQ(take_heads(source).size(), 3);
   publish_heads(source, {1, 0});
+  EXPECT_FALSE(is_refused(/*base_index=*/2));
   record = {};
   SplitRing destination = start_ring(GetParam());
   EXPECT_THAT(take_heads(destination), testing::ElementsAre(2));
@@ -137,11 +151,32 @@ TEST_P(LostRecordTest, RefusesTheRingIfAnEarlierChainIsUnfinished) {
   SplitRing restarted_source = start_ring(GetParam());
   ASSERT_EQ(take_heads(restarted_source).size(), 2);
   publish_heads(restarted_source, {2});
-  record = {};
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    DescriptorChain chain;
-    EXPECT_TRUE(absl::IsDataLoss(start_ring(GetParam()).take_chain(chain)));
-  }
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_P(LostRecordTest, RefusesAUsedIndexThatIsBehindTheBaseIndex) {
+  EXPECT_TRUE(is_refused(/*base_index=*/1));
+}
+
+TEST_P(LostRecordTest, RefusesTheRingUntilItsLoggingHasEnded) {
+  SplitRing source = start_ring(GetParam());
+  set_logging(source, true);
+  EXPECT_TRUE(is_refused());
+  publish_heads(source, take_heads(source));
+  EXPECT_TRUE(is_refused());
+  set_logging(source, false);
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_P(LostRecordTest, AcceptsAGuestThatAddedNoChainSinceItsReconnection) {
+  start_ring(GetParam());
+  SplitRing source = start_ring(GetParam(), /*is_reconnection=*/true);
+  publish_heads(source, take_heads(source));
+  set_logging(source, true);
+  EXPECT_FALSE(is_refused());
+  guest.add_request(0, {}, {});
+  ASSERT_EQ(take_heads(source).size(), 1);
+  EXPECT_TRUE(is_refused());
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutEventIndexes, LostRecordTest, testing::Bool());

@@ -55,20 +55,32 @@ class TestClient {
     send(make_message(RequestType::kSetOwner));
   }
   void disconnect() { socket_ = {}; }
+  // Makes this the client of a migration's destination.
+  void discard_inflight_region() { inflight_region_.reset(); }
 
-  void start_rings() {
-    send(make_message(RequestType::kSetFeatures, features));
+  // `log` is that of a migration in progress.
+  void start_rings(const MemoryFile* log = nullptr) {
+    request_start(log);
+    synchronize();
+  }
+  void request_start(const MemoryFile* log = nullptr) {
+    send(make_message(RequestType::kSetFeatures, features | (log != nullptr ? kFeatureLogAll : 0)));
     if ((protocol_features_ & kProtocolInflightRegion) != 0) send_inflight_region();
     send_memory_table();
     for (uint32_t index = 0; index < rings.size(); ++index) {
       const GuestRing& ring = rings[index];
+      if (index % 16 == 15) synchronize();  // The socket's buffer is limited.
       send(make_message(RequestType::kSetRingSize, RingState{index, ring.get_size()}));
       send(make_message(RequestType::kSetRingBase, RingState{index, ring.get_used_index()}));
-      send(make_message(RequestType::kSetRingAddresses, ring.get_addresses(index)));
+      send(make_message(RequestType::kSetRingAddresses,
+                        ring.get_addresses(index, log != nullptr ? RingAddresses::kFlagLog : 0)));
       send(make_message(RequestType::kSetRingKick, uint64_t{index}), {ring.kick});
       send(make_message(RequestType::kSetRingCall, uint64_t{index}), {ring.call});
+    }
+    if (log != nullptr) send_log(*log);
+    for (uint32_t index = 0; index < rings.size(); ++index) {
+      if (index % 16 == 15) synchronize();
       send(make_message(RequestType::kSetRingEnable, RingState{index, 1}));
-      synchronize();
     }
   }
 
@@ -84,9 +96,12 @@ class TestClient {
     }
   }
 
-  void start_logging(const MemoryFile& log) {
+  void send_log(const MemoryFile& log) {
     send(make_message(RequestType::kSetLogBase, FileRange{log.bytes.size()}), {log.descriptor});
     REMORA_CHECK(receive().ok());
+  }
+  void start_logging(const MemoryFile& log) {
+    send_log(log);
     send(make_message(RequestType::kSetFeatures, features | kFeatureLogAll));
     for (uint32_t index = 0; index < rings.size(); ++index) {
       send(make_message(RequestType::kSetRingAddresses,

@@ -1,0 +1,100 @@
+#include "cli/libvirt/start_watcher.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "frontend/common/guest_start.h"
+#include "os/files.h"
+#include "os/system_error.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Fifo {
+  fs::path path;
+  FileDescriptor file;
+  bool is_accepted = false;
+};
+
+// Only the socket's owner, which is the daemon, may write to it.
+absl::StatusOr<Fifo> create_fifo(const fs::path& socket) {
+  Fifo fifo{.path = fs::canonical(socket) += kGuestStartFifoSuffix};
+  fs::remove(fifo.path);
+  struct stat socket_status{};
+  if (stat(socket.c_str(), &socket_status) != 0 || mkfifo(fifo.path.c_str(), 0600) != 0) {
+    return make_errno_status("cannot create {}", fifo.path.string());
+  }
+  REMORA_ASSIGN_OR_RETURN(fifo.file, open_file(fifo.path, O_RDWR | O_NONBLOCK | O_NOFOLLOW));
+  if (fchown(fifo.file.get(), socket_status.st_uid, -1) != 0) {
+    return make_errno_status("cannot set the owner of {}", fifo.path.string());
+  }
+  return fifo;
+}
+
+bool wait_for_refusal(const std::vector<Process>& processes, std::vector<Fifo>& fifos) {
+  while (true) {
+    std::vector<pollfd> descriptors;
+    for (const Process& process : processes) {
+      if (!process.wait_for_exit(0s)) descriptors.push_back({process.get_pidfd(), POLLIN, 0});
+    }
+    if (descriptors.empty()) return false;
+    for (Fifo& fifo : fifos) {
+      for (GuestStart start{}; read(fifo.file.get(), &start, sizeof start) > 0;) {
+        if (start == GuestStart::kRefused) return true;
+        fifo.is_accepted = true;
+      }
+      descriptors.push_back({fifo.file.get(), POLLIN, 0});
+    }
+    if (std::ranges::all_of(fifos, &Fifo::is_accepted)) return false;
+    wait_until_readable(descriptors, 1h);
+  }
+}
+
+}  // namespace
+
+std::vector<Process> find_incoming_qemu_processes(const std::string& domain_uuid) {
+  std::vector<Process> processes;
+  for (const fs::path& directory : fs::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(directory.filename().string(), &pid)) continue;
+    auto process = Process::open(pid);
+    const auto arguments = read_file(directory / "cmdline");
+    if (process.ok() && arguments.ok() &&
+        absl::StrContains(*arguments, fmt::format("-uuid{}{}", '\0', domain_uuid)) &&
+        absl::StrContains(*arguments, fmt::format("{0}-incoming{0}", '\0'))) {
+      processes.push_back(*std::move(process));
+    }
+  }
+  return processes;
+}
+
+absl::Status watch_guest_start(const std::vector<Process>& qemu_processes,
+                               const std::vector<fs::path>& vhost_user_sockets) {
+  if (qemu_processes.empty() || vhost_user_sockets.empty()) return absl::OkStatus();
+  std::vector<Fifo> fifos;
+  for (const fs::path& socket : vhost_user_sockets) {
+    REMORA_ASSIGN_OR_RETURN(fifos.emplace_back(), create_fifo(socket));
+  }
+  const pid_t child_pid = fork();
+  if (child_pid != 0) return child_pid > 0 ? absl::OkStatus() : make_errno_status("fork");
+  setsid();
+  // libvirt waits for the end of the hook's output.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(descriptor);
+  const bool is_refused = wait_for_refusal(qemu_processes, fifos);
+  for (const Fifo& fifo : fifos) unlink(fifo.path.c_str());
+  if (is_refused) {
+    for (const Process& process : qemu_processes) process.kill().IgnoreError();
+  }
+  _exit(0);
+}
+
+}  // namespace remora::cli

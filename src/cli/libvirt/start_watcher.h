@@ -1,0 +1,22 @@
+// The daemon refuses a guest whose memory may be stale by leaving its QEMU blocked. libvirt has no
+// hook at that moment, and resumes the migration's source only once that QEMU has exited.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "os/process.h"
+
+namespace remora::cli {
+
+// Returns the domain's QEMU if it loads a migrated or saved state.
+std::vector<Process> find_incoming_qemu_processes(const std::string& domain_uuid);
+
+// Starts a background process that kills `qemu_processes` if the daemon refuses the guest on one of
+// `vhost_user_sockets`. It ends once all have accepted the guest, or QEMU has exited.
+// The caller must have only one thread.
+absl::Status watch_guest_start(const std::vector<Process>& qemu_processes,
+                               const std::vector<std::filesystem::path>& vhost_user_sockets);
+
+}  // namespace remora::cli

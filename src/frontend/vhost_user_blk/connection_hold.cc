@@ -1,0 +1,25 @@
+#include "frontend/vhost_user_blk/connection_hold.h"
+
+#include <sys/socket.h>
+
+#include "base/status_macros.h"
+#include "reactor/sockets.h"
+
+namespace remora::vhost {
+
+absl::StatusOr<std::unique_ptr<ConnectionHold>> ConnectionHold::create(
+    const SharedDescriptor& connection) {
+  REMORA_ASSIGN_OR_RETURN(auto sockets, open_socket_pair());
+  REMORA_RETURN_IF_ERROR(
+      send_with_descriptors(sockets.first.get(), view_struct(std::byte{}), {&connection, 1}));
+  return std::unique_ptr<ConnectionHold>(
+      new ConnectionHold(share_descriptor(std::move(sockets.second))));
+}
+
+// Without a control buffer, the kernel closes the queued descriptor.
+ConnectionHold::~ConnectionHold() {
+  std::byte unused{};
+  recv(descriptor_->get(), &unused, sizeof unused, MSG_DONTWAIT);
+}
+
+}  // namespace remora::vhost
