@@ -8,8 +8,11 @@ namespace {
 
 // With its header and status, the longest request fits QEMU's default ring of 128 descriptors.
 constexpr uint32_t kMaxSegmentCount = 126;
-constexpr uint32_t kMaxSegmentBytes = 256 * kKiB;
-static_assert(kMaxSegmentCount * kMaxSegmentBytes <= kMaxPayloadBytes);
+// FreeBSD refuses a device whose limit is below its `maxphys`, by default 1 MiB.
+constexpr uint32_t kMaxSegmentBytes = 8 * kMiB;
+// OVMF ignores the segment limits, and sends up to this much.
+constexpr uint64_t kMaxTransferBytes = kGiB;
+static_assert(kMaxSegmentCount * kMaxSegmentBytes <= kMaxTransferBytes);
 constexpr uint32_t kMaxZeroSectors = 2 * kGiB / kSectorBytes;
 constexpr uint32_t kSectorsPerBlock = kBlockBytes / kSectorBytes;
 
@@ -81,8 +84,12 @@ absl::StatusOr<BlockRequest> decode_request(const GuestMemory& memory, const Des
       return absl::UnimplementedError(
           fmt::format("command={} is not supported", static_cast<uint32_t>(header.command)));
   }
-  REMORA_RETURN_IF_ERROR(validate_range(
-      {request.offset_bytes, request.length_bytes, request.has_payload()}, device_bytes));
+  if (request.has_payload() && request.length_bytes > kMaxTransferBytes) {
+    return absl::InvalidArgumentError(fmt::format("length_bytes={} exceeds the maximum of {}",
+                                                  request.length_bytes, kMaxTransferBytes));
+  }
+  REMORA_RETURN_IF_ERROR(
+      validate_range({request.offset_bytes, request.length_bytes}, device_bytes));
   return request;
 }
 

@@ -122,6 +122,7 @@ bool Queue::try_stop_polling() {
 }
 
 bool Queue::has_requests() const {
+  if (unfinished_request_) return true;
   return accepts_new_requests() ? ring_->has_chains()
                                 : is_stopping_ && ring_->has_recovered_chains();
 }
@@ -134,7 +135,11 @@ bool Queue::poll() {
   while (state_ == State::kPolling && request_count < kBatchRequestCount &&
          payload_bytes < kBatchBytes && has_requests()) {
     if (environment_.executor.check_capacity()) {
-      payload_bytes += take_request();
+      const RequestExecutor::Progress progress =
+          unfinished_request_ ? environment_.executor.submit_next_part(*unfinished_request_)
+                              : take_request();
+      unfinished_request_ = progress.unfinished_request;
+      payload_bytes += progress.payload_bytes;
       ++request_count;
     } else {
       set_state(State::kBlocked);
@@ -148,7 +153,7 @@ bool Queue::poll() {
   return request_count > 0;
 }
 
-size_t Queue::take_request() {
+RequestExecutor::Progress Queue::take_request() {
   DescriptorChain chain;
   const absl::Status status = ring_->take_chain(chain);
   if (status.ok()) {
@@ -161,7 +166,7 @@ size_t Queue::take_request() {
   }
   set_state(State::kBroken);
   environment_.context.schedule_update();
-  return 0;
+  return {};
 }
 
 void Queue::handle_completion(uint16_t head_index, uint32_t written_bytes) {

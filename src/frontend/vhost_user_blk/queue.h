@@ -73,8 +73,7 @@ class Queue final : private Reactor::DescriptorHandler,
   bool try_stop_polling();
   bool accepts_new_requests() const { return is_enabled_ && !is_stopping_; }
   bool has_requests() const;
-  // Returns the bytes of payload.
-  size_t take_request();
+  RequestExecutor::Progress take_request();
   void publish_completions();
   void send_interrupt();
   void set_kick_descriptor(SharedDescriptor kick);
@@ -92,6 +91,8 @@ class Queue final : private Reactor::DescriptorHandler,
   State state_ = State::kWaiting;
   uint32_t empty_poll_count_ = 0;
   size_t request_count_ = 0;  // In flight.
+  // Its remaining parts precede the ring's next request, and run while the queue is stopping too.
+  std::optional<RequestExecutor::RequestSlot> unfinished_request_;
   bool is_publication_scheduled_ = false;
   bool is_stopping_ = false;
   bool has_logged_violation_ = false;

@@ -7,14 +7,15 @@
 namespace remora::vhost {
 
 bool RequestExecutor::check_capacity() {
-  const bool has_capacity = requests_.size() < kMaxRequestsInFlight &&
+  const bool has_capacity = parts_.size() < kMaxRequestsInFlight &&
                             bytes_in_flight_ < kMaxBufferedBytes &&
                             context_.orphaned_mutation_count == 0;
   is_capacity_awaited_ |= !has_capacity;
   return has_capacity;
 }
 
-size_t RequestExecutor::execute_request(DescriptorChain chain, Listener& listener) {
+RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain,
+                                                           Listener& listener) {
   const absl::StatusOr<BlockRequest> block =
       decode_request(memory_, chain, context_.device.get_size_bytes());
   if (!block.ok()) {
@@ -25,77 +26,113 @@ size_t RequestExecutor::execute_request(DescriptorChain chain, Listener& listene
     std::array<char, kSerialBytes> serial{};
     context_.name.copy(serial.data(), serial.size());
     const size_t size_bytes = std::min<size_t>(serial.size(), chain.writable.get_size_bytes() - 1);
-    finish_request(chain, listener, RequestStatus::kOk, view_struct(serial).first(size_bytes));
-  } else if (block->command == Command::kWrite) {
-    Buffer data(block->length_bytes);
-    if (chain.readable.read(memory_, sizeof(RequestHeader), data.bytes())) {
-      submit_request({*block, std::move(chain), {}, &listener}, std::move(data));
-    } else {
-      reject_request(chain, listener, absl::InvalidArgumentError("data is not in guest memory"));
-    }
+    const bool is_written = chain.writable.write(memory_, 0, view_struct(serial).first(size_bytes));
+    finish_request(chain, listener, is_written ? RequestStatus::kOk : RequestStatus::kIoError,
+                   size_bytes);
   } else {
-    Buffer data = block->has_payload() ? Buffer(block->length_bytes) : Buffer();
-    submit_request({*block, std::move(chain), std::move(data), &listener}, {});
+    return submit_next_part(requests_.insert({*block, std::move(chain), &listener}));
   }
-  return block.ok() && block->has_payload() ? block->length_bytes : 0;
+  return {};
 }
 
-void RequestExecutor::submit_request(Request request, Buffer write_data) {
+RequestExecutor::Progress RequestExecutor::submit_next_part(RequestSlot slot) {
+  Request& request = requests_[slot];
   const BlockRequest block = request.block;
-  if (block.has_payload()) bytes_in_flight_ += block.length_bytes;
+  const uint64_t remaining_bytes = block.length_bytes - request.submitted_bytes;
+  Part part{slot, request.submitted_bytes, remaining_bytes, {}};
+  if (block.has_payload() && remaining_bytes > kMaxPartBytes) {
+    // Ends at a block boundary, so that no two parts change the same block.
+    part.length_bytes = kMaxPartBytes - (block.offset_bytes + part.offset_bytes) % kBlockBytes;
+  }
+  Buffer write_data;
+  if (block.command == Command::kWrite && !request.has_failed) {
+    write_data = Buffer(part.length_bytes);
+    request.has_failed = !request.chain.readable.read(
+        memory_, sizeof(RequestHeader) + part.offset_bytes, write_data.bytes());
+    if (request.has_failed)
+      log_rejection(absl::InvalidArgumentError("data is not in guest memory"));
+  }
+  if (request.has_failed) {
+    complete_bytes(slot, remaining_bytes);
+    return {};
+  }
+  if (block.command == Command::kRead) part.read_data = Buffer(part.length_bytes);
+  request.submitted_bytes += part.length_bytes;
+  Progress progress{.payload_bytes = block.has_payload() ? part.length_bytes : 0};
+  if (part.length_bytes < remaining_bytes) progress.unfinished_request = slot;
+  submit_part(std::move(part), std::move(write_data));
+  return progress;
+}
+
+void RequestExecutor::submit_part(Part part, Buffer write_data) {
+  const BlockRequest block = requests_[part.request_slot].block;
+  const uint64_t offset_bytes = block.offset_bytes + part.offset_bytes;
+  if (block.has_payload()) bytes_in_flight_ += part.length_bytes;
   if (block.is_mutation()) ++mutations_in_flight_;
-  const auto slot = requests_.insert(std::move(request));
-  auto done = lifetime_.guard([this, slot](IoError error) { complete_request(slot, error); });
+  const auto slot = parts_.insert(std::move(part));
+  auto done =
+      lifetime_.guard([this, slot](IoError error) { handle_device_completion(slot, error); });
   BlockDevice& device = context_.device;
   if (block.command == Command::kRead) {
-    device.read(block.offset_bytes, requests_[slot].read_data, std::move(done));
+    device.read(offset_bytes, parts_[slot].read_data, std::move(done));
   } else if (block.command == Command::kWrite) {
-    device.write(block.offset_bytes, std::move(write_data), std::move(done));
+    device.write(offset_bytes, std::move(write_data), std::move(done));
   } else {
-    device.write_zeroes(block.offset_bytes, block.length_bytes, std::move(done));
+    device.write_zeroes(offset_bytes, block.length_bytes, std::move(done));
   }
 }
 
-void RequestExecutor::complete_request(SlotPool<Request>::Slot slot, IoError error) {
-  const auto [block, chain, read_data, listener] = requests_.remove(slot);
-  if (block.has_payload()) bytes_in_flight_ -= block.length_bytes;
-  if (block.is_mutation()) {
+void RequestExecutor::handle_device_completion(SlotPool<Part>::Slot slot, IoError error) {
+  const Part part = parts_.remove(slot);
+  Request& request = requests_[part.request_slot];
+  if (request.block.has_payload()) bytes_in_flight_ -= part.length_bytes;
+  if (request.block.is_mutation()) {
     --mutations_in_flight_;
     if (is_abandoned_) --context_.orphaned_mutation_count;
   }
   if (std::exchange(is_capacity_awaited_, false) || is_abandoned_) context_.schedule_update();
   if (is_abandoned_) return;
-  if (error == IoError::kNone) {
-    finish_request(chain, *listener, RequestStatus::kOk, read_data.bytes());
-  } else {
-    finish_request(chain, *listener, RequestStatus::kIoError);
-  }
+  request.has_failed |=
+      error != IoError::kNone ||
+      !request.chain.writable.write(memory_, part.offset_bytes, part.read_data.bytes());
+  complete_bytes(part.request_slot, part.length_bytes);
+}
+
+void RequestExecutor::complete_bytes(RequestSlot slot, uint64_t length_bytes) {
+  Request& request = requests_[slot];
+  request.completed_bytes += length_bytes;
+  if (request.completed_bytes < request.block.length_bytes) return;
+  finish_request(request.chain, *request.listener,
+                 request.has_failed ? RequestStatus::kIoError : RequestStatus::kOk,
+                 request.block.command == Command::kRead ? request.block.length_bytes : 0);
+  requests_.remove(slot);
 }
 
 void RequestExecutor::abandon_requests() {
   if (!std::exchange(is_abandoned_, true)) context_.orphaned_mutation_count += mutations_in_flight_;
 }
 
-void RequestExecutor::reject_request(const DescriptorChain& chain, Listener& listener,
-                                     const absl::Status& cause) {
+void RequestExecutor::log_rejection(const absl::Status& cause) {
   if (!std::exchange(has_logged_rejection_, true)) {
     spdlog::warn("volume {}: first rejected request of a vhost-user connection: {}", context_.name,
                  std::string(cause.message()));
   }
+}
+
+void RequestExecutor::reject_request(const DescriptorChain& chain, Listener& listener,
+                                     const absl::Status& cause) {
+  log_rejection(cause);
   finish_request(
       chain, listener,
       absl::IsUnimplemented(cause) ? RequestStatus::kUnsupported : RequestStatus::kIoError);
 }
 
 void RequestExecutor::finish_request(const DescriptorChain& chain, Listener& listener,
-                                     RequestStatus status, Bytes data) {
-  if (!chain.writable.write(memory_, 0, data)) {
-    status = RequestStatus::kIoError;
-    data = {};
-  }
+                                     RequestStatus status, uint64_t data_bytes) {
+  if (status != RequestStatus::kOk) data_bytes = 0;
   const bool has_status = chain.writable.write(
       memory_, chain.writable.get_size_bytes() - sizeof status, view_struct(status));
-  listener.handle_completion(chain.head_index, data.size() + (has_status ? sizeof status : 0));
+  listener.handle_completion(chain.head_index, data_bytes + (has_status ? sizeof status : 0));
 }
 
 }  // namespace remora::vhost

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/slot_pool.h"
 #include "frontend/common/export_context.h"
 #include "frontend/vhost_user_blk/block_request.h"
@@ -10,6 +12,17 @@ namespace remora::vhost {
 // before the device sees it, so the guest cannot change it under its checksum.
 class RequestExecutor {
  public:
+  using RequestSlot = uint32_t;
+
+  // A longer read or write reaches the device in several parts, each of which needs capacity.
+  static constexpr uint64_t kMaxPartBytes = kMiB;
+
+  // The result of starting one part.
+  struct Progress {
+    size_t payload_bytes = 0;
+    std::optional<RequestSlot> unfinished_request;  // For submit_next_part().
+  };
+
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -22,30 +35,43 @@ class RequestExecutor {
 
   // If it returns false, the export's update is scheduled when that may have changed.
   bool check_capacity();
-  // Requires check_capacity(). Returns the bytes of payload. `listener` stays valid until the
-  // completion or abandon_requests().
-  size_t execute_request(DescriptorChain chain, Listener& listener);
+  // Both require check_capacity(). `listener` stays valid until the completion or
+  // abandon_requests().
+  Progress execute_request(DescriptorChain chain, Listener& listener);
+  Progress submit_next_part(RequestSlot slot);
   // Makes the mutations in flight orphans. Guest memory is not accessed again.
   void abandon_requests();
-  bool is_idle() const { return requests_.size() == 0; }
+  bool is_idle() const { return parts_.size() == 0; }
 
  private:
   struct Request {
     BlockRequest block;
     DescriptorChain chain;
-    Buffer read_data;
     Listener* listener;
+    uint64_t submitted_bytes = 0;
+    uint64_t completed_bytes = 0;
+    bool has_failed = false;
+  };
+  struct Part {
+    RequestSlot request_slot;
+    uint64_t offset_bytes;  // Within the request.
+    uint64_t length_bytes;
+    Buffer read_data;
   };
 
-  void submit_request(Request request, Buffer write_data);
-  void complete_request(SlotPool<Request>::Slot slot, IoError error);
+  void submit_part(Part part, Buffer write_data);
+  void handle_device_completion(SlotPool<Part>::Slot slot, IoError error);
+  // Finishes the request after its last part.
+  void complete_bytes(RequestSlot slot, uint64_t length_bytes);
+  void log_rejection(const absl::Status& cause);
   void reject_request(const DescriptorChain& chain, Listener& listener, const absl::Status& cause);
   void finish_request(const DescriptorChain& chain, Listener& listener, RequestStatus status,
-                      Bytes data = {});
+                      uint64_t data_bytes = 0);
 
   ExportContext& context_;
   GuestMemory& memory_;
   SlotPool<Request> requests_;
+  SlotPool<Part> parts_;  // In flight on the device.
   size_t bytes_in_flight_ = 0;
   size_t mutations_in_flight_ = 0;
   bool is_capacity_awaited_ = false;

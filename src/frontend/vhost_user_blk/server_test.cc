@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <climits>
+#include <random>
 #include <set>
 
 #include "frontend/common/request_limits.h"
@@ -22,7 +23,12 @@ constexpr uint64_t kRegionBoundary = 4 * kMiB;
 
 class VhostServerTest : public testing::Test {
  protected:
-  VhostServerTest() { connect_client(); }
+  explicit VhostServerTest(uint64_t device_bytes = 4 * kMiB)
+      : server(device_bytes),
+        client({.queue_count = 2, .ring_size = 1024, .memory_bytes = 2 * device_bytes},
+               [this] { server.run_iterations(1); }) {
+    connect_client();
+  }
 
   void connect_client() {
     client.connect(server.connect());
@@ -73,7 +79,7 @@ class VhostServerTest : public testing::Test {
 
   TestServer server;
   MemoryDevice& device = server.device;
-  TestClient client{{.queue_count = 2, .ring_size = 1024}, [this] { server.run_iterations(1); }};
+  TestClient client;
   GuestRing& ring = client.rings[0];
 };
 
@@ -177,9 +183,83 @@ TEST_F(VhostServerTest, LimitsRequestsAndBytesInFlight) {
     submit_request(slot, Command::kRead, 0, {{kDataAddress, 4 * kMiB}});
   }
   server.run_iterations();
-  EXPECT_EQ(device.get_pending_count(), kMaxBufferedBytes / (4 * kMiB));
+  EXPECT_EQ(device.get_pending_count(), kMaxBufferedBytes / RequestExecutor::kMaxPartBytes);
   device.resume();
   EXPECT_EQ(take_completed_slots().size(), 20);
+}
+
+class VhostLargeRequestTest : public VhostServerTest {
+ protected:
+  static constexpr uint32_t kLengthBytes = 36 * kMiB + kSectorBytes;
+
+  VhostLargeRequestTest() : VhostServerTest(40 * kMiB) {}
+};
+
+TEST_F(VhostLargeRequestTest, TransfersAnUnalignedScatteredRange) {
+  EXPECT_GE(client.read_config().max_segment_bytes, kMiB);
+  std::string data(kLengthBytes, '\0');
+  std::ranges::generate(data, std::minstd_rand());
+  copy_bytes(view_text(data), &client.memory.bytes[kDataAddress]);
+  ASSERT_EQ(run_request(Command::kWrite, 3, {{kDataAddress, kLengthBytes}}), RequestStatus::kOk);
+  EXPECT_TRUE(device.contents.substr(3 * kSectorBytes, kLengthBytes) == data);
+  constexpr uint64_t kAddress = 39 * kMiB;
+  submit_request(0, Command::kRead, 3, {{kAddress, 100}, {kAddress + 200, kLengthBytes - 100}});
+  server.run_iterations();
+  EXPECT_EQ(ring.take_completion(), GuestRing::Completion(0, RequestStatus::kOk, kLengthBytes + 1));
+  EXPECT_TRUE(read_memory(kAddress, 100) + read_memory(kAddress + 200, kLengthBytes - 100) == data);
+}
+
+TEST_F(VhostLargeRequestTest, BoundsWorkAndMemoryAndFinishesBeforeAStop) {
+  device.is_paused = true;
+  submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
+  server.run_iterations(1);
+  EXPECT_THAT(device.request_count, testing::AllOf(testing::Ge(1), testing::Le(3)));
+  client.request_stop(0);
+  server.run_iterations();
+  EXPECT_EQ(device.request_count, kMaxBufferedBytes / RequestExecutor::kMaxPartBytes);
+  device.resume();
+  EXPECT_EQ(client.receive().value().parse<RingState>()->value, 1);
+  EXPECT_EQ(ring.take_completion().value().status, RequestStatus::kOk);
+  EXPECT_EQ(device.request_count, 37);
+}
+
+TEST_F(VhostLargeRequestTest, FailedPartEndsTheRequestAfterThePartsInFlight) {
+  device.is_paused = true;
+  submit_request(0, Command::kRead, 0, {{kDataAddress, kLengthBytes}});
+  server.run_iterations();
+  device.error = IoError::kDamaged;
+  device.complete_request(5);
+  device.error = IoError::kNone;
+  EXPECT_THAT(take_completed_slots(), ElementsAre());
+  device.resume();
+  server.run_iterations();
+  EXPECT_EQ(ring.take_completion(), GuestRing::Completion(0, RequestStatus::kIoError, 1));
+  EXPECT_EQ(device.request_count, 32);
+  EXPECT_EQ(run_request(Command::kWrite, 0, {{70 * kMiB, kLengthBytes}}), RequestStatus::kIoError);
+}
+
+TEST_F(VhostLargeRequestTest, ReconnectionRepeatsAPartlySubmittedRequest) {
+  device.is_paused = true;
+  fill_memory(kDataAddress, kLengthBytes, 'a');
+  submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
+  server.run_iterations();
+  connect_client();
+  device.resume();
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0));
+  EXPECT_EQ(device.contents.find_first_not_of('a'), kLengthBytes);
+}
+
+TEST(VhostRequestDecodingTest, AcceptsUpToOneGibibyte) {
+  const MemoryFile file(kLogPageBytes);  // A zeroed header is a read.
+  const MemoryRegion region{.size_bytes = kLogPageBytes};
+  GuestMemory memory;
+  ASSERT_TRUE(memory.set_regions({&region, 1}, {&file.descriptor, 1}).ok());
+  DescriptorChain chain;
+  chain.readable.append_range(0, sizeof(RequestHeader));
+  chain.writable.append_range(0, kGiB + sizeof(RequestStatus));
+  EXPECT_TRUE(decode_request(memory, chain, 2 * kGiB).ok());
+  chain.writable.append_range(0, kSectorBytes);
+  EXPECT_FALSE(decode_request(memory, chain, 2 * kGiB).ok());
 }
 
 TEST_F(VhostServerTest, StopWaitsForRequestsInFlightAndTakesNoOther) {

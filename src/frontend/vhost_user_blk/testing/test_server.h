@@ -19,7 +19,7 @@ struct TestServer {
 
   // Nothing here waits for time, so a count of iterations bounds what can still happen. In each
   // the reactor prepares to sleep, and a posted callback wakes it.
-  void run_iterations(size_t count = 40) {
+  void run_iterations(size_t count = 100) {
     for (; count > 0; --count) {
       reactor->post([this] { reactor->stop(); });
       reactor->run();
