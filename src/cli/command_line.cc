@@ -76,6 +76,8 @@ void add_libvirt_hook_command(CLI::App& app, Arguments& arguments) {
       .add_option("--link-directory", hook.link_directory,
                   "Where the disks' socket paths start (default " + hook.link_directory + ")")
       ->type_name("DIR");
+  add_parsed_option(command, "--start-timeout", "SECONDS", hook.start_timeout, parse_seconds,
+                    "How long a domain's start waits for the daemon and the cluster (default 90)");
 }
 
 void add_daemon_commands(CLI::App& app, Arguments& arguments) {

@@ -6,6 +6,7 @@ tests/qemu/test_libvirt.py runs it under real libvirt daemons.
 import os
 import subprocess
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -13,7 +14,7 @@ import pytest
 from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
 from tests.support.deployment import create_deployment, start_cluster
 from tests.support.volume import Volume
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 BLOCK = b"x" * 4096
 DOMAIN_UUID = uuid.uuid4()
@@ -31,10 +32,10 @@ class Domain:
                         for socket in self._sockets.values())
         self._xml = f"<domain><uuid>{domain_uuid}</uuid><devices>{disks}</devices></domain>"
 
-    def run_hook(self, operation):
+    def run_hook(self, operation, *options):
         result = subprocess.run(
             [BUILD_DIRECTORY / "remora", "libvirt-hook", operation, "--link-directory",
-             self.link_directory, "--cluster", self._cluster_directory],
+             self.link_directory, "--cluster", self._cluster_directory, *options],
             input=self._xml, capture_output=True, text=True, timeout=TIMEOUT_S)
         assert result.returncode in (0, 1) and result.stdout == "", result
         if result.returncode != 0:
@@ -174,6 +175,21 @@ def test_domain_that_stops_without_the_placement_service_can_start_again(deploym
     domain.start().write_all()
     domain.stop()
     assert get_hosts(volumes[:1]) == {(None, None)}
+
+
+def test_start_waits_for_the_daemon_with_all_volumes_at_once(deployment, volumes):
+    Volume(deployment.administrator, "other", 4 * MIB)
+    deployment.kill("host0")
+    domain = Domain(deployment, "host0")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(domain.start)
+        wait_until(lambda: len(list(domain.link_directory.glob("*/domain"))) == 2 or start.done(),
+                   description="the claims of both volumes")
+        with pytest.raises(CommandError, match="host0"):
+            Domain(deployment, "host0", ["other"], uuid.uuid4()).run_hook(
+                "prepare", "--start-timeout", "1")
+        deployment.start("host0")
+        start.result().write_all()
 
 
 def test_second_domain_is_refused_and_leaves_the_first_alone(deployment, volumes):

@@ -31,7 +31,8 @@ DISK_TEMPLATES = {
     </disk>""",
     "nbd": """
     <disk type='network' device='disk'>
-      <driver name='qemu' type='raw' cache='none' discard='unmap'/>
+      <driver name='qemu' type='raw' cache='none' discard='unmap'
+              error_policy='stop'/>
       <source protocol='nbd'>
         <host transport='unix' socket='/run/remora-libvirt/{volume}/nbd'/>
       </source>

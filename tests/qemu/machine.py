@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import cache
 from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
@@ -44,8 +45,16 @@ def make_volume_disk(frontend: str, attachment: Json) -> Disk:
             "-device", "virtio-blk-pci,drive={id}"]
 
 
+@cache
+def get_reconnect_option() -> str:
+    """QEMU 9.2 added `reconnect-ms`, and 10.2 removed `reconnect`."""
+    output = subprocess.check_output(["qemu-system-x86_64", "--version"], text=True)
+    version = [int(number) for number in re.findall(r"\d+", output)[:2]]
+    return "reconnect-ms=1000" if version >= [9, 2] else "reconnect=1"
+
+
 def make_vhost_user_disk(socket_path: Path | str) -> Disk:
-    return ["-chardev", f"socket,id={{id}},path={socket_path},reconnect=1",
+    return ["-chardev", f"socket,id={{id}},path={socket_path},{get_reconnect_option()}",
             "-device", "vhost-user-blk-pci,chardev={id}"]
 
 

@@ -1,6 +1,6 @@
 """What Linux sees of a vhost-user-blk disk."""
 
-from tests.qemu.machine import make_volume_disk
+from tests.qemu.machine import get_reconnect_option, make_volume_disk
 from tests.qemu.write_load import WriteLoad, verify_file_system
 from tests.support.cluster import MIB
 from tests.support.guest import connect_nbd
@@ -39,7 +39,7 @@ def test_guest_uses_the_features_and_sees_a_resize(cluster, machines):
 
 def test_guest_that_cannot_reconnect_survives_planned_restarts(cluster, machines):
     attachment = Volume(cluster, "db", 64 * MIB).run("attach", "--host host0")
-    disk = [argument.replace(",reconnect=1", "")
+    disk = [argument.replace("," + get_reconnect_option(), "")
             for argument in make_volume_disk("vhost-user", attachment)]
     machine = machines.start([disk])
     load = WriteLoad(machine)

@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <chrono>
 #include <map>
 #include <thread>
 
 #include "cli/client/volume_commands.h"
+#include "cli/libvirt/parallel_volumes.h"
 
 namespace remora::cli {
 namespace {
@@ -15,9 +17,20 @@ namespace {
 constexpr Duration kRetryPeriod = 3s;
 constexpr Duration kRetryInterval = 100ms;
 
-class GuestExit {
+struct ReleaseResult {
+  std::string returned_to;  // The source of an aborted migration.
+  bool is_unreturnable = false;
+};
+
+absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
+                              const std::string& host) {
+  return detach_volume(client, {.name = volume, .host = host}).status();
+}
+
+class VolumeRelease {
  public:
-  GuestExit(PlacementClient& client, std::string host) : client_(client), host_(std::move(host)) {}
+  VolumeRelease(PlacementClient& client, std::string host, ReleaseResult& result)
+      : client_(client), host_(std::move(host)), result_(result) {}
 
   // Repeats try_release_volume(), since the migration's other host changes the volume concurrently.
   absl::Status release_volume(const std::string& volume) {
@@ -28,14 +41,6 @@ class GuestExit {
       if (status.ok() || is_last_attempt) return status;
       std::this_thread::sleep_for(kRetryInterval);
     }
-  }
-
-  absl::Status fence_stale_source() {
-    absl::Status status;
-    if (!has_unreturnable_volume_) return status;
-    for (const auto& [volume, source] : returned_volumes_)
-      status.Update(detach_from_host(volume, source));
-    return status;
   }
 
  private:
@@ -59,8 +64,8 @@ class GuestExit {
       REMORA_ASSIGN_OR_RETURN(const auto current, list_attachments(client_, volume));
       if (current.owner().host() != host_) return absl::OkStatus();
     }
-    has_unreturnable_volume_ = true;
-    return detach_from_host(volume, host_);
+    result_.is_unreturnable = true;
+    return detach_from_host(client_, volume, host_);
   }
 
   absl::Status complete_migration(const std::string& volume,
@@ -70,7 +75,7 @@ class GuestExit {
       return migrate_volume(client_, {.name = volume, .host = destination.host()}).status();
     }
     if (destination.has_connection_count() && is_last_attempt)
-      return detach_from_host(volume, host_);
+      return detach_from_host(client_, volume, host_);
     // The VM may be running there, so the preparation stays, and its first write completes it.
     return absl::UnavailableError(
         fmt::format("volume {} is migrating to host {}, which does not answer; once it does, run "
@@ -79,18 +84,13 @@ class GuestExit {
   }
 
   absl::Status return_to_source(const std::string& volume, const std::string& source) {
-    returned_volumes_[volume] = source;
+    result_.returned_to = source;
     return abort_migration(client_, {.name = volume}).status();
-  }
-
-  absl::Status detach_from_host(const std::string& volume, const std::string& host) {
-    return detach_volume(client_, {.name = volume, .host = host}).status();
   }
 
   PlacementClient& client_;
   const std::string host_;
-  std::map<std::string, std::string> returned_volumes_;  // The value is the migration's source.
-  bool has_unreturnable_volume_ = false;
+  ReleaseResult& result_;
 };
 
 }  // namespace
@@ -102,12 +102,24 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
   return client.call_idempotent(rpc::kListAttachments, request);
 }
 
-absl::Status handle_guest_exit(PlacementClient& client, const std::string& host,
-                               const std::vector<std::string>& volumes) {
-  GuestExit guest_exit(client, host);
-  absl::Status status;
-  for (const std::string& volume : volumes) status.Update(guest_exit.release_volume(volume));
-  status.Update(guest_exit.fence_stale_source());
+absl::Status handle_guest_exit(const std::filesystem::path& cluster_directory,
+                               const std::string& host, const std::set<std::string>& volumes) {
+  std::map<std::string, ReleaseResult> results;
+  for (const std::string& volume : volumes) results.try_emplace(volume);
+  absl::Status status = run_for_each_volume(
+      cluster_directory, volumes, [&](PlacementClient& client, const std::string& volume) {
+        return VolumeRelease(client, host, results.at(volume)).release_volume(volume);
+      });
+  if (std::ranges::none_of(results,
+                           [](const auto& entry) { return entry.second.is_unreturnable; })) {
+    return status;
+  }
+  status.Update(run_for_each_volume(
+      cluster_directory, volumes, [&](PlacementClient& client, const std::string& volume) {
+        const std::string& stale_source = results.at(volume).returned_to;
+        return stale_source.empty() ? absl::OkStatus()
+                                    : detach_from_host(client, volume, stale_source);
+      }));
   return status;
 }
 

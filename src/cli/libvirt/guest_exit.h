@@ -4,8 +4,8 @@
 // one that failed. The cases differ in whether the migration's other host still has a VM connected.
 #pragma once
 
+#include <set>
 #include <string>
-#include <vector>
 
 #include "cli/client/placement_client.h"
 #include "proto/attachments.pb.h"
@@ -24,8 +24,8 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
 // If one volume cannot return to the source, the VM has run on `host` and the source's memory is
 // stale. The others are then detached from the source too.
 //
-// Continues after an error, and returns the first one.
-absl::Status handle_guest_exit(PlacementClient& client, const std::string& host,
-                               const std::vector<std::string>& volumes);
+// Handles the volumes in parallel. Continues after an error, and returns the first one.
+absl::Status handle_guest_exit(const std::filesystem::path& cluster_directory,
+                               const std::string& host, const std::set<std::string>& volumes);
 
 }  // namespace remora::cli

@@ -5,12 +5,14 @@
 #include <string>
 
 #include "cli/common/output.h"
+#include "io/event_loop.h"
 
 namespace remora::cli {
 
 struct LibvirtHookArguments {
   std::string operation;  // migrate, prepare, started or release.
   std::string link_directory = "/run/remora-libvirt";
+  Duration start_timeout = 90s;
 };
 
 // Reads the domain's XML from stdin. Prints nothing, since libvirt would parse it as new XML.

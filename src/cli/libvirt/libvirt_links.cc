@@ -3,8 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "base/status_macros.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "os/files.h"
@@ -66,15 +64,14 @@ void LibvirtLinks::remove_claim(const std::string& volume) const {
   fs::remove_all(directory_ / volume);
 }
 
-std::vector<std::string> LibvirtLinks::list_claimed_volumes() const {
-  std::vector<std::string> volumes;
+std::set<std::string> LibvirtLinks::list_claimed_volumes() const {
+  std::set<std::string> volumes;
   if (!fs::exists(directory_)) return volumes;
   for (const fs::path& path : fs::directory_iterator(directory_)) {
     if (read_file(path / kClaimFileName).value_or("") == domain_uuid_) {
-      volumes.push_back(path.filename());
+      volumes.insert(path.filename());
     }
   }
-  std::ranges::sort(volumes);
   return volumes;
 }
 

@@ -11,8 +11,8 @@
 #include <absl/status/statusor.h>
 
 #include <filesystem>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "proto/host_control.pb.h"
 
@@ -29,7 +29,7 @@ class LibvirtLinks {
   void link_sockets(const std::string& volume, const proto::AttachmentInfo& attachment) const;
   // Removes this domain's claim, with its links.
   void remove_claim(const std::string& volume) const;
-  std::vector<std::string> list_claimed_volumes() const;
+  std::set<std::string> list_claimed_volumes() const;
 
   absl::Status mark_incoming() const;
   // Ignores a mark that is too old to belong to the current libvirt call.

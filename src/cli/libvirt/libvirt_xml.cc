@@ -12,8 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Includes the sources in <backingStore> and <mirror>.
 constexpr const char* kDiskSocketsQuery =
-    "/domain/devices/disk/source/@path | /domain/devices/disk/source/host/@socket";
+    "/domain/devices/disk//source/@path | /domain/devices/disk//source/host/@socket";
 
 bool is_uuid(const std::string& text) {
   constexpr size_t kUuidLength = 36;
@@ -43,7 +44,8 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
     return absl::InvalidArgumentError(fmt::format("the domain's XML is invalid at byte {}: {}",
                                                   result.offset, result.description()));
   }
-  LibvirtDomain domain{.uuid = document.child("domain").child_value("uuid")};
+  LibvirtDomain domain{.name = document.child("domain").child_value("name"),
+                       .uuid = document.child("domain").child_value("uuid")};
   if (!is_uuid(domain.uuid)) {
     return absl::InvalidArgumentError(
         fmt::format("expected a UUID in /domain/uuid, found '{}'", domain.uuid));

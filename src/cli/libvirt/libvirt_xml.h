@@ -15,6 +15,7 @@ inline constexpr const char* kNbdLinkName = "nbd";
 inline constexpr const char* kVhostUserLinkName = "vhost-user";
 
 struct LibvirtDomain {
+  std::string name;
   std::string uuid;  // Safe as a file name.
   std::set<std::string> volumes;
   std::vector<std::filesystem::path> vhost_user_sockets;

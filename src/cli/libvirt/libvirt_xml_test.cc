@@ -29,6 +29,15 @@ TEST(LibvirtXmlTest, FindsTheVolumesOfBothKindsOfDisk) {
   ASSERT_TRUE(domain.ok()) << domain.status();
   EXPECT_EQ(domain->uuid, kUuid);
   EXPECT_THAT(domain->volumes, ElementsAre("db.1", "log"));
+  EXPECT_THAT(domain->vhost_user_sockets, ElementsAre("/run/links/log/vhost-user"));
+}
+
+TEST(LibvirtXmlTest, FindsAVolumeInABackingChain) {
+  const auto domain = parse_devices(
+      "<disk><source file='/top'/><backingStore><source file='/middle'/><backingStore>"
+      "<source><host socket='/run/links/base/nbd'/></source></backingStore></backingStore></disk>");
+  ASSERT_TRUE(domain.ok()) << domain.status();
+  EXPECT_THAT(domain->volumes, ElementsAre("base"));
 }
 
 TEST(LibvirtXmlTest, IgnoresOtherDisksAndDevices) {
