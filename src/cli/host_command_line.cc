@@ -66,6 +66,20 @@ void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& ho
       add_host_command("remove", remove_host, "Replace a host's replicas, and retire it for good");
   add_name_option(remove, "The host")->required();
   add_timeout_option(remove);
+
+  const auto add_store_options = [&](CLI::App& command, const char* force_description) {
+    add_name_option(command, "The host, whose daemon must be running")->required();
+    command.add_option("STORE", host.store, "Its path or id, as in `host list HOST`")
+        ->type_name("")
+        ->required();
+    command.add_flag("--force", host.accepts_data_loss, force_description);
+  };
+  add_store_options(add_host_command("discard-store", discard_store,
+                                     "Declare a store that is out of service lost, and erase it"),
+                    "Even if other hosts cannot prove that they have every acknowledged write");
+  add_store_options(add_host_command("readmit-store", readmit_store,
+                                     "Return an intact store that was declared lost to service"),
+                    "Even if it was rolled back, and lacks acknowledged writes");
 }
 
 }  // namespace remora::cli

@@ -2,17 +2,22 @@
 
 #include <string>
 
+#include "io/key_value_store.h"
 #include "store/store.h"
 
 namespace remora {
 
-// Where one device's store is kept. The daemon and the simulator implement it. At most one call is
-// pending, and none blocks the event loop. Thread ownership: one event loop.
+// Where one device's store is kept. The daemon and the simulator implement it. Calls take effect in
+// order, and none blocks the event loop. None is made while open_store() is pending. Thread
+// ownership: one event loop.
 class DataDirectory {
  public:
   struct State {
-    std::string mount_point;  // Of the file system on which the store is, or would be created.
-    bool is_empty = false;    // Opening would format a new store.
+    std::string mount_point;     // Of the file system on which the store is, or would be created.
+    bool is_empty = false;       // Opening would format a new store.
+    bool is_incomplete = false;  // It has only one of a store's data file and map.
+    uint64_t file_bytes = 0;     // The size of both.
+    Revision watermark_revision = 0;  // Zero if none was written.
   };
   enum class OpenMode : uint8_t { kRecover, kFormat };
 
@@ -24,6 +29,8 @@ class DataDirectory {
   virtual void inspect(ResultCallback<State> done) = 0;
   // The store is valid until the next call of this method. See open_store() in store/log_store.h.
   virtual void open_store(OpenMode mode, ResultCallback<Store*> done) = 0;
+  // Durably replaces State::watermark_revision, which is outside the store and survives a format.
+  virtual void write_watermark_revision(Revision revision, StatusCallback done) = 0;
 };
 
 }  // namespace remora

@@ -4,9 +4,7 @@
 #include <memory>
 #include <set>
 
-#include "metadata/keys.h"
 #include "metadata/volume_records.h"
-#include "metadata/watermarks.h"
 
 namespace remora {
 namespace {
@@ -35,6 +33,12 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
           if (!volume.ok() || metadata::find_member(volume->record, id) == nullptr) {
             return self->check_next_replica();
           }
+          if (self->required_.must_be_unlisted) {
+            return self->done_(absl::FailedPreconditionError(
+                fmt::format("volume {} lists it", volume->record.name())));
+          }
+          // The volume has no data, and may have no replica that could answer.
+          if (volume->record.opened_epoch() == 0) return self->check_next_replica();
           self->record_ = std::move(volume->record);
           self->copy_hosts_.clear();
           self->unverified_hosts_.clear();
@@ -53,8 +57,10 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
     }
     if (member_index == record_.members_size()) {
       return done_(absl::FailedPreconditionError(
-          fmt::format("it may hold the last copy of volume {} ({} of {} other copies were found)",
-                      record_.name(), copy_hosts_.size(), required_.full_copy_count)));
+          fmt::format("it may hold the last copy of writes to volume {} ({} of {} required full "
+                      "copies answer, and members on {} hosts do not)",
+                      record_.name(), copy_hosts_.size(), required_.full_copy_count,
+                      unverified_hosts_.size())));
     }
     const proto::Member& member = record_.members(member_index);
     const bool is_full = member.role() == proto::ROLE_FULL;
@@ -86,22 +92,6 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
 
 }  // namespace
 
-CopyProbe make_watermark_probe(KeyValueStore& key_values, bool is_watermark_required) {
-  return [&key_values, is_watermark_required](VolumeId, const proto::Member& member,
-                                              ResultCallback<bool> done) {
-    key_values.read(metadata::get_watermark_key(member.host()),
-                    [is_watermark_required, store_id = member.store_id(),
-                     done = std::move(done)](const absl::StatusOr<KeyValue>& entry) mutable {
-                      if (!entry.ok()) return done(entry.status());
-                      if (is_watermark_required && entry->revision == 0) {
-                        return done(absl::NotFoundError(entry->key + " does not exist"));
-                      }
-                      const auto watermark = metadata::decode_watermark(*entry);
-                      done(watermark.ok() && metadata::find_store(*watermark, store_id) != nullptr);
-                    });
-  };
-}
-
 CopyProbe make_inspection_probe(rpc::HostChannels& channels) {
   return [&channels](VolumeId volume, const proto::Member& member, ResultCallback<bool> done) {
     proto::InspectReplicaRequest request;
@@ -112,12 +102,6 @@ CopyProbe make_inspection_probe(rpc::HostChannels& channels) {
                 done(response.ok() && response->report().damaged_chunks().bounds().empty());
               });
   };
-}
-
-std::vector<ReplicaInfo> list_replicas(Store& store) {
-  std::vector<ReplicaInfo> replicas;
-  for (const Replica* replica : store.get_replicas()) replicas.push_back(replica->get_info());
-  return replicas;
 }
 
 void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,

@@ -20,6 +20,7 @@ class EraseCheckTest : public testing::Test {
   void create_volume(const std::vector<std::string>& member_hosts) {
     proto::VolumeRecord record;
     record.set_id(kVolumeId.value());
+    record.set_opened_epoch(1);
     for (const std::string& host : member_hosts) {
       proto::Member& member = *record.add_members();
       member.set_replica_id(record.members_size());

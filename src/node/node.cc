@@ -7,11 +7,10 @@
 #include "metadata/host_stores.h"
 #include "metadata/report_digest.h"
 #include "metadata/volume_settings.h"
-#include "node/corrupt_store_replacer.h"
-#include "node/damaged_store_replacer.h"
 #include "node/handover_service.h"
 #include "node/peer_connector.h"
 #include "node/statistics.h"
+#include "node/store_replacer.h"
 #include "node/volume_commands.h"
 #include "replication/member/member_service.h"
 
@@ -47,8 +46,7 @@ struct Node::Services {
              [&node](const std::string& cause) { node.key_values_.report_loss(cause); }},
         members(host, node.options_.copy_rates, server,
                 [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
-        corrupt_store_replacer(host, node.stores_),
-        damaged_store_replacer(host, node.stores_),
+        store_replacer(host, node.stores_, server),
         attachments(host, node.exporter_,
                     [&node] {
                       node.are_attachments_loaded_ = true;
@@ -87,8 +85,7 @@ struct Node::Services {
   PeerConnector connector;
   HostContext host;
   MemberService members;
-  CorruptStoreReplacer corrupt_store_replacer;
-  DamagedStoreReplacer damaged_store_replacer;
+  StoreReplacer store_replacer;
   AttachmentTable attachments;
   VolumeCommands commands;
 };
@@ -102,7 +99,7 @@ Node::Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
       key_values_(loop, key_values, "host " + options_.host_name,
                   [this] { handle_metadata_disruption(); }),
       hosts_(key_values_, [this] { notify_if_ready(); }),
-      stores_(loop, key_values_, hosts_, options_.host_name, directories,
+      stores_(loop, key_values_, options_.host_name, directories,
               [this] { handle_store_change(); }),
       recovery_(key_values, key_values_, stores_, [this] { return make_host_record(); }),
       timer_(loop) {}
@@ -111,12 +108,13 @@ Node::~Node() = default;
 
 void Node::start(StartKind kind, StatusCallback done) {
   on_ready_ = std::move(done);
-  stores_.start([this, kind](const absl::Status& status) {
-    if (!status.ok()) return finish_start(status);
-    if (services_ || is_stopping_) return;
-    timer_.start(kind == StartKind::kPlannedRestart ? Duration::zero() : kServiceDelay,
-                 [this] { start_services(); });
-  });
+  stores_.start(
+      /*has_guests=*/kind == StartKind::kPlannedRestart, [this, kind](const absl::Status& status) {
+        if (!status.ok()) return finish_start(status);
+        if (services_ || is_stopping_) return;
+        timer_.start(kind == StartKind::kPlannedRestart ? Duration::zero() : kServiceDelay,
+                     [this] { start_services(); });
+      });
 }
 
 void Node::handle_store_change() {

@@ -33,6 +33,9 @@ class NewDirectory final : public DataDirectory {
   void inspect(ResultCallback<State> done) override {
     process_.defer([done = std::move(done)]() mutable { done(State{.is_empty = true}); });
   }
+  void write_watermark_revision(Revision /*revision*/, StatusCallback done) override {
+    done(absl::OkStatus());
+  }
   void open_store(OpenMode /*mode*/, ResultCallback<Store*> done) override {
     store_ = remora::open_store(
         process_, disk_, create_simulated_map_database(process_, map_state_), {.host_name = "host"},

@@ -7,42 +7,62 @@
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
 #include "metadata/watermarks.h"
-#include "node/erase_check.h"
 #include "replication/protocol/host_context.h"
 #include "replication/protocol/stored_record.h"
 
 namespace remora {
 namespace {
 
-// A recovery of the metadata deletes the watermarks, without which no other copy counts. An erase
-// check gives the hosts this long to write them again.
-constexpr Duration kWatermarkRewriteTimeout = 15s;
+constexpr Duration kFilePollInterval = 500ms;
 
 }  // namespace
 
 using enum DataDirectory::OpenMode;
+using enum DirectoryEvent;
 
-void StoreBoot::open_store(ResultCallback<Store*> done) {
-  done_ = std::move(done);
+void StoreBoot::open_store() {
   directory_.inspect(lifetime_.guard([this](absl::StatusOr<DataDirectory::State> state) {
-    if (!state.ok()) return finish_boot(state.status());
+    if (!state.ok()) return fail_boot(state.status());
     // A store under an absent mount was opened before, and is no more trustworthy now.
     const bool is_useless = state->is_empty || state->mount_point == state_.mount_point;
     state_ = *std::move(state);
     if (absl::Status status = check_mount_point(); is_useless && !status.ok()) {
-      return finish_boot(status);
+      return fail_boot(status);
     }
-    state_.is_empty ? create_store() : start_opening(kRecover);
+    start_opening(kRecover);
   }));
 }
 
-void StoreBoot::format_store(ResultCallback<Store*> done) {
-  done_ = std::move(done);
-  start_opening(kFormat);
+void StoreBoot::abandon_store() {
+  timer_.cancel();
+  lifetime_.reset();
+}
+
+void StoreBoot::format_store(Revision watermark_revision) {
+  spdlog::warn("{} is formatted, and its replicas will be replaced", directory_.get_path());
+  has_saved_revision_ = true;
+  saved_counts_.reset();
+  // After a failure, formatting may free the space for the next attempt.
+  directory_.write_watermark_revision(
+      watermark_revision, lifetime_.guard([this](const absl::Status&) { start_opening(kFormat); }));
+}
+
+void StoreBoot::save_watermark_revision(Revision revision) {
+  const std::array<uint64_t, 3> counts{metadata::get_generation(revision),
+                                       store_->get_replicas().size(),
+                                       store_->get_deleted_replicas().size()};
+  if (saved_counts_ == counts || has_missed_recovery()) return;
+  has_saved_revision_ = true;
+  saved_counts_ = counts;
+  directory_.write_watermark_revision(revision, lifetime_.guard([this](const absl::Status& status) {
+    if (status.ok()) return;
+    spdlog::warn("cannot save the watermark's revision: {}", std::string(status.message()));
+    saved_counts_.reset();
+  }));
 }
 
 absl::Status StoreBoot::check_mount_point() const {
-  for (const proto::HostWatermark::Directory& recorded : context_.recorded.directories()) {
+  for (const proto::HostWatermark::Directory& recorded : context_.previous.record.directories()) {
     if (recorded.path() != directory_.get_path()) continue;
     // A mount below the recorded one is an addition, not a loss.
     const std::filesystem::path relative =
@@ -56,94 +76,149 @@ absl::Status StoreBoot::check_mount_point() const {
   return absl::OkStatus();
 }
 
-// Version 0.1.0 takes all but one of a host's stores for lost. Its takeovers then do not wait for
-// their members, although those may have the only copy of a write that a rollback has removed.
-void StoreBoot::create_store() {
-  // A recovery of the metadata needs the store, and cannot run with version 0.1.0.
-  if (context_.directory_count == 1 || !context_.key_values.get_status().ok()) {
-    return start_opening(kRecover);
-  }
-  if (!context_.hosts.is_loaded()) return timer_.start(kRetryDelay, [this] { create_store(); });
-  for (const auto& [name, host] : context_.hosts.get_hosts()) {
-    if (host.protocol_version() != 0 || name == context_.host_name) continue;
-    return finish_boot(absl::FailedPreconditionError(
-        fmt::format("data_directory lists {} directories, but host {} runs version 0.1.0, which "
-                    "supports one per host. Upgrade or remove that host, and restart this one",
-                    context_.directory_count, name)));
-  }
-  start_opening(kRecover);
-}
-
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
   store_ = nullptr;
-  is_damaged_ = false;
   directory_.open_store(mode, lifetime_.guard([this, mode](absl::StatusOr<Store*> store) {
     if (mode == kRecover && absl::IsDataLoss(store.status())) return report_damage(store.status());
-    if (!store.ok()) return finish_boot(store.status());
+    if (!store.ok()) return fail_boot(store.status());
     store_ = *store;
-    mode == kFormat || state_.is_empty ? count_boot() : check_metadata();
+    mode == kFormat ? count_boot() : check_metadata();
   }));
 }
 
 void StoreBoot::report_damage(const absl::Status& cause) {
-  if (absl::Status status = check_mount_point(); !status.ok()) return finish_boot(status);
-  is_damaged_ = true;
-  finish_boot(absl::DataLossError(
-      fmt::format("the store is damaged ({}). It is formatted once each of its volumes has a copy "
-                  "on another host that answers. To discard it sooner, empty the data directory",
-                  std::string(cause.message()))));
+  if (absl::Status status = check_mount_point(); !status.ok()) return fail_boot(status);
+  if (is_watermark_outdated() && context_.key_values.get_status().ok()) {
+    return require_recovery(lifetime_.guard([this, cause](const absl::Status&) {
+      timer_.start(kRetryDelay, [this, cause] { report_damage(cause); });
+    }));
+  }
+  if (state_.is_incomplete) poll_absent_files();
+  on_event_(kFoundDamaged,
+            absl::DataLossError(fmt::format(
+                "the store is damaged ({}). It is formatted once other copies of its volumes "
+                "answer, or by `remora host discard-store {} {}`",
+                std::string(cause.message()), context_.host_name, directory_.get_path())));
 }
 
-// The record is at least as new as a replica's copy, or else the last deletion is. A replica of
-// version 0.1.0 has no copy, and proves only that one of the two keys exists.
+void StoreBoot::poll_absent_files() {
+  timer_.start(kFilePollInterval, [this] {
+    directory_.inspect(lifetime_.guard([this](const absl::StatusOr<DataDirectory::State>& state) {
+      // Files whose size still changes are being copied.
+      const bool is_restored =
+          state.ok() && !state->is_incomplete && !state->is_empty &&
+          std::exchange(state_.file_bytes, state->file_bytes) == state->file_bytes;
+      is_restored ? on_event_(kFilesRestored, absl::OkStatus()) : poll_absent_files();
+    }));
+  });
+}
+
+// A recovery deletes the watermarks, so the revision of an earlier generation shows nothing.
+bool StoreBoot::is_watermark_outdated() const {
+  return !has_saved_revision_ && state_.watermark_revision > context_.previous.revision &&
+         metadata::get_generation(state_.watermark_revision) >=
+             context_.key_values.get_generation();
+}
+
+// The generation key is older than every watermark of its generation, so only a later one passes.
+void StoreBoot::require_recovery(StatusCallback done) {
+  context_.key_values.require_revision(
+      {metadata::kGenerationKey}, state_.watermark_revision,
+      fmt::format("the host's watermark, which {} has recorded", directory_.get_path()),
+      std::move(done));
+}
+
+// A recovery raises the promise of each replica that it sees, and a boot that of each listed one.
+bool StoreBoot::has_missed_recovery() const {
+  return std::ranges::any_of(store_->get_replicas(), [this](const Replica* replica) {
+    const uint64_t generation = context_.key_values.get_generation();
+    return metadata::get_generation(replica->get_promised_epoch()) < generation &&
+           metadata::get_generation(load_record(*replica).revision()) < generation;
+  });
+}
+
+absl::Status StoreBoot::check_volumes_are_listed() const {
+  if (store_ != nullptr) {
+    // A recovery may have seen a later state of a rolled-back store.
+    if (is_rolled_back_ || !has_missed_recovery()) return absl::OkStatus();
+  } else if (state_.watermark_revision == 0) {
+    return absl::FailedPreconditionError(
+        "it has not served from this directory, so etcd may not list its volumes");
+  } else if (metadata::get_generation(state_.watermark_revision) ==
+             context_.key_values.get_generation()) {
+    return context_.key_values.get_status();
+  }
+  return absl::FailedPreconditionError(
+      "the last `remora metadata recover` has not seen it, so etcd may not list its volumes");
+}
+
+// The record is at least as new as a replica's copy, or else the last deletion is. A replica that
+// version 0.1.0 stored has no copy, and proves only that one of the two keys exists.
 void StoreBoot::check_metadata() {
   const std::vector<Replica*> replicas = store_->get_replicas();
-  if (replicas.empty()) return check_watermark();
-  was_frozen_ |= !context_.key_values.get_status().ok();
-  if (!context_.key_values.get_status().ok())
+  const std::vector<DeletedReplica> markers = store_->get_deleted_replicas();
+  if (replicas.empty() && markers.empty() && !is_watermark_outdated()) return check_watermark();
+  if (!context_.key_values.get_status().ok()) {
+    was_frozen_ = true;
     return timer_.start(kRetryDelay, [this] { check_metadata(); });
-  unchecked_count_ = replicas.size();
+  }
   check_status_ = absl::OkStatus();
-  has_missed_recovery_ = true;
+  const auto add_check = [this] {
+    ++unchecked_count_;
+    return lifetime_.guard([this](const absl::Status& status) {
+      check_status_.Update(status);
+      if (--unchecked_count_ > 0) return;
+      if (check_status_.ok()) return check_watermark();
+      timer_.start(kRetryDelay, [this] { check_metadata(); });
+    });
+  };
   for (const Replica* replica : replicas) {
     const VolumeId volume = replica->get_info().volume_id;
     const proto::VersionedRecord copy = load_record(*replica);
     const uint64_t generation = metadata::get_generation(replica->get_promised_epoch());
-    const Revision revision = std::max(copy.revision(), metadata::tag_revision(generation, 1));
-    has_missed_recovery_ &=
-        metadata::get_generation(revision) < context_.key_values.get_generation();
     context_.key_values.require_revision(
-        {metadata::get_volume_key(volume), metadata::kLastDeletionKey}, revision,
+        {metadata::get_volume_key(volume), metadata::kLastDeletionKey},
+        std::max(copy.revision(), metadata::tag_revision(generation, 1)),
         fmt::format("volume '{}' ({:016x}), which the store in {} has", copy.record().name(),
                     volume, directory_.get_path()),
-        lifetime_.guard([this](const absl::Status& status) {
-          check_status_.Update(status);
-          if (--unchecked_count_ > 0) return;
-          if (check_status_.ok()) return check_watermark();
-          timer_.start(kRetryDelay, [this] { check_metadata(); });
-        }));
+        add_check());
   }
+  if (!markers.empty()) {
+    check_deletion(std::ranges::max(markers, {}, &DeletedReplica::revision), add_check());
+  }
+  if (is_watermark_outdated()) require_recovery(add_check());
+}
+
+// A tombstone is written together with the record or its deletion, except by a recovery, which
+// writes the generation key afterwards.
+void StoreBoot::check_deletion(const DeletedReplica& marker, StatusCallback done) {
+  auto check_record = [this, marker,
+                       done = std::move(done)](const absl::StatusOr<KeyValue>& generation) mutable {
+    if (!generation.ok() || generation->revision >= marker.revision) {
+      return done(generation.status());
+    }
+    context_.key_values.require_revision(
+        {metadata::get_volume_key(marker.volume_id), metadata::kLastDeletionKey}, marker.revision,
+        fmt::format("volume {:016x}, whose replica the store in {} has deleted", marker.volume_id,
+                    directory_.get_path()),
+        std::move(done));
+  };
+  context_.key_values.read(metadata::kGenerationKey, lifetime_.guard(std::move(check_record)));
 }
 
 void StoreBoot::check_watermark() {
   const StoreWatermark stored = store_->get_watermark();
-  // etcd was restored from a backup, or an operator has deleted the key to readmit the store.
-  if (was_frozen_ || stored.boot_count > context_.recorded.boot_count()) return count_boot();
-  const proto::StoreWatermark* recorded =
-      metadata::find_store(context_.recorded, stored.store_id.value());
+  const proto::HostWatermark& previous = context_.previous.record;
+  // The store is new, or etcd has lost the watermark.
+  if (state_.is_empty || was_frozen_ || stored.boot_count > previous.boot_count()) {
+    return count_boot();
+  }
+  const proto::StoreWatermark* recorded = metadata::find_store(previous, stored.store_id.value());
   if (recorded == nullptr) {
-    if (absl::Status status = check_mount_point(); !status.ok()) return finish_boot(status);
-    spdlog::warn("{}: store {:016x} is not in the host's watermark", directory_.get_path(),
-                 stored.store_id);
-    // A corrupt store cannot record that a recovery has seen it.
-    const bool is_discarded =
-        std::ranges::count(context_.recorded.discarded_store_ids(), stored.store_id.value()) != 0;
-    if (has_missed_recovery_ && !is_discarded) {
-      return refuse_erasure(
-          "`remora metadata recover` has not seen it and must be repeated to find its volumes");
-    }
-    // A store that was replaced may be intact, so it is worth more than one that was rolled back.
-    return erase_store(2);
+    if (absl::Status status = check_mount_point(); !status.ok()) return fail_boot(status);
+    // A crash has preceded the format of a store that was corrupt, for example.
+    return report_outdated_store(
+        std::ranges::count(previous.discarded_store_ids(), stored.store_id.value()) != 0);
   }
   if (stored.boot_count >= recorded->boot_count() &&
       stored.log_position >= recorded->log_position()) {
@@ -154,47 +229,26 @@ void StoreBoot::check_watermark() {
       "position {})",
       directory_.get_path(), stored.store_id, stored.boot_count, stored.log_position,
       recorded->boot_count(), recorded->log_position());
-  erase_store(1);
+  report_outdated_store(/*is_rolled_back=*/true);
 }
 
-void StoreBoot::erase_store(int required_copy_count) {
-  const bool waits_for_watermarks =
-      absent_watermark_count_ * kRetryDelay < kWatermarkRewriteTimeout;
-  check_replicas_are_redundant(
-      context_.key_values, context_.host_name, list_replicas(*store_),
-      {.full_copy_count = required_copy_count},
-      make_watermark_probe(context_.key_values, waits_for_watermarks),
-      lifetime_.guard([=, this](const absl::Status& check) {
-        if (check.ok()) {
-          spdlog::warn("{}: the store starts empty, and its replicas will be replaced",
-                       directory_.get_path());
-          start_opening(kFormat);
-        } else if (absl::IsFailedPrecondition(check)) {
-          refuse_erasure(std::string(check.message()));
-        } else if (absl::IsDataLoss(check)) {
-          finish_boot(check);
-        } else {
-          if (absl::IsNotFound(check)) ++absent_watermark_count_;
-          timer_.start(kRetryDelay, [=, this] { erase_store(required_copy_count); });
-        }
-      }));
-}
-
-void StoreBoot::refuse_erasure(std::string_view reason) {
-  finish_boot(absl::FailedPreconditionError(fmt::format(
-      "etcd lists this store as lost or rolled back, but {}, so it is not erased. To use it as it "
-      "is, delete the key {}, and the same key of each host that reports this, before you start "
-      "any of them. To discard it, empty the data directory",
-      reason, metadata::get_watermark_key(context_.host_name))));
+void StoreBoot::report_outdated_store(bool is_rolled_back) {
+  is_rolled_back_ = is_rolled_back;
+  on_event_(kFoundOutdated,
+            absl::DataLossError(
+                fmt::format("the store {0}. It is formatted once other copies of its volumes "
+                            "answer. If there are none, run `remora host readmit-store {1} {2}`",
+                            is_rolled_back ? "was rolled back" : "was declared lost",
+                            context_.host_name, directory_.get_path())));
 }
 
 void StoreBoot::count_boot() {
   const uint64_t boot_count =
-      std::max(store_->get_watermark().boot_count, context_.recorded.boot_count()) + 1;
+      std::max(store_->get_watermark().boot_count, context_.previous.record.boot_count()) + 1;
   store_->set_boot_count(boot_count, lifetime_.guard([this](const absl::Status& status) {
-    if (!status.ok() && !absl::IsDataLoss(status)) return finish_boot(status);
+    if (!status.ok() && !absl::IsDataLoss(status)) return fail_boot(status);
     const std::vector<Replica*> replicas = store_->get_replicas();
-    if (replicas.empty()) return finish_boot(store_);
+    if (replicas.empty()) return finish_boot();
     unraised_count_ = replicas.size();
     for (const Replica* replica : replicas) raise_promise(replica->get_info().id);
   }));
@@ -215,13 +269,21 @@ void StoreBoot::raise_promise(ReplicaId id) {
               raise_promise(retried);
           });
         }
-        if (--unraised_count_ == 0) finish_boot(store_);
+        if (--unraised_count_ == 0) finish_boot();
       }));
 }
 
-void StoreBoot::finish_boot(absl::StatusOr<Store*> result) {
-  if (!result.ok()) store_ = nullptr;
-  std::exchange(done_, {})(std::move(result));
+void StoreBoot::finish_boot() {
+  // Checked last, because the loss may have been declared during any earlier step.
+  if (context_.lost_ids.contains(store_->get_watermark().store_id)) {
+    return report_outdated_store(/*is_rolled_back=*/false);
+  }
+  on_event_(kCheckPassed, absl::OkStatus());
+}
+
+void StoreBoot::fail_boot(const absl::Status& failure) {
+  store_ = nullptr;
+  on_event_(absl::IsNotFound(failure) ? kMountAbsent : kOpenFailed, failure);
 }
 
 }  // namespace remora

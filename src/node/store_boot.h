@@ -1,12 +1,14 @@
 #pragma once
 
+#include <array>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "io/event_loop.h"
 #include "metadata/generation_guard.h"
-#include "metadata/host_directory.h"
 #include "node/data_directory.h"
+#include "node/directory_state.h"
 #include "proto/records.pb.h"
 
 namespace remora {
@@ -15,63 +17,83 @@ namespace remora {
 struct BootContext {
   EventLoop& loop;
   metadata::GenerationGuard& key_values;
-  const metadata::HostDirectory& hosts;
   std::string host_name;
-  size_t directory_count = 0;
-  proto::HostWatermark recorded;  // By the previous boot.
+  metadata::Versioned<proto::HostWatermark> previous;  // As the previous boot left it in etcd.
+  std::set<StoreId> lost_ids;                          // Declared lost in this boot.
 };
 
-// Opens the store of one data directory and decides whether it can be trusted.
+// Opens the store of one data directory and decides whether it can be trusted. Erases data only in
+// format_store().
 //
-// A store records (boot count, log position) on its device and afterwards in etcd. One that is
-// behind etcd's copy was rolled back, and one that etcd does not list has been declared lost. Both
-// are formatted again, under a new id, so that their former members count as lost.
+// A store records (boot count, log position) on its device and afterwards in the host's watermark
+// in etcd. One that is behind etcd's copy was rolled back, and one that etcd does not list has been
+// declared lost. Conversely, the directory records the watermark's revision, which reveals a
+// rollback of etcd even if the store is damaged or has been formatted.
 class StoreBoot {
  public:
-  // The arguments outlive this object.
-  StoreBoot(const BootContext& context, DataDirectory& directory)
-      : context_(context), directory_(directory), timer_(context.loop) {}
+  // Receives the result of each of the next three methods, and kFilesRestored. `failure` is for the
+  // operator.
+  using EventCallback = Callback<void(DirectoryEvent event, absl::Status failure)>;
 
-  // Checks that etcd is not older than the records in the store, and waits for a recovery if it is.
+  // `context` and `directory` outlive this object.
+  StoreBoot(const BootContext& context, DataDirectory& directory, EventCallback on_event)
+      : context_(context),
+        directory_(directory),
+        on_event_(std::move(on_event)),
+        timer_(context.loop) {}
+
+  // Checks that etcd is not older than what the directory knows, and waits for a recovery if it is.
   // Checks the store, counts the boot, and raises each replica's promised epoch to the recorded
-  // one. Retries for as long as etcd is unavailable. A store with a corrupt map is returned out of
-  // service. Fails with kNotFound if the directory's file system is not mounted, with kDataLoss if
-  // is_damaged(), and with kFailedPrecondition if an operator must decide; nothing was erased then.
-  void open_store(ResultCallback<Store*> done);
-  // The same with a new store in place of the open one.
-  void format_store(ResultCallback<Store*> done);
-  // True if the directory holds a store that is too damaged to open.
-  bool is_damaged() const { return is_damaged_; }
-  // Returns the open store, unless it has failed its check, or null.
-  Store* get_unchecked_store() const { return store_; }
-  // Valid once a store has been returned.
+  // one. Retries for as long as etcd is unavailable. A store with a corrupt map passes the check.
+  void open_store();
+  // Replaces the store by an empty one. `watermark_revision` is the latest.
+  void format_store(Revision watermark_revision);
+  // Continues after kFoundOutdated, as if the store matched its watermark.
+  void readmit_store() { count_boot(); }
+
+  // Precedes format_store(). No event follows until then.
+  void abandon_store();
+  // Records the revision, unless the store has the same replicas as at the last call.
+  void save_watermark_revision(Revision revision);
+
+  // Null unless the store is open. It may not have passed its check.
+  Store* get_store() const { return store_; }
   const std::string& get_mount_point() const { return state_.mount_point; }
+  // After kFoundOutdated: true if the store may lack writes that it has acknowledged.
+  bool is_rolled_back() const { return is_rolled_back_; }
+  // After kFoundDamaged or kFoundOutdated: fails if etcd may not list all of the store's volumes.
+  absl::Status check_volumes_are_listed() const;
 
  private:
   absl::Status check_mount_point() const;
-  void create_store();
   void start_opening(DataDirectory::OpenMode mode);
   void report_damage(const absl::Status& cause);
+  void poll_absent_files();
+  bool is_watermark_outdated() const;
+  void require_recovery(StatusCallback done);
+  bool has_missed_recovery() const;
   void check_metadata();
+  void check_deletion(const DeletedReplica& marker, StatusCallback done);
   void check_watermark();
-  void erase_store(int required_copy_count);
-  void refuse_erasure(std::string_view reason);
+  void report_outdated_store(bool is_rolled_back);
   void count_boot();
   void raise_promise(ReplicaId id);
-  void finish_boot(absl::StatusOr<Store*> result);
+  void finish_boot();
+  void fail_boot(const absl::Status& failure);
 
   const BootContext& context_;
   DataDirectory& directory_;
-  ResultCallback<Store*> done_;
+  EventCallback on_event_;
   DataDirectory::State state_;
   Store* store_ = nullptr;
-  bool is_damaged_ = false;
-  bool was_frozen_ = false;  // The metadata was, so the recorded watermark may be outdated.
-  bool has_missed_recovery_ = false;  // All its replicas are from an earlier generation.
+  bool is_rolled_back_ = false;
+  bool was_frozen_ = false;          // The metadata was, so the previous watermark may be outdated.
+  bool has_saved_revision_ = false;  // In this boot.
+  // The generation, and the numbers of replicas and deleted ones, at the last saved revision.
+  std::optional<std::array<uint64_t, 3>> saved_counts_;
   size_t unchecked_count_ = 0;
   absl::Status check_status_;
   size_t unraised_count_ = 0;
-  int absent_watermark_count_ = 0;  // Erase checks that found another host without a watermark.
   std::vector<ReplicaId> retried_replicas_;
   Timer timer_;
   Lifetime lifetime_;

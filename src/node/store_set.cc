@@ -2,17 +2,36 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/parallel.h"
 #include "metadata/watermarks.h"
 
 namespace remora {
 namespace {
 
+using enum DirectoryEvent;
+using enum DirectoryState;
+using Kind = DefectiveStore::Kind;
+
 constexpr Duration kMountPollInterval = 1s;
 
 template <class Message, class Predicate>
 void erase_messages(google::protobuf::RepeatedPtrField<Message>& messages, Predicate predicate) {
   messages.erase(std::remove_if(messages.begin(), messages.end(), predicate), messages.end());
+}
+
+template <class Slots>
+auto* find_slot(Slots& slots, const std::string& path) {
+  const auto slot = std::ranges::find(slots, path, &Slots::value_type::path);
+  return slot == slots.end() ? nullptr : &*slot;
+}
+
+StoreId get_store_id(const StoreBoot& boot) { return boot.get_store()->get_watermark().store_id; }
+
+std::vector<ReplicaInfo> list_replicas(Store& store) {
+  std::vector<ReplicaInfo> replicas;
+  for (const Replica* replica : store.get_replicas()) replicas.push_back(replica->get_info());
+  return replicas;
 }
 
 proto::StoreReport make_open_report(const Store& store) {
@@ -27,81 +46,95 @@ proto::StoreReport make_open_report(const Store& store) {
   return report;
 }
 
-proto::StoreReport make_missing_report(const absl::Status& failure) {
+proto::StoreReport make_missing_report(std::string failure) {
   proto::StoreReport report;
-  report.set_failure(failure.ok() ? "the store is being opened" : std::string(failure.message()));
+  report.set_failure(std::move(failure));
   report.set_is_missing(true);
   return report;
 }
 
 }  // namespace
 
-StoreSet::Slot::Slot(const BootContext& context, DataDirectory& directory)
-    : path(directory.get_path()), boot(context, directory), retry_timer(context.loop) {}
+StoreSet::Slot::Slot(StoreSet& set, DataDirectory& directory)
+    : path(directory.get_path()),
+      boot(set.context_, directory,
+           std::bind_front(&StoreSet::handle_boot_event, &set, std::ref(*this))),
+      retry_timer(set.context_.loop) {}
 
-StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values,
-                   const metadata::HostDirectory& hosts, std::string host_name,
-                   std::span<DataDirectory* const> directories, Callback<void()> on_change)
-    : context_{loop, key_values, hosts, std::move(host_name), directories.size(), {}},
-      on_change_(std::move(on_change)),
-      writer_(loop, key_values, context_.host_name, [this] { return make_watermark(); }) {
-  for (DataDirectory* directory : directories) slots_.emplace_back(context_, *directory);
+std::string StoreSet::Slot::describe_failure() const {
+  if (failure.ok()) return "the store is being opened";
+  return std::string(failure.message()) +
+         (retention_reason.empty() ? "" : ". It is kept because " + retention_reason);
 }
 
-void StoreSet::start(StatusCallback done) {
+StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
+                   std::span<DataDirectory* const> directories, Callback<void()> on_change)
+    : context_{.loop = loop, .key_values = key_values, .host_name = std::move(host_name)},
+      on_change_(std::move(on_change)),
+      writer_(loop, key_values, context_.host_name,
+              std::bind_front(&StoreSet::make_watermark, this),
+              std::bind_front(&StoreSet::save_watermark_revision, this)) {
+  for (DataDirectory* directory : directories) slots_.emplace_back(*this, *directory);
+}
+
+void StoreSet::start(bool has_guests, StatusCallback done) {
+  has_guests_ = has_guests;
   on_started_ = std::move(done);
-  writer_.count_boot([this](absl::StatusOr<proto::HostWatermark> recorded) {
-    recorded.ok() ? open_stores(*std::move(recorded)) : on_started_(recorded.status());
+  writer_.count_boot([this](absl::StatusOr<metadata::Versioned<proto::HostWatermark>> previous) {
+    previous.ok() ? open_stores(*std::move(previous)) : on_started_(previous.status());
   });
 }
 
-void StoreSet::open_stores(proto::HostWatermark recorded) {
-  watermark_ = context_.recorded = std::move(recorded);
-  watermark_.set_boot_count(context_.recorded.boot_count() + 1);
-  erase_messages(*watermark_.mutable_directories(),
-                 [this](const auto& directory) { return find_slot(directory.path()) == nullptr; });
+void StoreSet::open_stores(metadata::Versioned<proto::HostWatermark> previous) {
+  context_.previous = std::move(previous);
+  watermark_ = context_.previous.record;
+  watermark_.set_boot_count(watermark_.boot_count() + 1);
   for (const proto::StoreWatermark& store : watermark_.stores()) {
     stores_.emplace(store.store_id(), nullptr);
   }
-  for (Slot& slot : slots_) open_store(slot);
-  if (context_.recorded.boot_count() > 0) std::exchange(on_started_, {})(absl::OkStatus());
+  for (Slot& slot : slots_) slot.boot.open_store();
+  if (context_.previous.record.boot_count() > 0) std::exchange(on_started_, {})(absl::OkStatus());
 }
 
-void StoreSet::open_store(Slot& slot) {
-  slot.boot.open_store(std::bind_front(&StoreSet::handle_boot, this, std::ref(slot)));
+void StoreSet::change_state(Slot& slot, DirectoryEvent event, absl::Status failure) {
+  const std::optional<DirectoryState> next_state = find_next_state(slot.state, event);
+  REMORA_CHECK(next_state.has_value());
+  slot.state = *next_state;
+  slot.failure = std::move(failure);
+  slot.retention_reason.clear();
+  slot.retry_timer.cancel();
+  if (slot.state == kUnmounted) {
+    slot.retry_timer.start(kMountPollInterval, [&slot] { slot.boot.open_store(); });
+  }
 }
 
-void StoreSet::handle_boot(Slot& slot, absl::StatusOr<Store*> store) {
-  if (is_closed_) return;
+void StoreSet::handle_boot_event(Slot& slot, DirectoryEvent event, absl::Status failure) {
+  if (slot.state == kClosed) return;
   if (const Slot* twin =
-          store.ok() ? find_slot((*store)->get_watermark().store_id.value()) : nullptr) {
-    store =
-        absl::FailedPreconditionError(fmt::format("it is a copy of the store in {}", twin->path));
+          event == kCheckPassed ? find_open_slot(get_store_id(slot.boot)) : nullptr) {
+    event = kOpenFailed;
+    failure = absl::FailedPreconditionError("it is a copy of the store in " + twin->path);
   }
-  if (absl::IsNotFound(store.status())) {
-    slot.retry_timer.start(kMountPollInterval, [this, &slot] { open_store(slot); });
-  }
-  if (!slot.is_opening && !store.ok() && store.status() == slot.failure) return;
-  slot.is_opening = false;
-  slot.failure = store.status();
-  if (store.ok()) {
-    slot.store = *store;
+  const bool is_repetition = slot.state == kUnmounted && failure == slot.failure;
+  change_state(slot, event, std::move(failure));
+  if (is_repetition) return;
+  if (slot.state == kOpening) return slot.boot.open_store();
+  if (slot.is_open()) {
     record_store(slot);
   } else {
-    spdlog::error("{} is out of service: {}", slot.path, std::string(slot.failure.message()));
+    spdlog::error("{} is out of service: {}", slot.path, slot.describe_failure());
   }
   // An absent watermark readmits every store, also after a crash, so it stays absent until all are
   // known. And an error of configuration leaves it as it is.
-  if (on_started_ && std::ranges::any_of(slots_, &Slot::is_opening)) return;
+  if (on_started_ && has_slot(kOpening)) return;
   if (on_started_ && !check_configuration().ok()) return on_started_(check_configuration());
-  remove_lost_stores();
   publish_stores([this] {
     if (on_started_) std::exchange(on_started_, {})(absl::OkStatus());
   });
 }
 
-void StoreSet::record_store(Slot& slot) {
-  const StoreWatermark stored = slot.store->get_watermark();
+void StoreSet::record_store(const Slot& slot) {
+  const StoreWatermark stored = slot.boot.get_store()->get_watermark();
   const uint64_t id = stored.store_id.value();
   spdlog::info("{} has store {:016x}", slot.path, id);
   const bool is_new = metadata::find_store(watermark_, id) == nullptr;
@@ -119,101 +152,148 @@ void StoreSet::record_store(Slot& slot) {
   directory.set_mount_point(slot.boot.get_mount_point());
 }
 
+// Mounts may have been exchanged, so a directory that is not in service may hold any store. That
+// includes one which the configuration omits.
 void StoreSet::remove_lost_stores() {
-  // Mounts may have been exchanged, so a directory that is not in service may hold any store.
-  if (!std::ranges::all_of(slots_, &Slot::store)) return;
+  if (!std::ranges::all_of(slots_, &Slot::is_open)) return;
+  const auto is_omitted = [this](const proto::HostWatermark::Directory& directory) {
+    return find_slot(slots_, directory.path()) == nullptr;
+  };
+  const auto is_missing = [this](const proto::StoreWatermark& store) {
+    return find_open_slot(StoreId(store.store_id())) == nullptr;
+  };
+  const bool has_omitted_directory = std::ranges::any_of(watermark_.directories(), is_omitted);
+  if (has_omitted_directory && std::ranges::any_of(watermark_.stores(), is_missing)) return;
+  for (const proto::StoreWatermark& store : watermark_.stores()) {
+    if (is_missing(store)) spdlog::warn("store {:016x} is lost", store.store_id());
+  }
+  erase_messages(*watermark_.mutable_stores(), is_missing);
+  erase_messages(*watermark_.mutable_directories(), is_omitted);
   watermark_.clear_discarded_store_ids();
-  erase_messages(*watermark_.mutable_stores(), [&](const proto::StoreWatermark& store) {
-    const bool is_lost = find_slot(store.store_id()) == nullptr;
-    if (is_lost) spdlog::warn("store {:016x} is lost", store.store_id());
-    return is_lost;
-  });
 }
 
-// The next boot erases a store whose id the watermark lacks, so it must not hold replicas before.
-// Conversely, peers may rely on a store's loss only once the next boot would erase it.
+// The next boot takes a store whose id the watermark lacks for lost, so it must not hold replicas
+// before. Conversely, peers may rely on a store's loss only once the next boot would agree.
 void StoreSet::publish_stores(Callback<void()> done) {
+  remove_lost_stores();
   HostStores stores;
   for (const proto::StoreWatermark& store : watermark_.stores()) {
-    const Slot* slot = find_slot(store.store_id());
-    stores.emplace(store.store_id(), slot == nullptr ? nullptr : slot->store);
+    const Slot* slot = find_open_slot(StoreId(store.store_id()));
+    stores.emplace(store.store_id(), slot == nullptr ? nullptr : slot->boot.get_store());
   }
   ++unpublished_count_;
   writer_.write_watermark([this, stores = std::move(stores), done = std::move(done)]() mutable {
     --unpublished_count_;
-    if (is_closed_) return;
+    if (has_slot(kClosed)) return;
     stores_ = std::move(stores);
     on_change_();
     done();
   });
 }
 
-void StoreSet::format_store(StoreId id) {
+void StoreSet::save_watermark_revision(Revision revision) {
   for (Slot& slot : slots_) {
-    if (&slot != find_slot(id.value())) continue;
-    spdlog::warn("{}: store {:016x} is corrupt and is formatted again", slot.path, id);
-    slot.store = nullptr;
-    slot.is_opening = true;
-    erase_messages(*watermark_.mutable_stores(),
-                   [&](const auto& store) { return store.store_id() == id.value(); });
-    watermark_.add_discarded_store_ids(id.value());
-    publish_stores([this, &slot] {
-      slot.boot.format_store(std::bind_front(&StoreSet::handle_boot, this, std::ref(slot)));
-    });
+    if (slot.is_open()) slot.boot.save_watermark_revision(revision);
   }
 }
 
-void StoreSet::format_damaged_stores() {
-  for (Slot& slot : slots_) {
-    if (is_closed_ || !slot.boot.is_damaged()) continue;
-    spdlog::warn("{}: the damaged store is formatted again", slot.path);
-    slot.is_opening = true;
-    slot.boot.format_store(std::bind_front(&StoreSet::handle_boot, this, std::ref(slot)));
-  }
-}
-
-void StoreSet::close_stores(Callback<void()> done) {
-  is_closed_ = true;
-  watermark_ = make_watermark();
-  for (auto& [id, store] : stores_) store = nullptr;
-  on_change_();
-  const auto close_store = [](Slot& slot, const auto& finish) {
-    slot.retry_timer.cancel();
-    if (slot.store == nullptr) return finish();
-    slot.failure = absl::UnavailableError("the host is stopping");
-    std::exchange(slot.store, nullptr)->close(finish);
-  };
-  run_in_parallel(slots_, close_store, std::move(done));
-}
-
-absl::StatusOr<std::vector<Store*>> StoreSet::list_unchecked_stores() const {
-  if (is_closed_) return absl::UnavailableError("the host is stopping");
-  std::vector<Store*> stores;
+std::vector<DefectiveStore> StoreSet::list_defective_stores() const {
+  std::vector<DefectiveStore> stores;
+  if (has_slot(kClosed)) return stores;
   for (const Slot& slot : slots_) {
-    const bool is_awaited = slot.is_opening || absl::IsNotFound(slot.failure);
-    if (Store* store = is_awaited ? slot.boot.get_unchecked_store() : slot.store) {
-      stores.push_back(store);
-    } else if (is_awaited) {
-      return absl::UnavailableError(
-          fmt::format("{}: {}", slot.path, make_missing_report(slot.failure).failure()));
+    Store* store = slot.boot.get_store();
+    if (slot.state == kDamaged) {
+      stores.push_back({Kind::kDamaged, StoreId(), slot.path, std::nullopt,
+                        slot.boot.check_volumes_are_listed()});
+    } else if (slot.state == kOutdated) {
+      stores.push_back({slot.boot.is_rolled_back() ? Kind::kRolledBack : Kind::kLost,
+                        get_store_id(slot.boot), slot.path, list_replicas(*store),
+                        slot.boot.check_volumes_are_listed()});
+    } else if (slot.is_open() && !store->get_health().ok()) {
+      stores.push_back({absl::IsDataLoss(store->get_health()) ? Kind::kCorrupt : Kind::kFailed,
+                        get_store_id(slot.boot), slot.path, list_replicas(*store),
+                        absl::OkStatus()});
     }
+  }
+  for (const proto::StoreWatermark& store : watermark_.stores()) {
+    const StoreId id(store.store_id());
+    if (find_open_slot(id) != nullptr) continue;
+    stores.push_back({.kind = Kind::kMissing, .id = id, .path = store.path()});
   }
   return stores;
 }
 
-bool StoreSet::is_settled() const {
-  return unpublished_count_ == 0 && std::ranges::none_of(slots_, &Slot::is_opening);
+void StoreSet::discard_store(const DefectiveStore& store, StatusCallback done) {
+  if (std::ranges::none_of(list_defective_stores(), [&](const DefectiveStore& current) {
+        return current.kind == store.kind && current.id == store.id && current.path == store.path;
+      })) {
+    return done(
+        absl::AbortedError(fmt::format("the store of {} has changed its state", store.path)));
+  }
+  if (store.id != StoreId()) {
+    spdlog::warn("store {:016x} is lost", store.id);
+    context_.lost_ids.insert(store.id);
+    erase_messages(*watermark_.mutable_stores(),
+                   [&](const auto& entry) { return entry.store_id() == store.id.value(); });
+  }
+  if (store.replicas) watermark_.add_discarded_store_ids(store.id.value());
+  Slot* slot = store.kind == Kind::kMissing ? nullptr : find_slot(slots_, store.path);
+  if (slot != nullptr) {
+    change_state(*slot, kDiscarded);
+    slot->boot.abandon_store();
+  }
+  publish_stores([this, slot, done = std::move(done)]() mutable {
+    if (slot != nullptr) slot->boot.format_store(writer_.get_revision());
+    done(absl::OkStatus());
+  });
 }
 
-bool StoreSet::has_damaged_store() const {
-  return std::ranges::any_of(slots_, &StoreBoot::is_damaged, &Slot::boot);
+void StoreSet::readmit_store(const DefectiveStore& store) {
+  spdlog::warn("{}: store {:016x} is readmitted", store.path, store.id);
+  Slot& slot = *find_slot(slots_, store.path);
+  change_state(slot, kReadmitted);
+  context_.lost_ids.erase(store.id);
+  slot.boot.readmit_store();
 }
+
+void StoreSet::set_retention_reason(const std::string& path, std::string reason) {
+  find_slot(slots_, path)->retention_reason = std::move(reason);
+}
+
+void StoreSet::close_stores(Callback<void()> done) {
+  watermark_ = make_watermark();
+  std::vector<Store*> open_stores;
+  for (Slot& slot : slots_) {
+    if (slot.is_open()) open_stores.push_back(slot.boot.get_store());
+    change_state(slot, kHostStopping, absl::UnavailableError("the host is stopping"));
+  }
+  for (auto& [id, store] : stores_) store = nullptr;
+  on_change_();
+  run_in_parallel(
+      open_stores, [](Store* store, const auto& finish) { store->close(finish); }, std::move(done));
+}
+
+absl::StatusOr<std::vector<Store*>> StoreSet::list_unchecked_stores() const {
+  if (has_slot(kClosed)) return absl::UnavailableError("the host is stopping");
+  std::vector<Store*> stores;
+  for (const Slot& slot : slots_) {
+    const bool is_awaited = slot.state == kOpening || slot.state == kUnmounted;
+    if (!is_awaited && !slot.is_open() && slot.state != kOutdated) continue;
+    if (slot.boot.get_store() == nullptr) {
+      return absl::UnavailableError(fmt::format("{}: {}", slot.path, slot.describe_failure()));
+    }
+    stores.push_back(slot.boot.get_store());
+  }
+  return stores;
+}
+
+bool StoreSet::is_settled() const { return unpublished_count_ == 0 && !has_slot(kOpening); }
 
 absl::Status StoreSet::check_configuration() const {
-  if (std::ranges::any_of(slots_, &Slot::store)) return absl::OkStatus();
+  if (has_guests_ || has_slot(kOpen) || has_slot(kOutdated)) return absl::OkStatus();
   for (const Slot& slot : slots_) {
     if (absl::IsFailedPrecondition(slot.failure) || absl::IsInvalidArgument(slot.failure)) {
-      return {slot.failure.code(), slot.path + ": " + std::string(slot.failure.message())};
+      return {slot.failure.code(), slot.path + ": " + slot.describe_failure()};
     }
   }
   return absl::OkStatus();
@@ -224,23 +304,21 @@ std::vector<proto::StoreReport> StoreSet::make_reports() const {
   for (const auto& [id, store] : stores_) {
     const proto::StoreWatermark* entry = metadata::find_store(watermark_, id.value());
     const std::string path = entry == nullptr ? "" : entry->path();
-    const Slot* slot = find_slot(path);
-    const bool is_awaited =
-        slot != nullptr && (slot->store == nullptr || slot == find_slot(id.value()));
+    const Slot* slot = find_slot(slots_, path);
+    const bool is_awaited = slot != nullptr && (!slot->is_open() || slot == find_open_slot(id));
     reports.push_back(
         store != nullptr
             ? make_open_report(*store)
-            : make_missing_report(is_awaited
-                                      ? slot->failure
-                                      : absl::NotFoundError("no data directory has the store")));
+            : make_missing_report(is_awaited ? slot->describe_failure()
+                                             : "no directory in data_directory has the store"));
     reports.back().set_id(id.value());
     reports.back().set_path(path);
   }
   for (const Slot& slot : slots_) {
-    if (slot.store != nullptr ||
-        std::ranges::count(reports, slot.path, &proto::StoreReport::path) > 0)
+    if (slot.is_open() || std::ranges::count(reports, slot.path, &proto::StoreReport::path) > 0) {
       continue;
-    reports.push_back(make_missing_report(slot.failure));
+    }
+    reports.push_back(make_missing_report(slot.describe_failure()));
     reports.back().set_path(slot.path);
   }
   return reports;
@@ -249,8 +327,8 @@ std::vector<proto::StoreReport> StoreSet::make_reports() const {
 proto::HostWatermark StoreSet::make_watermark() const {
   proto::HostWatermark watermark = watermark_;
   for (proto::StoreWatermark& store : *watermark.mutable_stores()) {
-    if (const Slot* slot = find_slot(store.store_id())) {
-      const StoreWatermark stored = slot->store->get_watermark();
+    if (const Slot* slot = find_open_slot(StoreId(store.store_id()))) {
+      const StoreWatermark stored = slot->boot.get_store()->get_watermark();
       store.set_boot_count(stored.boot_count);
       store.set_log_position(stored.log_position);
     }
@@ -258,15 +336,13 @@ proto::HostWatermark StoreSet::make_watermark() const {
   return watermark;
 }
 
-const StoreSet::Slot* StoreSet::find_slot(uint64_t store_id) const {
-  const auto slot = std::ranges::find_if(slots_, [&](const Slot& each) {
-    return each.store != nullptr && each.store->get_watermark().store_id == StoreId(store_id);
-  });
-  return slot == slots_.end() ? nullptr : &*slot;
+bool StoreSet::has_slot(DirectoryState state) const {
+  return std::ranges::count(slots_, state, &Slot::state) != 0;
 }
 
-const StoreSet::Slot* StoreSet::find_slot(const std::string& path) const {
-  const auto slot = std::ranges::find(slots_, path, &Slot::path);
+const StoreSet::Slot* StoreSet::find_open_slot(StoreId id) const {
+  const auto slot = std::ranges::find_if(
+      slots_, [&](const Slot& each) { return each.is_open() && get_store_id(each.boot) == id; });
   return slot == slots_.end() ? nullptr : &*slot;
 }
 

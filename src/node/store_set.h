@@ -11,27 +11,43 @@
 
 namespace remora {
 
-// The stores of one host: one for each data directory, and those that it had and cannot find.
+// A store that is out of service. docs/devices.md describes each kind.
+struct DefectiveStore {
+  enum class Kind : uint8_t { kMissing, kFailed, kCorrupt, kDamaged, kRolledBack, kLost };
+
+  Kind kind = Kind::kMissing;
+  StoreId id;  // Zero for a damaged store, whose id is also listed as missing if it is known.
+  std::string path;
+  std::optional<std::vector<ReplicaInfo>> replicas;  // Unknown if it is missing or damaged.
+  absl::Status listing_status;  // Not OK if etcd may not list all of its volumes.
+};
+
+// The stores of one host: one for each data directory, and those that it had and cannot find. Each
+// directory follows the transitions of node/directory_state.h. Thread ownership: one event loop.
 //
 // A store is identified by its id, never by its path. It enters service when it has passed its boot
 // check and is in the host's watermark, independently of the others. A store that is not found is
-// missing, and may return. It is declared lost, for good, only when every data directory is in
-// service without it.
+// missing, and may return. It is declared lost only by discard_store(), or when every directory
+// that the host has had, configured or not, is in service without it. Nothing but discard_store()
+// erases data, and nothing but readmit_store() lets a lost store serve.
 class StoreSet {
  public:
   // `on_change` runs when get_stores() or is_settled() may have changed. The arguments outlive this
   // object.
-  StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values,
-           const metadata::HostDirectory& hosts, std::string host_name,
+  StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
            std::span<DataDirectory* const> directories, Callback<void()> on_change);
 
   // Counts the boot and starts to open the stores. Waits for as long as etcd is unavailable. `done`
-  // runs when the boot count is known: if etcd has no watermark, only once is_settled().
-  void start(StatusCallback done);
-  // Declares a failed store lost, and formats its directory.
-  void format_store(StoreId id);
-  // Formats each directory whose store is too damaged to open.
-  void format_damaged_stores();
+  // runs when the boot count is known: if etcd has no watermark, only once is_settled(). With
+  // `has_guests`, check_configuration() never fails, because they can use other hosts' copies.
+  void start(bool has_guests, StatusCallback done);
+  // Declares `store` lost, and formats its directory unless it is missing. `done` runs when etcd
+  // has recorded the loss. Fails with kAborted if the store has changed its state.
+  void discard_store(const DefectiveStore& store, StatusCallback done);
+  // Returns a lost or rolled-back store of the current list_defective_stores() to service.
+  void readmit_store(const DefectiveStore& store);
+  // Adds to the reports why the store in `path` is not formatted.
+  void set_retention_reason(const std::string& path, std::string reason);
   // Takes every store out of service for the rest of this boot, and closes those that were in it.
   // `on_change` runs inside the call, and never afterwards. `done` may run inside it too.
   void close_stores(Callback<void()> done);
@@ -39,39 +55,42 @@ class StoreSet {
   uint64_t get_boot_count() const { return watermark_.boot_count(); }
   // Changes only just before `on_change`. A store that is removed stays valid during that call.
   const HostStores& get_stores() const { return stores_; }
-  // For a recovery of the metadata: includes the stores whose boot check waits for it. Fails with
-  // kUnavailable while one is being opened or waits for its mount, and after close_stores().
+  std::vector<DefectiveStore> list_defective_stores() const;
+  // For a recovery of the metadata: includes the stores that have not passed their check. Fails
+  // with kUnavailable while one is being opened or waits for its mount, and after close_stores().
   absl::StatusOr<std::vector<Store*>> list_unchecked_stores() const;
   // True if no directory is being opened, and get_stores() reflects all of them.
   bool is_settled() const;
-  bool has_damaged_store() const;
-  // Not OK if no store is in service and one was refused, which is an error of configuration.
+  // Not OK if no store has opened and one was refused, which is an error of configuration.
   absl::Status check_configuration() const;
   std::vector<proto::StoreReport> make_reports() const;
   WatermarkWriter& get_writer() { return writer_; }
 
  private:
   struct Slot {
-    Slot(const BootContext& context, DataDirectory& directory);
+    Slot(StoreSet& set, DataDirectory& directory);
+    bool is_open() const { return state == DirectoryState::kOpen; }
+    std::string describe_failure() const;
 
     const std::string path;
     StoreBoot boot;
-    Store* store = nullptr;  // Once it has passed its boot check.
-    bool is_opening = true;
-    absl::Status failure;  // Why it has no store.
+    DirectoryState state = DirectoryState::kOpening;
+    absl::Status failure;
+    std::string retention_reason;
     Timer retry_timer;
   };
 
-  void open_stores(proto::HostWatermark recorded);
-  void open_store(Slot& slot);
-  void handle_boot(Slot& slot, absl::StatusOr<Store*> store);
-  void record_store(Slot& slot);
+  void open_stores(metadata::Versioned<proto::HostWatermark> previous);
+  static void change_state(Slot& slot, DirectoryEvent event, absl::Status failure = {});
+  void handle_boot_event(Slot& slot, DirectoryEvent event, absl::Status failure);
+  void record_store(const Slot& slot);
   void remove_lost_stores();
   // Writes the watermark, and then makes get_stores() equal to it.
   void publish_stores(Callback<void()> done);
+  void save_watermark_revision(Revision revision);
   proto::HostWatermark make_watermark() const;
-  const Slot* find_slot(uint64_t store_id) const;
-  const Slot* find_slot(const std::string& path) const;
+  bool has_slot(DirectoryState state) const;
+  const Slot* find_open_slot(StoreId id) const;
 
   BootContext context_;
   Callback<void()> on_change_;
@@ -80,7 +99,7 @@ class StoreSet {
   std::deque<Slot> slots_;
   HostStores stores_;
   int unpublished_count_ = 0;
-  bool is_closed_ = false;
+  bool has_guests_ = false;
   WatermarkWriter writer_;
 };
 

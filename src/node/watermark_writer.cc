@@ -10,6 +10,8 @@
 namespace remora {
 namespace {
 
+using VersionedWatermark = metadata::Versioned<proto::HostWatermark>;
+
 // A rollback of more than this is detected. 600 busy hosts write 60 watermarks a second.
 constexpr Duration kWatermarkInterval = 10s;
 // etcd accepts 128 operations in a transaction.
@@ -19,14 +21,16 @@ constexpr size_t kMaxTombstonesPerTransaction = 100;
 
 WatermarkWriter::WatermarkWriter(EventLoop& loop, metadata::GenerationGuard& key_values,
                                  std::string host_name,
-                                 Callback<proto::HostWatermark()> get_watermark)
+                                 Callback<proto::HostWatermark()> get_watermark,
+                                 Callback<void(Revision)> on_written)
     : key_values_(key_values),
       host_name_(std::move(host_name)),
       key_(metadata::get_watermark_key(host_name_)),
       get_watermark_(std::move(get_watermark)),
+      on_written_(std::move(on_written)),
       timer_(loop) {}
 
-void WatermarkWriter::count_boot(ResultCallback<proto::HostWatermark> done) {
+void WatermarkWriter::count_boot(ResultCallback<VersionedWatermark> done) {
   on_counted_ = std::move(done);
   read_watermark();
 }
@@ -34,23 +38,24 @@ void WatermarkWriter::count_boot(ResultCallback<proto::HostWatermark> done) {
 void WatermarkWriter::read_watermark() {
   key_values_.read(key_, lifetime_.guard([this](const absl::StatusOr<KeyValue>& entry) {
     // A recovery needs the stores to be open, and the frozen watermark may be outdated.
-    if (!key_values_.get_status().ok()) return on_counted_(proto::HostWatermark());
+    if (!key_values_.get_status().ok()) return on_counted_(VersionedWatermark());
     if (!entry.ok()) {
       spdlog::warn("waiting for etcd: {}", entry.status().ToString());
       return timer_.start(kRetryDelay, [this] { read_watermark(); });
     }
-    entry->revision == 0 ? on_counted_(proto::HostWatermark()) : fence_watermark(*entry);
+    entry->revision == 0 ? on_counted_(VersionedWatermark()) : fence_watermark(*entry);
   }));
 }
 
 void WatermarkWriter::fence_watermark(const KeyValue& entry) {
   const absl::StatusOr<proto::HostWatermark> previous = metadata::decode_watermark(entry);
-  if (!previous.ok()) return on_counted_(previous);
+  if (!previous.ok()) return on_counted_(previous.status());
   proto::HostWatermark next = *previous;
   next.set_boot_count(previous->boot_count() + 1);
   key_values_.commit(
       {.conditions = {{key_, entry.revision}}, .puts = {{key_, metadata::encode_watermark(next)}}},
-      lifetime_.guard([this, previous](const absl::StatusOr<TransactionResult>& result) {
+      lifetime_.guard([this, previous = VersionedWatermark{*previous, entry.revision}](
+                          const absl::StatusOr<TransactionResult>& result) {
         if (!result.ok() || !result->is_applied) {
           return timer_.start(kRetryDelay, [this] { read_watermark(); });
         }
@@ -112,6 +117,7 @@ void WatermarkWriter::finish_write(const Write& write,
   }
   revision_ = result->revision;
   written_value_ = write.value;
+  on_written_(revision_);
   for (const ReplicaId id : write.tombstones) obsolete_tombstones_.erase(id);
   const auto end = waiters_.begin() + static_cast<ptrdiff_t>(write.waiter_count);
   std::vector completed(std::move_iterator(waiters_.begin()), std::move_iterator(end));

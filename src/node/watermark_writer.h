@@ -16,13 +16,15 @@ namespace remora {
 // it. One transaction covers all stores. Retries for as long as etcd is unavailable.
 class WatermarkWriter {
  public:
-  // `get_watermark` returns what is durable on the devices now.
+  // `get_watermark` returns what is durable on the devices now. `on_written` receives the
+  // revision of each watermark that etcd has stored.
   WatermarkWriter(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
-                  Callback<proto::HostWatermark()> get_watermark);
+                  Callback<proto::HostWatermark()> get_watermark,
+                  Callback<void(Revision)> on_written);
 
   // Reads the previous boot's watermark, which is empty if there is none, and increments its boot
   // count in etcd. A delayed write of an earlier boot then fails. Precedes every other call.
-  void count_boot(ResultCallback<proto::HostWatermark> done);
+  void count_boot(ResultCallback<metadata::Versioned<proto::HostWatermark>> done);
   // `done` runs when a watermark that was taken after this call is in etcd. Completions are in
   // order. From the first call on, the watermark is also written periodically.
   void write_watermark(Callback<void()> done);
@@ -30,6 +32,7 @@ class WatermarkWriter {
   // Deletes the tombstone of a durably deleted replica, in one transaction with the watermark: a
   // rollback that brings the replica back is then detected, or finds the tombstone.
   void delete_tombstone(ReplicaId id);
+  Revision get_revision() const { return revision_; }
 
  private:
   // What one transaction completes if it is applied.
@@ -49,7 +52,8 @@ class WatermarkWriter {
   const std::string host_name_;
   const std::string key_;
   Callback<proto::HostWatermark()> get_watermark_;
-  ResultCallback<proto::HostWatermark> on_counted_;
+  Callback<void(Revision)> on_written_;
+  ResultCallback<metadata::Versioned<proto::HostWatermark>> on_counted_;
   Revision revision_ = 0;
   std::string written_value_;
   std::optional<proto::HostRecord> unwritten_record_;

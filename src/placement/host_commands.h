@@ -3,6 +3,7 @@
 #include <string>
 
 #include "placement/context.h"
+#include "placement/continuation.h"
 #include "placement/maintenance_registry.h"
 #include "placement/progress_tracker.h"
 #include "placement/reconciler.h"
@@ -23,11 +24,27 @@ class HostCommands {
                     ResultCallback<proto::Empty> done);
   void remove_host(const proto::NamedHostRequest& request,
                    ResultCallback<proto::HostReadiness> done);
+  void discard_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
+    forward_request(rpc::kDiscardStore, request, std::move(done));
+  }
+  void readmit_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
+    forward_request(rpc::kReadmitStore, request, std::move(done));
+  }
   void list_hosts(const proto::ListHostsRequest& request,
                   ResultCallback<proto::ListHostsResponse> done);
   void get_cluster_status(const proto::Empty& request, ResultCallback<proto::ClusterStatus> done);
 
  private:
+  static constexpr Duration kStoreCommandTimeout = 60s;
+
+  void forward_request(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
+                       const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
+    auto call_host = [this, method, request](const HostView* host, auto done) {
+      context_.monitor.call_host(host->name, method, request, kStoreCommandTimeout,
+                                 std::move(done));
+    };
+    context_.monitor.refresh_host(request.host(), on_success(std::move(done), call_host));
+  }
   void write_policy(const std::string& host, const proto::HostPolicy& policy, StatusCallback done);
   void unregister_if_empty(const HostView& host, ResultCallback<proto::HostReadiness> done);
   proto::HostStatus make_host_status(const HostView& host) const;

@@ -72,6 +72,8 @@ class PlacementService::Instance {
       send_result(responder, event_log_.list_events(request));
     });
     add_command(rpc::kRemoveHost, &HostCommands::remove_host);
+    add_command(rpc::kDiscardStore, &HostCommands::discard_store);
+    add_command(rpc::kReadmitStore, &HostCommands::readmit_store);
     add_command(rpc::kGetClusterStatus, &HostCommands::get_cluster_status);
     add_command(rpc::kStartMaintenance, &MaintenanceCommands::start_maintenance);
     add_command(rpc::kEndMaintenance, &MaintenanceCommands::end_maintenance);

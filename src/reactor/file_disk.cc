@@ -1,6 +1,7 @@
 #include "reactor/file_disk.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <blkid.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -118,6 +119,35 @@ absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t 
   // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
   REMORA_RETURN_IF_ERROR(sync_file_and_directory(file, path));
   return file;
+}
+
+absl::Status check_disk_size(const std::string& path, uint64_t size_bytes) {
+  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
+  std::error_code error;
+  // Any other error takes only that device out of service, and an empty file is created again.
+  if (!file.ok() || std::filesystem::is_directory(path, error) ||
+      lseek(file->get(), 0, SEEK_END) <= 0) {
+    return absl::OkStatus();
+  }
+  return check_size(*file, path, size_bytes);
+}
+
+absl::Status check_no_foreign_signature(const std::string& path) {
+  blkid_probe probe = blkid_new_probe_from_filename(path.c_str());
+  if (probe == nullptr) return make_errno_status("cannot probe {} for signatures", path);
+  const absl::Cleanup free_probe = [probe] { blkid_free_probe(probe); };
+  blkid_probe_enable_partitions(probe, 1);
+  const int result = blkid_do_fullprobe(probe);
+  if (result < 0)
+    return absl::UnavailableError(fmt::format("cannot probe {} for signatures", path));
+  for (const char* name : {"TYPE", "PTTYPE"}) {
+    const char* type = nullptr;
+    if (blkid_probe_lookup_value(probe, name, &type, nullptr) != 0) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "{0} has a signature of type {1}. If its content is obsolete, run `wipefs --all {0}`", path,
+        type));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace remora

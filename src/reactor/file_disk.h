@@ -26,4 +26,11 @@ inline constexpr const char* kPartialFileSuffix = ".partial";
 absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
                                               Allocation allocation, const std::stop_token& stop);
 
+// Fails if `path` exists and open_disk_file() would refuse its size. Takes no lock.
+absl::Status check_disk_size(const std::string& path, uint64_t size_bytes);
+
+// Fails with kFailedPrecondition if `path` has the signature of a file system, a partition table,
+// or another format that libblkid knows. Blocks.
+absl::Status check_no_foreign_signature(const std::string& path);
+
 }  // namespace remora

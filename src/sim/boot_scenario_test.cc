@@ -31,6 +31,42 @@ class BootScenarioTest : public ScenarioFixture {
 
   uint64_t count_failed_starts() { return cluster->environment.counters["host: start failed"]; }
 
+  absl::Status run_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
+                                 Host& host, bool is_forced = false) {
+    Operator& administrator = simulation->get_operator();
+    administrator.send_store_command(method, host.get_name(), host.get_device().get_path(),
+                                     is_forced);
+    EXPECT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 60s));
+    return administrator.get_last_status();
+  }
+
+  void expect_store_is_kept(Host& host, const std::string& reason) {
+    ASSERT_TRUE(simulation->run_for(20s));
+    if (!host.find_store_failure(reason)) {
+      cluster->environment.report_violation("store erased without proof: host={}", host.get_name());
+    }
+  }
+
+  // Restores `backup` while nothing runs, and starts only `host`.
+  void expect_rollback_is_noticed(Host& host, const KeyValueService::Backup& backup,
+                                  StorageSnapshot snapshot) {
+    stop_placement();
+    for (const auto& each : cluster->hosts) each->get_process().crash();
+    restore_backup(backup);
+    boot_from_snapshot(host, std::move(snapshot));
+    const KeyValue entry = cluster->environment.etcd.read(metadata::kGenerationKey);
+    if (!metadata::decode_generation(entry).record.is_frozen()) {
+      cluster->environment.report_violation("rollback of etcd not noticed");
+    }
+  }
+
+  void drain_host(Host& host) {
+    simulation->get_operator().set_draining(host.get_name(), true);
+    ASSERT_TRUE(cluster->run_until(
+        [&] { return host.get_device().get_store()->get_replicas().empty(); }, 120s));
+    ASSERT_TRUE(simulation->run_for(5s));
+  }
+
   // Reads on the host find the corruption, at the latest after a restart has emptied its cache.
   void corrupt_map(Host& host) {
     host.get_process().crash();
@@ -75,15 +111,13 @@ TEST_P(BootScenarioTest, ReplacedStoreIsKeptIfOnlyOneOtherCopyRemains) {
   StorageSnapshot old_store = boot_from_snapshot(*peers[0], {});
   boot_from_snapshot(*peers[1], {});
   boot_from_snapshot(*peers[0], std::move(old_store));
-  EXPECT_GT(count_failed_starts(), 0);
+  expect_store_is_kept(*peers[0], "last copy");
   EXPECT_FALSE(peers[0]->is_in_service());
 
-  // As the error message advises.
-  peers[0]->get_process().crash();
-  ASSERT_TRUE(cluster->environment.etcd
-                  .commit({.deletes = {metadata::get_watermark_key(peers[0]->get_name())}})
-                  .ok());
-  peers[0]->start_daemon();
+  get_owner().get_process().crash();  // It would repair the volume.
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_EQ(run_store_command(rpc::kReadmitStore, *peers[0]), absl::OkStatus());
   ASSERT_TRUE(cluster->run_until([&] { return peers[0]->is_in_service(); }, 5s));
   EXPECT_EQ(get_store_id(*peers[0]), old_id);
   EXPECT_EQ(peers[0]->get_device().get_store()->get_replicas().size(), 1);
@@ -104,7 +138,7 @@ TEST_P(BootScenarioTest, RolledBackStoreIsErasedOnlyIfAnotherCopyRemains) {
 
   cluster->parameters.workload.is_running = false;
   boot_from_snapshot(owner, std::move(snapshots[1]));
-  EXPECT_GT(count_failed_starts(), 0);
+  expect_store_is_kept(owner, "last copy");
   EXPECT_FALSE(owner.is_in_service());
 }
 
@@ -244,6 +278,103 @@ TEST_P(BootScenarioTest, FormatOfACorruptStoreResumesAfterARecoveryAndACrash) {
   ASSERT_TRUE(cluster->run_until(is_store_discarded, 60s));
   host.get_process().crash();
   host.start_daemon();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, MemberThatIsDownIsNoCopyOfARolledBackStore) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  StorageSnapshot snapshot = peers[0]->get_device().take_snapshot();
+  ASSERT_TRUE(simulation->run_for(15s));
+  for (const auto& host : cluster->hosts) host->get_process().crash();
+  boot_from_snapshot(*peers[0], std::move(snapshot));
+  ASSERT_NO_FATAL_FAILURE(expect_store_is_kept(*peers[0], "last copy"));
+  for (const auto& method : {rpc::kDiscardStore, rpc::kReadmitStore}) {
+    EXPECT_EQ(run_store_command(method, *peers[0]).code(), absl::StatusCode::kFailedPrecondition);
+  }
+  restart_cluster();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, LastCopiesSurviveTheAbsenceOfTheirMaps) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  std::vector<StorageSnapshot> intact_stores;
+  for (const auto& host : cluster->hosts) host->get_process().crash();
+  for (const auto& host : cluster->hosts) {
+    StorageSnapshot snapshot = host->get_device().take_snapshot();
+    snapshot.map_rows.clear();
+    intact_stores.push_back(boot_from_snapshot(*host, std::move(snapshot)));
+  }
+  for (const auto& host : cluster->hosts) {
+    ASSERT_NO_FATAL_FAILURE(expect_store_is_kept(*host, "last copy"));
+  }
+  for (size_t index = 0; index < intact_stores.size(); ++index) {
+    Device& device = cluster->hosts[index]->get_device();
+    intact_stores[index].image = device.take_snapshot().image;
+    device.restore_snapshot(intact_stores[index]);
+  }
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, DamagedStoreThatTheRecoveryDidNotSeeIsKept) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  restore_backup({});
+  restart_with_damaged_checkpoint(*peers[0]);
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  ASSERT_NO_FATAL_FAILURE(expect_store_is_kept(*peers[0], "has not seen it"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(run_store_command(rpc::kDiscardStore, *peers[0])));
+  EXPECT_EQ(run_store_command(rpc::kDiscardStore, *peers[0], /*is_forced=*/true), absl::OkStatus());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(BootScenarioTest, DamagedStoreNoticesARollbackOfEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  restart_cluster();
+  ASSERT_TRUE(simulation->run_for(5s));
+  StorageSnapshot snapshot = peers[0]->get_device().take_snapshot();
+  snapshot.map_rows.clear();
+  expect_rollback_is_noticed(*peers[0], backup, std::move(snapshot));
+  expect_store_is_kept(*peers[0], "the store is damaged");
+}
+
+TEST_P(BootScenarioTest, StoreWithoutReplicasNoticesARollbackOfEtcdFromItsDeletions) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  ASSERT_NO_FATAL_FAILURE(drain_host(host));
+  StorageSnapshot snapshot = host.get_device().take_snapshot();
+  snapshot.watermark_revision = 0;  // As after a crash that follows the deletion at once.
+  expect_rollback_is_noticed(host, backup, std::move(snapshot));
+}
+
+TEST_P(BootScenarioTest, FormattedStoreNoticesARollbackOfEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  ASSERT_NO_FATAL_FAILURE(drain_host(host));
+  restart_with_damaged_checkpoint(host);
+  ASSERT_TRUE(cluster->run_until([&] { return host.is_in_service(); }, 20s));
+  ASSERT_TRUE(host.get_device().get_store()->get_deleted_replicas().empty());
+  expect_rollback_is_noticed(host, backup, host.get_device().take_snapshot());
+}
+
+TEST_P(BootScenarioTest, DiscardingAnUnreadableStoreEndsTheWaitOfATakeover) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(4));
+  Host& peer = *list_hosts(proto::ROLE_FULL).at(0);
+  for (const auto& host : cluster->hosts) host->get_process().crash(CrashKind::kPowerLoss);
+  restart_from_snapshot(*list_hosts(proto::ROLE_SPARE).at(0), {});
+  peer.get_device().mark_damaged();
+  peer.get_device().get_disk().get_options().read_failure_probability = 1;
+  const uint64_t epoch = volume->record.epoch();
+  const auto is_opened = [&] { return volume->record.opened_epoch() > epoch; };
+  restart_cluster();
+  EXPECT_FALSE(cluster->run_until(is_opened, 30s));
+  EXPECT_EQ(run_store_command(rpc::kDiscardStore, peer), absl::OkStatus());
+  EXPECT_TRUE(cluster->run_until(is_opened, 30s));
+
+  peer.get_process().crash();
+  peer.get_device().get_disk().get_options().read_failure_probability = 0;
+  peer.start_daemon();
   EXPECT_TRUE(simulation->check_recovery());
 }
 

@@ -14,6 +14,7 @@ namespace remora::sim {
 struct StorageSnapshot {
   DiskImage image;
   decltype(SimulatedMapState::rows) map_rows;
+  Revision watermark_revision = 0;
 };
 
 // One device of a host, on which the production store runs.
@@ -25,6 +26,7 @@ class Device final : public DataDirectory {
   const std::string& get_path() const override { return path_; }
   void inspect(ResultCallback<State> done) override;
   void open_store(OpenMode mode, ResultCallback<Store*> done) override;
+  void write_watermark_revision(Revision revision, StatusCallback done) override;
   // Called when the process crashes.
   void close_store();
 
@@ -32,13 +34,21 @@ class Device final : public DataDirectory {
   Store* get_store() {
     return tracked_store_ == nullptr || tracked_store_->is_closed() ? nullptr : store_.get();
   }
-  bool has_failed_to_open() const { return has_failed_to_open_; }
   SimulatedDisk& get_disk() { return disk_; }
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failure_probability(double probability);
   // The daemon is stopped, unless the device is being mounted.
-  void set_mounted(bool is_mounted) { is_mounted_ = is_mounted; }
+  void set_mounted(bool is_mounted) {
+    is_mounted_ = is_mounted;
+    was_missing_ |= !is_mounted;
+  }
   bool is_mounted() const { return is_mounted_; }
+  // Whether the next start has the device in its configuration.
+  void set_configured(bool is_configured) {
+    is_configured_ = is_configured;
+    was_missing_ |= !is_configured;
+  }
+  bool is_configured() const { return is_configured_; }
   void swap_paths(Device& other) { std::swap(path_, other.path_); }
   // Returns false if the map has no page.
   bool corrupt_map_page();
@@ -54,6 +64,7 @@ class Device final : public DataDirectory {
 
  private:
   void check_recovery();
+  bool has_listed_replica();
 
   Environment& environment_;
   VolumeMonitor& monitor_;
@@ -62,9 +73,11 @@ class Device final : public DataDirectory {
   std::string path_;
   SimulatedDisk disk_;
   SimulatedMapState map_state_;
+  Revision watermark_revision_ = 0;
   bool is_full_ = false;
   bool is_mounted_ = true;
-  bool has_failed_to_open_ = false;
+  bool is_configured_ = true;
+  bool was_missing_ = false;
   size_t damage_count_ = 0;
   std::set<StoreId> used_store_ids_;  // Of the stores that have held replicas.
   std::unique_ptr<Store> store_;

@@ -197,25 +197,34 @@ TEST_P(DeviceScenarioTest, CommitsOfAGuestLimitTheCopyRateOfEveryStoreOnItsHost)
               ElementsAre(max_rate, max_rate));
 }
 
-TEST_P(DeviceScenarioTest, NoFurtherStoreIsCreatedWhileAHostRunsTheFirstVersion) {
+TEST_P(DeviceScenarioTest, StoreOfAnOmittedDirectoryRejoins) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(4));
-  proto::HostRecord old_host;
-  old_host.set_name("old");
-  const std::string key = metadata::get_host_key(old_host.name());
-  KeyValueService& etcd = cluster->environment.etcd;
-  ASSERT_TRUE(etcd.commit({.puts = {{key, metadata::encode_value(old_host)}}}).ok());
-  peer->get_process().crash();
-  wipe_device(*other_device);
-  peer->start_daemon();
-  ASSERT_TRUE(simulation->run_for(5s));
-  EXPECT_NE(member_device->get_store(), nullptr);
-  if (other_device->get_store() != nullptr) {
-    cluster->environment.report_violation("store created that version 0.1.0 takes for lost");
+  for (const bool is_configured : {false, false, true}) {
+    peer->get_process().crash();
+    member_device->set_configured(is_configured);
+    peer->start_daemon();
+    ASSERT_TRUE(simulation->run_for(20s));
+    if (!is_in_watermark(*peer, initial_stores.at(0))) {
+      cluster->environment.report_violation("intact store declared lost");
+    }
   }
+  ASSERT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(list_member_stores(*peer), initial_stores);
+}
 
+TEST_P(DeviceScenarioTest, MissingStoreThatNoVolumeListsHoldsBackNoTombstone) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(3, 5s));
   peer->get_process().crash();
-  ASSERT_TRUE(etcd.commit({.deletes = {key}}).ok());
+  member_device->set_mounted(false);
   peer->start_daemon();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return !is_in_watermark(*peer, initial_stores.at(0)); }, 120s));
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_THAT(list_member_stores(*peer), ElementsAre(testing::Ne(initial_stores.at(0))));
+  EXPECT_THAT(
+      cluster->environment.etcd.read_prefix(metadata::get_tombstone_prefix(peer->get_name())),
+      ElementsAre());
+  member_device->set_mounted(true);
   EXPECT_TRUE(simulation->check_recovery());
 }
 

@@ -46,6 +46,7 @@ void Host::start_daemon() {
   // The order in the configuration means nothing.
   std::vector<DataDirectory*> directories;
   for (const auto& device : devices_) {
+    if (!device->is_configured()) continue;
     const auto index =
         static_cast<ptrdiff_t>(environment_.get_random().draw_index(directories.size() + 1));
     directories.insert(directories.begin() + index, device.get());
@@ -98,14 +99,12 @@ bool Host::is_in_service() const {
          });
 }
 
-bool Host::needs_readmission() const {
-  if (std::ranges::none_of(devices_, &Device::has_failed_to_open)) return false;
-  const auto is_refusal = [](absl::string_view failure) {
-    return absl::StrContains(failure, "etcd lists this store as lost");
-  };
-  return is_refusal(last_start_status_.message()) ||
-         (node_ != nullptr && std::ranges::any_of(node_->make_store_reports(), is_refusal,
-                                                  &proto::StoreReport::failure));
+std::optional<proto::StoreReport> Host::find_store_failure(const std::string& text) const {
+  if (node_ == nullptr) return std::nullopt;
+  for (const proto::StoreReport& report : node_->make_store_reports()) {
+    if (absl::StrContains(report.failure(), text)) return report;
+  }
+  return std::nullopt;
 }
 
 Device* Host::find_device(StoreId store_id) {

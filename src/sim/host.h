@@ -28,8 +28,8 @@ class Host {
   bool is_lost() const { return is_lost_; }
   // True if the daemon answers requests, and has a store in service on every device and no other.
   bool is_in_service() const;
-  // True if a store has failed to open, and the daemon now refuses one as lost.
-  bool needs_readmission() const;
+  // Returns the report of a store whose failure contains `text`.
+  std::optional<proto::StoreReport> find_store_failure(const std::string& text) const;
   // The daemon runs.
   absl::StatusOr<proto::HostStatistics> get_statistics() const { return node_->get_statistics(); }
   // Null unless that store is open.

@@ -75,20 +75,21 @@ void MetadataLoss::start_recovery(bool is_killed) {
   });
 }
 
-void MetadataLoss::readmit_stores() {
-  if (!recovery_) return;
+void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
+  if (is_pending_ || administrator.get_pending_count() > 0) return;
   for (const auto& host : cluster_.hosts) {
-    if (host->is_lost() || !host->needs_readmission()) continue;
-    spdlog::info("the stores of {} are readmitted", host->get_name());
-    ++environment_.counters["host: store readmitted after a recovery"];
-    host->get_process().crash();
-    REMORA_CHECK(
-        environment_.etcd.commit({.deletes = {metadata::get_watermark_key(host->get_name())}})
-            .ok());
-    host->start_daemon();
-    is_pending_ = true;
-    start_recovery();
+    const auto report = host->find_store_failure("etcd may not list its volumes");
+    if (!report) continue;
+    const bool is_damaged = report->failure().starts_with("the store is damaged");
+    ++environment_.counters[is_damaged ? "host: unseen store discarded"
+                                       : "host: store readmitted after a recovery"];
+    has_readmitted_store_ |= !is_damaged;
+    return administrator.send_store_command(is_damaged ? rpc::kDiscardStore : rpc::kReadmitStore,
+                                            host->get_name(), report->path(),
+                                            /*is_forced=*/is_damaged);
   }
+  is_pending_ = std::exchange(has_readmitted_store_, false);
+  if (is_pending_) start_recovery();
 }
 
 void MetadataLoss::finish_recovery(const absl::StatusOr<proto::RecoveryReport>& report) {

@@ -4,6 +4,7 @@
 
 #include "recovery/metadata_recovery.h"
 #include "sim/cluster.h"
+#include "sim/operator.h"
 
 namespace remora::sim {
 
@@ -21,8 +22,8 @@ class MetadataLoss {
   void restore_backup(const KeyValueService::Backup& backup);
   // Repeats the recovery until it succeeds. With `is_killed`, the first run is killed midway.
   void start_recovery(bool is_killed = false);
-  // Follows docs/recovery.md for stores that were unreadable while their host had no watermark.
-  void readmit_stores();
+  // Follows docs/recovery.md for stores that the recovery has not seen.
+  void resolve_unseen_stores(Operator& administrator);
   // True from a restore or readmission until the recovery has succeeded.
   bool is_pending() const { return is_pending_; }
 
@@ -38,6 +39,7 @@ class MetadataLoss {
   uint64_t observer_id_;
   KeyValueService::Backup backup_;
   bool is_pending_ = false;
+  bool has_readmitted_store_ = false;
   Timer timer_;
   std::optional<recovery::MetadataRecovery> recovery_;
 };

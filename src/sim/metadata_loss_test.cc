@@ -236,7 +236,7 @@ TEST_P(MetadataLossTest, StoreThatTheRecoveryDidNotSeeIsNotErased) {
 
   restart_from_snapshot(*first_peer, hidden_store);
   ASSERT_TRUE(simulation->run_for(5s));
-  if (cluster->environment.counters["host: start failed"] == 0) {
+  if (!first_peer->find_store_failure("has not seen it")) {
     cluster->environment.report_violation("store erased that the recovery has not seen");
   }
   restart_from_snapshot(*first_peer, {});

@@ -270,6 +270,16 @@ void Operator::set_draining(const std::string& host, bool is_draining) {
   call_leader(rpc::kSetHostDraining, request, [](const proto::Empty& /*response*/) {});
 }
 
+void Operator::send_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
+                                  const std::string& host, const std::string& path,
+                                  bool is_forced) {
+  proto::StoreRequest request;
+  request.set_host(host);
+  request.set_store(path);
+  request.set_is_forced(is_forced);
+  call_leader(method, request, [](const proto::Empty& /*response*/) {});
+}
+
 void Operator::start_maintenance(const std::string& host) {
   proto::StartMaintenanceRequest request;
   request.set_host(host);

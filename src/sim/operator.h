@@ -26,6 +26,8 @@ class Operator {
   void send_command(Command command, MonitoredVolume& volume, const std::string& host);
   void limit_volume(const MonitoredVolume& volume, uint64_t iops);
   void set_draining(const std::string& host, bool is_draining);
+  void send_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
+                          const std::string& host, const std::string& path, bool is_forced = false);
   void start_maintenance(const std::string& host);
   void end_maintenance(const std::string& host);
 

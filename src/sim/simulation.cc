@@ -85,7 +85,7 @@ bool Simulation::check_recovery() {
 
 bool Simulation::converge_cluster() {
   return poll_until_resolved([this]() -> std::string {
-    metadata_loss_.readmit_stores();
+    metadata_loss_.resolve_unseen_stores(operator_);
     if (metadata_loss_.is_pending()) return "the metadata is not recovered";
     replace_lost_hosts_if_blocked();
     if (operator_.get_pending_count() == 0) send_recovery_commands();

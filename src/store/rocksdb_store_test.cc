@@ -29,7 +29,7 @@ class RocksDbStoreTest : public testing::Test {
     open();
   }
 
-  void open() {
+  void open(bool is_format_requested = false) {
     store.reset();
     disk.reset();
     disk = open_disk(*reactor, directory / "data", 256 * kMiB).value();
@@ -37,7 +37,10 @@ class RocksDbStoreTest : public testing::Test {
     store = open_store(
         *reactor, *disk,
         open_rocksdb_map_database(directory / "map", disk->get_size_bytes(), post).value(),
-        {.host_name = "host1", .checkpoint_delay = 200ms}, [this](const absl::Status& status) {
+        {.host_name = "host1",
+         .is_format_requested = is_format_requested,
+         .checkpoint_delay = 200ms},
+        [this](const absl::Status& status) {
           EXPECT_EQ(status, absl::OkStatus());
           reactor->stop();
         });
@@ -206,7 +209,7 @@ TEST_F(RocksDbStoreTest, LossOfMapFilesIsDamageUntilTheMapIsDestroyed) {
                   absl::StatusCode::kDataLoss);
       }
       ASSERT_EQ(destroy_rocksdb_map_database(directory / "map"), absl::OkStatus());
-      open();
+      open(/*is_format_requested=*/true);
       ASSERT_NE(store->get_watermark().store_id, store_id);
       ASSERT_TRUE(store->get_replicas().empty());
     }

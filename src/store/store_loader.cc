@@ -75,28 +75,27 @@ absl::Status StoreLoader::check_store(const absl::StatusOr<proto::Superblock>& s
   // Every reason to refuse takes precedence over damage, which may lead to formatting.
   absl::Status status;
   for (const absl::Status& part : {superblock.status(), checkpoint_status}) {
-    if (!absl::IsDataLoss(part)) status.Update(part);
+    if (!absl::IsDataLoss(part) && !absl::IsNotFound(part)) status.Update(part);
   }
   const proto::StoreCheckpoint& header = store_.checkpoint.header;
   if (superblock.ok()) {
     store_.superblock = *superblock;
-    status.Update(check_host_name("data file", superblock->host_name()));
+    status.Update(check_host_name("data file", superblock->host_name(), options_.host_name));
     status.Update(check_geometry());
   }
-  if (header.number() != 0) status.Update(check_host_name("map database", header.host_name()));
-  status.Update(checkpoint_status);
-  if (header.number() == 0) status.Update(absl::NotFoundError("the map database is empty"));
+  if (header.number() != 0)
+    status.Update(check_host_name("map database", header.host_name(), options_.host_name));
+  if (absl::IsDataLoss(checkpoint_status)) status.Update(checkpoint_status);
+  if (header.number() == 0) {
+    const bool holds_data = superblock.ok() && is_format_complete(*superblock);
+    status.Update(holds_data && !options_.is_format_requested
+                      ? absl::DataLossError(
+                            "the data file holds a store, but the map database has no checkpoint")
+                      : absl::NotFoundError("the map database is empty"));
+  }
   status.Update(superblock.status());
   status.Update(check_pairing(store_.superblock, header));
   return status;
-}
-
-absl::Status StoreLoader::check_host_name(std::string_view component,
-                                          const std::string& host_name) const {
-  if (host_name == options_.host_name) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("the {} belongs to host '{}', not to host '{}'; check which directory is mounted",
-                  component, host_name, options_.host_name));
 }
 
 absl::Status StoreLoader::check_geometry() {

@@ -23,7 +23,7 @@ struct LoadedStore {
 // together and to this host. Changes nothing.
 class StoreLoader {
  public:
-  // `done` receives kNotFound for a store without a checkpoint and kDataLoss for a damaged one.
+  // `done` receives kNotFound if formatting is safe or requested, and kDataLoss for damage.
   // It may destroy this object.
   StoreLoader(EventLoop& loop, Disk& disk, MapDatabase& database, const StoreOptions& options,
               ResultCallback<LoadedStore> done);
@@ -32,7 +32,6 @@ class StoreLoader {
   void load_checkpoint(const absl::StatusOr<proto::Superblock>& superblock);
   absl::Status check_store(const absl::StatusOr<proto::Superblock>& superblock,
                            const absl::Status& checkpoint_status);
-  absl::Status check_host_name(std::string_view component, const std::string& host_name) const;
   absl::Status check_geometry();
   void scan_log();
   void finish_loading(const absl::Status& status);

@@ -20,7 +20,9 @@ class StoreLoaderTest : public StoreFixture {
   }
 
   void expect_new_empty_store() {
+    options.is_format_requested = true;
     ASSERT_EQ(open(), absl::OkStatus());
+    options.is_format_requested = false;
     EXPECT_NE(store->get_watermark().store_id, store_id);
     EXPECT_TRUE(store->get_replicas().empty());
   }
@@ -37,7 +39,7 @@ class StoreLoaderTest : public StoreFixture {
     crash();
   }
 
-  // The store stays unchanged until its map database is cleared.
+  // The store stays unchanged until a format is requested.
   void expect_damage() {
     expect_refusal("", absl::StatusCode::kDataLoss);
     map_state.rows.clear();
@@ -102,11 +104,19 @@ TEST_F(StoreLoaderTest, UnreadableDiskIsNotFormatted) {
   EXPECT_EQ(store->get_watermark().store_id, store_id);
 }
 
-TEST_F(StoreLoaderTest, StoreWithoutAMapDatabaseIsFormatted) {
+TEST_F(StoreLoaderTest, EmptyMapDatabaseIsDamage) {
   write_commits(1);
   crash();
   map_state.rows.clear();
-  expect_new_empty_store();
+  expect_damage();
+}
+
+TEST_F(StoreLoaderTest, RefusesToFormatDataFileOfAnotherHost) {
+  crash();
+  map_state.rows.clear();
+  options.host_name = "host2";
+  options.is_format_requested = true;
+  expect_refusal("data file belongs to host 'host1'");
 }
 
 TEST_F(StoreLoaderTest, MissingDataFileIsDamage) {

@@ -64,4 +64,12 @@ absl::StatusOr<proto::Superblock> decode_superblock(Bytes slots) {
   return newest;
 }
 
+absl::Status check_host_name(std::string_view component, const std::string& stored_name,
+                             const std::string& host_name) {
+  if (stored_name == host_name) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the {} belongs to host '{}', not to host '{}'; check which directory is mounted",
+                  component, stored_name, host_name));
+}
+
 }  // namespace remora::store

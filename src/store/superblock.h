@@ -16,4 +16,13 @@ Buffer encode_superblock(const proto::Superblock& superblock);
 // kFailedPrecondition if one has an unknown format version.
 absl::StatusOr<proto::Superblock> decode_superblock(Bytes slots);
 
+// Fails with kFailedPrecondition unless `component`, a part of a store, belongs to this host.
+absl::Status check_host_name(std::string_view component, const std::string& stored_name,
+                             const std::string& host_name);
+
+// False if the store's format was interrupted, so that it has never held data.
+inline bool is_format_complete(const proto::Superblock& superblock) {
+  return superblock.min_checkpoint() != 0;
+}
+
 }  // namespace remora::store

@@ -31,6 +31,11 @@ def wait_for_stores(cluster, host, names):
     return {name: store["id"] for name, store in stores.items()}
 
 
+def wait_for_failure(cluster, host, text):
+    wait_until(lambda: cluster.get_host(host)["store_failure"],
+               lambda failure: text in (failure or ""), f"'{text}' from {host}")
+
+
 def find_used_directory(cluster, host):
     stores = wait_until(lambda: get_stores(cluster, host),
                         lambda stores: any(store["live_bytes"] for store in stores.values()))
@@ -82,7 +87,7 @@ def test_replaced_device_costs_only_its_own_store(cluster):
     guest.check_content()
 
 
-@pytest.mark.cluster(nodes=3, devices=2)
+@pytest.mark.cluster(nodes=3, devices=2, replacement_delay=2)
 def test_device_is_added_and_another_is_removed(cluster):
     guest = create_filled_guest(cluster)
     old_ids = wait_for_stores(cluster, "host1", ["device0", "device1"])
@@ -204,7 +209,7 @@ def test_store_with_a_corrupt_map_page_is_replaced_without_an_operator(cluster):
     guest.check_content()
     wait_until(lambda: get_stores(cluster, "host0").get("host0"),
                lambda store: store and not store["failure"] and store["id"] != old_ids["host0"])
-    assert "is corrupt and is formatted again" in cluster.read_log("host0")
+    assert "is formatted, and" in cluster.read_log("host0")
     guest.write()
     guest.volume.wait_until_converged()
     guest.check_content()
@@ -229,7 +234,99 @@ def test_damaged_stores_are_kept_until_another_copy_answers(cluster):
     guest.connect(guest.uri)
     guest.check_content()
     guest.volume.wait_until_converged()
-    assert "starts empty" not in cluster.read_log("host0")  # That would be a second format.
+    assert cluster.read_log("host0").count("is formatted, and") == 1
+
+
+@pytest.mark.cluster(nodes=3)
+@pytest.mark.parametrize("name", ["map", "map/CURRENT", "log"])
+def test_last_copies_survive_the_absence_of_a_file(cluster, name):
+    guest = create_filled_guest(cluster, MIB)
+    hosts = cluster.get_host_names()
+    paths = [cluster.get_data_directory(host) / name for host in hosts]
+    cluster.kill(*hosts)
+    for path in paths:
+        path.rename(path.with_name("moved"))
+    cluster.restart(*hosts)
+    for host in hosts:
+        wait_for_failure(cluster, host, "last copy")
+    with pytest.raises(CommandError, match="last copy.*--force"):
+        cluster.run(f"host discard-store host1 {cluster.get_data_directory('host1')}")
+
+    for path in paths:
+        assert not path.exists()
+        path.with_name("moved").rename(path)
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.volume.wait_until_converged()
+
+
+@pytest.mark.cluster(nodes=3, devices=2)
+def test_omitted_directories_rejoin(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    names = {"device0", "device1"}
+    store_ids = {host: wait_for_stores(cluster, host, names) for host in cluster.get_host_names()}
+    used_names = {host: find_used_directory(cluster, host).name for host in store_ids}
+    for host, name in used_names.items():
+        restart_with_directories(cluster, host, names - {name})
+        wait_for_failure(cluster, host, "no directory in data_directory")
+    for host in store_ids:
+        restart_with_directories(cluster, host, names)
+        assert wait_for_stores(cluster, host, names) == store_ids[host]
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.volume.wait_until_converged()
+
+
+@pytest.mark.cluster(nodes=4, devices=2, replacement_delay=1)
+def test_drain_ends_although_a_store_is_missing(cluster):
+    host = create_filled_guest(cluster, MIB).volume.get_remote_hosts()[0]
+    names = {"device0", "device1"} - {find_used_directory(cluster, host).name}
+    restart_with_directories(cluster, host, names)
+    cluster.run(f"host drain {host} --wait")
+    wait_for_stores(cluster, host, names)
+
+
+@pytest.mark.cluster(nodes=4)
+def test_unreadable_store_is_discarded_after_a_power_loss(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    hosts = cluster.get_host_names()
+    host = guest.volume.get_remote_hosts()[0]
+    spare_host, = set(hosts) - set(guest.volume.run("show")["replica_hosts"])
+    store_id = wait_for_stores(cluster, host, [host])[host]
+    with pytest.raises(CommandError, match="no store .* is out of service"):
+        cluster.run(f"host discard-store {host} {store_id} --force")
+    cluster.kill(*hosts)
+    cluster.run(f"dev wipe {spare_host}")
+    log_path = cluster.get_data_directory(host) / "log"
+    log_path.unlink()
+    log_path.mkdir()
+    cluster.restart(*hosts)
+    wait_for_failure(cluster, host, "Is a directory")
+    cluster.run(f"host discard-store {host} {store_id}")
+    guest.connect(guest.uri)
+    guest.check_content()
+    guest.write(0, MIB)
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="64MiB", preallocate="")
+def test_device_with_a_file_system_is_refused(cluster, tmp_path):
+    image = tmp_path / "device.img"
+    run_tool("mkfs.ext4", "-q", image, "80M")
+    content = image.read_bytes()
+    device = run_or_skip("losetup", "--find", "--show", image)
+    try:
+        cluster.kill("host0")
+        cluster.run("dev wipe host0")
+        (cluster.get_data_directory("host0") / "log").symlink_to(device)
+        with pytest.raises(CommandError, match="signature of type ext4.*wipefs"):
+            cluster.restart("host0")
+        assert image.read_bytes() == content
+        run_tool("wipefs", "--all", device)
+        cluster.restart("host0")
+        wait_for_stores(cluster, "host0", ["host0"])
+    finally:
+        run_tool("losetup", "--detach", device)
 
 
 def test_second_daemon_of_a_host_is_refused(cluster):

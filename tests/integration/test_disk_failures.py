@@ -4,7 +4,6 @@ import pytest
 
 from tests.support.cluster import MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data, fail_disk_writes
-from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import BLOCK_BYTES, create_filled_guest, run_tool
 from tests.support.waiting import wait_until
 
@@ -101,15 +100,14 @@ def test_hosts_that_once_started_without_their_disks_do_not_erase_the_last_copie
     assert guest.volume.run("show")["min_durable_copies"] == 0
 
     cluster.kill(*hosts)
-    for host, directory in zip(hosts, directories):
+    for directory in directories:
         shutil.rmtree(directory)
         directory.with_suffix(".unmounted").rename(directory)
-        with pytest.raises(CommandError, match="last copy"):
-            cluster.restart(host)
-    for host in hosts:
-        run_dev_etcdctl(cluster, "placement", f"del /remora/v1/watermarks/{host}"
-                        ).check_returncode()
     cluster.restart(*hosts)
+    for host in hosts:
+        wait_until(lambda: "last copy" in (cluster.get_host(host)["store_failure"] or ""))
+    for host, directory in zip(hosts[:2], directories):
+        cluster.run(f"host readmit-store {host} {directory}")
     guest.connect(guest.uri)
     guest.check_content()
     guest.volume.wait_until_converged()

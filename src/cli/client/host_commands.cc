@@ -68,6 +68,19 @@ std::string format_stores(const proto::HostStatus& host, bool includes_healthy) 
   return text;
 }
 
+CommandResult run_store_command(PlacementClient& client, const HostArguments& arguments,
+                                const rpc::Method<proto::StoreRequest, proto::Empty>& method,
+                                std::string_view outcome) {
+  proto::StoreRequest request;
+  request.set_host(arguments.name);
+  request.set_store(arguments.store);
+  request.set_is_forced(arguments.accepts_data_loss);
+  REMORA_RETURN_IF_ERROR(client.call_once(method, request).status());
+  return Output{
+      {{"name", arguments.name}, {"store", arguments.store}},
+      fmt::format("Store {} of host {} is {}.\n", arguments.store, arguments.name, outcome)};
+}
+
 }  // namespace
 
 CommandResult drain_host(PlacementClient& client, const HostArguments& arguments) {
@@ -82,6 +95,14 @@ CommandResult undrain_host(PlacementClient& client, const HostArguments& argumen
   REMORA_RETURN_IF_ERROR(set_host_draining(client, arguments.name, false));
   return Output{{{"name", arguments.name}, {"is_draining", false}},
                 fmt::format("Host {} is not draining.\n", arguments.name)};
+}
+
+CommandResult discard_store(PlacementClient& client, const HostArguments& arguments) {
+  return run_store_command(client, arguments, rpc::kDiscardStore, "declared lost");
+}
+
+CommandResult readmit_store(PlacementClient& client, const HostArguments& arguments) {
+  return run_store_command(client, arguments, rpc::kReadmitStore, "returning to service");
 }
 
 CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments) {

@@ -19,6 +19,9 @@ struct HostArguments {
   bool ends_maintenance = false;
   bool allows_attached_volumes = false;
   Duration max_downtime{};
+  // For `host discard-store` and `host readmit-store`.
+  std::string store;
+  bool accepts_data_loss = false;
   // For `host plan`.
   std::vector<std::string> planned_hosts;
   int max_batch_size = 0;
@@ -29,6 +32,8 @@ struct HostArguments {
 // the placement service, and fails if the host is undrained meanwhile.
 CommandResult drain_host(PlacementClient& client, const HostArguments& arguments);
 CommandResult undrain_host(PlacementClient& client, const HostArguments& arguments);
+CommandResult discard_store(PlacementClient& client, const HostArguments& arguments);
+CommandResult readmit_store(PlacementClient& client, const HostArguments& arguments);
 CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments);
 
 }  // namespace remora::cli

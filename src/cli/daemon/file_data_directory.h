@@ -11,8 +11,12 @@ namespace remora::cli {
 
 // Its blocking calls, which take an hour to write out a large file and never return on a hung
 // device, run on a thread of its own. Opening creates the directory if it does not exist.
-std::unique_ptr<DataDirectory> create_file_data_directory(Reactor& reactor, DeviceConfig device,
+std::unique_ptr<DataDirectory> create_file_data_directory(Reactor& reactor,
+                                                          const DeviceConfig& device,
                                                           StoreOptions options);
+
+// Fails if `capacity` does not fit an existing data file or device. The daemon may be running.
+absl::Status check_capacities(const NodeConfig& config);
 
 // Fails if a process has one of the data files open, and does not exit within 2 s.
 absl::Status check_host_is_stopped(const NodeConfig& config);

@@ -1,0 +1,157 @@
+#include "node/store_set.h"
+
+#include <gmock/gmock.h>
+
+#include "sim_io/simulated_key_value_store.h"
+#include "store/test_store.h"
+
+namespace remora {
+namespace {
+
+using enum DefectiveStore::Kind;
+using testing::ElementsAre;
+
+class TestDirectory final : public DataDirectory {
+ public:
+  TestDirectory(sim::Process& process, std::string path)
+      : path(std::move(path)), process_(process), disk_(process, 64 * kMinSegmentBytes) {}
+
+  const std::string& get_path() const override { return path; }
+  void inspect(ResultCallback<State> done) override {
+    process_.defer([this, done = std::move(done)]() mutable {
+      if (!inspection_status.ok()) return done(inspection_status);
+      done(State{.mount_point = "/", .is_empty = map_state_.rows.empty()});
+    });
+  }
+  void open_store(OpenMode mode, ResultCallback<Store*> done) override {
+    store.reset();
+    if (mode == OpenMode::kFormat) map_state_.rows.clear();
+    store = remora::open_store(
+        process_, disk_, create_simulated_map_database(process_, map_state_),
+        {.is_format_requested = mode == OpenMode::kFormat, .segment_bytes = kMinSegmentBytes},
+        [this, done = std::move(done)](const absl::Status& status) mutable {
+          ASSERT_EQ(status, absl::OkStatus());
+          id = store->get_watermark().store_id;
+          done(store.get());
+        });
+  }
+  void write_watermark_revision(Revision /*revision*/, StatusCallback done) override {
+    done(absl::OkStatus());
+  }
+
+  std::string path;
+  absl::Status inspection_status;
+  StoreId id;
+  std::unique_ptr<Store> store;
+
+ private:
+  sim::Process& process_;
+  sim::SimulatedDisk disk_;
+  SimulatedMapState map_state_;
+};
+
+class StoreSetTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    restart_host({&first, &second});
+    second_id = second.id;
+  }
+  void TearDown() override { crash_host(); }
+
+  void crash_host() {
+    process.crash();
+    stores.reset();
+    guard.reset();
+    for (TestDirectory* directory : {&first, &second, &replacement}) directory->store.reset();
+  }
+  void restart_host(const std::vector<DataDirectory*>& directories) {
+    crash_host();
+    process.restart();
+    guard.emplace(process, key_values, "host", [] {});
+    stores.emplace(process, *guard, "host", directories, [] {});
+    stores->start(/*has_guests=*/false,
+                  [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+    scheduler.run_for(2s);
+  }
+  std::vector<DefectiveStore::Kind> list_defects() {
+    scheduler.run_for(2s);
+    std::vector<DefectiveStore::Kind> kinds;
+    for (const DefectiveStore& store : stores->list_defective_stores()) kinds.push_back(store.kind);
+    return kinds;
+  }
+  bool is_lost(StoreId id) const { return !stores->get_stores().contains(id); }
+  absl::Status discard_store(const DefectiveStore& store) {
+    absl::Status result = absl::UnknownError("the call did not finish");
+    stores->discard_store(store, [&](const absl::Status& status) { result = status; });
+    scheduler.run_for(2s);
+    return result;
+  }
+
+  sim::Scheduler scheduler{1};
+  sim::Process process{scheduler, "host"};
+  sim::KeyValueService etcd{scheduler};
+  sim::SimulatedKeyValueStore key_values{etcd, process};
+  TestDirectory first{process, "/first"};
+  TestDirectory second{process, "/second"};
+  TestDirectory replacement{process, "/second"};
+  StoreId second_id;
+  std::optional<metadata::GenerationGuard> guard;
+  std::optional<StoreSet> stores;
+};
+
+TEST_F(StoreSetTest, OmittedDirectoryIsMissingAndRejoins) {
+  for (int boot = 0; boot < 2; ++boot) {
+    restart_host({&first});
+    EXPECT_THAT(list_defects(), ElementsAre(kMissing));
+  }
+  restart_host({&first, &second});
+  EXPECT_EQ(stores->get_stores().at(second_id), second.store.get());
+}
+
+TEST_F(StoreSetTest, OmittedDirectoryMayHoldTheStoreOfAnotherPath) {
+  std::swap(first.path, second.path);
+  restart_host({&first});
+  EXPECT_FALSE(is_lost(second_id));
+}
+
+TEST_F(StoreSetTest, RenamedDirectoryDoesNotDelayALaterLoss) {
+  first.path = "/renamed";
+  restart_host({&first, &second});
+  restart_host({&first, &replacement});
+  EXPECT_TRUE(is_lost(second_id));
+}
+
+TEST_F(StoreSetTest, LostStoreServesOnlyOnceItIsReadmitted) {
+  restart_host({&first, &replacement});
+  for (int boot = 0; boot < 2; ++boot) {
+    restart_host({&first, &second});
+    EXPECT_THAT(list_defects(), ElementsAre(kLost, kMissing));
+    EXPECT_TRUE(is_lost(second_id));
+  }
+  stores->readmit_store(stores->list_defective_stores().at(0));
+  EXPECT_THAT(list_defects(), ElementsAre());
+  EXPECT_EQ(stores->get_stores().at(second_id), second.store.get());
+}
+
+TEST_F(StoreSetTest, StoreThatIsDiscardedWhileUnmountedStaysLost) {
+  second.inspection_status = absl::NotFoundError("not mounted");
+  restart_host({&first, &second});
+  ASSERT_TRUE(discard_store(stores->list_defective_stores().at(0)).ok());
+  second.inspection_status = absl::OkStatus();
+  EXPECT_THAT(list_defects(), ElementsAre(kLost));
+  restart_host({&first, &second});
+  EXPECT_THAT(list_defects(), ElementsAre(kLost));
+  EXPECT_TRUE(is_lost(second_id));
+}
+
+TEST_F(StoreSetTest, DecisionFromBeforeAReadmissionErasesNothing) {
+  restart_host({&first, &replacement});
+  restart_host({&first, &second});
+  const DefectiveStore lost_store = stores->list_defective_stores().at(0);
+  stores->readmit_store(lost_store);
+  EXPECT_TRUE(absl::IsAborted(discard_store(lost_store)));
+  EXPECT_EQ(second.id, second_id);
+}
+
+}  // namespace
+}  // namespace remora
