@@ -18,7 +18,7 @@ struct Holding {
   const proto::Member* member;
   Coverage coverage;  // Including the tail.
   ChunkSet damaged_chunks;
-  ChunkSet written_chunks;
+  ChunkBitmap data_chunks;
   ChunkSet complete_chunks;
 
   // Returns the run of chunks, from `chunk`, in which the member holds the same sequences.
@@ -51,10 +51,12 @@ absl::StatusOr<Holding> decode_holding(const proto::VolumeRecord& record,
   const proto::ReplicaReport& report = inspection.report();
   auto coverage = Coverage::decode(report.coverage(), chunk_count);
   auto damaged_chunks = decode_intervals<ChunkIndex>(report.damaged_chunks());
-  auto written_chunks = decode_intervals<ChunkIndex>(inspection.written_chunks());
+  // The replica may have grown since `record` was read.
+  auto data_chunks =
+      ChunkBitmap::decode(inspection.data_chunks(), get_chunk_count(kMaxVolumeBytes));
   if (!coverage.ok()) return coverage.status();
   if (!damaged_chunks.ok()) return damaged_chunks.status();
-  if (!written_chunks.ok()) return written_chunks.status();
+  if (!data_chunks.ok()) return data_chunks.status();
   for (const proto::EpochTail& tail : report.tails()) {
     const auto sequences = decode_tail(record, tail);
     if (!sequences.ok()) return sequences.status();
@@ -63,8 +65,8 @@ absl::StatusOr<Holding> decode_holding(const proto::VolumeRecord& record,
   ChunkSet complete_chunks{ChunkIndex(0), ChunkIndex(chunk_count)};
   complete_chunks.remove(coverage->find_incomplete_chunks(commit_point));
   complete_chunks.remove(*damaged_chunks);
-  return Holding{&member, *std::move(coverage), *std::move(damaged_chunks),
-                 *std::move(written_chunks), std::move(complete_chunks)};
+  return Holding{&member, *std::move(coverage), *std::move(damaged_chunks), *std::move(data_chunks),
+                 std::move(complete_chunks)};
 }
 
 // Returns the lowest number of `sets` that contain one sequence in [1, through].
@@ -109,6 +111,14 @@ int count_min_copies(const std::vector<Holding>& holdings, uint64_t chunk_count,
     chunk = end_chunk;
   }
   return min_count;
+}
+
+ChunkSet convert_to_intervals(const ChunkBitmap& bitmap) {
+  ChunkSet chunks;
+  for (auto chunk = bitmap.find_first(); chunk; chunk = bitmap.find_first(chunks.get_end())) {
+    chunks.add(*chunk, bitmap.find_first_missing(*chunk));
+  }
+  return chunks;
 }
 
 double compute_completeness(const Holding& holding, const ChunkSet& allocated_chunks) {
@@ -162,7 +172,7 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
                                                           const Inspections& inspections,
                                                           Sequence commit_point) {
   std::vector<Holding> holdings;
-  ChunkSet allocated_chunks;
+  ChunkBitmap data_chunks;
   for (const proto::Member& member : record.members()) {
     const auto inspection = inspections.find(ReplicaId(member.replica_id()));
     if (inspection == inspections.end()) continue;
@@ -171,10 +181,11 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
       return absl::InternalError(fmt::format("host '{}' sent a malformed replica report: {}",
                                              member.host(), holding.status().ToString()));
     }
-    allocated_chunks.add(holding->written_chunks);
+    data_chunks.add(holding->data_chunks);
     holdings.push_back(*std::move(holding));
   }
 
+  const ChunkSet allocated_chunks = convert_to_intervals(data_chunks);
   proto::VolumeStatus status = describe_record(record);
   status.set_allocated_bytes(allocated_chunks.count_values() * kChunkBytes);
   *status.mutable_chunk_map() = map_local_chunks(status, holdings, allocated_chunks);

@@ -30,7 +30,9 @@ class VolumeHealthTest : public ::testing::Test {
       get_report(id).set_commit_point(id < 4 ? 100 : 0);
       if (id == 4) continue;
       set_coverage(id, 100);
-      *inspections[ReplicaId(id)].mutable_written_chunks() = encode_range<ChunkIndex>(0, 4);
+      ChunkBitmap data_chunks;
+      data_chunks.add(ChunkIndex(0), ChunkIndex(4));
+      inspections[ReplicaId(id)].set_data_chunks(data_chunks.encode());
     }
   }
 

@@ -40,29 +40,26 @@ void Checkpointer::request_checkpoint(StatusCallback done) {
 void Checkpointer::start_checkpoint() {
   waiters_ = std::exchange(next_waiters_, {});
   const LogCursor cursor = log_.close_commit();
-  if (!device_.is_failed()) {
-    next_.set_number(next_.number() + 1);
-    next_.set_last_replica_key(replicas_.get_last_key());
-    next_.set_log_nonce(cursor.nonce);
-    next_.set_log_position(cursor.position);
-    next_.set_log_segment(cursor.segment);
-    next_.set_log_offset_blocks(cursor.offset_blocks);
-    next_.set_log_next_segment(cursor.next_segment);
-    job_ = {.checkpoint = next_, .deletions = replicas_.get_deletions().take_unwritten_markers()};
-    freeze_replicas();
-    segments_.begin_checkpoint();
-  }
-  log_.wait_until_durable(cursor.position, 0, continue_with(&Checkpointer::sync_data));
+  if (device_.is_failed()) return sync_data();  // It fails, and so completes the waiters.
+  next_.set_number(next_.number() + 1);
+  next_.set_last_replica_key(replicas_.get_last_key());
+  next_.set_log_nonce(cursor.nonce);
+  next_.set_log_position(cursor.position);
+  next_.set_log_segment(cursor.segment);
+  next_.set_log_offset_blocks(cursor.offset_blocks);
+  next_.set_log_next_segment(cursor.next_segment);
+  job_ = {.checkpoint = next_, .deletions = replicas_.get_deletions().take_unwritten_markers()};
+  replicas_.begin_checkpoint();
+  segments_.begin_checkpoint();
+  freeze_replicas();
 }
 
 void Checkpointer::freeze_replicas() {
-  for (const auto& [key, state] : replicas_.get_states()) {
-    const bool is_purged = state->is_deleted() && state->purge_chunks();
-    if (state->is_deleted() && !is_purged) trigger_.request_checkpoint();
-    if (!state->take_modified_flag()) continue;
-    job_.replicas.push_back({.key = key, .delta = &state->get_map().freeze_delta()});
-    if (!is_purged) job_.replicas.back().state = state->encode();
-  }
+  std::optional<std::vector<FrozenReplica>> replicas = replicas_.freeze_replicas();
+  if (!replicas) return slice_timer_.start(kSlicePause, [this] { freeze_replicas(); });
+  job_.replicas = *std::move(replicas);
+  log_.wait_until_durable(job_.checkpoint.log_position(), 0,
+                          continue_with(&Checkpointer::sync_data));
 }
 
 Disk::Completion Checkpointer::continue_with(void (Checkpointer::*step)()) {
@@ -100,18 +97,19 @@ void Checkpointer::write_batch() {
 
 absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader, MapBatch& batch) {
   std::vector<std::pair<ReplicaKey, const MapDelta*>> deltas;
-  for (const FrozenReplica& replica : replicas) {
+  std::ranges::sort(replicas, {}, &FrozenReplica::key);
+  for (FrozenReplica& replica : replicas) {
     deltas.emplace_back(replica.key, replica.delta);
-    if (replica.state) {
-      put_row(batch, {Table::kReplica, replica.key}, *replica.state);
-    } else {
+    if (replica.is_purged) {
       delete_row(batch, {Table::kReplica, replica.key});
+    } else {
+      put_row(batch, {Table::kReplica, replica.key}, *replica.state);
     }
+    replica.state.reset();  // Spares the event loop.
   }
   DeletionMarkers::write_rows(deletions, batch);
   put_row(batch, {Table::kCheckpoint}, checkpoint);
-  REMORA_ASSIGN_OR_RETURN(live_counts,
-                          merger.merge_deltas(deltas, checkpoint.number(), reader, batch));
+  REMORA_ASSIGN_OR_RETURN(result, merger.merge_deltas(deltas, checkpoint, reader, batch));
   return absl::OkStatus();
 }
 
@@ -119,11 +117,20 @@ absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader,
 void Checkpointer::confirm_checkpoint() {
   durable_ = job_.checkpoint;
   cache_.invalidate_loads();
-  write_superblock(durable_.number(), &Checkpointer::retire_deltas);
+  write_superblock(durable_.number(), &Checkpointer::mark_emptied_chunks);
+}
+
+void Checkpointer::mark_emptied_chunks() {
+  complete_waiters();
+  auto& chunks = job_.result.emptied_chunks;
+  if (chunks.empty()) return retire_deltas();
+  for (uint64_t count = 0; count < 8 * kSliceSize && !chunks.empty(); ++count, chunks.pop_back()) {
+    replicas_.find_replica(chunks.back().first)->get_map().mark_emptied(chunks.back().second);
+  }
+  slice_timer_.start(kSlicePause, [this] { mark_emptied_chunks(); });
 }
 
 void Checkpointer::retire_deltas() {
-  complete_waiters();
   uint64_t remaining_count = kSliceSize;
   for (; !job_.replicas.empty(); job_.replicas.pop_back()) {
     const FrozenReplica& replica = job_.replicas.back();
@@ -134,16 +141,17 @@ void Checkpointer::retire_deltas() {
       return;
     }
     map.set_merged_block_count(merger_.get_resident_rows().get_replica_blocks(replica.key));
-    if (!replica.state) replicas_.remove_replica(replica.key);
+    if (replica.is_purged) replicas_.remove_replica(replica.key);
   }
   update_segments();
 }
 
 void Checkpointer::update_segments() {
+  LiveBlockCounts& live_counts = job_.result.live_counts;
   for (uint64_t count = 0; count < kSliceSize; ++count) {
-    if (!job_.live_counts.empty()) {
-      segments_.set_live_blocks(job_.live_counts.back().first, job_.live_counts.back().second);
-      job_.live_counts.pop_back();
+    if (!live_counts.empty()) {
+      segments_.set_live_blocks(live_counts.back().first, live_counts.back().second);
+      live_counts.pop_back();
     } else if (!segments_.settle_next_segment()) {
       segments_.finish_checkpoint();
       on_finished_();

@@ -8,7 +8,7 @@ namespace remora::store {
 
 // Writes the state at one log position to the map database, as one atomic batch, and then frees
 // the segments that neither it nor replay needs. The event loop only freezes the deltas, and
-// afterwards retires them in slices; mutations never wait for a checkpoint.
+// afterwards retires them, both in slices; mutations never wait for a checkpoint.
 class Checkpointer {
  public:
   // `on_finished` runs after each successful checkpoint.
@@ -27,31 +27,27 @@ class Checkpointer {
   void start_checkpoint();
 
  private:
-  struct FrozenReplica {
-    ReplicaKey key = 0;
-    const MapDelta* delta = nullptr;
-    std::optional<proto::ReplicaCheckpoint> state;  // Nothing if the replica is now purged.
-  };
   // Belongs to the update job while that is pending.
   struct Job {
     proto::StoreCheckpoint checkpoint;
     std::vector<FrozenReplica> replicas;
     std::vector<DeletedReplica> deletions;
-    LiveBlockCounts live_counts;
+    MergeResult result;
 
     absl::Status fill_batch(MapMerger& merger, MapReader& reader, MapBatch& batch);
   };
 
-  void freeze_replicas();
   // Returns a completion that calls `step`, or abandons the checkpoint after an error.
   Disk::Completion continue_with(void (Checkpointer::*step)());
   void write_superblock(uint64_t min_checkpoint, void (Checkpointer::*step)());
   void complete_waiters();
   // The steps, in order.
+  void freeze_replicas();
   void sync_data();
   void announce_checkpoint();
   void write_batch();
   void confirm_checkpoint();
+  void mark_emptied_chunks();
   void retire_deltas();
   void update_segments();
 

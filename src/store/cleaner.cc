@@ -13,15 +13,15 @@ constexpr Duration kShortestPause = 20us;
 
 }  // namespace
 
-Cleaner::Cleaner(Device& device, const Geometry& geometry, SegmentTable& segments,
-                 CheckpointTrigger& trigger, ExtentWriter& writer, ReplicaTable& replicas)
-    : device_(device),
-      geometry_(geometry),
+Cleaner::Cleaner(const LiveBlockScan::Context& context, SegmentTable& segments,
+                 CheckpointTrigger& trigger, ExtentWriter& writer)
+    : device_(context.device),
+      geometry_(context.geometry),
       segments_(segments),
       trigger_(trigger),
       writer_(writer) {
   for (uint64_t index = 0; index < kMaxRelocatorCount; ++index) {
-    relocators_.emplace_back(device, geometry, segments, writer, replicas);
+    relocators_.emplace_back(context, segments, writer);
   }
 }
 
@@ -53,6 +53,10 @@ bool Cleaner::has_space_for_relocator() const {
 
 void Cleaner::start_relocators() {
   writer_.close_segments_if_space_is_low();
+  // Bounds the moves that wait for a checkpoint.
+  if (segments_.get_batch_count() > std::max(2 * geometry_.get_cleaning_batch_segments(),
+                                             geometry_.max_delta_work / geometry_.segment_blocks))
+    return;
   for (SegmentRelocator& relocator : relocators_) {
     if (relocator.is_busy()) continue;
     const double pressure = std::min(get_pressure(), 1.0);

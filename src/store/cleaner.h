@@ -11,8 +11,8 @@ namespace remora::store {
 // gradually with that pressure, so that it settles at the rate which the writes require.
 class Cleaner {
  public:
-  Cleaner(Device& device, const Geometry& geometry, SegmentTable& segments,
-          CheckpointTrigger& trigger, ExtentWriter& writer, ReplicaTable& replicas);
+  Cleaner(const LiveBlockScan::Context& context, SegmentTable& segments, CheckpointTrigger& trigger,
+          ExtentWriter& writer);
 
   // Called when space was allocated or a checkpoint has finished.
   void schedule_cleaning();

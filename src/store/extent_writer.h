@@ -30,6 +30,7 @@ class ExtentWriter {
   uint64_t count_contiguous_blocks(std::span<const Address> addresses) const;
 
   void close_segment(ReplicaKey replica_key);
+  bool is_space_low() const;
   void close_segments_if_space_is_low();
 
  private:
@@ -38,7 +39,6 @@ class ExtentWriter {
     uint64_t block_count = 0;
   };
 
-  bool is_space_low() const;
   Extent allocate_extent(ReplicaKey stream, uint64_t max_block_count);
 
   Device& device_;

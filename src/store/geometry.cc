@@ -25,10 +25,12 @@ absl::StatusOr<Geometry> make_geometry(uint64_t disk_bytes, uint64_t segment_byt
                     kMinSegmentCount, segment_bytes));
   }
   const uint64_t interval_bytes = std::min(options.checkpoint_interval_bytes, disk_bytes / 64);
-  return Geometry{.segment_blocks = segment_bytes / kBlockBytes,
-                  .segment_count = disk_bytes / segment_bytes,
-                  .checkpoint_interval_blocks = divide_rounding_up(interval_bytes, kBlockBytes),
-                  .is_thin = options.is_thin};
+  return Geometry{
+      .segment_blocks = segment_bytes / kBlockBytes,
+      .segment_count = disk_bytes / segment_bytes,
+      .checkpoint_interval_blocks = divide_rounding_up(interval_bytes, kBlockBytes),
+      .max_delta_work = std::min(8 * options.checkpoint_interval_bytes, disk_bytes) / kBlockBytes,
+      .is_thin = options.is_thin};
 }
 
 }  // namespace remora::store

@@ -23,12 +23,14 @@ struct Geometry {
   uint64_t segment_blocks = 0;
   uint64_t segment_count = 0;
   uint64_t checkpoint_interval_blocks = 0;
+  uint64_t max_delta_work = 0;  // See DeltaBudget.
   bool is_thin = true;
 
   Address get_address(SegmentIndex segment, uint64_t offset_blocks = 0) const {
     return Address((segment * segment_blocks) + offset_blocks);
   }
   SegmentIndex get_segment(Address address) const { return address.value() / segment_blocks; }
+  uint64_t get_offset(Address address) const { return address.value() % segment_blocks; }
   uint64_t get_block_count() const { return segment_count * segment_blocks; }
   uint64_t get_checkpoint_interval_segments() const {
     return divide_rounding_up(checkpoint_interval_blocks, segment_blocks);

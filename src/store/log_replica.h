@@ -23,7 +23,7 @@ class LogReplica final : public Replica {
   std::vector<EpochTail> get_tails() const override { return state_.get_tails(); }
   Release get_release() const override { return state_.get_release(); }
   bool is_promoted() const override { return state_.is_promoted(); }
-  ChunkSet get_written_chunks() const override { return state_.get_map().get_written_chunks(); }
+  const ChunkBitmap& get_data_chunks() const override { return state_.get_map().get_data_chunks(); }
   uint64_t estimate_live_bytes() const override {
     return state_.get_map().estimate_live_blocks() * kBlockBytes;
   }

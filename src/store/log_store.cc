@@ -171,6 +171,7 @@ class LogStore final : public Store {
     proto::StoreCheckpoint checkpoint;
     checkpoint.set_format_id(superblock.format_id());
     checkpoint.set_host_name(options_.host_name);
+    checkpoint.set_initial_map_version(kMapFormatVersion);
     checkpoint.set_store_id(draw_id());
     parts_->checkpointer.initialize(std::move(superblock), std::move(checkpoint));
   }

@@ -104,6 +104,9 @@ class ModelRun {
     uint64_t stored_blocks = 0;
     for (const History& history : histories_) {
       ASSERT_TRUE(read_state(history.id) == history.current) << "replica " << history.id.value();
+      if (const Replica* replica = test_.store->find_replica(history.id)) {
+        EXPECT_EQ(replica->get_data_chunks(), history.current.get_data_chunks());
+      }
       stored_blocks += history.current.count_stored_blocks();
     }
     EXPECT_EQ(test_.store->get_health(), absl::OkStatus());
@@ -153,7 +156,7 @@ class ModelRun {
         BlockIndex((chunk * kBlocksPerChunk) + (is_whole_chunk ? 0 : random_.draw_index(300)));
     run.block_count = is_whole_chunk
                           ? kBlocksPerChunk + random_.draw_index(100)
-                          : random_.draw_log_uniform(1, run.is_zero ? 128 : max_data_blocks);
+                          : random_.draw_log_uniform(1, run.is_zero ? 512 : max_data_blocks);
     run.block_count =
         std::min(run.block_count, ReplicaModel::kBlockCount - run.first_block.value());
     return run;
@@ -325,15 +328,14 @@ class ModelRun {
     for (uint64_t chunk = 0; chunk < ReplicaModel::kChunkCount; ++chunk) {
       state.coverage.at(chunk) = replica->get_coverage().get_run(ChunkIndex(chunk)).sequences;
     }
-    ChunkSet written_chunks;
     for (const BlockRun& run : test_.list(*replica)) {
       EXPECT_EQ(run.is_zero, ReplicaModel::is_zero_version(run.version));
       state.write_run(run.first_block, run.block_count, run.version);
-      written_chunks.add(get_chunk(run.first_block),
-                         get_chunk(run.first_block + run.block_count - 1) + 1);
       if (!run.is_zero) check_contents(*replica, run);
     }
-    EXPECT_EQ(replica->get_written_chunks(), written_chunks);
+    ChunkBitmap missing_chunks = state.get_data_chunks();
+    missing_chunks.remove(replica->get_data_chunks());
+    EXPECT_TRUE(missing_chunks.empty());
     EXPECT_TRUE(replica->get_damaged_blocks().empty());
     return state;
   }

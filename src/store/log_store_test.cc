@@ -184,8 +184,21 @@ TEST_F(LogStoreTest, RunningCheckpointDoesNotRestoreTrimmedChunk) {
   scheduler.run_for(10us);
   get_replica().trim(last_sequence);
   ASSERT_TRUE(scheduler.run_until([&] { return is_checkpointed; }));
-  EXPECT_TRUE(get_replica().get_written_chunks().empty());
+  EXPECT_TRUE(get_replica().get_data_chunks().empty());
   EXPECT_EQ(read_block(0, last_sequence), IoError::kOutdated);
+}
+
+TEST_F(LogStoreTest, WriteAfterATrimIsVisibleThroughoutTheirCheckpoint) {
+  ASSERT_EQ(write(0, 1), IoError::kNone);
+  get_replica().trim(last_sequence);
+  for (uint64_t block = 0; block < 48; block += 16) ASSERT_EQ(write(block, 16), IoError::kNone);
+  store->write_checkpoint([](const absl::Status&) {});
+  for (int step = 0; step < 1000; ++step) {
+    get_replica().read_blocks(
+        std::array{BlockIndex(0)}, Sequence(2), ReadPriority::kGuest,
+        [](IoError error, const BlockData&) { EXPECT_EQ(error, IoError::kNone); });
+    scheduler.run_for(10us);
+  }
 }
 
 TEST_F(LogStoreTest, BootCountIsDurable) {

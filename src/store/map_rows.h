@@ -16,16 +16,17 @@ namespace remora::store {
 inline constexpr uint32_t kMapFormatVersion = 3;
 
 enum class Table : char {
-  kCheckpoint = 'C',      // One StoreCheckpoint.
-  kDeletionMarker = 'D',  // By replica id.
-  kChunkGroup = 'G',      // By replica key and group.
-  kJournal = 'J',         // By slot.
-  kSegmentGroup = 'L',    // By group.
-  kPage = 'P',            // By replica key and page.
-  kReplica = 'R',         // By replica key.
-  kSegmentSummary = 'S',  // By segment and checkpoint number.
-  kReplicaUsage = 'T',    // One row.
-  kSegmentUsage = 'U',    // By segment. Only in format version 1.
+  kCheckpoint = 'C',         // One StoreCheckpoint.
+  kDeletionMarker = 'D',     // By replica id.
+  kSegmentSummary = 'E',     // By segment.
+  kChunkGroup = 'G',         // By replica key and group.
+  kJournal = 'J',            // By slot.
+  kSegmentGroup = 'L',       // By group.
+  kPage = 'P',               // By replica key and page.
+  kReplica = 'R',            // By replica key.
+  kOldSegmentSummary = 'S',  // By segment and checkpoint number. Before format version 3.
+  kReplicaUsage = 'T',       // One row.
+  kSegmentUsage = 'U',       // By segment. Only in format version 1.
 };
 
 struct RowKey {
@@ -34,8 +35,14 @@ struct RowKey {
   uint64_t index = 0;
 };
 
+inline bool has_old_summaries(const proto::StoreCheckpoint& checkpoint) {
+  return checkpoint.initial_map_version() < 3;
+}
+inline RowKey get_page_key(const PageId& id) { return {Table::kPage, id.replica_key, id.index}; }
+
 std::string encode_key(const RowKey& key);
 void put_row(MapBatch& batch, const RowKey& key, const google::protobuf::MessageLite& message);
+void add_patch(MapBatch& batch, const RowKey& key, std::string patch);
 void delete_row(MapBatch& batch, const RowKey& key);
 
 // Everything below fails with kDataLoss for a malformed row, and with kFailedPrecondition for an
@@ -51,12 +58,15 @@ absl::Status make_malformed_row_error(const RowKey& key);
 
 // Calls `visit` with each index of `ids`, in order, and its page.
 absl::Status read_pages(MapReader& reader, const Geometry& geometry, std::span<const PageId> ids,
-                        absl::FunctionRef<void(size_t, const Page&)> visit);
-// `changed_mask` has the entries that differ from the row's. Deletes the row of an empty page, and
-// returns whether the row exists.
-bool write_page(MapBatch& batch, const PageId& id, const Page& page, uint64_t changed_mask);
-// Returns the value of a page's row after `patches` (page_patch.h). If one of the inputs is
-// malformed, so is the result: the error belongs to the page's reader, not to a compaction.
+                        absl::FunctionRef<void(size_t, RunList)> visit);
+// Deletes the row of an empty page. If `patch` is given, it turns the row into `page`, and is
+// written instead unless it is large.
+void write_page(MapBatch& batch, const PageId& id, const RunList& page, std::string patch = {});
+// Returns one patch with the effect of all, or nothing if one is malformed.
+std::optional<std::string> combine_patches(std::string_view key,
+                                           std::span<const std::string_view> patches);
+// Returns the value of a page or a segment summary after `patches`. If one of the inputs is
+// malformed, so is the result: the error belongs to the row's reader, not to a compaction.
 std::string patch_row(std::string_view key, std::optional<std::string_view> value,
                       std::span<const std::string_view> patches);
 

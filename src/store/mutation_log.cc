@@ -3,6 +3,12 @@
 #include "base/check.h"
 
 namespace remora::store {
+namespace {
+
+// Per replica, and several times what an owner keeps in flight.
+constexpr size_t kMaxThrottledCount = 8192;
+
+}  // namespace
 
 void MutationLog::record(ReplicaState& state, const LogEntry& entry,
                          std::span<const uint32_t> checksums, Bytes data) {
@@ -37,12 +43,18 @@ void MutationLog::set_label(ReplicaState& state, std::string_view label) {
 IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica::Completion done) {
   if (device_.is_failed()) return IoError::kDeviceFailed;
   device_.get_background_queue().record_guest_request();
+  Completions* const throttled = find_throttled_completions(state);
+  if (throttled != nullptr && throttled->size() >= kMaxThrottledCount) return IoError::kQueueFull;
   if (state.find_tail_record(view.header.epoch, view.header.sequence) == nullptr) {
     const IoError error = admit_record(view.checksums, view.data);
     if (error != IoError::kNone) return error;
     record(state, AppendEntry{view.header}, view.checksums, view.data);
   }
-  wait_until_durable(state, std::move(done));
+  if (throttled != nullptr) {
+    throttled->push_back(std::move(done));
+  } else {
+    wait_until_durable(state, std::move(done));
+  }
   return IoError::kNone;
 }
 
@@ -78,7 +90,8 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
   if (error != IoError::kNone || data.empty()) {
     if (error == IoError::kNone) record_runs(state, runs, {}, {});
     device_.defer([this, key, error, done = std::move(done)]() mutable {
-      done(replicas_.check_replica(key, error));
+      error == IoError::kNone ? finish_fill(key, std::move(done))
+                              : done(replicas_.check_replica(key, error));
     });
     return;
   }
@@ -89,12 +102,35 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
       [this, key, runs = std::vector(runs.begin(), runs.end()),
        checksums = std::vector(checksums.begin(), checksums.end()),
        done = std::move(done)](const ExtentWriter::Addresses& addresses) mutable {
-        if (replicas_.check_replica(key) == IoError::kNone) {
-          record_runs(*replicas_.find_replica(key), runs, checksums, addresses);
-        }
-        extent_writer_.release_blocks(addresses);
-        done(replicas_.check_replica(key));
+        finish_fill(key, [this, key, runs = std::move(runs), checksums = std::move(checksums),
+                          addresses, done = std::move(done)](IoError error) mutable {
+          if (error == IoError::kNone)
+            record_runs(*replicas_.find_replica(key), runs, checksums, addresses);
+          extent_writer_.release_blocks(addresses);
+          done(replicas_.check_replica(key));
+        });
       });
+}
+
+void MutationLog::finish_fill(ReplicaKey key, Replica::Completion done) {
+  const IoError error = replicas_.check_replica(key);
+  Completions* const throttled =
+      error == IoError::kNone ? find_throttled_completions(*replicas_.find_replica(key)) : nullptr;
+  throttled != nullptr ? throttled->push_back(std::move(done)) : done(error);
+}
+
+MutationLog::Completions* MutationLog::find_throttled_completions(const ReplicaState& state) {
+  if (!state.is_over_budget()) return nullptr;
+  trigger_.request_checkpoint();
+  return &throttled_completions_[state.get_key()];
+}
+
+void MutationLog::resume_throttled_replicas() {
+  for (auto& [key, completions] : std::exchange(throttled_completions_, {})) {
+    ReplicaState& state = *replicas_.find_replica(key);
+    for (Replica::Completion& done : completions) wait_until_durable(state, std::move(done));
+    if (state.is_deleted()) log_.mark_deleted(key);
+  }
 }
 
 void MutationLog::add_coverage(ReplicaState& state, ChunkIndex begin_chunk, ChunkIndex end_chunk,
@@ -125,6 +161,7 @@ void MutationLog::log_pending_commit(ReplicaState& state) {
 
 void MutationLog::apply_record(ReplicaState& state, const LogRecord& record) {
   state.apply(record);
+  replicas_.schedule_sweep();
   // Only a checkpoint finds out what was overwritten, and frees it.
   if (segments_.is_nearly_full() || segments_.get_free_count() <= kDataReserveSegments) {
     trigger_.request_checkpoint();

@@ -29,8 +29,15 @@ class MutationLog {
                     std::span<const uint32_t> checksums, Bytes data, Replica::Completion done);
   void add_coverage(ReplicaState& state, ChunkIndex begin_chunk, ChunkIndex end_chunk,
                     const SequenceSet& sequences);
+  // Called when a checkpoint has begun.
+  void resume_throttled_replicas();
 
  private:
+  using Completions = std::vector<Replica::Completion>;
+
+  // Returns null unless the replica's completions must wait for the next checkpoint to begin.
+  Completions* find_throttled_completions(const ReplicaState& state);
+  void finish_fill(ReplicaKey key, Replica::Completion done);
   IoError admit_record(std::span<const uint32_t> checksums, Bytes data) const;
   void log_pending_commit(ReplicaState& state);
   void apply_record(ReplicaState& state, const LogRecord& record);
@@ -44,6 +51,7 @@ class MutationLog {
   LogWriter& log_;
   ExtentWriter& extent_writer_;
   ReplicaTable& replicas_;
+  absl::btree_map<ReplicaKey, Completions> throttled_completions_;
 };
 
 }  // namespace remora::store

@@ -1,9 +1,10 @@
-// A patch replaces some entries of a map page. A random write then adds about 15 bytes to the map
+// A patch changes some entries of a map page. A random write then adds about 15 bytes to the map
 // database instead of a whole page, and the database applies patches as it reads and compacts.
 //
-// It is a sequence of entries, by ascending offset: a byte with the offset, and with bit 7 set if
-// the block has data; the version as a varint; and with data, the address as a varint and the
-// checksum. The checksums of the database's blocks cover it.
+// It is a sequence of changes. Each starts with a byte that has the offset in its low six bits.
+// With bit 6, the block was moved, and its address follows as a varint. Otherwise the version
+// follows as a varint, and with bit 7 also the address and the checksum. The checksums of the
+// database's blocks cover it.
 #pragma once
 
 #include <optional>
@@ -14,12 +15,11 @@
 
 namespace remora::store {
 
-// Encodes the entries of `page` whose bit of `mask` is set.
-std::string encode_patch(const Page& page, uint64_t mask);
-// Returns the mask of the entries that it has replaced, or nothing if a patch is malformed. The
-// oldest patch is first.
-std::optional<uint64_t> apply_patches(std::span<const std::string_view> patches, Page& page);
+// An entry with an address but no version is a move. One with neither removes the block's entry.
+void add_to_patch(std::string& patch, uint16_t offset, const BlockEntry& entry);
+// Returns false if a patch is malformed. The oldest patch is first.
+bool apply_patches(std::span<const std::string_view> patches, RunList& page);
 // Returns one patch with the effect of all, or nothing if one is malformed.
-std::optional<std::string> combine_patches(std::span<const std::string_view> patches);
+std::optional<std::string> combine_page_patches(std::span<const std::string_view> patches);
 
 }  // namespace remora::store

@@ -26,7 +26,7 @@ TEST_F(ReplicaGrowthTest, NewChunksCoverOnlyWhatEveryChunkCovers) {
     EXPECT_EQ(coverage.find_last_gap(ChunkIndex(1), Sequence(8)), Sequence());
     EXPECT_EQ(coverage.get_run(ChunkIndex(2)).end_chunk, ChunkIndex(5));
     EXPECT_EQ(coverage.get_run(ChunkIndex(2)).sequences, SequenceSet(Sequence(1), Sequence(4)));
-    EXPECT_TRUE(get_small_replica().get_written_chunks().contains(ChunkIndex(4)));
+    EXPECT_TRUE(get_small_replica().get_data_chunks().contains(ChunkIndex(4)));
   }
 }
 

@@ -7,7 +7,6 @@ namespace remora::store {
 namespace {
 
 constexpr Sequence kMaxSequence(std::numeric_limits<uint64_t>::max());
-constexpr uint64_t kMaxPurgedChunks = 1024;
 
 template <class... Functions>
 struct Overloaded : Functions... {
@@ -16,11 +15,12 @@ struct Overloaded : Functions... {
 
 }  // namespace
 
-ReplicaState::ReplicaState(const Context& context, ReplicaKey key, const ReplicaInfo& info)
+ReplicaState::ReplicaState(Context& context, ReplicaKey key, const ReplicaInfo& info)
     : context_(context),
       key_(key),
       info_(info),
       coverage_(info.chunk_count),
+      checkpoint_count_(context.checkpoint_count),
       tail_(&context.memory),
       map_(key, context.cache, context.memory) {}
 
@@ -84,7 +84,7 @@ bool ReplicaState::is_valid_fill_run(const FillRunEntry& run, size_t checksum_co
 }
 
 void ReplicaState::apply(const LogRecord& record) {
-  is_modified_ = true;
+  prepare_mutation();
   context_.trigger.note_mutation();
   std::visit(
       Overloaded{
@@ -92,7 +92,10 @@ void ReplicaState::apply(const LogRecord& record) {
           [&](const DeleteEntry& entry) { mark_deleted(entry.revision); },
           [&](const PromiseEntry& entry) { promised_epoch_ = entry.epoch; },
           [&](const Release& release) { merge_release(release); },
-          [&](const PromoteEntry&) { is_promoted_ = true; },
+          [&](const PromoteEntry&) {
+            is_promoted_ = true;
+            sweep_.keep_version(Sequence(1));
+          },
           [&](const CommitEntry& entry) { commit(entry.epoch, entry.through); },
           [&](const EndEpochEntry& entry) {
             commit(entry.epoch, entry.end);
@@ -105,6 +108,7 @@ void ReplicaState::apply(const LogRecord& record) {
             write_run(run.first_block, run.block_count, run.version, run.address, record.checksums);
           },
           [&](const FillCoverageEntry& entry) {
+            sweep_.keep_version(std::max(entry.begin_sequence, Sequence(1)));
             coverage_.add(entry.begin_chunk, entry.end_chunk,
                           {entry.begin_sequence, entry.end_sequence});
           },
@@ -161,27 +165,44 @@ void ReplicaState::commit(Epoch epoch, Sequence through) {
 void ReplicaState::write_run(BlockIndex first_block, uint64_t block_count, Sequence version,
                              Address address, std::span<const uint32_t> checksums) {
   clear_damage(first_block, first_block + block_count, version);
+  sweep_.keep_version(version);
   if (address == Address()) {
-    context_.trigger.add_work(map_.zero_blocks(first_block, first_block + block_count, version));
+    const uint64_t work = map_.zero_blocks(first_block, first_block + block_count, version);
+    context_.budget.add_work(account_, work);
+    context_.trigger.add_work(work);
     context_.trigger.note_reclaimable_space();
     return;
   }
   for (uint64_t offset = 0; offset < block_count; ++offset) {
     map_.put_block(first_block + offset, {version, address + offset, checksums[offset]});
   }
+  context_.budget.add_work(account_, block_count);
   context_.segments.add_unmerged_blocks(block_count);
 }
 
 void ReplicaState::trim(Sequence through) {
   coverage_.remove_through(through);
   erase_tail_records([&](const RecordHeader& header) { return header.sequence <= through; });
-  for (ChunkIndex chunk = map_.find_written_chunk(ChunkIndex()); chunk != kNoChunk;
-       chunk = map_.find_written_chunk(chunk + 1)) {
-    if (map_.get_summary(chunk).max_version > through) continue;
-    map_.drop_chunk(chunk);
-    clear_damage(get_first_block(chunk), get_first_block(chunk + 1), through);
-    context_.trigger.note_reclaimable_space();
+  sweep_.raise_limit(through);
+  sweep_chunks();
+}
+
+uint64_t ReplicaState::sweep_chunks() {
+  prepare_mutation();
+  uint64_t work = 0;
+  if (sweep_.is_pending()) {
+    work = sweep_.drop_chunks(map_, [this](ChunkIndex chunk) {
+      clear_damage(get_first_block(chunk), get_first_block(chunk + 1), kMaxSequence);
+      context_.trigger.note_reclaimable_space();
+    });
+    context_.trigger.add_work(work);
   }
+  if (sweep_.is_pending()) {
+    context_.unswept_keys.insert(key_);
+  } else {
+    context_.unswept_keys.erase(key_);
+  }
+  return work;
 }
 
 void ReplicaState::grow(uint64_t chunk_count) {
@@ -202,31 +223,38 @@ void ReplicaState::mark_deleted(int64_t revision) {
   is_deleted_ = true;
   coverage_ = Coverage(info_.chunk_count);
   erase_tail_records([](const RecordHeader&) { return true; });
-  clear_damage(BlockIndex(), get_first_block(ChunkIndex(info_.chunk_count)), kMaxSequence);
+  sweep_.raise_limit(kMaxSequence);
+  context_.unswept_keys.insert(key_);
   context_.trigger.note_reclaimable_space();
-}
-
-bool ReplicaState::purge_chunks() {
-  is_modified_ = true;
-  for (uint64_t count = 0; count < kMaxPurgedChunks; ++count) {
-    const ChunkIndex chunk = map_.find_written_chunk(ChunkIndex());
-    if (chunk == kNoChunk) return true;
-    map_.drop_chunk(chunk);
-  }
-  return false;
 }
 
 void ReplicaState::mark_damaged(BlockIndex block, const BlockEntry& entry) {
   if (map_.get_entry(block) != entry || damaged_blocks_.contains(block)) return;
+  prepare_mutation();
   add_damage(block, entry.version);
-  is_modified_ = true;
   context_.trigger.note_mutation();
 }
 
-void ReplicaState::relocate_block(BlockIndex block, const BlockEntry& entry, Address address) {
-  if (map_.get_entry(block) != entry) return;
-  map_.put_block(block, {entry.version, address, entry.checksum});
+void ReplicaState::move_block(BlockIndex block, Address from, Address to) {
+  prepare_mutation();
+  map_.move_block(block, from, to);
+}
+
+void ReplicaState::prepare_mutation() {
+  freeze_if_due();
   is_modified_ = true;
+}
+
+size_t ReplicaState::freeze_if_due() {
+  if (checkpoint_count_ == context_.checkpoint_count) return 0;
+  checkpoint_count_ = context_.checkpoint_count;
+  if (!std::exchange(is_modified_, false)) return 0;
+  context_.frozen_replicas.push_back(
+      {.key = key_,
+       .delta = &map_.freeze_delta(),
+       .is_purged = is_deleted_ && map_.find_written_chunk(ChunkIndex()) == kNoChunk,
+       .state = std::make_unique<proto::ReplicaCheckpoint>(encode())});
+  return context_.frozen_replicas.back().state->ByteSizeLong();
 }
 
 void ReplicaState::add_damage(BlockIndex block, Sequence version) {
@@ -288,6 +316,7 @@ proto::ReplicaCheckpoint ReplicaState::encode() const {
   message.mutable_release()->set_successor_id(release_.successor_id.value());
   message.set_is_promoted(is_promoted_);
   message.set_is_deleted(is_deleted_);
+  if (sweep_.is_pending()) message.set_sweep_limit(sweep_.get_limit().value());
   message.set_label(label_);
   for (const auto& [key, record] : tail_) {
     proto::ReplicaCheckpoint::TailRecord& encoded = *message.add_tail();
@@ -315,6 +344,8 @@ bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
               AttachmentId(message.release().successor_id())};
   is_promoted_ = message.is_promoted();
   is_deleted_ = message.is_deleted();
+  sweep_.raise_limit(is_deleted_ ? kMaxSequence : Sequence(message.sweep_limit()));
+  if (sweep_.is_pending()) context_.unswept_keys.insert(key_);
   label_ = message.label();
   for (const proto::ReplicaCheckpoint::TailRecord& record : message.tail()) {
     Bytes header_bytes = view_text(record.header());

@@ -5,7 +5,9 @@
 #include "proto/store.pb.h"
 #include "store/block_map.h"
 #include "store/checkpoint_trigger.h"
+#include "store/chunk_sweep.h"
 #include "store/deletion_markers.h"
+#include "store/delta_budget.h"
 #include "store/log_format.h"
 #include "store/segment_table.h"
 
@@ -22,10 +24,19 @@ struct TailRecord {
   }
 };
 
+// A changed replica at the log position of a checkpoint.
+struct FrozenReplica {
+  ReplicaKey key = 0;
+  const MapDelta* delta = nullptr;
+  bool is_purged = false;  // It is deleted and has no chunk left.
+  std::unique_ptr<proto::ReplicaCheckpoint> state;
+};
+
 // The state of one replica as a function of its log records. The running store and recovery apply
 // the same records with the same code. Performs no I/O.
 class ReplicaState {
  public:
+  // Shared by the replicas of a store.
   struct Context {
     Geometry geometry;
     SegmentTable& segments;
@@ -33,6 +44,10 @@ class ReplicaState {
     PageCache& cache;
     DeletionMarkers& deletions;
     std::pmr::memory_resource& memory;
+    DeltaBudget budget{geometry.max_delta_work};
+    uint64_t checkpoint_count = 0;  // Of those that have begun.
+    std::vector<FrozenReplica> frozen_replicas;
+    absl::btree_set<ReplicaKey> unswept_keys;  // Of the replicas that need sweep_chunks().
   };
 
   // How much of this state is in the log. Not stored; MutationLog maintains it.
@@ -43,7 +58,7 @@ class ReplicaState {
     uint64_t synced_fill_number = 0;
   };
 
-  ReplicaState(const Context& context, ReplicaKey key, const ReplicaInfo& info);
+  ReplicaState(Context& context, ReplicaKey key, const ReplicaInfo& info);
 
   static bool is_valid(const ReplicaInfo& info);
   bool is_valid(const LogRecord& record) const;
@@ -51,15 +66,18 @@ class ReplicaState {
   bool is_changed_by(const CommitEntry& entry) const;
   bool is_changed_by(const EndEpochEntry& entry) const;
 
-  // These two do nothing unless `entry` is still the block's. Its page must be loaded.
+  // Does nothing unless `entry` is still the block's. Its page must be loaded.
   void mark_damaged(BlockIndex block, const BlockEntry& entry);
-  void relocate_block(BlockIndex block, const BlockEntry& entry, Address address);
-  // Drops a bounded number of a deleted replica's chunks. Returns true if none is left.
-  bool purge_chunks();
+  // As in BlockMap.
+  void move_block(BlockIndex block, Address from, Address to);
+  // Drops a few of the chunks that a trim or the deletion has left. Returns the work. This is not
+  // logged: no coverage refers to such a chunk, so it does no harm if a crash restores it.
+  uint64_t sweep_chunks();
+  bool is_over_budget() const { return context_.budget.is_exhausted(account_); }
 
-  // Returns whether anything changed since the last call.
-  bool take_modified_flag() { return std::exchange(is_modified_, false); }
-  proto::ReplicaCheckpoint encode() const;
+  // Adds this replica to the context's frozen ones, once per checkpoint and if it has changed.
+  // Returns the size of what it encoded.
+  size_t freeze_if_due();
   // Initializes a new state. Returns false if `message` is malformed.
   [[nodiscard]] bool decode(const proto::ReplicaCheckpoint& message);
 
@@ -81,6 +99,9 @@ class ReplicaState {
  private:
   using Tail = std::pmr::map<std::pair<Epoch, Sequence>, TailRecord>;
 
+  // Precedes every change.
+  void prepare_mutation();
+  proto::ReplicaCheckpoint encode() const;
   bool is_valid_range(BlockIndex first_block, uint64_t block_count, uint64_t max_count) const;
   bool is_valid_append(const RecordHeader& header, size_t checksum_count) const;
   bool is_valid_fill_run(const FillRunEntry& run, size_t checksum_count) const;
@@ -102,7 +123,7 @@ class ReplicaState {
   template <class Predicate>
   void erase_tail_records(Predicate predicate);
 
-  const Context& context_;
+  Context& context_;
   ReplicaKey key_;
   ReplicaInfo info_;
   Epoch promised_epoch_;
@@ -112,6 +133,9 @@ class ReplicaState {
   bool is_promoted_ = false;
   bool is_deleted_ = false;
   bool is_modified_ = false;
+  uint64_t checkpoint_count_;  // The context's, when this replica was last frozen.
+  DeltaBudget::Account account_;
+  ChunkSweep sweep_;
   std::string label_;
   std::string label_parts_;  // Of the next label.
   Tail tail_;

@@ -104,9 +104,10 @@ TEST_F(ResidentRowsTest, ConvertsTheRowsOfFormatVersionOneDespiteACorruptPage) {
     proto::SegmentUsage usage;
     usage.set_live_blocks(kBlocksPerPage);
     put_row(batch, {Table::kSegmentUsage, 300}, usage);
-    Page page;
-    page.fill({Sequence(1), Address(1000), 0});
-    write_page(batch, {2, 0}, page, ~uint64_t{0});
+    RunList page;
+    for (uint64_t offset = 0; offset < kBlocksPerPage; ++offset)
+      page.set_entry(offset, {Sequence(1), Address(1000), 0});
+    write_page(batch, {2, 0}, page);
     batch.changes.push_back({MapBatch::Kind::kPut, encode_key({Table::kPage, 2, 1}), "corrupt"});
     return absl::OkStatus();
   });

@@ -7,7 +7,6 @@
 
 #include "store/map_rows.h"
 #include "store/paced_file_system.h"
-#include "store/page_patch.h"
 
 namespace remora {
 namespace {
@@ -35,9 +34,10 @@ class PatchOperator final : public rocksdb::MergeOperator {
     return true;
   }
 
-  bool PartialMergeMulti(const rocksdb::Slice& /*key*/, const std::deque<rocksdb::Slice>& operands,
+  bool PartialMergeMulti(const rocksdb::Slice& key, const std::deque<rocksdb::Slice>& operands,
                          std::string* value, rocksdb::Logger* /*logger*/) const override {
-    std::optional<std::string> patch = store::combine_patches(view_slices(operands));
+    std::optional<std::string> patch =
+        store::combine_patches(key.ToStringView(), view_slices(operands));
     if (!patch) return false;
     *value = *std::move(patch);
     return true;

@@ -14,10 +14,9 @@ Scrubber::Scrubber(Device& device, const Geometry& geometry, SegmentTable& segme
     : device_(device),
       geometry_(geometry),
       segments_(segments),
-      replicas_(replicas),
       checkpointer_(checkpointer),
       segment_period_(period / geometry.segment_count),
-      scan_(device, geometry, replicas),
+      scan_({device, geometry, replicas, checkpointer}),
       timer_(device.get_loop()) {}
 
 void Scrubber::start() {
@@ -35,24 +34,15 @@ void Scrubber::scrub_next_segment() {
     return;
   }
   segments_.pin(segment);
-  scan_.start(segment, kPause, [this, segment] { report_damage(segment, scan_.get_blocks()); });
+  scan_.start(
+      segment, kPause, [this](auto /*blocks*/) { scan_.scan_next_batch(); },
+      [this, segment] { finish_segment(segment); });
 }
 
-void Scrubber::report_damage(SegmentIndex segment, std::span<const LiveBlock> blocks) {
-  const auto damaged = std::ranges::find(blocks, true, &LiveBlock::is_damaged);
-  if (damaged == blocks.end()) {
-    scan_.clear();
-    segments_.unpin(segment);
-    timer_.start(std::max(deadline_ - device_.get_loop().get_time(), Duration::zero()),
-                 [this] { scrub_next_segment(); });
-    return;
-  }
-  replicas_.load_blocks(
-      damaged->replica_key, std::span(&damaged->block, 1), [=, this](IoError, ReplicaState* state) {
-        if (state != nullptr) state->mark_damaged(damaged->block, damaged->entry);
-        timer_.start(Duration::zero(),
-                     [=, this] { report_damage(segment, {damaged + 1, blocks.end()}); });
-      });
+void Scrubber::finish_segment(SegmentIndex segment) {
+  segments_.unpin(segment);
+  timer_.start(std::max(deadline_ - device_.get_loop().get_time(), Duration::zero()),
+               [this] { scrub_next_segment(); });
 }
 
 }  // namespace remora::store

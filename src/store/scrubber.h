@@ -16,12 +16,11 @@ class Scrubber {
 
  private:
   void scrub_next_segment();
-  void report_damage(SegmentIndex segment, std::span<const LiveBlock> blocks);
+  void finish_segment(SegmentIndex segment);
 
   Device& device_;
   Geometry geometry_;
   SegmentTable& segments_;
-  ReplicaTable& replicas_;
   Checkpointer& checkpointer_;
   Duration segment_period_;
   LiveBlockScan scan_;

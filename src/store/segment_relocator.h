@@ -10,11 +10,11 @@ namespace remora::store {
 // copied as it is, with its original checksum, and stays damaged.
 class SegmentRelocator {
  public:
-  SegmentRelocator(Device& device, const Geometry& geometry, SegmentTable& segments,
-                   ExtentWriter& writer, ReplicaTable& replicas);
+  SegmentRelocator(const LiveBlockScan::Context& context, SegmentTable& segments,
+                   ExtentWriter& writer);
 
   bool is_busy() const { return static_cast<bool>(done_); }
-  // Pauses after each small step. Stops early if only the log's reserve is free.
+  // Pauses after each small step. Skips the blocks of a batch while only the log's reserve is free.
   void start(SegmentIndex victim, Duration pause, Callback<void()> done);
 
  private:
@@ -30,8 +30,7 @@ class SegmentRelocator {
   SegmentIndex victim_ = 0;
   Duration pause_{};
   Callback<void()> done_;
-  std::span<const LiveBlock> remainder_;
-  std::vector<BlockIndex> slice_blocks_;  // A prefix of `remainder_`.
+  std::span<const LiveBlockScan::Block> remainder_;  // Of the current batch.
 };
 
 }  // namespace remora::store

@@ -1,21 +1,44 @@
-// The rows that list the blocks written to each segment: the reverse of the block map.
+// The rows that list the blocks of each segment: the reverse of the block map. Checkpoints append
+// the blocks that a segment gained and lost, so the cleaner finds the live ones without a page.
 #pragma once
 
-#include "store/map_rows.h"
+#include "store/resident_rows.h"
 
 namespace remora::store {
 
-// A block that was written to a segment. It is live if the block map still has its address.
 struct BlockReference {
   ReplicaKey replica_key = 0;
   BlockIndex block;
   Address address;
+  // Nothing if a format version before 3 recorded the block. Only the block map then tells whether
+  // it is live.
+  std::optional<uint32_t> checksum;
 };
 
+using LiveBlockCounts = std::vector<std::pair<SegmentIndex, uint32_t>>;
+
+// Returns the blocks that are live in the last checkpoint, and with `includes_old_formats` also all
+// that earlier format versions recorded.
 absl::StatusOr<std::vector<BlockReference>> read_segment_summary(MapReader& reader,
                                                                  const Geometry& geometry,
-                                                                 SegmentIndex segment);
-void add_to_summary(proto::SegmentSummary& summary, const Geometry& geometry,
-                    const BlockReference& reference);
+                                                                 SegmentIndex segment,
+                                                                 bool includes_old_formats);
+
+// The blocks that segments gain and lose in one checkpoint.
+class SegmentChanges {
+ public:
+  explicit SegmentChanges(const Geometry& geometry) : geometry_(geometry) {}
+
+  void add_block(const BlockReference& reference) { added_.push_back(reference); }
+  void free_block(Address address) { freed_.push_back(address); }
+  // Updates the summaries and the counts in `rows`. Returns the counts of the changed segments.
+  absl::StatusOr<LiveBlockCounts> write_rows(ResidentRows& rows, bool includes_old_formats,
+                                             MapReader& reader, MapBatch& batch);
+
+ private:
+  Geometry geometry_;
+  std::vector<BlockReference> added_;
+  std::vector<Address> freed_;
+};
 
 }  // namespace remora::store

@@ -58,6 +58,7 @@ class SegmentTable {
 
   FreeSegments& get_free_segments() { return free_; }
   uint64_t get_free_count() const { return free_.count_all(); }
+  uint64_t get_batch_count() const { return batch_count_; }
   bool has_cleaned_segments() const { return cleaned_count_ > 0; }
   bool is_free_space_below(SpaceLevel level) const;
   // Maps the free space linearly, so that `high` is 0 and `low` is 1. Counts cleaned segments as

@@ -10,13 +10,12 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   SimulatedMapDatabase(EventLoop& loop, SimulatedMapState& state) : loop_(loop), state_(state) {}
 
   void read(ReadJob job, StatusCallback done) override {
-    run_after_latency([this, job = std::move(job), done = std::move(done)]() mutable {
-      run_after_latency([status = job(*this), done = std::move(done)]() mutable { done(status); });
-    });
+    run_job(state_.read_delay, std::move(job), std::move(done));
   }
 
   void update(UpdateJob job, StatusCallback done) override {
-    read(
+    run_job(
+        Duration::zero(),
         [this, job = std::move(job)](MapReader& reader) mutable {
           MapBatch batch;
           const absl::Status status = job(reader, batch);
@@ -28,6 +27,15 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   void close(Callback<void()> done) override { run_after_latency(std::move(done)); }
 
  private:
+  void run_job(Duration delay, ReadJob job, StatusCallback done) {
+    run_after_latency(
+        [this, job = std::move(job), done = std::move(done)]() mutable {
+          run_after_latency(
+              [status = job(*this), done = std::move(done)]() mutable { done(status); });
+        },
+        delay);
+  }
+
   std::optional<std::string> find_row(std::string_view key) const {
     const auto row = state_.rows.find(key);
     if (row == state_.rows.end()) return std::nullopt;
@@ -35,6 +43,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   }
 
   absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
+    state_.read_count += keys.size();
     Rows rows;
     for (const std::string& key : keys) rows.push_back(find_row(key));
     return rows;
@@ -52,6 +61,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
     if (state_.fails_updates) return absl::UnavailableError("injected map database failure");
     if (batch.clears_database) state_.rows.clear();
     for (auto& [kind, key, value] : batch.changes) {
+      state_.written_bytes += key.size() + value.size();
       if (kind == MapBatch::Kind::kPatch) {
         value = store::patch_row(key, find_row(key), std::array<std::string_view, 1>{value});
       }
@@ -64,9 +74,9 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
     return absl::OkStatus();
   }
 
-  void run_after_latency(Callback<void()> callback) {
+  void run_after_latency(Callback<void()> callback, Duration delay = {}) {
     const Duration latency(loop_.draw_random() % (state_.max_latency.count() + 1));
-    loop_.start_timer(loop_.get_time() + latency, lifetime_.guard(std::move(callback)));
+    loop_.start_timer(loop_.get_time() + delay + latency, lifetime_.guard(std::move(callback)));
   }
 
   EventLoop& loop_;

@@ -14,6 +14,9 @@ struct SimulatedMapState {
   std::map<std::string, std::string, std::less<>> rows;
   bool fails_updates = false;
   Duration max_latency = 2ms;  // Before a job runs, and again before its completion.
+  Duration read_delay{};       // Added for jobs that only read.
+  uint64_t read_count = 0;     // Of rows, without those of scans.
+  uint64_t written_bytes = 0;
 };
 
 // Returns a deterministic database over `state`, which must outlive it. Its destruction is a power

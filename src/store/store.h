@@ -17,6 +17,7 @@
 
 #include "base/buffer.h"
 #include "base/callback.h"
+#include "base/chunk_bitmap.h"
 #include "io/io_error.h"
 #include "store/coverage.h"
 #include "store/record.h"
@@ -81,8 +82,8 @@ class Replica {
   virtual std::vector<EpochTail> get_tails() const = 0;  // Non-empty ones, by ascending epoch.
   virtual Release get_release() const = 0;
   virtual bool is_promoted() const = 0;
-  // Chunks with any version above zero, zeroed ones included.
-  virtual ChunkSet get_written_chunks() const = 0;
+  // The chunks that have a block with data. May include zeroed ones until the next checkpoint.
+  virtual const ChunkBitmap& get_data_chunks() const = 0;
   // Of the blocks with data. May count overwritten and zeroed ones until the next checkpoint.
   virtual uint64_t estimate_live_bytes() const = 0;
   // Blocks whose current version failed verification in a read, in cleaning or in a scrub.
@@ -107,12 +108,15 @@ class Replica {
   // commit(epoch, end), then drops the remaining tail records of `epoch`.
   virtual void end_epoch(Epoch epoch, Sequence end) = 0;
   // Removes coverage and tail records up to `through`. May drop any block with such a version, and
-  // does free the chunks that have no newer block. Never called after mark_promoted().
+  // frees the chunks that have no newer block, in the background. A later mutation with such a
+  // version, or mark_promoted(), ends that for them. Never called after mark_promoted().
   virtual void trim(Sequence through) = 0;
 
   // Copies `record` to the tail, unless the tail has that epoch and sequence, and merges a release.
   // `done` runs when it is durable. If the result is an error, nothing changed and `done` never
   // runs. Records without data may use the space reserve. Allocates nothing in steady state.
+  // A replica whose changes outrun the checkpoints is slowed down by delaying `done`, here and in
+  // write_blocks(). The appends of one replica complete in order.
   virtual IoError append(const RecordView& record, Completion done) = 0;
   // `done` runs when every earlier mutation is durable; without I/O if they already are.
   virtual void flush(Completion done) = 0;

@@ -7,7 +7,10 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
     : geometry(geometry),
       device(loop, disk, database),
       trigger(loop, options.checkpoint_delay, geometry.checkpoint_interval_blocks,
-              [this] { checkpointer.start_checkpoint(); }),
+              [this] {
+                checkpointer.start_checkpoint();
+                mutations.resume_throttled_replicas();
+              }),
       segments(geometry,
                [this] {
                  if (segments.needs_checkpoint()) trigger.request_checkpoint();
@@ -20,7 +23,12 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       log(device, geometry, segments, trigger, memory, [this] { attester.schedule_attestation(); }),
       attester(device, log),
       extent_writer(device, geometry, segments, trigger),
-      replicas(device, {geometry, segments, trigger, cache, deletions, memory}),
+      replicas(device, {.geometry = geometry,
+                        .segments = segments,
+                        .trigger = trigger,
+                        .cache = cache,
+                        .deletions = deletions,
+                        .memory = memory}),
       mutations(device, segments, trigger, log, extent_writer, replicas),
       reader(device, geometry, segments, log, replicas, memory),
       lister(device, replicas),
@@ -29,7 +37,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                      pool.schedule_maintenance();
                      cleaner.schedule_cleaning();
                    }),
-      cleaner(device, geometry, segments, trigger, extent_writer, replicas),
+      cleaner({device, geometry, replicas, checkpointer}, segments, trigger, extent_writer),
       scrubber(device, geometry, segments, replicas, checkpointer, options.scrub_period) {}
 
 }  // namespace remora::store

@@ -98,18 +98,19 @@ void fuzz_replica_row(std::string_view input) {
 }
 
 void fuzz_map_rows(std::string_view input) {
-  const RowKey page_key{Table::kPage, kKey};
+  const RowKey page_key{Table::kPage, kKey, input.size() % 2 * kFirstZeroPage};
   for (SingleRowReader reader :
        {SingleRowReader(page_key, std::string(input)),
         make_reader(page_key, parse_message<proto::MapPage>(input)),
         SingleRowReader(page_key,
                         patch_row(encode_key(page_key), std::nullopt, std::array{input}))}) {
-    read_pages(reader, kGeometry, std::array{PageId{kKey, 0}}, [](size_t, const Page&) {
-    }).IgnoreError();
+    read_pages(reader, kGeometry, std::array{PageId{kKey, static_cast<PageIndex>(page_key.index)}},
+               [](size_t, const RunList&) {})
+        .IgnoreError();
   }
   SingleRowReader reader =
-      make_reader({Table::kSegmentSummary, 1}, parse_message<proto::SegmentSummary>(input));
-  read_segment_summary(reader, kGeometry, 1).IgnoreError();
+      make_reader({Table::kSegmentSummary, 0, 1}, parse_message<proto::SegmentSummary>(input));
+  read_segment_summary(reader, kGeometry, 1, /*includes_old_formats=*/false).IgnoreError();
   decode_group({}, parse_message<proto::ChunkGroup>(input)).IgnoreError();
 }
 

@@ -58,6 +58,14 @@ struct ReplicaModel {
                                  [](Sequence version) { return !is_zero_version(version); });
   }
 
+  ChunkBitmap get_data_chunks() const {
+    ChunkBitmap chunks;
+    for (BlockIndex block; block.value() < kBlockCount; ++block) {
+      if (!is_zero_version(versions.at(block.value()))) chunks.add(get_chunk(block));
+    }
+    return chunks;
+  }
+
   bool exists = false;
   bool is_promoted = false;
   Epoch promised_epoch;

@@ -54,8 +54,9 @@ absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& d
   if (record == nullptr) return absl::NotFoundError(fmt::format("no replica {:016x}", id));
   proto::InspectReplicaResponse response;
   response.set_filled_bytes(replica->filled_bytes);
-  *response.mutable_written_chunks() =
-      encode_intervals(ChunkSet(ChunkIndex(0), ChunkIndex(get_chunk_count(replica->stored_bytes))));
+  ChunkBitmap data_chunks;
+  data_chunks.add(ChunkIndex(0), ChunkIndex(get_chunk_count(replica->stored_bytes)));
+  response.set_data_chunks(data_chunks.encode());
   proto::ReplicaReport& report = *response.mutable_report();
   report.set_commit_point(kModelledCommitPoint.value());
   const uint64_t complete_chunk_count =

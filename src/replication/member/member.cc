@@ -205,7 +205,7 @@ void Member::handle_inspect(rpc::Responder responder) {
   proto::ReplicaReport& report = *response.mutable_report() = make_report().encode();
   *report.mutable_coverage() = replica_.get_coverage().encode();
   *report.mutable_damaged_chunks() = encode_intervals(get_chunks(replica_.get_damaged_blocks()));
-  *response.mutable_written_chunks() = encode_intervals(replica_.get_written_chunks());
+  response.set_data_chunks(replica_.get_data_chunks().encode());
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
   reply_when_durable(std::move(response), std::move(responder));

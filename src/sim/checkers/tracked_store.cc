@@ -19,7 +19,7 @@ class TrackedStore::TrackedReplica final : public Replica {
   std::vector<EpochTail> get_tails() const override { return replica_.get_tails(); }
   Release get_release() const override { return replica_.get_release(); }
   bool is_promoted() const override { return replica_.is_promoted(); }
-  ChunkSet get_written_chunks() const override { return replica_.get_written_chunks(); }
+  const ChunkBitmap& get_data_chunks() const override { return replica_.get_data_chunks(); }
   uint64_t estimate_live_bytes() const override { return replica_.estimate_live_bytes(); }
   const BlockSet& get_damaged_blocks() const override { return replica_.get_damaged_blocks(); }
   const std::string& get_label() const override { return replica_.get_label(); }
