@@ -53,6 +53,7 @@ class ManualClockLoop final : public EventLoop {
   WallTime get_wall_time() override { return {}; }
   uint64_t draw_random() override { return 0; }
   void defer(Callback<void()> callback) override { start_timer(now_, std::move(callback)); }
+  void post(Callback<void()> callback) override { start_timer(now_, std::move(callback)); }
   TimerId start_timer(Instant deadline, Callback<void()> callback) override {
     return timers_.add_timer(deadline, std::move(callback));
   }

@@ -37,6 +37,8 @@ class EventLoop {
   // Runs `callback` after the events of this iteration and before streams are flushed, in order
   // of submission. Work that should be batched is deferred.
   virtual void defer(Callback<void()> callback) = 0;
+  // Runs `callback` in a later iteration, in order of submission. The only thread-safe method.
+  virtual void post(Callback<void()> callback) = 0;
 
   // Use Timer instead of these two. Cancelling an expired timer does nothing.
   virtual TimerId start_timer(Instant deadline, Callback<void()> callback) = 0;

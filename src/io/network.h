@@ -11,6 +11,8 @@
 
 namespace remora {
 
+class EventLoop;
+
 enum class PeerRole : uint8_t { kNone, kReadOnly, kHypervisor, kHost, kAdministrator };
 
 std::string_view get_role_name(PeerRole role);
@@ -49,6 +51,8 @@ class Stream {
   // Copies `bytes` to the output queue, which is flushed once per event loop iteration. The caller
   // bounds the queue. Allowed before the stream is established, and ignored after it is closed.
   virtual void write(Bytes bytes) = 0;
+  // Announces the size of a message that the next writes form, which a stream may keep contiguous.
+  virtual void reserve_output(size_t /*size_bytes*/) {}
   // As write(), but may keep a reference instead of a copy, so nobody may modify `buffer` again.
   virtual void write_buffer(const Buffer& buffer) { write(buffer.bytes()); }
   virtual size_t get_queued_bytes() const = 0;
@@ -56,6 +60,11 @@ class Stream {
   virtual void resume_input() = 0;
   // Valid from the first handle_input().
   virtual const PeerIdentity& get_peer() const = 0;
+  // These two move an established stream to another event loop. detach() ends its use of the
+  // current loop and handler, outside any call of that handler. Any thread may then destroy the
+  // stream, or call attach(), start() and resume_input(). Its input and output are kept.
+  virtual void detach() = 0;
+  virtual void attach(EventLoop& loop) = 0;
 };
 
 // Destruction stops listening, and removes a Unix socket's path. Accepted streams stay open.

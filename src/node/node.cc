@@ -13,6 +13,7 @@
 #include "node/store_replacer.h"
 #include "node/volume_commands.h"
 #include "replication/member/member_service.h"
+#include "rpc/stream_pair.h"
 
 namespace remora {
 namespace {
@@ -33,8 +34,17 @@ constexpr Duration kLeaseReleaseTimeout = 500ms;
 struct Node::Services {
   explicit Services(Node& node)
       : key_values(node.loop_, node.key_values_),
-        channels(node.loop_, node.network_,
-                 [&node](const std::string& name) { return node.hosts_.get_address(name); }),
+        channels(
+            node.loop_,
+            [this, &node](const std::string& name, rpc::TrafficClass) -> std::unique_ptr<Stream> {
+              if (name == node.options_.host_name) {
+                auto streams = rpc::create_stream_pair(node.loop_, {name, PeerRole::kHost});
+                server.accept(std::move(streams.second));
+                return std::move(streams.first);
+              }
+              const std::string address = node.hosts_.get_address(name);
+              return address.empty() ? nullptr : node.network_.connect(address, name);
+            }),
         connector(node.loop_, node.hosts_, channels),
         host{node.loop_,
              key_values,
@@ -53,7 +63,6 @@ struct Node::Services {
                       node.notify_if_ready();
                     }),
         commands(host, attachments, server) {
-    channels.set_local_host(host.host_name, server);
     add_handover_handlers(host, attachments, server);
     node.recovery_.add_handler(server);
     server.add_handler(rpc::kGetHostReport, [this, &stores = node.stores_](

@@ -21,6 +21,8 @@ class ExpiringStream final : public Stream, private StreamHandler {
   void pause_input() override { stream_->pause_input(); }
   void resume_input() override { stream_->resume_input(); }
   const PeerIdentity& get_peer() const override { return stream_->get_peer(); }
+  void detach() override { stream_->detach(); }
+  void attach(EventLoop& loop) override { stream_->attach(loop); }
 
  private:
   size_t handle_input(Bytes input) override {

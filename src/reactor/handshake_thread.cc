@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "io/cross_thread.h"
 #include "reactor/certificates.h"
 #include "reactor/sockets.h"
 
@@ -114,9 +115,7 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
   }
 
   void finish(absl::StatusOr<Connection> result) {
-    owner_.caller_.post([done = std::move(request_.done), result = std::move(result)]() mutable {
-      done(std::move(result));
-    });
+    request_.done(std::move(result));
     owner_.handshakes_.erase(position_);
   }
 
@@ -127,9 +126,8 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
   Timer timer_;
 };
 
-HandshakeThread::HandshakeThread(Reactor& caller, std::unique_ptr<Reactor> reactor,
-                                 TlsContext context)
-    : caller_(caller), reactor_(std::move(reactor)), context_(std::move(context)) {
+HandshakeThread::HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context)
+    : reactor_(std::move(reactor)), context_(std::move(context)) {
   // The thread inherits a full signal mask: it must not take the process's signals, and OpenSSL's
   // socket writes raise SIGPIPE.
   sigset_t all_signals;
@@ -146,29 +144,31 @@ HandshakeThread::~HandshakeThread() {
   thread_.join();
 }
 
-void HandshakeThread::connect(std::string address, std::string peer_name,
+void HandshakeThread::connect(Reactor& caller, std::string address, std::string peer_name,
                               ResultCallback<Connection> done) {
   Handshake::Request request{
       .error_prefix = fmt::format("cannot connect to {} at {}", peer_name, address),
       .expected_peer_name = std::move(peer_name),
-      .done = std::move(done)};
+      .done = bind_to_loop(caller, std::move(done))};
   reactor_->post([this, address = std::move(address), request = std::move(request)]() mutable {
     Handshake::start(*this, start_tcp_connection(address), std::move(request));
   });
 }
 
-void HandshakeThread::accept(FileDescriptor socket, ResultCallback<Connection> done) {
-  reactor_->post([this, socket = std::move(socket), done = std::move(done)]() mutable {
-    Handshake::Request request{
-        .error_prefix = "rejected a connection from " + get_peer_address(socket.get()),
-        .done = std::move(done)};
-    absl::StatusOr<FileDescriptor> admitted = std::move(socket);
-    if (handshakes_.size() >= kMaxPendingHandshakes) {
-      admitted = absl::UnavailableError(
-          fmt::format("{} TLS handshakes are already pending", handshakes_.size()));
-    }
-    Handshake::start(*this, std::move(admitted), std::move(request));
-  });
+void HandshakeThread::accept(Reactor& caller, FileDescriptor socket,
+                             ResultCallback<Connection> done) {
+  reactor_->post(
+      [this, socket = std::move(socket), done = bind_to_loop(caller, std::move(done))]() mutable {
+        Handshake::Request request{
+            .error_prefix = "rejected a connection from " + get_peer_address(socket.get()),
+            .done = std::move(done)};
+        absl::StatusOr<FileDescriptor> admitted = std::move(socket);
+        if (handshakes_.size() >= kMaxPendingHandshakes) {
+          admitted = absl::UnavailableError(
+              fmt::format("{} TLS handshakes are already pending", handshakes_.size()));
+        }
+        Handshake::start(*this, std::move(admitted), std::move(request));
+      });
 }
 
 }  // namespace remora

@@ -10,7 +10,7 @@
 namespace remora {
 
 // Establishes TLS connections on its own thread, because a handshake computes for
-// milliseconds. Its methods are called, and its callbacks run, on the thread of `caller`.
+// milliseconds. Its methods are thread-safe, and `done` runs on the thread of `caller`.
 // Every failure is kUnavailable, with a message that names the peer and the cause.
 class HandshakeThread {
  public:
@@ -20,16 +20,16 @@ class HandshakeThread {
   static constexpr size_t kMaxPendingHandshakes = 512;
 
   // `reactor` is for the new thread alone.
-  HandshakeThread(Reactor& caller, std::unique_ptr<Reactor> reactor, TlsContext context);
+  HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context);
   ~HandshakeThread();
 
-  void connect(std::string address, std::string peer_name, ResultCallback<Connection> done);
-  void accept(FileDescriptor socket, ResultCallback<Connection> done);
+  void connect(Reactor& caller, std::string address, std::string peer_name,
+               ResultCallback<Connection> done);
+  void accept(Reactor& caller, FileDescriptor socket, ResultCallback<Connection> done);
 
  private:
   class Handshake;
 
-  Reactor& caller_;
   std::unique_ptr<Reactor> reactor_;
   TlsContext context_;
   std::list<Handshake> handshakes_;

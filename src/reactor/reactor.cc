@@ -40,14 +40,18 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
   control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN, &wakeup_);
 }
 
+Reactor::~Reactor() { drop_callbacks(); }
+
 // A dropped callback may own objects whose destructors call the reactor.
-Reactor::~Reactor() {
-  collect_posted_callbacks();
-  while (has_queued_callbacks() || timers_.get_next_deadline()) {
+bool Reactor::drop_callbacks() {
+  bool has_dropped = false;
+  while (collect_posted_callbacks() || has_queued_callbacks() || timers_.get_next_deadline()) {
     timers_.pop_expired(Instant::max());
     std::exchange(deferred_, {});
     std::exchange(flushes_, {});
+    has_dropped = true;
   }
+  return has_dropped;
 }
 
 void Reactor::run() {
@@ -63,8 +67,9 @@ void Reactor::stop() {
 
 void Reactor::post(Callback<void()> callback) {
   const std::scoped_lock lock(posted_mutex_);
-  if (posted_.empty()) wake_up();
   posted_.push_back(std::move(callback));
+  has_posted_callbacks_ = true;
+  if (may_sleep_ && may_sleep_.exchange(false)) wake_up();
 }
 
 Instant Reactor::get_time() {
@@ -164,12 +169,18 @@ bool Reactor::run_pollers(bool is_before_sleep) {
 }
 
 void Reactor::dispatch_events(Duration timeout) {
+  // Either this thread sees a posted callback, or the poster sees that it must wake this thread.
+  const bool may_sleep = timeout > Duration::zero();
+  if (may_sleep) may_sleep_ = true;
+  if (has_posted_callbacks_) timeout = Duration::zero();
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const Instant sleep_time = timeout > Duration::zero() ? get_time() : Instant::max();
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
                                        static_cast<int>(event_storage_.size()), &timeout_spec,
                                        /*sigmask=*/nullptr);
   if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
+  if (may_sleep) may_sleep_ = false;
+  has_polled_event_ |= collect_posted_callbacks();
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
   const Instant now = get_time();
   stall_detector_.skip_to(now);
@@ -177,7 +188,8 @@ void Reactor::dispatch_events(Duration timeout) {
   if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(now);
   for (const epoll_event& event : ready_events_) {
     if (event.data.ptr == &wakeup_) {
-      collect_posted_callbacks();
+      eventfd_t wakeup_count = 0;
+      eventfd_read(wakeup_.get(), &wakeup_count);
     } else if (event.data.ptr != nullptr) {
       auto* handler = static_cast<DescriptorHandler*>(event.data.ptr);
       const std::type_info& type = handler->get_type();
@@ -187,12 +199,13 @@ void Reactor::dispatch_events(Duration timeout) {
   }
 }
 
-void Reactor::collect_posted_callbacks() {
-  eventfd_t wakeup_count = 0;
-  eventfd_read(wakeup_.get(), &wakeup_count);
+bool Reactor::collect_posted_callbacks() {
+  if (!has_posted_callbacks_) return false;
   const std::scoped_lock lock(posted_mutex_);
+  has_posted_callbacks_ = false;
   std::ranges::move(posted_, std::back_inserter(deferred_));
   posted_.clear();
+  return true;
 }
 
 void Reactor::run_callbacks(CallbackQueue& queue) {

@@ -65,8 +65,11 @@ class Reactor final : public EventLoop {
   void run();
   // Ends the current or next run() after its iteration. Thread-safe and async-signal-safe.
   void stop();
-  // Defers `callback` from any thread.
-  void post(Callback<void()> callback);
+  // Makes a system call only if the reactor sleeps.
+  void post(Callback<void()> callback) override;
+  // Drops the callbacks that have not run. Returns whether there were any: their destructors may
+  // have posted to other reactors.
+  bool drop_callbacks();
 
   Instant get_time() override;
   WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
@@ -98,7 +101,8 @@ class Reactor final : public EventLoop {
   // Returns whether a poller found an event.
   bool run_pollers(bool is_before_sleep);
   void dispatch_events(Duration timeout);
-  void collect_posted_callbacks();
+  // Returns whether there were any.
+  bool collect_posted_callbacks();
   // Runs the callbacks that `queue` holds now; those that they add stay queued.
   void run_callbacks(CallbackQueue& queue);
   void run_callback(Callback<void()> callback);
@@ -123,6 +127,8 @@ class Reactor final : public EventLoop {
   CallbackQueue running_;
 
   std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<bool> has_posted_callbacks_ = false;
+  std::atomic<bool> may_sleep_ = false;
   std::mutex posted_mutex_;
   CallbackQueue posted_;
   // One for each remote copy of a write. Their tasks call post(), so they are destroyed first.

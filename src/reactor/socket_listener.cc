@@ -42,7 +42,7 @@ void SocketListener::handle_events(uint32_t /*events*/) {
     enlarge_unix_send_buffer(socket);
     handle_connection(Connection{.socket = std::move(socket)});
   } else {
-    handshakes_->accept(std::move(socket),
+    handshakes_->accept(reactor_, std::move(socket),
                         lifetime_.guard([this](absl::StatusOr<Connection> connection) {
                           handle_connection(std::move(connection));
                         }));

@@ -18,12 +18,12 @@ constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 }  // namespace
 
 SocketStream::SocketStream(Reactor& reactor, Connection connection, StreamQuotas* quotas)
-    : reactor_(reactor), quotas_(quotas) {
+    : reactor_(&reactor), quotas_(quotas) {
   adopt_connection(std::move(connection));
 }
 
 SocketStream::SocketStream(Reactor& reactor, State state, StreamQuotas* quotas)
-    : reactor_(reactor), quotas_(quotas) {
+    : reactor_(&reactor), quotas_(quotas) {
   adopt_connection({.socket = std::move(state.socket)});
   write(std::as_bytes(std::span(state.output)));
   if (state.input.empty()) return;
@@ -33,7 +33,7 @@ SocketStream::SocketStream(Reactor& reactor, State state, StreamQuotas* quotas)
 }
 
 SocketStream::~SocketStream() {
-  if (!socket_.is_open()) return;
+  if (!socket_.is_open() || reactor_ == nullptr) return;
   finish_background_send();
   output_state_ = OutputState::kIdle;
   while (output_state_ == OutputState::kIdle && get_queued_bytes() > 0) send_output();
@@ -41,7 +41,7 @@ SocketStream::~SocketStream() {
 }
 
 SocketStream::State SocketStream::extract_state() {
-  reactor_.remove_descriptor(socket_.get(), *this);
+  reactor_->remove_descriptor(socket_.get(), *this);
   State state{.socket = std::move(socket_)};
   if (input_.get_size_bytes() > 0) append_bytes(input_.share_contents().bytes(), state.input);
   state.output = socket_output_.extract_contents();
@@ -82,7 +82,7 @@ void SocketStream::resume_input() {
   if (!socket_.is_open()) return;
   update_watched_events(/*should_watch_input=*/true);
   if (std::exchange(is_delivery_scheduled_, true)) return;
-  reactor_.defer(lifetime_.guard([this] {
+  reactor_->defer(lifetime_.guard([this] {
     is_delivery_scheduled_ = false;
     if (!is_input_paused_) deliver_input();
   }));
@@ -92,10 +92,26 @@ void SocketStream::adopt_connection(Connection connection) {
   socket_ = std::move(connection.socket);
   peer_ = std::move(connection.peer);
   if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl));
+  watch_socket();
+}
+
+void SocketStream::detach() {
+  finish_background_send();
+  std::exchange(reactor_, nullptr)->remove_descriptor(socket_.get(), *this);
+  lifetime_.reset();
+  is_delivery_scheduled_ = false;
+}
+
+void SocketStream::attach(EventLoop& loop) {
+  reactor_ = &dynamic_cast<Reactor&>(loop);
+  watch_socket();
+}
+
+void SocketStream::watch_socket() {
   // An NBD client that has shut down only its output still expects replies. A Unix socket reports
   // a full close as EPOLLHUP, whereas TCP cannot tell the two apart.
   watched_events_ = tls_ ? EPOLLIN | EPOLLRDHUP : EPOLLIN;
-  reactor_.add_descriptor(socket_.get(), watched_events_, *this);
+  reactor_->add_descriptor(socket_.get(), watched_events_, *this);
   output_state_ = OutputState::kIdle;
   if (get_queued_bytes() > 0) schedule_flush(Reactor::FlushPhase::kShortOutput);
 }
@@ -123,7 +139,7 @@ void SocketStream::receive_until_closed() {
     close_stream(absl::UnavailableError(kClosedByPeerMessage));
     return;
   }
-  reactor_.defer(lifetime_.guard([this] { receive_until_closed(); }));
+  reactor_->defer(lifetime_.guard([this] { receive_until_closed(); }));
   // Input that awaits delivery precedes the end of the stream.
   if (!is_delivery_scheduled_) receive_input();
 }
@@ -133,7 +149,7 @@ void SocketStream::update_watched_events(bool should_watch_input) {
   if (should_watch_input) events |= EPOLLIN;
   if (output_state_ == OutputState::kBlocked) events |= EPOLLOUT;
   if (std::exchange(watched_events_, events) != events) {
-    reactor_.modify_descriptor(socket_.get(), events, *this);
+    reactor_->modify_descriptor(socket_.get(), events, *this);
   }
 }
 
@@ -142,8 +158,9 @@ void SocketStream::receive_input() {
   const Buffer ciphertext = tls_ ? Buffer(kBatchBytes) : Buffer();
   const MutableBytes destination =
       tls_ ? ciphertext.bytes() : input_.reserve_space(kUnixReceiveBytes).first(kUnixReceiveBytes);
-  const size_t max_bytes =
-      quotas_ != nullptr ? quotas_->input.allocate_bytes(reactor_.get_iteration_count()) : SIZE_MAX;
+  const size_t max_bytes = quotas_ != nullptr
+                               ? quotas_->input.allocate_bytes(reactor_->get_iteration_count())
+                               : SIZE_MAX;
   const ssize_t size_bytes =
       recv(socket_.get(), destination.data(), std::min(destination.size(), max_bytes), 0);
   absl::Status status;
@@ -177,7 +194,7 @@ OutputQueue& SocketStream::prepare_output() {
 
 void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
   output_state_ = OutputState::kFlushScheduled;
-  reactor_.schedule_flush(phase, lifetime_.guard([this, phase] { flush_output(phase); }));
+  reactor_->schedule_flush(phase, lifetime_.guard([this, phase] { flush_output(phase); }));
 }
 
 void SocketStream::flush_output(Reactor::FlushPhase phase) {
@@ -205,7 +222,7 @@ void SocketStream::send_output() {
     return;
   }
   const size_t max_bytes = quotas_ != nullptr
-                               ? quotas_->output.allocate_bytes(reactor_.get_iteration_count())
+                               ? quotas_->output.allocate_bytes(reactor_->get_iteration_count())
                                : SIZE_MAX;
   const SendResult result = send_batch(socket_.get(), socket_output_, max_bytes);
   if (result == SendResult::kFailed) {
@@ -224,7 +241,7 @@ absl::Status SocketStream::encrypt_output(TlsSession& tls) {
 }
 
 void SocketStream::start_background_send(TlsSession& tls) {
-  background_sender_.start(reactor_, tls, socket_.get(), unencrypted_output_,
+  background_sender_.start(*reactor_, tls, socket_.get(), unencrypted_output_,
                            lifetime_.guard([this] {
                              finish_background_send();
                              // The next flush may lend the session to the worker again, before any
@@ -259,7 +276,7 @@ void SocketStream::discard_output() {
 }
 
 void SocketStream::close_socket() {
-  if (socket_.is_open()) reactor_.remove_descriptor(socket_.get(), *this);
+  if (socket_.is_open()) reactor_->remove_descriptor(socket_.get(), *this);
   socket_ = {};
 }
 

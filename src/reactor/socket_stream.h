@@ -26,7 +26,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   };
 
   // A stream that waits for its connect callback.
-  explicit SocketStream(Reactor& reactor) : reactor_(reactor) {}
+  explicit SocketStream(Reactor& reactor) : reactor_(&reactor) {}
   // `quotas`, if any, is shared with other streams and outlives them.
   SocketStream(Reactor& reactor, Connection connection, StreamQuotas* quotas = nullptr);
   // The input is presented after resume_input().
@@ -46,6 +46,9 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void pause_input() override;
   void resume_input() override;
   const PeerIdentity& get_peer() const override { return peer_; }
+  void detach() override;
+  // `loop` is a Reactor.
+  void attach(EventLoop& loop) override;
 
  private:
   enum class OutputState : uint8_t {
@@ -56,6 +59,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   };
 
   void adopt_connection(Connection connection);
+  void watch_socket();
   void handle_events(uint32_t events) override;
   const std::type_info& get_type() const override {
     return handler_ != nullptr ? typeid(*handler_) : typeid(*this);
@@ -82,7 +86,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void close_socket();
   void close_stream(absl::Status reason);
 
-  Reactor& reactor_;
+  Reactor* reactor_;  // Null while detached.
   StreamQuotas* quotas_ = nullptr;
   StreamHandler* handler_ = nullptr;
   FileDescriptor socket_;

@@ -34,9 +34,11 @@ class TlsNetwork final : public Network {
   std::unique_ptr<Stream> connect(const std::string& address,
                                   const std::string& peer_name) override {
     auto stream = std::make_unique<SocketStream>(reactor_);
-    handshakes_->connect(address, peer_name, stream->make_connect_callback());
+    handshakes_->connect(reactor_, address, peer_name, stream->make_connect_callback());
     return stream;
   }
+
+  const std::shared_ptr<HandshakeThread>& get_handshakes() const { return handshakes_; }
 
  private:
   SocketListener::AcceptCallback wrap_in_stream(AcceptCallback on_accept) {
@@ -58,8 +60,13 @@ absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const 
       Reactor::create({.poll_duration = Duration::zero()});
   if (!handshake_reactor.ok()) return handshake_reactor.status();
   return std::make_unique<TlsNetwork>(
-      reactor, std::make_shared<HandshakeThread>(reactor, *std::move(handshake_reactor),
-                                                 *std::move(context)));
+      reactor,
+      std::make_shared<HandshakeThread>(*std::move(handshake_reactor), *std::move(context)));
+}
+
+std::unique_ptr<Network> share_network(const Network& network, Reactor& reactor) {
+  return std::make_unique<TlsNetwork>(reactor,
+                                      dynamic_cast<const TlsNetwork&>(network).get_handshakes());
 }
 
 std::unique_ptr<Stream> connect_unix(Reactor& reactor, const std::string& path) {

@@ -13,6 +13,11 @@ namespace remora {
 // Handshakes run on a thread that the network owns, so they never delay `reactor`.
 absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const TlsFiles& files);
 
+// Returns a network for another reactor, with the certificate and the handshake thread of
+// `network`, which create_network() returned. All their reactors outlive the last of these
+// networks.
+std::unique_ptr<Network> share_network(const Network& network, Reactor& reactor);
+
 // Needs no certificate and does not initialize OpenSSL. A failure closes the stream.
 std::unique_ptr<Stream> connect_unix(Reactor& reactor, const std::string& path);
 

@@ -53,6 +53,8 @@ class Channel::Connection final : public StreamHandler,
     if (!failure_timer_.is_running()) start_failure_timer();
   }
 
+  bool has_pending_calls() const { return !calls_.empty(); }
+
   void shut_down() {
     is_shut_down_ = true;
     close_stream();
@@ -195,6 +197,8 @@ Channel::Channel(EventLoop& loop, std::string peer_name, StreamFactory open_stre
 Channel::~Channel() { connection_->shut_down(); }
 
 void Channel::connect() { connection_->connect(); }
+
+bool Channel::has_pending_calls() const { return connection_->has_pending_calls(); }
 
 void Channel::call_raw(const RawMethod& method, Payload request, Duration timeout,
                        RawCompletion done) {

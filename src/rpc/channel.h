@@ -44,6 +44,7 @@ class Channel {
 
   // Establishes the connection ahead of the first call.
   void connect();
+  bool has_pending_calls() const;
 
   // Copies `request` before it returns, and allocates nothing in steady state. After `timeout`
   // this call alone fails with kDeadlineExceeded; kNoTimeout starts no timer. A request above

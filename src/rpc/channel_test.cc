@@ -157,13 +157,14 @@ TEST_F(ChannelTest, OversizedRequestFailsAlone) {
 TEST_F(ChannelTest, MalformedReplyFailsCallsWithCause) {
   std::optional<RawPeer> peer;
   on_accept = [&](std::unique_ptr<Stream> stream) {
-    peer.emplace(std::move(stream)).stream->write(view_struct(FrameHeader{.version = 2}));
+    peer.emplace(std::move(stream)).stream->write(view_struct(FrameHeader{.version = 1}));
   };
   start_call(kRead, "echo");
   ASSERT_TRUE(wait_for_results(1));
   EXPECT_EQ(results[0].status,
             absl::UnavailableError(R"("read" call to host1 failed: malformed )"
-                                   "reply: frame has format_version=2, expected 1"));
+                                   "reply: frame has format_version=1, expected 2: the peer runs "
+                                   "an incompatible version of remora"));
 }
 
 TEST_F(ChannelTest, ConnectionRejectionFailsCallsWithPeersCause) {

@@ -35,6 +35,7 @@ void write_frame(Stream& stream, const Frame& frame) {
                      .body_bytes = static_cast<uint32_t>(body.size()),
                      .data_bytes = static_cast<uint32_t>(data.size())};
   header.checksum = compute_frame_checksum(header, body);
+  stream.reserve_output(sizeof header + body.size() + data.size());
   stream.write(view_struct(header));
   if (!body.empty()) stream.write(body);
   if (!data.empty())
@@ -46,8 +47,9 @@ absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {
   const std::optional<FrameHeader> header = consume_struct<FrameHeader>(remaining);
   if (!header) return std::nullopt;
   if (header->version != kFormatVersion) {
-    return absl::UnimplementedError(
-        fmt::format("frame has format_version={}, expected {}", header->version, kFormatVersion));
+    return absl::UnimplementedError(fmt::format(
+        "frame has format_version={}, expected {}: the peer runs an incompatible version of remora",
+        header->version, kFormatVersion));
   }
   if (absl::Status status = check_sizes(header->body_bytes, header->data_bytes); !status.ok()) {
     return status;

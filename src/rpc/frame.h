@@ -14,9 +14,10 @@
 
 namespace remora::rpc {
 
-inline constexpr uint8_t kFormatVersion = 1;
+inline constexpr uint8_t kFormatVersion = 2;
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 inline constexpr uint16_t kKeepaliveMethodId = 0;
+inline constexpr uint16_t kRouteMethodId = 0xFFFE;  // Its body is a Route. It gets no answer.
 
 // Chosen by the caller. Zero refers to the connection instead of a call.
 using RequestId = StrongInteger<struct RequestIdTag>;

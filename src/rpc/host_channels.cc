@@ -1,32 +1,43 @@
 #include "rpc/host_channels.h"
 
-#include "rpc/stream_pair.h"
-
 namespace remora::rpc {
 
 HostChannels::HostChannels(EventLoop& loop, Network& network, AddressResolver resolve_address)
-    : loop_(loop), network_(network), resolve_address_(std::move(resolve_address)) {}
+    : HostChannels(loop, [&network, resolve_address = std::move(resolve_address)](
+                             const std::string& host, TrafficClass) mutable {
+        const std::string address = resolve_address(host);
+        return address.empty() ? nullptr : network.connect(address, host);
+      }) {}
 
-void HostChannels::set_local_host(std::string host, Server& server) {
-  local_host_ = std::move(host);
-  local_server_ = &server;
-}
-
-Channel& HostChannels::get_channel(const std::string& host, TrafficClass traffic_class) {
-  std::map<std::string, Channel>& channels = channels_[traffic_class];
-  if (const auto entry = channels.find(host); entry != channels.end()) return entry->second;
-  return channels.try_emplace(host, loop_, host, [this, host = host] { return open_stream(host); })
-      .first->second;
-}
-
-std::unique_ptr<Stream> HostChannels::open_stream(const std::string& host) {
-  if (local_server_ != nullptr && host == local_host_) {
-    auto [client_stream, server_stream] = create_stream_pair(loop_, {host, PeerRole::kHost});
-    local_server_->accept(std::move(server_stream));
-    return std::move(client_stream);
+std::shared_ptr<Channel> HostChannels::share_channel(const std::string& host, Route route) {
+  Entry& entry = entries_[{route, host}];
+  entry.was_unused = false;
+  if (entry.channel) return entry.channel;
+  entry.channel = std::make_shared<Channel>(
+      loop_, host, [this, host = host, route] { return open_stream(host, route); });
+  if (route.target != Route::Target::kHost && !sweep_timer_.is_running()) {
+    sweep_timer_.start(kSweepInterval, [this] { sweep_channels(); });
   }
-  const std::string address = resolve_address_(host);
-  return address.empty() ? nullptr : network_.connect(address, host);
+  return entry.channel;
+}
+
+std::unique_ptr<Stream> HostChannels::open_stream(const std::string& host, Route route) {
+  std::unique_ptr<Stream> stream = connect_(host, route.traffic_class);
+  if (stream && route.target != Route::Target::kHost) {
+    write_frame(*stream, {.code = kRouteMethodId, .payload = {view_struct(route)}});
+  }
+  return stream;
+}
+
+void HostChannels::sweep_channels() {
+  for (auto position = entries_.begin(); position != entries_.end();) {
+    Entry& entry = position->second;
+    const bool is_unused = position->first.first.target != Route::Target::kHost &&
+                           entry.channel.use_count() == 1 && !entry.channel->has_pending_calls();
+    const bool is_expired = std::exchange(entry.was_unused, is_unused) && is_unused;
+    position = is_expired ? entries_.erase(position) : std::next(position);
+  }
+  sweep_timer_.start(kSweepInterval, [this] { sweep_channels(); });
 }
 
 }  // namespace remora::rpc

@@ -1,48 +1,53 @@
 #pragma once
 
-#include <cstdint>
 #include <map>
 #include <memory>
 #include <string>
-#include <utility>
 
-#include "io/event_loop.h"
-#include "io/network.h"
 #include "rpc/channel.h"
+#include "rpc/route.h"
 #include "rpc/server.h"
 
 namespace remora::rpc {
 
-// Each class has its own connection, so that a guest's request never queues behind a copy.
-enum class TrafficClass : uint8_t { kForeground, kCopy };
-
-// One Channel per host and traffic class.
+// One thread's Channel for each host and route. One to a store or a volume is closed once it has
+// been unused for a while, because a fleet has too many for each host to stay connected to all.
 class HostChannels {
  public:
+  static constexpr Duration kSweepInterval = 30s;
+
   // Called at each connection attempt. An empty address fails the calls with kUnavailable.
   using AddressResolver = Callback<std::string(const std::string& host)>;
+  // The same with a null stream.
+  using Connector = Callback<std::unique_ptr<Stream>(const std::string& host, TrafficClass)>;
 
   HostChannels(EventLoop& loop, Network& network, AddressResolver resolve_address);
+  HostChannels(EventLoop& loop, Connector connect)
+      : loop_(loop), connect_(std::move(connect)), sweep_timer_(loop) {}
   HostChannels(const HostChannels&) = delete;
   HostChannels& operator=(const HostChannels&) = delete;
 
-  // Later connections to `host` are in-process stream pairs into `server`, with role kHost.
-  // `server` must exist whenever such a channel is called.
-  void set_local_host(std::string host, Server& server);
-
   // The reference stays valid for this object's lifetime.
   Channel& get_channel(const std::string& host,
-                       TrafficClass traffic_class = TrafficClass::kForeground);
+                       TrafficClass traffic_class = TrafficClass::kForeground) {
+    return *share_channel(host, {.traffic_class = traffic_class});
+  }
+  // The channel stays open while the caller holds it, or has a call pending.
+  std::shared_ptr<Channel> share_channel(const std::string& host, Route route);
 
  private:
-  std::unique_ptr<Stream> open_stream(const std::string& host);
+  struct Entry {
+    std::shared_ptr<Channel> channel;
+    bool was_unused = false;  // At the last sweep, and since.
+  };
+
+  std::unique_ptr<Stream> open_stream(const std::string& host, Route route);
+  void sweep_channels();
 
   EventLoop& loop_;
-  Network& network_;
-  AddressResolver resolve_address_;
-  std::string local_host_;
-  Server* local_server_ = nullptr;
-  std::map<TrafficClass, std::map<std::string, Channel>> channels_;
+  Connector connect_;
+  std::map<std::pair<Route, std::string>, Entry> entries_;
+  Timer sweep_timer_;
 };
 
 }  // namespace remora::rpc

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/stream_pair.h"
 #include "rpc/testing/rpc_fixture.h"
 
 namespace remora::rpc {
@@ -40,17 +41,46 @@ TEST_F(HostChannelsTest, UsesOneConnectionPerTrafficClass) {
   EXPECT_EQ(connection_count, 2);
 }
 
-TEST_F(HostChannelsTest, LocalHostNeedsNoNetwork) {
-  channels.set_local_host("host0", *server);
-  EXPECT_TRUE(call_and_wait(channels.get_channel("host0")).ok());
-  EXPECT_EQ(connection_count, 0);
+TEST_F(HostChannelsTest, RoutedConnectionMovesToItsServerOnceThatExists) {
+  address = listener->get_address();
+  Server store_server;
+  store_server.add_raw_handler(
+      kRead, [](Payload, Responder responder) { responder.fail(absl::OutOfRangeError("")); });
+  bool is_store_open = false;
+  server->set_router(server_process, [&](const Route& route) -> Network::AcceptCallback {
+    if (route != Route::to_store(StoreId(7)) || !is_store_open) return {};
+    return [&](std::unique_ptr<Stream> stream) {
+      store_server.adopt(server_process, std::move(stream));
+    };
+  });
+  const auto routed = channels.share_channel("host1", Route::to_store(StoreId(7)));
+  EXPECT_TRUE(call_and_wait(*routed).ok());
+  is_store_open = true;
+  EXPECT_TRUE(absl::IsOutOfRange(call_and_wait(*routed)));
+  EXPECT_EQ(connection_count, 1);
+  EXPECT_TRUE(call_and_wait(channels.get_channel("host1")).ok());
+}
+
+TEST_F(HostChannelsTest, ClosesOnlyRoutedChannelsThatNobodyHolds) {
+  address = listener->get_address();
+  const auto held = channels.share_channel("host1", Route::to_store(StoreId(1)));
+  const std::weak_ptr released = channels.share_channel("host1", Route::to_store(StoreId(2)));
+  const std::weak_ptr unrouted = channels.share_channel("host1", {});
+  scheduler.run_for(3 * HostChannels::kSweepInterval);
+  EXPECT_EQ(channels.share_channel("host1", Route::to_store(StoreId(1))), held);
+  EXPECT_TRUE(released.expired());
+  EXPECT_FALSE(unrouted.expired());
 }
 
 // Replies exceed Server::kMaxQueuedBytes, so the server pauses and resumes the stream pair, while
 // the handler writes to the stream whose input it is reading.
 TEST_F(HostChannelsTest, LocalHandlerMayCallItsOwnChannelUnderBackpressure) {
-  channels.set_local_host("host0", *server);
-  Channel& local = channels.get_channel("host0");
+  Channel local(client_process, "host0", [&] {
+    auto streams = create_stream_pair(client_process, {"host0", PeerRole::kHost});
+    streams.second->detach();
+    server->adopt(server_process, std::move(streams.second));
+    return std::move(streams.first);
+  });
   server->add_raw_handler(kSync, [&](Payload request, Responder responder) {
     local.call_raw(kRead, request, kNoTimeout,
                    [responder = std::move(responder)](const absl::Status&, Payload reply) mutable {

@@ -38,6 +38,7 @@ class ServerConnection final : public StreamHandler,
 
   // Returns false if no frame can be dispatched now.
   bool dispatch_frame(Bytes& input) {
+    if (route_ && start_move(*route_)) return false;
     if (stream_->get_queued_bytes() >= Server::kMaxQueuedBytes) {
       is_paused_ = true;
       stream_->pause_input();
@@ -55,8 +56,27 @@ class ServerConnection final : public StreamHandler,
           fmt::format("frame of kind={} is not a request", static_cast<int>(frame->kind))));
       return false;
     }
+    if (frame->code == kRouteMethodId) {
+      Bytes body = frame->payload.body;
+      if (server_.router_ && stream_->get_peer().role == PeerRole::kHost)
+        route_ = consume_struct<Route>(body);
+      return true;
+    }
     server_.dispatch_request(*frame, stream_->get_peer(),
                              Responder(weak_from_this(), frame->request_id));
+    return true;
+  }
+
+  bool start_move(const Route& route) {
+    Network::AcceptCallback accept = server_.router_(route);
+    if (!accept) return false;
+    stream_->pause_input();
+    server_.loop_->defer([self = shared_from_this(), accept = std::move(accept)]() mutable {
+      if (!self->stream_) return;
+      self->stream_->detach();
+      accept(std::move(self->stream_));
+      self->close();
+    });
     return true;
   }
 
@@ -75,6 +95,7 @@ class ServerConnection final : public StreamHandler,
 
   Server& server_;  // Valid while `stream_` is set.
   std::unique_ptr<Stream> stream_;
+  std::optional<Route> route_;
   bool is_paused_ = false;
 };
 
@@ -140,6 +161,13 @@ void Server::add_raw_handler(const RawMethod& method, RawHandler handler) {
 
 void Server::accept(std::unique_ptr<Stream> stream) {
   connections_.push_back(std::make_shared<ServerConnection>(*this, std::move(stream)));
+}
+
+void Server::adopt(EventLoop& loop, std::unique_ptr<Stream> stream) {
+  Stream& adopted = *stream;
+  adopted.attach(loop);
+  accept(std::move(stream));
+  adopted.resume_input();
 }
 
 void Server::dispatch_request(const Frame& request, const PeerIdentity& peer, Responder responder) {

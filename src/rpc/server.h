@@ -9,9 +9,11 @@
 #include <memory>
 #include <utility>
 
+#include "io/event_loop.h"
 #include "io/network.h"
 #include "rpc/frame.h"
 #include "rpc/methods.h"
+#include "rpc/route.h"
 
 namespace remora::rpc {
 
@@ -63,6 +65,8 @@ class Server {
  public:
   using RawHandler = Callback<void(Payload, Responder)>;
   using DefaultHandler = Callback<void(uint16_t method_id, Payload, Responder)>;
+  // Returns what receives the detached stream, or nothing to keep the connection here.
+  using Router = Callback<Network::AcceptCallback(const Route&)>;
 
   // A connection's input is paused from this many bytes of unsent replies until all are sent.
   static constexpr size_t kMaxQueuedBytes = 4 * kMiB;
@@ -92,7 +96,15 @@ class Server {
         });
   }
 
+  // `router` runs before each request of a connection for which a host has named a route.
+  void set_router(EventLoop& loop, Router router) {
+    loop_ = &loop;
+    router_ = std::move(router);
+  }
+
   void accept(std::unique_ptr<Stream> stream);
+  // Continues a connection that another event loop has detached.
+  void adopt(EventLoop& loop, std::unique_ptr<Stream> stream);
 
  private:
   friend class ServerConnection;
@@ -106,6 +118,8 @@ class Server {
 
   std::map<uint16_t, Registration> registrations_;
   DefaultHandler default_handler_;
+  EventLoop* loop_ = nullptr;
+  Router router_;
   std::list<std::shared_ptr<ServerConnection>> connections_;
 };
 

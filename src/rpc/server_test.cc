@@ -83,7 +83,7 @@ TEST_F(ServerTest, HandlerMayDestroyServerWhileRespondersRemain) {
 TEST_F(ServerTest, MalformedFrameClosesOnlyItsConnectionAndReportsCause) {
   ASSERT_TRUE(call_and_wait(kRead).ok());
   const std::vector<std::pair<FrameHeader, std::string>> cases = {
-      {{.version = 2}, "format_version=2"},
+      {{.version = 1}, "format_version=1"},
       {{.version = kFormatVersion, .kind = FrameKind::kRequest, .code = kAppend.id}, "checksum"},
       {{.version = kFormatVersion, .body_bytes = ~0U, .data_bytes = 1}, "exceeds the limit"}};
   for (const auto& [header, cause] : cases) {

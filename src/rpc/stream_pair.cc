@@ -1,117 +1,210 @@
 #include "rpc/stream_pair.h"
 
-#include <vector>
+#include <atomic>
+#include <mutex>
+
+#include "base/ring_buffer.h"
 
 namespace remora::rpc {
 namespace {
 
-// One direction of a pair. Shared by both ends and by a deferred delivery.
-class Pipe : public std::enable_shared_from_this<Pipe> {
- public:
-  explicit Pipe(EventLoop& loop) : loop_(loop) {}
+class PipeStream;
 
-  void attach_writer(StreamHandler& handler) { writer_ = &handler; }
-  void attach_reader(StreamHandler& handler) {
-    reader_ = &handler;
-    schedule_delivery();
-  }
-  void close_writer() {
-    writer_ = nullptr;
-    is_writer_closed_ = true;
-    schedule_delivery();
-  }
-  void close_reader() { reader_ = nullptr; }
-
-  void write(Bytes bytes) {
-    output_.insert(output_.end(), bytes.begin(), bytes.end());
-    schedule_delivery();
-  }
-  size_t get_queued_bytes() const { return output_.size(); }
-  bool is_writer_closed() const { return is_writer_closed_; }
-
-  void pause_input() { is_paused_ = true; }
-  void resume_input() {
-    is_paused_ = false;
-    schedule_delivery();
-  }
-
- private:
-  void schedule_delivery() {
-    if (std::exchange(is_scheduled_, true)) return;
-    loop_.defer([self = shared_from_this()] { self->deliver(); });
-  }
-
-  void deliver() {
-    is_scheduled_ = false;
-    // Read first: bytes that the writer adds during this delivery need another before the close.
-    const bool is_last_delivery = is_writer_closed_;
-    if (reader_ != nullptr && !is_paused_) present_input();
-    if (reader_ != nullptr && is_last_delivery) {
-      std::exchange(reader_, nullptr)->handle_close(absl::UnavailableError("connection closed"));
-    }
-  }
-
-  // The reader's view is a separate vector because its handler may cause writes to this pipe.
-  void present_input() {
-    const bool had_output = !output_.empty();
-    if (input_.empty()) {
-      input_.swap(output_);
-    } else {
-      input_.insert(input_.end(), output_.begin(), output_.end());
-      output_.clear();
-    }
-    if (!input_.empty()) {
-      const auto consumed_bytes = static_cast<ptrdiff_t>(reader_->handle_input(input_));
-      input_.erase(input_.begin(), input_.begin() + consumed_bytes);
-    }
-    if (had_output && output_.empty() && writer_ != nullptr) writer_->handle_output_drained();
-  }
-
-  EventLoop& loop_;
-  StreamHandler* writer_ = nullptr;
-  StreamHandler* reader_ = nullptr;
-  std::vector<std::byte> output_;
-  std::vector<std::byte> input_;
-  bool is_scheduled_ = false;
-  bool is_paused_ = false;
-  bool is_writer_closed_ = false;
+// What one end receives from the other. Shared by both, and by a pending notification.
+struct Inbox {
+  std::mutex mutex;
+  RingBuffer<Buffer> segments;
+  bool is_peer_closed = false;
+  bool is_output_drained = false;
+  bool has_long_queue = false;  // Since `segments` was last empty.
+  bool is_notification_pending = false;
+  // These two are null unless the end is started. Only `loop` may use `stream`.
+  EventLoop* loop = nullptr;
+  PipeStream* stream = nullptr;
+  std::atomic<size_t> queued_bytes = 0;  // Of `segments`. May be read without the mutex.
 };
 
 class PipeStream final : public Stream {
  public:
-  PipeStream(std::shared_ptr<Pipe> incoming, std::shared_ptr<Pipe> outgoing, PeerIdentity peer)
-      : incoming_(std::move(incoming)), outgoing_(std::move(outgoing)), peer_(std::move(peer)) {}
+  PipeStream(EventLoop& loop, std::shared_ptr<Inbox> inbox, std::shared_ptr<Inbox> peer_inbox,
+             PeerIdentity peer)
+      : loop_(&loop),
+        inbox_(std::move(inbox)),
+        peer_inbox_(std::move(peer_inbox)),
+        peer_(std::move(peer)) {}
+  PipeStream(const PipeStream&) = delete;
+  PipeStream& operator=(const PipeStream&) = delete;
+
   ~PipeStream() override {
-    incoming_->close_reader();
-    outgoing_->close_writer();
+    PipeStream::detach();
+    const std::scoped_lock lock(peer_inbox_->mutex);
+    peer_inbox_->is_peer_closed = true;
+    notify_reader(peer_inbox_);
   }
 
   void start(StreamHandler& handler) override {
-    incoming_->attach_reader(handler);
-    outgoing_->attach_writer(handler);
+    handler_ = &handler;
+    const std::scoped_lock lock(inbox_->mutex);
+    inbox_->loop = loop_;
+    inbox_->stream = this;
+    notify_reader(inbox_);
   }
+
+  void reserve_output(size_t size_bytes) override {
+    if (output_.size() - output_end_ >= size_bytes) return;
+    flush_output();
+    output_ = Buffer(std::max(size_bytes, kPipeSegmentBytes));
+    output_begin_ = output_end_ = 0;
+  }
+
   void write(Bytes bytes) override {
-    if (!incoming_->is_writer_closed()) outgoing_->write(bytes);
+    if (bytes.empty()) return;
+    reserve_output(bytes.size());
+    copy_bytes(bytes, output_.data() + output_end_);
+    output_end_ += bytes.size();
+    if (std::exchange(is_flush_scheduled_, true)) return;
+    loop_->defer(lifetime_.guard([this] {
+      is_flush_scheduled_ = false;
+      flush_output();
+    }));
   }
-  size_t get_queued_bytes() const override { return outgoing_->get_queued_bytes(); }
-  void pause_input() override { incoming_->pause_input(); }
-  void resume_input() override { incoming_->resume_input(); }
+
+  size_t get_queued_bytes() const override {
+    return output_end_ - output_begin_ + peer_inbox_->queued_bytes.load(std::memory_order_relaxed);
+  }
+
+  void pause_input() override { is_paused_ = true; }
+
+  void resume_input() override {
+    is_paused_ = false;
+    is_resumed_ = true;
+    const std::scoped_lock lock(inbox_->mutex);
+    notify_reader(inbox_);
+  }
+
   const PeerIdentity& get_peer() const override { return peer_; }
 
+  void detach() override {
+    flush_output();
+    is_flush_scheduled_ = false;
+    lifetime_.reset();
+    loop_ = nullptr;
+    const std::scoped_lock lock(inbox_->mutex);
+    inbox_->loop = nullptr;
+    inbox_->stream = nullptr;
+    inbox_->is_notification_pending = false;
+  }
+
+  void attach(EventLoop& loop) override { loop_ = &loop; }
+
  private:
-  std::shared_ptr<Pipe> incoming_;
-  std::shared_ptr<Pipe> outgoing_;
-  PeerIdentity peer_;
+  // The caller holds the mutex. A deferred call is earlier, and a posted one lets other events run.
+  void notify_reader(const std::shared_ptr<Inbox>& inbox, bool may_defer = true) {
+    EventLoop* const loop = inbox->loop;
+    if (loop == nullptr || std::exchange(inbox->is_notification_pending, true)) return;
+    auto deliver = [inbox, loop] {
+      std::unique_lock lock(inbox->mutex);
+      if (inbox->loop != loop) return;
+      inbox->is_notification_pending = false;
+      inbox->stream->deliver_events(std::move(lock));
+    };
+    loop == loop_&& may_defer ? loop->defer(std::move(deliver)) : loop->post(std::move(deliver));
+  }
+
+  void flush_output() {
+    const size_t size_bytes = output_end_ - output_begin_;
+    if (size_bytes == 0) return;
+    Buffer segment = output_.slice(std::exchange(output_begin_, output_end_), size_bytes);
+    const std::scoped_lock lock(peer_inbox_->mutex);
+    peer_inbox_->segments.push_back(std::move(segment));
+    peer_inbox_->has_long_queue |= (peer_inbox_->queued_bytes += size_bytes) >= kPipeSegmentBytes;
+    notify_reader(peer_inbox_);
+  }
+
+  // Any call of the handler may destroy this stream, but not the inbox.
+  void deliver_events(std::unique_lock<std::mutex> lock) {
+    bool is_alive = true;
+    auto confirm_alive = lifetime_.guard([&] { is_alive = true; });
+    const auto run_unlocked = [&](const auto& function) {
+      lock.unlock();
+      function();
+      is_alive = false;
+      confirm_alive();
+      lock.lock();
+      return is_alive;
+    };
+    if (std::exchange(inbox_->is_output_drained, false) &&
+        !run_unlocked([this] { handler_->handle_output_drained(); })) {
+      return;
+    }
+    if (!is_paused_ && std::exchange(is_resumed_, false) && unconsumed_.size() > 0 &&
+        !run_unlocked([this] { present_input(std::exchange(unconsumed_, {})); })) {
+      return;
+    }
+    for (size_t delivered_bytes = 0; !is_paused_ && !inbox_->segments.empty();) {
+      if (delivered_bytes >= kPipeSegmentBytes / 2)
+        return notify_reader(inbox_, /*may_defer=*/false);
+      const Buffer segment = inbox_->segments.pop_front();
+      inbox_->queued_bytes -= segment.size();
+      delivered_bytes += segment.size();
+      const bool is_drained =
+          inbox_->segments.empty() && std::exchange(inbox_->has_long_queue, false);
+      if (!run_unlocked([&] {
+            if (is_drained) report_drain();
+            present_input(segment);
+          })) {
+        return;
+      }
+    }
+    if (!std::exchange(inbox_->is_peer_closed, false)) return;
+    inbox_->loop = nullptr;
+    lock.unlock();
+    handler_->handle_close(absl::UnavailableError("connection closed"));
+  }
+
+  void report_drain() {
+    const std::scoped_lock lock(peer_inbox_->mutex);
+    peer_inbox_->is_output_drained = true;
+    notify_reader(peer_inbox_);
+  }
+
+  void present_input(Buffer input) {
+    if (unconsumed_.size() > 0) {
+      Buffer joined(unconsumed_.size() + input.size());
+      copy_bytes(unconsumed_.bytes(), joined.data());
+      copy_bytes(input.bytes(), joined.data() + unconsumed_.size());
+      input = std::move(joined);
+    }
+    auto keep_rest = lifetime_.guard([&](size_t consumed_bytes) {
+      const size_t size_bytes = input.size() - consumed_bytes;
+      unconsumed_ = size_bytes == 0 ? Buffer() : input.slice(consumed_bytes, size_bytes);
+    });
+    keep_rest(handler_->handle_input(input.bytes()));
+  }
+
+  EventLoop* loop_;
+  const std::shared_ptr<Inbox> inbox_;
+  const std::shared_ptr<Inbox> peer_inbox_;
+  const PeerIdentity peer_;
+  StreamHandler* handler_ = nullptr;
+  Buffer unconsumed_;
+  bool is_paused_ = false;
+  bool is_resumed_ = false;
+  Buffer output_;  // The peer may be reading the bytes before `output_begin_`.
+  size_t output_begin_ = 0;
+  size_t output_end_ = 0;
+  bool is_flush_scheduled_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace
 
 std::pair<std::unique_ptr<Stream>, std::unique_ptr<Stream>> create_stream_pair(
     EventLoop& loop, const PeerIdentity& peer) {
-  const auto forward = std::make_shared<Pipe>(loop);
-  const auto backward = std::make_shared<Pipe>(loop);
-  return {std::make_unique<PipeStream>(backward, forward, peer),
-          std::make_unique<PipeStream>(forward, backward, peer)};
+  const auto first = std::make_shared<Inbox>();
+  const auto second = std::make_shared<Inbox>();
+  return {std::make_unique<PipeStream>(loop, first, second, peer),
+          std::make_unique<PipeStream>(loop, second, first, peer)};
 }
 
 }  // namespace remora::rpc

@@ -36,6 +36,8 @@ class Connection::EndStream final : public Stream {
     connection_->schedule_notification(end_);
   }
   const PeerIdentity& get_peer() const override { return end_.peer; }
+  void detach() override { end_.handler = nullptr; }
+  void attach(EventLoop& /*loop*/) override {}
 
  private:
   std::shared_ptr<Connection> connection_;

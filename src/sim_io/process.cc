@@ -33,6 +33,13 @@ void Process::post(Duration delay, Callback<void()> callback) {
   scheduler_.add_event(scheduler_.get_time() + delay, this, false, std::move(callback));
 }
 
+void Process::post_message(Duration& last_message_time, Callback<void()> callback) {
+  const Duration now = scheduler_.get_time();
+  last_message_time =
+      std::max(last_message_time + 1ns, now + options_.message_latency.draw_delay(get_random()));
+  post(last_message_time - now, std::move(callback));
+}
+
 void Process::defer(Callback<void()> callback) { add_to_iteration(deferred_, std::move(callback)); }
 
 void Process::defer_flush(Callback<void()> callback) {

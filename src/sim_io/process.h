@@ -13,6 +13,7 @@ struct ProcessOptions {
   int64_t clock_rate_permille = 1000;
   // Events within up to this time share one iteration, and thus one batch of deferred work.
   Duration max_iteration_duration{};
+  Latency message_latency{1us, 5us};  // Between the process's threads.
 };
 
 enum class CrashKind : uint8_t {
@@ -33,6 +34,9 @@ class Process final : public EventLoop {
   WallTime get_wall_time() override { return WallTime(scheduler_.get_time()); }
   uint64_t draw_random() override { return get_random().draw_bits(); }
   void defer(Callback<void()> callback) override;
+  void post(Callback<void()> callback) override {
+    post_message(last_message_time_, std::move(callback));
+  }
   TimerId start_timer(Instant deadline, Callback<void()> callback) override;
   void cancel_timer(TimerId id) override { scheduler_.cancel_event(id); }
 
@@ -53,6 +57,8 @@ class Process final : public EventLoop {
 
   // Runs `callback` in this process after `delay` of true time.
   void post(Duration delay, Callback<void()> callback);
+  // Runs `callback` after the message latency and after `last_message_time`, which it advances.
+  void post_message(Duration& last_message_time, Callback<void()> callback);
   // Runs `callback` at the end of this iteration, after all deferred callbacks.
   void defer_flush(Callback<void()> callback);
   // `handler` runs in every later crash().
@@ -73,6 +79,7 @@ class Process final : public EventLoop {
   Scheduler& scheduler_;
   std::string name_;
   ProcessOptions options_;
+  Duration last_message_time_{};
   bool is_paused_ = false;
   bool is_crashed_ = false;
   bool is_iteration_open_ = false;
