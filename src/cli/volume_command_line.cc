@@ -54,6 +54,27 @@ void add_image_commands(CLI::App& group, CommonArguments& common, ImageArguments
       .add_flag("--overwrite", image.may_overwrite, "Replace FILE once the new image is complete");
 }
 
+void add_salvage_command(CLI::App& group, CommonArguments& common, SalvageArguments& salvage) {
+  CLI::App& command =
+      add_command(group, common, "salvage",
+                  "Copy what remains of a volume that has lost too many members", [&] {
+                    return run_client_command(salvage_volume, common,
+                                              common.get_directory_or_default(), salvage);
+                  });
+  add_parsed_option(command, "NAME", "", salvage.name, parse_volume_name,
+                    "The damaged volume, which stays unchanged")
+      ->required();
+  CLI::Option* target = add_parsed_option(command, "--to", "NAME", salvage.target_name,
+                                          parse_volume_name, "The volume to create");
+  CLI::Option* host = add_parsed_option(command, "--host", "HOST", salvage.host, parse_host_name,
+                                        "The host on whose machine this command runs");
+  target->needs(host->needs(target));
+  command.add_option("--output", salvage.output_path, "The sparse raw image to create")
+      ->type_name("FILE")
+      ->excludes(target);
+  command.add_flag("--dry-run", salvage.is_dry_run, "Read and report, but create nothing");
+}
+
 }  // namespace
 
 void add_volume_commands(CLI::App& app, CommonArguments& common,
@@ -87,6 +108,7 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   add_limit_options(add_volume_command("limit", limit_volume, "Change the IOPS or bandwidth limit"),
                     volume);
   add_image_commands(group, common, arguments.image);
+  add_salvage_command(group, common, arguments.salvage);
 
   auto& attach =
       add_volume_command("attach", attach_volume, "Make a host the owner, and print the NBD URI");
@@ -107,7 +129,8 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
 
   add_volume_command("abort-migration", abort_migration,
                      "Return the volume to the source, unless the destination has written");
-  add_volume_command("delete", delete_volume, "Delete a detached volume and free its space");
+  add_volume_command("delete", delete_volume, "Delete a detached volume and free its space")
+      .add_flag("--force", volume.is_forced, "Also if it is attached, unless an owner serves it");
   add_volume_command("show", show_volume, "Show the owner, the locality and the copies");
   add_volume_command("verify", verify_volume,
                      "Read and compare the stored copies; fail if they differ");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/client/image_commands.h"
+#include "cli/client/salvage_command.h"
 #include "cli/client/volume_list_commands.h"
 #include "cli/command_definition.h"
 
@@ -10,6 +11,7 @@ struct VolumeCommandArguments {
   VolumeArguments volume;
   VolumeFilter filter;
   ImageArguments image;
+  SalvageArguments salvage;
 };
 
 // Defines `remora volume`. `common` and `arguments` outlive the commands.

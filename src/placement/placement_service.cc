@@ -56,6 +56,7 @@ class PlacementService::Instance {
     add_command(rpc::kListVolumes, &VolumeCommands::list_volumes);
     add_command(rpc::kShowVolume, &VolumeCommands::show_volume);
     add_command(rpc::kVerifyVolume, &VolumeCommands::verify_volume);
+    add_command(rpc::kFindSalvageSources, &VolumeCommands::find_salvage_sources);
     add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);
     add_command(rpc::kDetachVolume, &AttachmentCommands::detach_volume);
     add_command(rpc::kPrepareMigration, &AttachmentCommands::prepare_migration);

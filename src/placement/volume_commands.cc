@@ -7,6 +7,7 @@
 #include "placement/attachment_commands.h"
 #include "placement/continuation.h"
 #include "placement/initial_members.h"
+#include "placement/unserved_volumes.h"
 #include "placement/volume_health.h"
 #include "placement/volume_inspection.h"
 #include "placement/volume_listing.h"
@@ -124,44 +125,54 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, Emp
       return done(status);
     }
     const VolumeId id(volume.record.id());
-    end_internal_attachment(
-        context_, volume.record,
-        [this, id, deadline, done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
-          attempt_deletion(id, deadline, 0, std::move(done));
-        });
+    end_internal_attachment(context_, volume.record,
+                            [this, id, deletion = Deletion{deadline, request.is_forced()},
+                             done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
+                              attempt_deletion(id, deletion, std::move(done));
+                            });
   };
   read_settled_volume(context_, request.name(), on_success(std::move(done), start_deletion));
 }
 
-// An internal attachment that did not end is no obstacle: its host sees its key disappear.
-void VolumeCommands::attempt_deletion(VolumeId volume, CommandDeadline deadline, int attempt_count,
-                                      EmptyCallback done) {
-  context_.catalog.read_volume(volume, [this, volume, deadline, attempt_count,
-                                        done = std::move(done)](
+// The host of a remaining attachment ends it when it sees its key disappear.
+void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done) {
+  context_.catalog.read_volume(volume, [this, deletion, done = std::move(done)](
                                            const absl::StatusOr<VersionedVolume>& current) mutable {
     if (absl::IsNotFound(current.status())) return done(proto::Empty());
     if (!current.ok()) return done(current.status());
     const proto::VolumeRecord& record = current->record;
-    if (has_guest(record)) {
+    if (has_guest(record) && !deletion.is_forced) {
       return done(absl::FailedPreconditionError(
-          fmt::format("volume '{}' is attached to host '{}'; detach it first", record.name(),
-                      record.attachment().host())));
+          fmt::format("volume '{}' is attached to host '{}'; detach it first, or pass --force if "
+                      "its takeover cannot finish",
+                      record.name(), record.attachment().host())));
     }
-    if (attempt_count == kMaxDeletionAttempts) {
+    if (deletion.attempt_count++ == kMaxDeletionAttempts) {
       return done(
           absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
-                                         record.name(), attempt_count)));
+                                         record.name(), kMaxDeletionAttempts)));
     }
-    if (absl::Status status = deadline.check(); !status.ok()) return done(status);
-    Transaction transaction = metadata::make_volume_transaction(*current, nullptr);
-    transaction.puts.push_back({.key = metadata::kLastDeletionKey});
-    context_.store.commit(std::move(transaction),
-                          lifetime_.guard([this, volume, deadline, attempt_count,
-                                           done = std::move(done)](const auto& result) mutable {
-                            if (result.ok() && result->is_applied) return done(proto::Empty());
-                            attempt_deletion(volume, deadline, attempt_count + 1, std::move(done));
-                          }));
+    auto commit_if_unserved = [this, current, deletion,
+                               done = std::move(done)](const absl::Status& status) mutable {
+      if (!status.ok()) return done(status);
+      commit_deletion(*current, deletion, std::move(done));
+    };
+    check_unserved(context_, record, std::move(commit_if_unserved));
   });
+}
+
+// A takeover changes the record before it serves, which fails the transaction.
+void VolumeCommands::commit_deletion(const VersionedVolume& volume, Deletion deletion,
+                                     EmptyCallback done) {
+  if (absl::Status status = deletion.deadline.check(); !status.ok()) return done(status);
+  Transaction transaction = metadata::make_volume_transaction(volume, nullptr);
+  transaction.puts.push_back({.key = metadata::kLastDeletionKey});
+  auto handle_result = [this, id = VolumeId(volume.record.id()), deletion,
+                        done = std::move(done)](const auto& result) mutable {
+    if (result.ok() && result->is_applied) return done(proto::Empty());
+    attempt_deletion(id, deletion, std::move(done));
+  };
+  context_.store.commit(std::move(transaction), lifetime_.guard(std::move(handle_result)));
 }
 
 void VolumeCommands::update_volume(const proto::VolumeUpdate& update,
@@ -194,6 +205,11 @@ void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
                       on_success(std::move(done), [this](VersionedVolume volume, auto done) {
                         verify_copies(context_, std::move(volume.record), std::move(done));
                       }));
+}
+
+void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& request,
+                                          ResultCallback<proto::SalvageSources> done) {
+  placement::find_salvage_sources(context_, request.name(), std::move(done));
 }
 
 }  // namespace remora::placement

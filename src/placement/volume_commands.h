@@ -7,6 +7,7 @@
 #include "placement/planner.h"
 #include "placement/reconciler.h"
 #include "proto/admin.pb.h"
+#include "proto/salvage.pb.h"
 #include "proto/volumes.pb.h"
 
 namespace remora::placement {
@@ -29,8 +30,16 @@ class VolumeCommands {
   void show_volume(const proto::NamedVolumeRequest& request, StatusReply done);
   void verify_volume(const proto::NamedVolumeRequest& request,
                      ResultCallback<proto::VerifyVolumeResponse> done);
+  void find_salvage_sources(const proto::NamedVolumeRequest& request,
+                            ResultCallback<proto::SalvageSources> done);
 
  private:
+  struct Deletion {
+    CommandDeadline deadline;
+    bool is_forced = false;
+    int attempt_count = 0;
+  };
+
   void choose_hosts(const proto::CreateVolumeRequest& request, const HostView* first_host,
                     StatusReply done);
   // `attempted_ids` are those of earlier attempts whose outcome is unknown.
@@ -38,8 +47,8 @@ class VolumeCommands {
                        const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,
                        StatusReply done);
   void reply_to_creation(const VersionedVolume& volume, StatusReply done);
-  void attempt_deletion(VolumeId volume, CommandDeadline deadline, int attempt_count,
-                        EmptyCallback done);
+  void attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done);
+  void commit_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
 
   Context context_;
   Reconciler& reconciler_;

@@ -50,6 +50,7 @@ class ReadTailResponse;
 class ReleaseRequest;
 class ReleaseResponse;
 class ReplicaReport;
+class SalvageSources;
 class SetHostDrainingRequest;
 class StartMaintenanceRequest;
 class StoreRequest;
@@ -118,6 +119,8 @@ inline constexpr Method<proto::CountConnectionsRequest, proto::CountConnectionsR
 inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};
 // From `remora metadata recover`.
 inline constexpr Method<proto::InventoryRequest, proto::Inventory> kGetInventory{{161, "get inventory", kAdministrators}};
+// From `remora volume salvage`. Like kReadTail, but ignores sender_epoch and promises nothing.
+inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kInspectTail{{216, "inspect tail", kAdministrators}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kAdministrators}};
@@ -143,6 +146,7 @@ inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> k
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{{153, "volume resize", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{{154, "volume limit", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kAdministrators}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::SalvageSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
 // The placement service forwards these two to the host.
 inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{{200, "host discard-store", kAdministrators}};
 inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{{201, "host readmit-store", kAdministrators}};

@@ -29,8 +29,6 @@ struct Transfer {
   uint64_t volume_id;
 };
 
-void defer_termination_signals() { install_interrupt_handler({SIGINT, SIGTERM, SIGHUP, SIGPIPE}); }
-
 // Returns an empty string if neither the option nor the extension names a format.
 std::string get_stated_format(const ImageArguments& arguments) {
   if (!arguments.format.empty()) return arguments.format;
@@ -101,17 +99,13 @@ absl::Status copy_image(const std::string& title, const ImageArguments& argument
   });
   if (status.ok()) bar.set_fraction(1);
   if (!absl::StrContains(status.message(), "Failed to connect")) return status;
-  return absl::FailedPreconditionError(
-      fmt::format("{}\nRun the command on the machine of host {}, with access to its sockets.",
-                  std::string(status.message()), arguments.host));
+  return describe_connection_failure(status, arguments.host);
 }
 
 absl::Status fill_volume(PlacementClient& client, const ImageArguments& arguments,
-                         const ImageInfo& image, const Transfer& transfer) {
+                         const Transfer& transfer, ContentWriter write_volume) {
   REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
-  REMORA_RETURN_IF_ERROR(copy_image("Importing", arguments,
-                                    {"-f", image.format, "-O", "raw", "-n", "--target-is-zero",
-                                     "-W", fs::absolute(arguments.path), uri}));
+  REMORA_RETURN_IF_ERROR(write_volume(uri));
   proto::VolumeUpdate update;
   update.set_name(arguments.name);
   update.set_volume_id(transfer.volume_id);
@@ -155,29 +149,45 @@ Transfer make_transfer(const proto::VolumeStatus& volume) {
 
 }  // namespace
 
-CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_source(arguments));
+void defer_termination_signals() { install_interrupt_handler({SIGINT, SIGTERM, SIGHUP, SIGPIPE}); }
+
+absl::Status describe_connection_failure(const absl::Status& status, const std::string& host) {
+  return absl::FailedPreconditionError(
+      fmt::format("{}\nRun the command on the machine of host {}, with access to its sockets.",
+                  std::string(status.message()), host));
+}
+
+absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
+                            uint64_t size_bytes, ContentWriter write_volume) {
   defer_termination_signals();
   proto::CreateVolumeRequest request;
   request.set_name(arguments.name);
-  request.set_size_bytes(image.size_bytes);
+  request.set_size_bytes(size_bytes);
   request.set_host(arguments.host);
   request.set_is_importing(true);
   REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_once(rpc::kCreateVolume, request));
 
   const Transfer transfer = make_transfer(volume);
-  absl::Status status = fill_volume(client, arguments, image, transfer);
-  if (status.ok()) {
-    REMORA_RETURN_IF_ERROR(finish_transfer(client, arguments.name, transfer));
-    return describe_transfer(arguments, image.format, image.size_bytes,
-                             "Imported volume {} ({}) from the {} image {}.\n");
-  }
+  absl::Status status = fill_volume(client, arguments, transfer, write_volume);
+  if (status.ok()) return finish_transfer(client, arguments.name, transfer);
   if (const absl::Status cleanup = discard_volume(client, arguments.name, transfer);
       !cleanup.ok() && !absl::IsNotFound(cleanup)) {
     print_diagnostic(fmt::format("remora: detach and delete volume {}, which remains: {}",
                                  arguments.name, std::string(cleanup.message())));
   }
   return status;
+}
+
+CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_source(arguments));
+  const auto write_volume = [&](const std::string& uri) {
+    return copy_image("Importing", arguments,
+                      {"-f", image.format, "-O", "raw", "-n", "--target-is-zero", "-W",
+                       fs::absolute(arguments.path), uri});
+  };
+  REMORA_RETURN_IF_ERROR(import_content(client, arguments, image.size_bytes, write_volume));
+  return describe_transfer(arguments, image.format, image.size_bytes,
+                           "Imported volume {} ({}) from the {} image {}.\n");
 }
 
 CommandResult export_volume(PlacementClient& client, const ImageArguments& arguments) {

@@ -24,19 +24,6 @@ Request make_request(const VolumeArguments& arguments) {
   return request;
 }
 
-const char* get_member_role_name(proto::Role role) {
-  switch (role) {
-    case proto::ROLE_FULL:
-      return "full";
-    case proto::ROLE_INCOMING:
-      return "incoming";
-    case proto::ROLE_SPARE:
-      return "spare";
-    default:
-      return "unknown";
-  }
-}
-
 std::vector<std::string> get_replica_hosts(const proto::VolumeStatus& volume) {
   std::vector<std::string> hosts;
   for (const auto& member : volume.members()) {
@@ -136,6 +123,19 @@ Output describe_completion(const VolumeArguments& arguments, std::string_view ac
 }
 
 }  // namespace
+
+const char* get_member_role_name(proto::Role role) {
+  switch (role) {
+    case proto::ROLE_FULL:
+      return "full";
+    case proto::ROLE_INCOMING:
+      return "incoming";
+    case proto::ROLE_SPARE:
+      return "spare";
+    default:
+      return "unknown";
+  }
+}
 
 CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments) {
   auto request = make_request<proto::CreateVolumeRequest>(arguments);

@@ -19,6 +19,8 @@ struct VolumeArguments {
   std::optional<uint64_t> bytes_per_second;
 };
 
+const char* get_member_role_name(proto::Role role);
+
 CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult delete_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult attach_volume(PlacementClient& client, const VolumeArguments& arguments);

@@ -1,9 +1,9 @@
 #include "cli/libvirt/libvirt_links.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include "base/status_macros.h"
+#include "cli/client/nbd_writer.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "os/files.h"
 
@@ -20,16 +20,6 @@ constexpr Duration kIncomingMarkLifetime = 10s;
 void create_searchable_directory(const fs::path& path) {
   fs::create_directory(path);
   fs::permissions(path, fs::perms::owner_all | fs::perms::group_exec | fs::perms::others_exec);
-}
-
-// `uri` is nbd+unix:///NAME?socket=PATH, with PATH percent-encoded.
-std::string get_nbd_socket(std::string_view uri) {
-  std::string path;
-  for (size_t index = uri.find('=') + 1; index < uri.size(); index += uri[index] == '%' ? 3 : 1) {
-    path += uri[index] == '%' ? absl::HexStringToBytes(std::string(uri.substr(index + 1, 2)))
-                              : std::string(1, uri[index]);
-  }
-  return path;
 }
 
 void replace_link(const fs::path& path, const std::string& target) {

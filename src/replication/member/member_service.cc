@@ -67,6 +67,11 @@ void MemberService::add_handlers(rpc::Server& server) {
       member->handle_read_tail(request, std::move(responder));
     }
   });
+  server.add_handler(rpc::kInspectTail, [this](const auto& request, rpc::Responder responder) {
+    if (Member* member = find_member(decode_address(request.replica()), responder)) {
+      member->handle_read_tail(request, std::move(responder));
+    }
+  });
   server.add_handler(rpc::kFill, [this](const auto& request, rpc::Responder responder) {
     if (Member* member = find_member(decode_address(request.source()), responder)) {
       member->handle_fill(request, std::move(responder));

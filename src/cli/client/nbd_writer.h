@@ -1,0 +1,38 @@
+// Writes to an attachment's NBD socket. libnbd is not used, because loading it and its dependencies
+// would lengthen the start of every command.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "base/bytes.h"
+#include "os/file_descriptor.h"
+
+namespace remora::cli {
+
+// `uri` is nbd+unix:///NAME?socket=PATH, with PATH percent-encoded.
+std::string get_nbd_socket(std::string_view uri);
+
+// Every call blocks, and fails with kCancelled once is_interrupted().
+class NbdWriter {
+ public:
+  static absl::StatusOr<NbdWriter> open_export(const std::string& uri, const std::string& name);
+
+  // May return before the write completes, so the ranges must be disjoint.
+  absl::Status start_write(uint64_t offset_bytes, std::string_view data);
+  // Completed writes are durable.
+  absl::Status wait_for_writes(int max_pending_count = 0);
+
+ private:
+  explicit NbdWriter(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  absl::Status wait_for_socket(short events);
+  absl::Status send_bytes(Bytes bytes);
+  absl::Status receive_bytes(MutableBytes bytes);
+
+  FileDescriptor socket_;
+  int pending_count_ = 0;
+};
+
+}  // namespace remora::cli

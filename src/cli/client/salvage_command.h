@@ -1,0 +1,26 @@
+// `remora volume salvage`, which docs/recovery.md describes. It reads the replicas from their hosts
+// with the client's certificate, so no data passes through the placement service.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cli/client/placement_client.h"
+#include "cli/common/output.h"
+
+namespace remora::cli {
+
+// A dry run ignores `target_name` and `output_path`.
+struct SalvageArguments {
+  std::string name;
+  std::string target_name;
+  std::string host;  // To which the target volume is attached.
+  std::string output_path;
+  bool is_dry_run = false;
+};
+
+CommandResult salvage_volume(PlacementClient& client,
+                             const std::filesystem::path& cluster_directory,
+                             const SalvageArguments& arguments);
+
+}  // namespace remora::cli

@@ -1,0 +1,177 @@
+#include "recovery/salvage_survey.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/status_macros.h"
+#include "metadata/volume_records.h"
+#include "proto/conversions.h"
+#include "replication/owner/stream_end.h"
+#include "replication/protocol/wire.h"
+
+namespace remora::recovery {
+namespace {
+
+using Survivor = SalvageSurvey::Survivor;
+
+absl::StatusOr<uint64_t> read_chunk_count(ReplicaReader& reader, const std::string& host,
+                                          const proto::ReplicaAddress& address) {
+  proto::FillRequest request;
+  *request.mutable_source() = address;
+  request.set_end_block(1);
+  *request.mutable_known_versions() = encode_intervals(SequenceSet(Sequence(1), kMaxSequence));
+  REMORA_ASSIGN_OR_RETURN(const auto reply, reader.read_slice(host, request));
+  return reply.message.chunk_count();
+}
+
+absl::StatusOr<Survivor> inspect_member(ReplicaReader& reader, const proto::VolumeRecord& record,
+                                        const proto::Member& member) {
+  proto::InspectReplicaRequest request;
+  *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
+  REMORA_ASSIGN_OR_RETURN(const auto reply, reader.inspect_replica(member.host(), request));
+  REMORA_ASSIGN_OR_RETURN(const uint64_t chunk_count,
+                          read_chunk_count(reader, member.host(), request.replica()));
+  const proto::ReplicaReport& message = reply.message.report();
+  REMORA_ASSIGN_OR_RETURN(ReplicaReport report, ReplicaReport::decode(message));
+  REMORA_ASSIGN_OR_RETURN(Coverage coverage, Coverage::decode(message.coverage(), chunk_count));
+  const uint64_t volume_chunk_count = get_chunk_count(record.size_bytes());
+  if (chunk_count < volume_chunk_count) coverage.grow(volume_chunk_count);
+  REMORA_ASSIGN_OR_RETURN(ChunkSet written_chunks,
+                          decode_intervals<ChunkIndex>(reply.message.written_chunks()));
+  written_chunks.intersect({ChunkIndex(), ChunkIndex(volume_chunk_count)});
+  return Survivor{member,
+                  request.replica(),
+                  std::move(report),
+                  std::move(coverage),
+                  ChunkIndex(chunk_count),
+                  std::move(written_chunks)};
+}
+
+// Each acknowledged write is on three hosts. An unconfirmed survivor may have been rolled back, and
+// the record bounds the writes that counted an excluded member.
+bool may_lack_later_writes(const SalvageSurvey& survey) {
+  std::set<std::string> hosts;
+  for (const auto& [member, cause] : survey.missing_members) {
+    if (!member.is_excluded()) hosts.insert(member.host());
+  }
+  if (hosts.empty()) return false;
+  for (const Survivor& survivor : survey.survivors) {
+    if (survivor.report.is_unconfirmed) hosts.insert(survivor.member.host());
+  }
+  return std::ssize(hosts) >= kCopyCount;
+}
+
+// A closed epoch's records beyond its end were never acknowledged, and their sequences were reused.
+Sequence find_epoch_end(const SalvageSurvey& survey, Epoch epoch) {
+  if (epoch >= Epoch(survey.record.opened_epoch())) {
+    const bool is_in_stream = epoch == Epoch(survey.record.opened_epoch()) ||
+                              epoch == Epoch(survey.record.successor().reserved_epoch());
+    return is_in_stream ? survey.end : Sequence();
+  }
+  const auto end = std::ranges::find(survey.record.ends(), epoch.value(), &proto::EpochEnd::epoch);
+  return Sequence(end == survey.record.ends().end() ? 0 : end->sequence());
+}
+
+absl::Status fetch_tail_record(ReplicaReader& reader, const Survivor& survivor, Epoch epoch,
+                               Sequence sequence, SalvageSurvey& survey) {
+  proto::ReadTailRequest request;
+  *request.mutable_replica() = survivor.address;
+  request.set_epoch(epoch.value());
+  request.set_sequence(sequence.value());
+  auto reply = reader.read_tail(survivor.member.host(), request);
+  // Unless another survivor has the record, its sequence is a gap in every chunk.
+  if (absl::IsDataLoss(reply.status())) return absl::OkStatus();
+  REMORA_RETURN_IF_ERROR(reply.status());
+  REMORA_ASSIGN_OR_RETURN(
+      const auto descriptor,
+      RecordDescriptor::decode(view_text(reply->message.record()), view_text(reply->data),
+                               get_chunk_count(survey.record.size_bytes())));
+  if (descriptor.header.kind == RecordKind::kData) {
+    const ChunkIndex chunk = get_chunk(descriptor.header.first_block);
+    survey.written_chunks.add(chunk, chunk + 1);
+  }
+  survey.tail_records.push_back({descriptor.header, std::move(reply->data)});
+  survey.tail_sequences.add(sequence, sequence + 1);
+  return absl::OkStatus();
+}
+
+// Also fetches records that another survivor knows to be committed, since that one may lack them.
+absl::Status fetch_tails(ReplicaReader& reader, const Survivor& survivor, SalvageSurvey& survey) {
+  for (EpochTail tail : survivor.report.tails) {
+    tail.sequences.intersect({Sequence(1), find_epoch_end(survey, tail.epoch) + 1});
+    tail.sequences.remove(survey.tail_sequences);
+    for (const auto& [begin, end] : tail.sequences.intervals()) {
+      for (Sequence sequence = begin; sequence < end; ++sequence) {
+        REMORA_RETURN_IF_ERROR(fetch_tail_record(reader, survivor, tail.epoch, sequence, survey));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+ChunkSet find_outdated_chunks(const SalvageSurvey& survey) {
+  ChunkSet chunks;
+  const ChunkIndex end_chunk(get_chunk_count(survey.record.size_bytes()));
+  for (ChunkIndex chunk; chunk < end_chunk;) {
+    Coverage::Run united{end_chunk, survey.tail_sequences};
+    for (const Survivor& survivor : survey.survivors) {
+      const Coverage::Run run = survivor.coverage.get_run(chunk);
+      united.end_chunk = std::min(united.end_chunk, run.end_chunk);
+      united.sequences.add(run.sequences);
+    }
+    if (!united.sequences.contains(Sequence(1), survey.end + 1))
+      chunks.add(chunk, united.end_chunk);
+    chunk = united.end_chunk;
+  }
+  return chunks;
+}
+
+}  // namespace
+
+absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record) {
+  SalvageSurvey survey{.record = std::move(record)};
+  std::string causes;
+  for (const proto::Member& member : survey.record.members()) {
+    absl::StatusOr<Survivor> survivor = inspect_member(reader, survey.record, member);
+    if (survivor.ok()) {
+      survey.written_chunks.add(survivor->written_chunks);
+      survey.survivors.push_back(*std::move(survivor));
+    } else {
+      survey.missing_members.push_back({member, std::string(survivor.status().message())});
+      causes += "\n  " + survey.missing_members.back().cause;
+    }
+  }
+  if (survey.survivors.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("no member of volume '{}' can be read:{}", survey.record.name(), causes));
+  }
+  std::vector<const ReplicaReport*> reports;
+  reports.reserve(survey.survivors.size());
+  for (const Survivor& survivor : survey.survivors) reports.push_back(&survivor.report);
+  survey.end = find_stream_end(survey.record, reports).get_end();
+  survey.may_lack_later_writes = may_lack_later_writes(survey);
+  for (const Survivor& survivor : survey.survivors) {
+    REMORA_RETURN_IF_ERROR(fetch_tails(reader, survivor, survey));
+  }
+  survey.outdated_chunks = find_outdated_chunks(survey);
+  return survey;
+}
+
+absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey& survey) {
+  for (const Survivor& survivor : survey.survivors) {
+    REMORA_ASSIGN_OR_RETURN(const Survivor current,
+                            inspect_member(reader, survey.record, survivor.member));
+    // A trim removes sequences from every chunk.
+    SequenceSet trimmed_sequences = survivor.coverage.get_run(ChunkIndex()).sequences;
+    trimmed_sequences.remove(current.coverage.get_run(ChunkIndex()).sequences);
+    if (trimmed_sequences.empty() && current.coverage.get_highest_sequence() <= survey.end)
+      continue;
+    return absl::AbortedError(fmt::format(
+        "an owner changed the replica of volume '{}' on {} during the salvage; check whether the "
+        "volume has recovered, or repeat the command",
+        survey.record.name(), survivor.member.host()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace remora::recovery

@@ -1,0 +1,69 @@
+// The first step of a salvage: what a volume's surviving members hold, without reading their
+// blocks.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "proto/peer.pb.h"
+#include "replication/protocol/replica_report.h"
+
+namespace remora::recovery {
+
+// Blocking calls to hosts. None of them raises a promised epoch or writes to a replica.
+class ReplicaReader {
+ public:
+  template <class Message>
+  struct Reply {
+    Message message;
+    std::string data;
+  };
+  template <class Message>
+  using Result = absl::StatusOr<Reply<Message>>;
+
+  virtual ~ReplicaReader() = default;
+  virtual Result<proto::InspectReplicaResponse> inspect_replica(
+      const std::string& host, const proto::InspectReplicaRequest& request) = 0;
+  virtual Result<proto::FillResponse> read_slice(const std::string& host,
+                                                 const proto::FillRequest& request) = 0;
+  virtual Result<proto::ReadTailResponse> read_tail(const std::string& host,
+                                                    const proto::ReadTailRequest& request) = 0;
+};
+
+struct SalvageSurvey {
+  struct Survivor {
+    proto::Member member;
+    proto::ReplicaAddress address;
+    ReplicaReport report;
+    Coverage coverage;     // Of all of the volume's chunks.
+    ChunkIndex end_chunk;  // Below the volume's if the replica missed a resize.
+    ChunkSet written_chunks;
+  };
+  struct MissingMember {
+    proto::Member member;
+    std::string cause;
+  };
+  struct TailRecord {
+    RecordHeader header;
+    std::string data;
+  };
+
+  proto::VolumeRecord record;
+  std::vector<Survivor> survivors;
+  std::vector<MissingMember> missing_members;
+  Sequence end;                          // Of the stream, as far as the survivors know it.
+  bool may_lack_later_writes = false;    // A sequence above `end` may have been acknowledged.
+  std::vector<TailRecord> tail_records;  // Those that belong to the stream and are readable.
+  SequenceSet tail_sequences;
+  ChunkSet written_chunks;
+  ChunkSet outdated_chunks;  // No survivor reflects one of the sequences up to `end` in these.
+};
+
+// Fails with kFailedPrecondition if no member answers.
+absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record);
+
+// Fails with kAborted if an owner has since written to a survivor or trimmed it, so that blocks
+// that were read meanwhile may not match the survey.
+absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey& survey);
+
+}  // namespace remora::recovery

@@ -1,0 +1,131 @@
+import pytest
+
+from tests.support.cluster import CHUNK_BYTES, GIB, MIB, CommandError
+from tests.support.disk_faults import corrupt_stored_data
+from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+
+def list_hosts(report, is_missing):
+    return sorted(member["host"] for member in report["members"]
+                  if member["is_missing"] == is_missing)
+
+
+def connect_volume(cluster, name, host):
+    return connect_nbd(cluster.run(f"volume attach {name} --host {host}")["nbd_uri"])
+
+
+def kill_hosts(cluster, *hosts):
+    cluster.kill(*hosts)
+    wait_until(lambda: not any(cluster.get_host(host)["is_up"] for host in hosts),
+               description="the hosts to be reported down")
+
+
+@pytest.mark.sanitized
+@pytest.mark.cluster(nodes=3)
+def test_salvage_changes_nothing_so_that_returning_hosts_heal_the_volume(cluster, tmp_path):
+    guest = create_filled_guest(cluster, 8 * MIB + 512)
+    guest.trim(MIB, MIB)
+    cluster.run("dev pause host1")
+    guest.start_write(3 * MIB, BLOCK_BYTES)  # It cannot commit, so it stays in host2's tail.
+    guest.check_range(0, BLOCK_BYTES)
+    kill_hosts(cluster, "host0", "host1")
+    corrupt_stored_data(cluster, "host2", guest.expected[5 * MIB:5 * MIB + BLOCK_BYTES])
+    epoch = guest.volume.get_status()["epoch"]
+
+    report = guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+    assert list_hosts(report, is_missing=True) == ["host0", "host1"]
+    assert report["unreadable_ranges"] == [{"offset_bytes": 5 * MIB, "length_bytes": BLOCK_BYTES}]
+    assert (report["outdated_ranges"], report["is_complete"]) == ([], False)
+    expected = guest.expected.copy()
+    expected[5 * MIB:5 * MIB + BLOCK_BYTES] = bytes(BLOCK_BYTES)
+    assert (tmp_path / "db.raw").read_bytes() == expected
+    assert "bytes 5242880 to 5246975" in cluster.run_as_text("volume salvage db --dry-run")
+    with pytest.raises(CommandError, match="db.raw exists"):
+        guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+    assert guest.volume.get_status()["epoch"] == epoch
+
+    cluster.restart("host0", "host1")
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=4)
+def test_thin_volume_is_salvaged_and_deleted_after_the_loss_of_three_members(cluster):
+    volume = Volume(cluster, "db", 500 * GIB)
+    handle = connect_nbd(volume.attach("host0"))
+    blocks = {offset: bytes([index + 1]) * BLOCK_BYTES
+              for index, offset in enumerate(range(5 * GIB - BLOCK_BYTES, 500 * GIB, 5 * GIB))}
+    for offset, data in blocks.items():
+        handle.pwrite(data, offset)
+    hosts = cluster.get_host_names()
+    cluster.kill(*hosts)
+    for host in hosts[1:]:
+        cluster.run(f"dev wipe {host}")
+    cluster.restart(*hosts)
+
+    dry_run = volume.run("salvage", "--to new --host host1 --dry-run")
+    assert [entry["name"] for entry in cluster.run("volume list")["volumes"]] == ["db"]
+    with pytest.raises(CommandError, match="already exists"):
+        volume.run("salvage", "--to db --host host1")
+    report = volume.run("salvage", "--to new --host host1")
+    assert report["salvaged_bytes"] == dry_run["salvaged_bytes"] == len(blocks) * BLOCK_BYTES
+    assert list_hosts(report, is_missing=True) == hosts[1:]
+    assert report["may_lack_later_writes"]
+    assert report["outdated_ranges"] == report["unreadable_ranges"] == []
+    handle = connect_volume(cluster, "new", "host1")
+    assert all(handle.pread(BLOCK_BYTES, offset) == data for offset, data in blocks.items())
+    assert cluster.run("volume show new")["allocated_bytes"] == len(blocks) * CHUNK_BYTES
+
+    with pytest.raises(CommandError, match="--force"):
+        volume.run("delete")
+    volume.run("delete", "--force")
+    cluster.run("volume detach new")
+    cluster.run("volume delete new")
+    for host in hosts:
+        cluster.wait_until_empty(host)
+
+
+@pytest.mark.cluster(nodes=4, copy_rate="2MiB")
+def test_salvage_of_a_partial_copy_reports_every_range_that_differs(cluster, tmp_path):
+    guest = create_filled_guest(cluster, 64 * MIB)
+    guest.volume.wait_for_trimmed_spare()
+    full_hosts = guest.volume.get_status()["replica_hosts"]
+    destination = guest.volume.get_hosts_without_copy()[0]
+    guest.volume.prepare_migration(destination)
+    guest.volume.wait_for_partial_copy()
+    guest.write(63 * MIB)
+    kill_hosts(cluster, *full_hosts)
+
+    report = guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+    assert list_hosts(report, is_missing=False) == [destination]
+    content = bytearray((tmp_path / "db.raw").read_bytes())
+    assert content[63 * MIB:][:BLOCK_BYTES] == guest.expected[63 * MIB:][:BLOCK_BYTES]
+    assert 0 < sum(entry["length_bytes"] for entry in report["outdated_ranges"]) < 64 * MIB
+    for entry in report["outdated_ranges"]:
+        span = slice(entry["offset_bytes"], entry["offset_bytes"] + entry["length_bytes"])
+        content[span] = guest.expected[span]
+    assert content == guest.expected
+
+    kill_hosts(cluster, destination)
+    with pytest.raises(CommandError, match="no member of volume 'db' can be read"):
+        guest.volume.run("salvage", "--dry-run")
+
+
+def test_served_volume_is_neither_salvaged_nor_deleted(cluster):
+    guest = create_filled_guest(cluster)
+    commands = [("salvage", "--to new --host host1"), ("delete", "--force")]
+    for command in commands:
+        with pytest.raises(CommandError, match="is served by host 'host0'"):
+            guest.volume.run(*command)
+    cluster.run("dev pause host0")
+    for command in commands:
+        with pytest.raises(CommandError, match="may be served by host 'host0'"):
+            guest.volume.run(*command)
+    cluster.run("dev resume host0")
+    guest.write()
+
+    guest.volume.run("detach")
+    assert guest.volume.run(*commands[0])["is_complete"]
+    assert connect_volume(cluster, "new", "host1").pread(16 * MIB, 0) == guest.expected
