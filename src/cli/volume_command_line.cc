@@ -116,7 +116,8 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   attach.add_flag("--force", volume.is_forced, "Fence the owner if it is another host");
 
   add_volume_command("detach", detach_volume, "End the attachment")
-      .add_flag("--force", volume.is_forced, "Fence an owner that does not answer");
+      .add_flag("--force", volume.is_forced,
+                "Fence an owner that does not answer, or a running libvirt domain");
 
   auto& prepare = add_volume_command(
       "prepare-migration", prepare_migration,
@@ -126,6 +127,7 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   auto& migrate = add_volume_command("migrate", migrate_volume,
                                      "Complete the switchover, with or without preparation");
   add_host_option(migrate, "--to", "The destination")->required();
+  migrate.add_flag("--force", volume.is_forced, "Take the volume from a running libvirt domain");
 
   add_volume_command("abort-migration", abort_migration,
                      "Return the volume to the source, unless the destination has written");

@@ -63,6 +63,8 @@ class Export {
   virtual size_t get_connection_count() const = 0;
   // Tells the clients that can be told that the device has grown.
   virtual void handle_resize() {}
+  // Call it before control returns to the event loop, which starts to serve the export.
+  virtual void set_serial(const std::string& /*serial*/) {}
 };
 
 class Exporter {

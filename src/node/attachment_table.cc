@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "metadata/keys.h"
+#include "metadata/serials.h"
 #include "node/statistics.h"
 
 namespace remora {
@@ -118,6 +119,7 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     auto guest_export = exporter_.create_export(record.name(), id, *entry.meter);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
+    entry.guest_export->set_serial(metadata::get_serial(record));
   }
   return entries_.emplace(id, std::move(entry)).first->second.attachment.get();
 }

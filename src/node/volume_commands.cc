@@ -29,6 +29,22 @@ absl::Status check_command_is_current(const HostContext& host, const Request& re
                   record.name()));
 }
 
+// A domain can start on an attachment that a command made.
+StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMachine& vm,
+                                StatusCallback done) {
+  return [&attachment, vm, done = std::move(done)](const absl::Status& status) mutable {
+    Owner* owner = attachment.get_owner();
+    if (!status.ok() || owner->get_record().attachment().vm().uuid() == vm.uuid())
+      return done(status);
+    owner->change_settings(
+        [vm](proto::VolumeRecord& record) {
+          *record.mutable_attachment()->mutable_vm() = vm;
+          return absl::OkStatus();
+        },
+        std::move(done));
+  };
+}
+
 }  // namespace
 
 VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, rpc::Server& server)
@@ -88,6 +104,7 @@ void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
     if (!status.ok()) return responder.fail(status);
     proto::Attachment identity = make_identity(request.is_internal());
     identity.set_transfer_id(request.transfer_id());
+    if (request.has_vm()) *identity.mutable_vm() = request.vm();
     const auto opened = attachments_.open_attachment(identity, volume.record);
     if (!opened.ok()) return responder.fail(opened.status());
     attachment = *opened;
@@ -95,7 +112,9 @@ void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
                                request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach,
                                get_deadline(host_, request));
   }
-  attachment->await_serving(make_attachment_reply(*attachment, std::move(responder)));
+  StatusCallback done = make_attachment_reply(*attachment, std::move(responder));
+  if (request.has_vm()) done = record_vm_before(*attachment, request.vm(), std::move(done));
+  attachment->await_serving(std::move(done));
 }
 
 void VolumeCommands::detach_volume(const proto::HostDetachRequest& request,
@@ -162,8 +181,10 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
     return absl::FailedPreconditionError(
         fmt::format("volume {} has no migration to abort", record.name()));
   }
-  const auto attachment = attachments_.open_attachment(
-      request.is_abort() ? record.predecessor().attachment() : make_identity(false), record);
+  proto::Attachment identity =
+      request.is_abort() ? record.predecessor().attachment() : make_identity(false);
+  if (request.has_vm()) *identity.mutable_vm() = request.vm();
+  const auto attachment = attachments_.open_attachment(identity, record);
   if (attachment.ok()) {
     const StoreId store_id = request.adds_replica()
                                  ? choose_store(host_.stores, record, StoreId(request.store_id()))

@@ -77,6 +77,21 @@ absl::Status make_not_attached_error(const proto::VolumeRecord& record) {
   return absl::FailedPreconditionError(fmt::format("volume '{}' is not attached", record.name()));
 }
 
+absl::Status check_no_running_vm(const proto::VolumeRecord& record) {
+  const proto::Attachment& attachment = record.attachment();
+  if (!attachment.has_vm()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "volume '{}' is in use by the libvirt domain '{}' on host '{}'; stop or migrate the domain, "
+      "or use --force if it no longer runs there",
+      record.name(), attachment.vm().name(), attachment.host()));
+}
+
+absl::Status check_switchover(const proto::MigrateVolumeRequest& request,
+                              const proto::VolumeRecord& record) {
+  if (request.is_forced() || record.attachment().host() == request.host()) return absl::OkStatus();
+  return check_no_running_vm(record);
+}
+
 // A guest that arrived on such a host could be stopped by its reboot. Until the grant, a host may
 // still complete a migration, or take back an aborted one.
 absl::Status check_maintenance(const HostView& host, const proto::VolumeRecord& record,
@@ -159,6 +174,7 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
   proto::HostAttachRequest attach;
   attach.set_transfer_id(request.transfer_id());
   attach.set_is_forced(request.is_forced());
+  if (request.has_vm()) *attach.mutable_vm() = request.vm();
   done = reread_before(id, reconciler_.suspend_until_done(id, std::move(done)));
   end_internal_attachment(context_, volume.record,
                           [this, attach, deadline, host = request.host(), record = volume.record,
@@ -180,6 +196,9 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
       return done(proto::Empty());
     }
     if (is_detached(record)) return done(proto::Empty());
+    if (!request.is_forced() && !request.ignores_vm()) {
+      if (absl::Status status = check_no_running_vm(record); !status.ok()) return done(status);
+    }
     detach_with_retries(record, request.is_forced(), deadline, std::move(done));
   };
   read_settled_volume(context_, request.name(), on_success(std::move(done), detach));
@@ -260,7 +279,7 @@ void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& reque
       has_guest(record) && context_.monitor.is_registered(request.host()) &&
       (record.has_successor() ? record.successor().attachment().host() == request.host()
                               : record.attachment().host() != request.host());
-  if (!is_plausible)
+  if (!is_plausible || !check_switchover(request, record).ok())
     return read_and_migrate(rpc::kHostCommitMigration, request, deadline, std::move(done));
   call_destination(rpc::kHostCommitMigration, record, request.host(), false, deadline,
                    [this, request, deadline, done = std::move(done)](auto result) mutable {
@@ -278,7 +297,14 @@ void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
   auto migrate = [this, method, request, deadline](const VersionedVolume& volume,
                                                    AttachmentCallback done) {
     if (!has_guest(volume.record)) return done(make_not_attached_error(volume.record));
-    call_destination(method, volume.record, request.host(), false, deadline, std::move(done));
+    proto::VolumeRecord record = volume.record;
+    if (method.id == rpc::kHostCommitMigration.id) {
+      if (absl::Status status = check_switchover(request, record); !status.ok())
+        return done(status);
+    } else if (request.has_vm()) {
+      *record.mutable_attachment()->mutable_vm() = request.vm();
+    }
+    call_destination(method, record, request.host(), false, deadline, std::move(done));
   };
   auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
     read_settled_volume(context_, request.name(), on_success(std::move(done), migrate));
@@ -299,6 +325,7 @@ void AttachmentCommands::call_destination(const MigrationMethod& method,
       context_.monitor.convert_deadline(record.attachment().host(), deadline);
   // A switchover leaves the new replica to the planner, which keeps its creation out of the pause.
   if (method.id == rpc::kHostPrepareMigration.id) {
+    if (record.attachment().has_vm()) *request.mutable_vm() = record.attachment().vm();
     const VolumeLayout layout = context_.make_layout(record);
     if (const StoreView* store = choose_copy_store(layout, view, kAdmissionPercent)) {
       request.set_adds_replica(true);

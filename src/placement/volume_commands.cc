@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
+#include "metadata/serials.h"
 #include "metadata/volume_settings.h"
 #include "placement/attachment_commands.h"
 #include "placement/continuation.h"
@@ -31,11 +32,25 @@ absl::Status validate_request(Context context, const proto::CreateVolumeRequest&
   return metadata::validate_volume_name(request.name());
 }
 
+// Only a volume without a stored serial can have another's name as its serial. No such volume is
+// created any more, so the cache has them all.
+bool is_name_a_serial(const VolumeCatalog& catalog, const std::string& name) {
+  if (name.size() != metadata::kMaxSerialBytes) return false;
+  const auto& volumes = catalog.get_volumes_by_name();
+  for (auto entry = volumes.upper_bound(name);
+       entry != volumes.end() && entry->first.starts_with(name); ++entry) {
+    if (catalog.find_volume(entry->second)->record.serial().empty()) return true;
+  }
+  return false;
+}
+
 proto::VolumeRecord make_record(Context context, const proto::CreateVolumeRequest& request,
                                 const std::vector<Addition>& members) {
   proto::VolumeRecord record;
   record.set_id(context.draw_id());
   record.set_name(request.name());
+  record.set_serial(
+      metadata::make_serial(record, is_name_a_serial(context.catalog, request.name())));
   record.set_size_bytes(request.size_bytes());
   if (request.has_limits()) *record.mutable_limits() = request.limits();
   record.set_is_importing(request.is_importing());

@@ -105,7 +105,7 @@ def test_failed_migration_returns_every_volume(deployment, volumes, switched_cou
     source = Domain(deployment, "host0").start()
     destination = Domain(deployment, "host1").receive_migration()
     for volume in volumes[:switched_count]:
-        volume.migrate("host1")
+        volume.run("migrate", "--to host1 --force")
     destination.stop()
     assert get_hosts(volumes) == {("host0", None)}
     source.write_all()

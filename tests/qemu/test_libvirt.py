@@ -115,7 +115,7 @@ def test_source_keeps_working_disks_after_a_cancelled_or_failed_migration(site):
             with site.run_failing_migration():
                 assert site.get_hosts() == {("host0", "host1")}
                 for volume in site.volumes[:switched_count]:
-                    volume.migrate("host1")
+                    volume.run("migrate", "--to host1 --force")
                 end_migration()
             site.wait_for_release(site.destination)
             assert site.source.is_running() and site.get_hosts() == {("host0", None)}

@@ -24,7 +24,11 @@ struct ReleaseResult {
 
 absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
                               const std::string& host) {
-  return detach_volume(client, {.name = volume, .host = host}).status();
+  proto::DetachVolumeRequest request;
+  request.set_name(volume);
+  request.set_host(host);
+  request.set_ignores_vm(true);
+  return client.call_once(rpc::kDetachVolume, request).status();
 }
 
 class VolumeRelease {
@@ -72,15 +76,17 @@ class VolumeRelease {
                                   const proto::VolumeAttachments::Entry& destination,
                                   bool is_last_attempt) {
     if (destination.connection_count() > 0) {
-      return migrate_volume(client_, {.name = volume, .host = destination.host()}).status();
+      return migrate_volume(client_,
+                            {.name = volume, .host = destination.host(), .is_forced = true})
+          .status();
     }
     if (destination.has_connection_count() && is_last_attempt)
       return detach_from_host(client_, volume, host_);
     // The VM may be running there, so the preparation stays, and its first write completes it.
-    return absl::UnavailableError(
-        fmt::format("volume {} is migrating to host {}, which does not answer; once it does, run "
-                    "`volume migrate` if the VM runs there, and `volume detach` otherwise",
-                    volume, destination.host()));
+    return absl::UnavailableError(fmt::format(
+        "volume {} is migrating to host {}, which does not answer; once it does, run "
+        "`volume migrate --force` if the VM runs there, and `volume detach --force` otherwise",
+        volume, destination.host()));
   }
 
   absl::Status return_to_source(const std::string& volume, const std::string& source) {

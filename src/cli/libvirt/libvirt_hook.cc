@@ -56,6 +56,8 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
     Request request;
     request.set_name(volume);
     request.set_host(host);
+    request.mutable_vm()->set_uuid(domain.uuid);
+    request.mutable_vm()->set_name(domain.name);
     const auto attachment = request_attachment(client, method, request, retry_period);
     // After any other error, the request may have been applied.
     if (absl::IsFailedPrecondition(attachment.status()) || absl::IsNotFound(attachment.status())) {

@@ -15,6 +15,7 @@ struct ExportContext {
   // returned to the event loop.
   Callback<void()> schedule_update;
   Callback<void(GuestStart)> report_start = [](GuestStart /*start*/) {};
+  std::string serial = name;
   // Mutations in flight whose client has disconnected. The client may resend them on another
   // connection and then overwrite them, so no request reaches the device until this is zero.
   size_t orphaned_mutation_count = 0;

@@ -29,6 +29,7 @@ class SocketExport final : public Export {
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
   void handle_resize() override { vhost_server_.announce_size(); }
+  void set_serial(const std::string& serial) override { context_.serial = serial; }
 
  private:
   absl::StatusOr<std::unique_ptr<Listener>> create_listener(

@@ -24,7 +24,7 @@ RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain
     finish_request(chain, listener, RequestStatus::kOk);
   } else if (block->command == Command::kGetSerial) {
     std::array<char, kSerialBytes> serial{};
-    context_.name.copy(serial.data(), serial.size());
+    context_.serial.copy(serial.data(), serial.size());
     const size_t size_bytes = std::min<size_t>(serial.size(), chain.writable.get_size_bytes() - 1);
     const bool is_written = chain.writable.write(memory_, 0, view_struct(serial).first(size_bytes));
     finish_request(chain, listener, is_written ? RequestStatus::kOk : RequestStatus::kIoError,

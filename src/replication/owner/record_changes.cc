@@ -65,8 +65,8 @@ absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& a
       // Survives a restart of the claimant, so that its next takeover also ignores any release.
       record.set_is_forced(true);
     }
+    *record.mutable_attachment() = attachment;
   }
-  *record.mutable_attachment() = attachment;
   record.set_epoch(get_unused_epoch(record));
   return absl::OkStatus();
 }
