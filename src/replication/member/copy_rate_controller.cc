@@ -11,25 +11,49 @@ constexpr Duration kWindowDuration = 25ms;
 constexpr Duration kIdleDelay = 250ms;
 constexpr int kWindowsPerPause = 16;
 constexpr double kReferenceWeight = 0.25;  // Of the newest window without copies.
-constexpr double kToleratedSlowdown = 1.15;
+constexpr double kToleratedSlowdown = 1.2;
+constexpr size_t kMaxWindowLatencyCount = 1000;
 // A queue this long outlasts the windows without copies, which then look no better.
 constexpr Duration kOverloadLatency = kWindowDuration / 4;
-constexpr double kIncreaseFactor = 1.1;
-constexpr double kDecreaseFactor = 0.8;
+// Of one window, so that one stall does not end the copies.
+constexpr double kMaxRateFactor = 1.4;
+// A limit far above what the device or network delivers would only fill their queues, and would
+// need many windows to take effect when guests slow down.
+constexpr double kMaxLimitPerAchievedRate = 1.5;
 
 }  // namespace
+
+std::optional<double> CopyRateController::Signal::finish_window(bool has_copied) {
+  if (latencies.empty()) return std::nullopt;
+  const auto p99 = latencies.begin() + (std::ssize(latencies) * 99 / 100);
+  std::ranges::nth_element(latencies, p99);
+  const double log_p99 = std::log(p99->count());
+  const bool is_overloaded =
+      2 * std::ranges::count_if(latencies,
+                                [](Duration latency) { return latency >= kOverloadLatency; }) >
+      std::ssize(latencies);
+  latencies.clear();
+  if (!has_copied) {
+    reference_log_p99 = std::lerp(reference_log_p99.value_or(log_p99), log_p99, kReferenceWeight);
+  }
+  if (!reference_log_p99 || is_overloaded) return 1 / kMaxRateFactor;
+  // Proportional and symmetric in the logarithm, so that the noise of one window's p99 cancels out.
+  const double slowdown = std::exp(log_p99 - *reference_log_p99);
+  return std::clamp(std::sqrt(kToleratedSlowdown / slowdown), 1 / kMaxRateFactor, kMaxRateFactor);
+}
 
 void CopyRateController::record_latency(Signal& signal, Instant start_time) {
   const Instant now = loop_.get_time();
   advance_window(now);
   last_request_time_ = now;
-  signal.log_latency_sum += std::log(std::max<Duration>(now - start_time, 1us).count());
-  ++signal.request_count;
+  if (signal.latencies.size() < kMaxWindowLatencyCount) {
+    signal.latencies.push_back(std::max<Duration>(now - start_time, 1us));
+  }
 }
 
-void CopyRateController::record_copy() {
+void CopyRateController::record_copy(uint64_t size_bytes) {
   last_copy_time_ = loop_.get_time();
-  has_window_copied_ = true;
+  window_copied_bytes_ += size_bytes;
 }
 
 uint64_t CopyRateController::get_bytes_per_second() {
@@ -40,35 +64,33 @@ uint64_t CopyRateController::get_bytes_per_second() {
 void CopyRateController::advance_window(Instant now) {
   if (now < window_end_time_) return;
   window_end_time_ = now + kWindowDuration;
-  const bool has_copied = std::exchange(has_window_copied_, false);
-  if (device_.request_count + commits_.request_count == 0) {
+  const uint64_t copied_bytes = std::exchange(window_copied_bytes_, 0);
+  if (device_.latencies.empty() && commits_.latencies.empty()) {
     if (last_request_time_ + kIdleDelay < now) bytes_per_second_ = rates_.max_bytes_per_second;
     return;
   }
-  bool is_tolerated = true;
+  double factor = kMaxRateFactor;
   bool needs_reference = false;
   for (Signal* signal : {&device_, &commits_}) {
-    auto& [log_latency_sum, request_count, reference] = *signal;
-    if (request_count == 0) continue;
-    const double log_latency = std::exchange(log_latency_sum, 0) / std::exchange(request_count, 0);
-    if (!has_copied) {
-      reference = std::lerp(reference.value_or(log_latency), log_latency, kReferenceWeight);
-    }
-    needs_reference |= !reference;
-    is_tolerated &= reference && log_latency <= *reference + std::log(kToleratedSlowdown) &&
-                    log_latency < std::log(kOverloadLatency.count());
+    const std::optional<double> signal_factor = signal->finish_window(copied_bytes > 0);
+    factor = std::min(factor, signal_factor.value_or(factor));
+    needs_reference |= signal_factor && !signal->reference_log_p99;
   }
-  if (has_copied) return adjust_rate(is_tolerated, needs_reference);
+  if (copied_bytes > 0) {
+    const double achieved_rate =
+        static_cast<double>(copied_bytes) / convert_to_seconds(kWindowDuration);
+    return set_rate(factor * std::min(bytes_per_second_, kMaxLimitPerAchievedRate * achieved_rate),
+                    needs_reference);
+  }
   windows_since_reference_ = 0;
   // Copies that begin under load begin slowly.
   if (last_copy_time_ + kIdleDelay < now) bytes_per_second_ = rates_.min_bytes_per_second;
 }
 
-void CopyRateController::adjust_rate(bool is_tolerated, bool needs_reference) {
+void CopyRateController::set_rate(double bytes_per_second, bool needs_reference) {
   if (rates_.min_bytes_per_second >= rates_.max_bytes_per_second) return;
-  bytes_per_second_ =
-      std::clamp<double>(bytes_per_second_ * (is_tolerated ? kIncreaseFactor : kDecreaseFactor),
-                         rates_.min_bytes_per_second, rates_.max_bytes_per_second);
+  bytes_per_second_ = std::clamp<double>(bytes_per_second, rates_.min_bytes_per_second,
+                                         rates_.max_bytes_per_second);
   if (++windows_since_reference_ >= kWindowsPerPause || needs_reference) {
     windows_since_reference_ = 0;
     resume_time_ = window_end_time_;

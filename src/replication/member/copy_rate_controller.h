@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "io/event_loop.h"
 
@@ -13,7 +14,7 @@ struct CopyRates {
 
 // Chooses the rate of one store's background copies from the latency of guests' requests.
 //
-// It compares the mean latency of windows with copies against that of windows without, and pauses
+// It compares the p99 latency of windows with copies against that of windows without, and pauses
 // the copies now and then so that the reference follows the guests' load and the device's state.
 class CopyRateController {
  public:
@@ -24,7 +25,7 @@ class CopyRateController {
   void record_guest_request(Instant start_time) { record_latency(device_, start_time); }
   // Runs for commits of the host's own guests, which also show a busy network.
   void record_guest_commit(Instant issue_time) { record_latency(commits_, issue_time); }
-  void record_copy();
+  void record_copy(uint64_t size_bytes);
 
   uint64_t get_bytes_per_second();
   // The last result of get_bytes_per_second(). Changes nothing.
@@ -33,16 +34,18 @@ class CopyRateController {
   Instant get_resume_time() const { return resume_time_; }
 
  private:
-  // One kind of latency. The geometric mean is not dominated by one stall.
+  // One kind of latency.
   struct Signal {
-    double log_latency_sum = 0;  // Of the current window.
-    uint64_t request_count = 0;
-    std::optional<double> reference_log_latency;
+    std::vector<Duration> latencies;  // Of the current window.
+    std::optional<double> reference_log_p99;
+
+    // Returns the factor by which the rate should change, or nothing without requests.
+    std::optional<double> finish_window(bool has_copied);
   };
 
   void record_latency(Signal& signal, Instant start_time);
   void advance_window(Instant now);
-  void adjust_rate(bool is_tolerated, bool needs_reference);
+  void set_rate(double bytes_per_second, bool needs_reference);
 
   EventLoop& loop_;
   const CopyRates rates_;
@@ -50,7 +53,7 @@ class CopyRateController {
   Signal device_;
   Signal commits_;
   Instant window_end_time_;
-  bool has_window_copied_ = false;
+  uint64_t window_copied_bytes_ = 0;
   Instant last_request_time_ = Instant::min();
   Instant last_copy_time_ = Instant::min();
   int windows_since_reference_ = 0;

@@ -7,6 +7,8 @@ namespace {
 
 // Unused time that later slices may spend, so that timer latency does not lower the rate.
 constexpr Duration kMaxBurst = 250us;
+// Guests' requests run between iterations of the event loop.
+constexpr int kMaxStartsPerIteration = 2;
 
 Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
   return Duration(1s) * size_bytes / bytes_per_second;
@@ -46,8 +48,14 @@ CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
   return chosen;
 }
 
+void CopyThrottle::finish_store_request() {
+  --store_request_count_;
+  if (!timer_.is_running()) schedule_waiters();
+}
+
 void CopyThrottle::schedule_waiters() {
-  if (choose_queue(loop_.get_time()) == nullptr) return;
+  if (store_request_count_ >= kMaxStoreRequestCount || choose_queue(loop_.get_time()) == nullptr)
+    return;
   timer_.start(std::max(next_start_time_ - loop_.get_time(), Duration::zero()),
                [this] { start_waiters(); });
 }
@@ -56,14 +64,14 @@ void CopyThrottle::start_waiters() {
   const Instant now = loop_.get_time();
   const uint64_t bytes_per_second = controller_.get_bytes_per_second();
   next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time()});
-  while (next_start_time_ <= now) {
+  for (int count = 0; count < kMaxStartsPerIteration && next_start_time_ <= now; ++count) {
     Queue* queue = choose_queue(now);
-    if (queue == nullptr) return;
+    if (queue == nullptr || store_request_count_ >= kMaxStoreRequestCount) return;
     queue->wait_start_time = now;
-    controller_.record_copy();
     Waiter waiter = std::move(queue->waiters.front());
     queue->waiters.pop_front();
     next_start_time_ += get_copy_time(waiter.size_bytes, bytes_per_second);
+    controller_.record_copy(waiter.size_bytes);
     waiter.start();
   }
   schedule_waiters();

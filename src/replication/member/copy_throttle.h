@@ -13,6 +13,8 @@ class CopyThrottle {
  public:
   // A lower purpose still gets one slice in this time.
   static constexpr Duration kMaxStarvation = 100ms;
+  // No slice starts while the store reads or writes this many.
+  static constexpr int kMaxStoreRequestCount = 32;
 
   struct Priority {
     proto::FillPurpose purpose = proto::FILL_PURPOSE_OTHER;
@@ -28,6 +30,16 @@ class CopyThrottle {
   // Returns bytes that were acquired and not copied.
   void refund(uint64_t size_bytes);
   size_t get_waiter_count() const;
+  // Counts a request to the store until the result, which calls `done`, is called.
+  template <class Function>
+  auto track_store_request(Function done) {
+    ++store_request_count_;
+    return [finish = lifetime_.guard([this] { finish_store_request(); }),
+            done = std::move(done)](const auto&... results) mutable {
+      finish();
+      done(results...);
+    };
+  }
 
  private:
   struct Waiter {
@@ -42,6 +54,7 @@ class CopyThrottle {
 
   // Returns null if nothing waits.
   Queue* choose_queue(Instant now);
+  void finish_store_request();
   void schedule_waiters();
   void start_waiters();
 
@@ -49,7 +62,9 @@ class CopyThrottle {
   CopyRateController& controller_;
   std::array<Queue, proto::FillPurpose_ARRAYSIZE> queues_;  // By purpose.
   Instant next_start_time_;
+  int store_request_count_ = 0;
   Timer timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <functional>
+#include <random>
 
 #include "base/types.h"
 #include "sim_io/process.h"
@@ -31,8 +32,10 @@ class CopyThrottleTest : public testing::Test {
         controller.record_guest_commit(process.get_time() -
                                        get_latency(100.0 * recent_bytes / kMiB));
       } else if (get_latency) {
-        controller.record_guest_request(process.get_time() -
-                                        get_latency(100.0 * recent_bytes / kMiB));
+        for (int index = 0; index < requests_per_step; ++index) {
+          controller.record_guest_request(process.get_time() -
+                                          get_latency(100.0 * recent_bytes / kMiB));
+        }
       }
       scheduler.run_for(1ms);
     }
@@ -51,6 +54,7 @@ class CopyThrottleTest : public testing::Test {
   CopyRateController controller{process, {50 * kMiB, 1000 * kMiB}};
   CopyThrottle throttle{process, controller};
   bool is_network_limiting = false;
+  int requests_per_step = 1;
   uint64_t copied_bytes = 0;
   std::vector<uint64_t> history = std::vector<uint64_t>(10);
 };
@@ -66,6 +70,42 @@ TEST_F(CopyThrottleTest, ApproachesTheMaximumRateIfGuestsAreUnaffected) {
 TEST_F(CopyThrottleTest, SettlesNearTheRateAtWhichGuestsSlowDown) {
   const double rate = measure_settled_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
+}
+
+TEST_F(CopyThrottleTest, SettlesNearTheRateAtWhichOnlyTheTailSlowsDown) {
+  requests_per_step = 20;
+  int request_count = 0;
+  const double rate = measure_settled_rate(
+      [&](double rate) { return rate > 300 && ++request_count % 25 == 0 ? 1ms : 500us; });
+  EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
+}
+
+TEST_F(CopyThrottleTest, NoisyTailThatIsUnaffectedAllowsAHighRate) {
+  requests_per_step = 20;
+  std::mt19937_64 random(1);
+  std::lognormal_distribution<double> latency_us(5, 1.5);
+  EXPECT_GT(measure_settled_rate(
+                [&](double) { return Duration(std::llround(1000 * latency_us(random))); }),
+            600);
+}
+
+TEST_F(CopyThrottleTest, SlowStoreBoundsItsQueueAndTheRateLimit) {
+  std::deque<Callback<void()>> requests;
+  for (int index = 0; index < 5000; ++index) {
+    throttle.acquire(128 * kKiB, {},
+                     [&] { requests.emplace_back(throttle.track_store_request([] {})); });
+  }
+  // The store completes 125 MiB/s.
+  for (int step = 0; step < 3000; ++step) {
+    controller.record_guest_request(process.get_time() - 500us);
+    scheduler.run_for(1ms);
+    ASSERT_LE(requests.size(), CopyThrottle::kMaxStoreRequestCount);
+    if (requests.empty()) continue;
+    requests.front()();
+    requests.pop_front();
+  }
+  EXPECT_LT(throttle.get_waiter_count(), 2500);
+  EXPECT_LT(controller.get_bytes_per_second(), 300 * kMiB);
 }
 
 TEST_F(CopyThrottleTest, SlowsDownForCommitsWhileTheDeviceIsUnaffected) {
