@@ -14,8 +14,12 @@ IntervalSet<T>::IntervalSet(T begin, T end) {
 template <class T>
 void IntervalSet<T>::add(T begin, T end) {
   if (begin >= end) return;
-  if (!empty() && intervals_.back().end == begin) {
-    intervals_.back().end = end;
+  if (empty() || intervals_.back().end < begin) {
+    intervals_.push_back({begin, end});
+    return;
+  }
+  if (intervals_.back().begin <= begin) {
+    intervals_.back().end = std::max(intervals_.back().end, end);
     return;
   }
   // [first, last) are the intervals that overlap or adjoin the new one.
@@ -31,7 +35,16 @@ void IntervalSet<T>::add(T begin, T end) {
 
 template <class T>
 void IntervalSet<T>::add(const IntervalSet& other) {
-  for (const Interval& interval : other.intervals_) add(interval.begin, interval.end);
+  IntervalSet result;
+  auto right = other.intervals_.cbegin();
+  for (const Interval& left : intervals_) {
+    for (; right != other.intervals_.cend() && right->begin < left.begin; ++right) {
+      result.add(right->begin, right->end);
+    }
+    result.add(left.begin, left.end);
+  }
+  for (; right != other.intervals_.cend(); ++right) result.add(right->begin, right->end);
+  *this = std::move(result);
 }
 
 template <class T>
@@ -50,11 +63,16 @@ void IntervalSet<T>::remove(T begin, T end) {
 
 template <class T>
 void IntervalSet<T>::remove(const IntervalSet& other) {
-  if (this == &other) {
-    intervals_.clear();
-    return;
+  IntervalSet result;
+  for (auto [begin, end] : intervals_) {
+    auto removed = std::ranges::upper_bound(other.intervals_, begin, {}, &Interval::end);
+    for (; removed != other.intervals_.end() && removed->begin < end; ++removed) {
+      result.add(begin, removed->begin);
+      begin = removed->end;
+    }
+    result.add(begin, end);
   }
-  for (const Interval& interval : other.intervals_) remove(interval.begin, interval.end);
+  *this = std::move(result);
 }
 
 template <class T>
