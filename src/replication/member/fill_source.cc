@@ -73,6 +73,12 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
   if (!known_versions.ok()) return responder.fail(known_versions.status());
   auto damaged_blocks = decode_intervals<BlockIndex>(request.damaged_blocks());
   if (!damaged_blocks.ok()) return responder.fail(damaged_blocks.status());
+  const auto skipped_blocks = decode_intervals<BlockIndex>(request.skipped_blocks());
+  if (!skipped_blocks.ok()) return responder.fail(skipped_blocks.status());
+  if (skipped_blocks->contains(first_block)) {
+    return responder.fail(absl::InvalidArgumentError(
+        fmt::format("skipped_blocks includes first_block={}", first_block)));
+  }
 
   // Coverage is noted first: blocks that are listed afterwards reflect at least that much.
   Coverage::Run noted = replica_.get_coverage().get_run(get_chunk(first_block));
@@ -87,6 +93,7 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
             .noted_coverage = std::move(noted.sequences),
             .first_block = first_block});
   BlockSet blocks(first_block, std::min(end_block, get_first_block(noted.end_chunk)));
+  blocks.remove(*skipped_blocks);
   replica_.list_blocks(blocks, min_version,
                        lifetime_.guard([this, slice = std::move(slice)](
                                            IoError error, const BlockListing& listing) mutable {
@@ -109,12 +116,13 @@ void FillSource::select_blocks(std::unique_ptr<Slice> slice, const BlockListing&
 
 void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
   const std::span<const BlockIndex> data_blocks = slice->data_blocks;
-  replica_.read_blocks(
-      data_blocks, Sequence(), ReadPriority::kBackground,
+  auto done =
       lifetime_.guard([this, slice = std::move(slice)](IoError error, const BlockData& blocks) {
         if (error != IoError::kNone) return slice->responder.fail(convert_to_status(error));
         send_slice(*slice, blocks);
-      }));
+      });
+  replica_.read_blocks(data_blocks, Sequence(), ReadPriority::kBackground,
+                       throttle_.track_store_request(std::move(done)));
 }
 
 void FillSource::send_slice(Slice& slice, const BlockData& blocks) {

@@ -139,6 +139,9 @@ void FillTarget::request_slice(PassIterator pass) {
   request.set_first_block(pass->next_block.value());
   const ChunkSet& chunks = pass->claim.chunks;
   request.set_end_block(get_first_block(chunks.get_end()).value());
+  ChunkSet skipped_chunks(chunks.get_begin(), chunks.get_end());
+  skipped_chunks.remove(chunks);
+  *request.mutable_skipped_blocks() = encode_intervals(get_blocks(skipped_chunks));
   request.set_chunk_count(replica_.get_info().chunk_count);
   *request.mutable_known_versions() =
       encode_intervals(replica_.get_coverage().get_run(chunks.get_begin()).sequences);
@@ -188,10 +191,10 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   if (runs->empty()) {
     advance_pass(pass, end_block);
   } else {
+    auto done = lifetime_.guard(
+        [this, pass, end_block](IoError error) { handle_write(pass, end_block, error); });
     replica_.write_blocks(*runs, get_checksums(response), data,
-                          lifetime_.guard([this, pass, end_block](IoError error) {
-                            handle_write(pass, end_block, error);
-                          }));
+                          throttle_.track_store_request(std::move(done)));
   }
   return absl::OkStatus();
 }
