@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kCommandTimeout = 40s;
 constexpr size_t kMaxVolumeCount = 4;
-constexpr uint64_t kMaxInitialChunkCount = 3;
+constexpr uint64_t kMaxAddedChunkCount = 2;
 
 template <class Request = proto::NamedVolumeRequest>
 Request make_request(const MonitoredVolume& volume) {
@@ -178,7 +178,8 @@ void Operator::create_volume() {
   Random& random = environment_.get_random();
   proto::CreateVolumeRequest request;
   request.set_name(fmt::format("volume{}", created_volume_count_++));
-  request.set_size_bytes(random.draw_integer(1, kMaxInitialChunkCount) * kChunkBytes);
+  request.set_size_bytes(random.draw_integer(1, cluster_.parameters.max_initial_chunk_count) *
+                         kChunkBytes);
   if (random.draw_boolean(0.3)) {
     const uint64_t sector_count = random.draw_integer(1, kChunkBytes / kSectorBytes - 1);
     request.set_size_bytes(request.size_bytes() - sector_count * kSectorBytes);
@@ -243,8 +244,9 @@ void Operator::resize_volume(const MonitoredVolume& volume) {
   const uint64_t growth_bytes =
       environment_.get_random().draw_integer(1, 2 * kChunkBytes / kSectorBytes) * kSectorBytes;
   auto request = make_request<proto::VolumeUpdate>(volume);
-  request.set_size_bytes(std::min(volume.record.size_bytes() + growth_bytes,
-                                  DurabilityChecker::kMaxChunkCount * kChunkBytes));
+  request.set_size_bytes(
+      std::min(volume.record.size_bytes() + growth_bytes,
+               (cluster_.parameters.max_initial_chunk_count + kMaxAddedChunkCount) * kChunkBytes));
   call_leader(rpc::kResizeVolume, request,
               [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
 }

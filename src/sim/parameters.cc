@@ -55,6 +55,18 @@ void focus_on_cleaning(Parameters& parameters) {
   parameters.workload.max_queue_depth = 15;
 }
 
+// Fills have more chunks than passes, and are slow enough for reads to fragment their coverage.
+void focus_on_many_chunks(Random& random, Parameters& parameters) {
+  parameters.max_initial_chunk_count = 200;
+  parameters.volume_count = 1;
+  parameters.disk_bytes = 1024 * parameters.store.segment_bytes;
+  parameters.workload.mean_burst_interval = parameters.fault_phase_duration / 100;
+  parameters.workload.max_queue_depth = 15;
+  parameters.workload.max_sector_count = random.draw_element<uint64_t>({8, 32});
+  parameters.node.copy_rates = {256 * kKiB, random.draw_log_uniform(256 * kKiB, 4 * kMiB)};
+  parameters.commands.push_back(Command::kMigrate);
+}
+
 // An owner that is cut off keeps serving its guest while another host takes over.
 void focus_on_stale_owners(Parameters& parameters) {
   using enum Fault;
@@ -182,6 +194,8 @@ Parameters draw_parameters(Random& random) {
     focus_on_cleaning(parameters);
   } else if (random.draw_boolean(0.35)) {
     focus_on_one_volume(random, parameters);
+  } else if (random.draw_boolean(0.06)) {
+    focus_on_many_chunks(random, parameters);
   }
   if (random.draw_boolean(0.1)) enable_metadata_loss(parameters);
   return parameters;

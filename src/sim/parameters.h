@@ -73,6 +73,7 @@ struct Parameters {
   size_t max_device_count = 1;  // Each host draws its own count.
   size_t placement_count = 0;
   size_t volume_count = 0;  // At the start.
+  uint64_t max_initial_chunk_count = 3;
   Duration fault_phase_duration{};
 
   // Drawn uniformly, so repetition is weight. Either may be empty.

@@ -15,6 +15,7 @@ class ScenarioFixture : public ::testing::TestWithParam<uint64_t> {
     simulation.emplace(GetParam(), spdlog::level::off, [&](Parameters& parameters) {
       parameters.host_count = parameters.domain_count = host_count;
       parameters.volume_count = parameters.max_device_count = 1;
+      parameters.max_initial_chunk_count = Parameters().max_initial_chunk_count;
       parameters.host_replacement_delay = 1h;
       parameters.workload.mean_burst_interval = 100ms;
       parameters.workload.kinds = {RequestKind::kRead, RequestKind::kWrite};

@@ -13,6 +13,13 @@ void remove_through(DurabilityChecker::Holdings& holdings, Sequence through) {
   for (auto& [epoch, sequences] : holdings.records) sequences.remove(Sequence(), through + 1);
 }
 
+void align_chunk_counts(DurabilityChecker::Holdings& first, DurabilityChecker::Holdings& second) {
+  const size_t chunk_count = std::max(first.coverage.size(), second.coverage.size());
+  for (auto* coverage : {&first.coverage, &second.coverage}) {
+    coverage->resize(chunk_count, SequenceSet(coverage->back()));
+  }
+}
+
 SequenceSet intersect_sets(SequenceSet first, const SequenceSet& second) {
   first.intersect(second);
   return first;
@@ -26,9 +33,11 @@ DurabilityChecker::DurabilityChecker(Environment& environment, const proto::Volu
 DurabilityChecker::Holdings DurabilityChecker::capture_holdings(const Replica& replica) {
   Holdings holdings;
   Coverage coverage = replica.get_coverage();
-  if (coverage.get_chunk_count() < kMaxChunkCount) coverage.grow(kMaxChunkCount);
-  for (uint64_t chunk = 0; chunk < kMaxChunkCount; ++chunk) {
-    holdings.coverage.push_back(coverage.get_run(ChunkIndex(chunk)).sequences);
+  coverage.grow(coverage.get_chunk_count() + 1);
+  holdings.coverage.clear();
+  while (holdings.coverage.size() < coverage.get_chunk_count()) {
+    const Coverage::Run run = coverage.get_run(ChunkIndex(holdings.coverage.size()));
+    holdings.coverage.resize(run.end_chunk.value(), run.sequences);
   }
   for (const EpochTail& tail : replica.get_tails()) holdings.records[tail.epoch] = tail.sequences;
   return holdings;
@@ -130,7 +139,7 @@ void DurabilityChecker::add_holdings(ReplicaId replica, uint64_t drop_count, Hol
   for (const Sequence through : std::span(state.drops).subspan(drop_count)) {
     remove_through(holdings, through);
   }
-  state.holdings.coverage.resize(kMaxChunkCount);
+  align_chunk_counts(state.holdings, holdings);
   for (size_t chunk = 0; chunk < holdings.coverage.size(); ++chunk) {
     state.holdings.coverage[chunk].add(holdings.coverage[chunk]);
   }
@@ -151,6 +160,7 @@ void DurabilityChecker::drop_tail(const Replica& replica, Epoch epoch, Sequence 
   SequenceSet dropped = intersect_sets(current.records[epoch], {end + 1, kMaxSequence});
   if (dropped.empty()) return;
   Holdings& durable = replicas_[replica.get_info().id].holdings;
+  align_chunk_counts(durable, current);
   // A duplicate of a record that was applied earlier leaves its coverage behind.
   for (size_t chunk = 0; chunk < durable.coverage.size(); ++chunk) {
     durable.coverage[chunk].add(
@@ -174,7 +184,7 @@ void DurabilityChecker::check_recovery(ReplicaId id, const Replica* recovered) {
 }
 
 SequenceSet DurabilityChecker::get_held_sequences(const Holdings& holdings, uint64_t chunk) const {
-  SequenceSet held = chunk < holdings.coverage.size() ? holdings.coverage[chunk] : SequenceSet();
+  SequenceSet held = holdings.coverage[std::min(chunk, holdings.coverage.size() - 1)];
   // A record does not count if a later epoch has reused its sequence.
   Sequence limit = kMaxSequence;
   for (const auto& [epoch, first_sequence] : std::views::reverse(first_sequences_)) {

@@ -19,12 +19,10 @@ namespace remora::sim {
 // is told to drop it. A replica that a fault destroyed keeps counting while it is listed.
 class DurabilityChecker {
  public:
-  // No volume grows further. Chunks that a replica does not have yet are checked too.
-  static constexpr uint64_t kMaxChunkCount = 5;
-
   // What a replica holds.
   struct Holdings {
-    std::vector<SequenceSet> coverage;  // By chunk.
+    // By chunk. The last entry also stands for every chunk that a resize may add.
+    std::vector<SequenceSet> coverage{SequenceSet()};
     std::map<Epoch, SequenceSet> records;
   };
 
