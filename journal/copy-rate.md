@@ -82,3 +82,20 @@ reaches its rate. The cost is that a chunk which the guest reads can wait behind
 A store's throttle serves repair and catch-up first, then locality, then drains and balance. Strict
 priority would starve `volume verify`, which reads through the same throttle, so a lower purpose gets one
 slice per 100 ms.
+
+## The tail instead of the mean
+
+On stores in memory, copies raised the p99 by 1.7x while the controller saw at most 15%. A slice delays few
+requests by much: if one in 25 takes twice as long, the geometric mean rises by 3%. The controller now
+compares each window's p99 with that of windows without copies, and tolerates 1.2x. A light guest's p99 is its
+slowest request, in both kinds of window, so the comparison still holds.
+
+A window's p99 is noisy, and steps of +10% and -20% hold the rate at its minimum once noise alone fails three
+windows in ten. The step is now the square root of tolerated over observed latency, within a factor of 1.4, so
+noise cancels in the logarithm.
+
+Two rules follow queueing. No slice starts while a store has 32 in progress in that direction, where 48 fills
+could queue 1,536. And each step starts from at most 1.5 times the achieved rate: a limit of 2 GiB/s on a device
+that delivers 200 MiB/s needed ten windows to have any effect.
+
+These changes are tested against simulated latencies only.
