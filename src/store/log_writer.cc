@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxSubmittedCommits = 8;
 constexpr size_t kMaxPendingCommits = 256;
+// A commit of this size does not wait for earlier ones; see journal/sharing-a-host.md.
+constexpr uint64_t kMinPipelinedBlocks = 32 * kKiB / kBlockBytes;
 constexpr uint64_t kMaxCommitBlocks = 512 * kKiB / kBlockBytes;
 
 }  // namespace
@@ -149,8 +151,9 @@ void LogWriter::schedule_processing() {
 void LogWriter::submit_commits() {
   while (submitted_count_ < std::min(kMaxSubmittedCommits, commits_.size())) {
     if (has_open_commit_ && submitted_count_ + 1 == commits_.size()) {
-      // A commit that has room grows while another is written; see journal/tail-latency.md.
-      if (submitted_count_ > 0 || waiters_.empty() ||
+      // A small commit grows while another is written; see journal/tail-latency.md.
+      const bool is_small = commits_.back().header.data_block_count < kMinPipelinedBlocks;
+      if ((submitted_count_ > 0 && is_small) || waiters_.empty() ||
           waiters_.back().position <= cursor_.position) {
         return;
       }
