@@ -49,8 +49,11 @@ void Guest::schedule_burst(Duration delay) {
   exporter_.process_.post(delay, lifetime_.guard([this] { start_burst(); }));
 }
 
-void Guest::schedule_request(RequestKind kind, SectorRange sectors) {
-  exporter_.process_.post(0s, lifetime_.guard([=, this] { start_request(kind, sectors); }));
+void Guest::schedule_request(RequestKind kind, SectorRange sectors, Callback<void()> on_success) {
+  exporter_.process_.post(0s,
+                          lifetime_.guard([=, this, on_success = std::move(on_success)]() mutable {
+                            start_request(kind, sectors, std::move(on_success));
+                          }));
 }
 
 void Guest::schedule_periodic_burst() {
@@ -109,13 +112,14 @@ SectorRange Guest::draw_range(RequestKind kind) {
   return {std::max(bounds.begin, begin - begin % kSectorsPerBlock), std::min(bounds.end, end)};
 }
 
-void Guest::start_request(RequestKind kind, SectorRange sectors) {
+void Guest::start_request(RequestKind kind, SectorRange sectors, Callback<void()> on_success) {
   const GuestRequest request = volume_.data.start_request(kind, sectors);
   spdlog::debug("guest {:016x} of {} starts request={}: {} sectors [{}, {})", id_,
                 volume_.record.name(), request.start, get_kind_name(kind), sectors.begin,
                 sectors.end);
   PendingRequest& pending = pending_requests_[request.start];
   pending.request = request;
+  pending.on_success = std::move(on_success);
   pending.is_fenced = volume_.ownership.is_fenced(id_, request.is_write());
   auto done =
       lifetime_.guard([this, start = request.start](
@@ -137,7 +141,8 @@ void Guest::start_request(RequestKind kind, SectorRange sectors) {
 }
 
 void Guest::finish_request(Tick start, IoError error, std::span<const AllocationExtent> extents) {
-  const auto [request, is_fenced, data] = std::move(pending_requests_.extract(start).mapped());
+  auto [request, is_fenced, data, on_success] =
+      std::move(pending_requests_.extract(start).mapped());
   spdlog::debug("guest {:016x} finishes request={} with error={}", id_, start,
                 static_cast<int>(error));
   if (error != IoError::kNone) {
@@ -162,6 +167,7 @@ void Guest::finish_request(Tick start, IoError error, std::span<const Allocation
   } else {
     volume_.data.complete_extents(request, extents);
   }
+  if (on_success) on_success();
   // A dependent request exposes a completion that precedes the effect.
   if (environment_.get_random().draw_boolean(0.2) && pending_requests_.empty()) schedule_burst(0s);
 }

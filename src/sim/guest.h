@@ -39,7 +39,7 @@ class Guest final : public Export {
   // These four call the device in the host's process.
   void schedule_event(GuestEvent event);
   void schedule_burst(Duration delay);
-  void schedule_request(RequestKind kind, SectorRange sectors);
+  void schedule_request(RequestKind kind, SectorRange sectors, Callback<void()> on_success = {});
   // Writes one sector and reads every window.
   void schedule_full_check();
   bool is_idle() const { return pending_requests_.empty() && !is_full_check_scheduled_; }
@@ -49,12 +49,13 @@ class Guest final : public Export {
     GuestRequest request;
     bool is_fenced = false;
     Buffer data;
+    Callback<void()> on_success;
   };
 
   void schedule_periodic_burst();
   void start_burst();
   SectorRange draw_range(RequestKind kind);
-  void start_request(RequestKind kind, SectorRange sectors);
+  void start_request(RequestKind kind, SectorRange sectors, Callback<void()> on_success = {});
   void finish_request(Tick start, IoError error, std::span<const AllocationExtent> extents);
 
   GuestExporter& exporter_;

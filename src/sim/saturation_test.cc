@@ -20,9 +20,8 @@ TEST_P(SaturationTest, RequestsThatWaitForTheirFairShareSurviveAMigration) {
     cluster->schedule_bursts(1ms);
     ASSERT_TRUE(simulation->run_for(1ms));
   }
-  // Twice the credit at once, for reads and for writes.
-  constexpr uint64_t kBurstBytes =
-      2 * FairShare::kFairBytesPerSecond * FairShare::kMaxCreditTime / 1s;
+  // Many windows at once, for reads and for writes.
+  constexpr uint64_t kBurstBytes = 12 * DelayWindow::kMaxBytes;
   const SectorRange sectors =
       std::ranges::max(volume->data.get_windows(), {}, &SectorRange::get_size_bytes);
   for (uint64_t size_bytes = 0; size_bytes < kBurstBytes; size_bytes += sectors.get_size_bytes()) {

@@ -63,6 +63,7 @@ void SimulatedDisk::submit_operation(Operation operation) {
   if (process_.is_crashed() || (crash_point_ && crash_point_->is_reached)) return;
 
   const uint64_t id = ++last_operation_id_;
+  const Duration queue_delay = enqueue_transfer(operation.buffer.size());
   operations_.emplace(id, std::move(operation));
   Scheduler& scheduler = process_.get_scheduler();
   if (crash_point_ && counters_.count_mutations() >= crash_point_->mutation_count) {
@@ -74,8 +75,17 @@ void SimulatedDisk::submit_operation(Operation operation) {
     }));
     return;
   }
-  scheduler.schedule(options_.latency.draw_delay(scheduler.get_random()),
+  scheduler.schedule(queue_delay + options_.latency.draw_delay(scheduler.get_random()),
                      lifetime_.guard([this, id] { complete_operation(id); }));
+}
+
+Duration SimulatedDisk::enqueue_transfer(uint64_t size_bytes) {
+  const Duration now = process_.get_scheduler().get_time();
+  queue_end_time_ = std::max(queue_end_time_, now) + options_.operation_time;
+  if (options_.bytes_per_second > 0) {
+    queue_end_time_ += Duration(1s) * size_bytes / options_.bytes_per_second;
+  }
+  return queue_end_time_ - now;
 }
 
 void SimulatedDisk::complete_operation(uint64_t id) {

@@ -15,6 +15,9 @@ struct DiskOptions {
   double read_failure_probability = 0;
   double write_failure_probability = 0;  // Also applies to deallocate().
   double sync_failure_probability = 0;
+  // Before their latency, operations pass one at a time through a queue with these costs.
+  Duration operation_time{};
+  uint64_t bytes_per_second = 0;  // Zero is unlimited.
 };
 
 // Operations submitted since construction.
@@ -75,6 +78,8 @@ class SimulatedDisk final : public Disk {
   };
 
   void submit_operation(Operation operation);
+  // Returns the delay until an operation that transfers `size_bytes` leaves the queue.
+  Duration enqueue_transfer(uint64_t size_bytes);
   void complete_operation(uint64_t id);
   bool draw_failure(OperationKind kind);
   void apply_operation(const Operation& operation);
@@ -88,6 +93,7 @@ class SimulatedDisk final : public Disk {
   DiskImage image_;
   std::map<uint64_t, Operation> operations_;  // In flight, by id.
   uint64_t last_operation_id_ = 0;
+  Duration queue_end_time_{};
   std::optional<CrashPoint> crash_point_;
   Lifetime lifetime_;
 };

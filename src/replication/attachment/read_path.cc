@@ -28,40 +28,54 @@ void ReadPath::read(uint64_t offset_bytes, const Buffer& destination,
     const uint64_t size_bytes =
         get_transfer_bytes(offset_bytes + position, destination.size() - position);
     requests_.add_part(request);
-    start_part(parts_.insert({offset_bytes + position,
-                              size_bytes,
-                              request,
-                              destination.slice(position, size_bytes),
-                              {}}));
+    waiting_parts_.push_back(parts_.insert({offset_bytes + position,
+                                            size_bytes,
+                                            request,
+                                            destination.slice(position, size_bytes),
+                                            {}}));
     position += size_bytes;
   }
   requests_.finish_part(request, IoError::kNone);
+  start_waiting_parts();
 }
 
 void ReadPath::get_extents(uint64_t offset_bytes, uint64_t size_bytes,
                            BlockDevice::ExtentsCompletion done) {
-  start_part(parts_.insert(
+  waiting_parts_.push_back(parts_.insert(
       {.offset_bytes = offset_bytes, .size_bytes = size_bytes, .on_extents = std::move(done)}));
+  start_waiting_parts();
 }
 
 void ReadPath::set_reader(BlockReader* reader) {
   reader_ = reader;
   reader_lifetime_.reset();
-  for (const Slot slot : parts_.list_slots()) start_part(slot);
+  waiting_parts_ = {};
+  started_bytes_ = 0;
+  for (const Slot slot : parts_.list_slots()) waiting_parts_.push_back(slot);
+  start_waiting_parts();
 }
 
 void ReadPath::fail_requests() {
+  waiting_parts_ = {};
   for (const Slot slot : parts_.list_slots()) finish_part(slot, IoError::kNotOwner, {});
 }
 
+void ReadPath::start_waiting_parts() {
+  while (reader_ != nullptr && !waiting_parts_.empty() && started_bytes_ < kMaxStartedBytes) {
+    start_part(waiting_parts_.pop_front());
+  }
+}
+
 void ReadPath::start_part(Slot slot) {
-  if (reader_ == nullptr) return;
   const Part& part = parts_[slot];
   const ReadQuery query{
       BlockIndex(part.offset_bytes / kBlockBytes),
       divide_rounding_up(part.offset_bytes % kBlockBytes + part.size_bytes, kBlockBytes),
       part.on_extents ? ReadKind::kExtents : ReadKind::kData};
+  started_bytes_ += part.get_cost_bytes();
   reader_->read(query, reader_lifetime_.guard([this, slot](IoError error, Bytes result) {
+    started_bytes_ -= parts_[slot].get_cost_bytes();
+    start_waiting_parts();
     finish_part(slot, error, result);
   }));
 }

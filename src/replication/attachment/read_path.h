@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ring_buffer.h"
 #include "replication/attachment/guest_requests.h"
 #include "replication/owner/block_reader.h"
 
@@ -9,6 +10,9 @@ namespace remora {
 // when the reader changes.
 class ReadPath {
  public:
+  // Further parts wait, because all that are at the reader may complete in one iteration.
+  static constexpr uint64_t kMaxStartedBytes = kMiB;
+
   void read(uint64_t offset_bytes, const Buffer& destination, BlockDevice::Completion done);
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, BlockDevice::ExtentsCompletion done);
 
@@ -24,15 +28,20 @@ class ReadPath {
     GuestRequests::Id request = 0;
     Buffer destination;
     BlockDevice::ExtentsCompletion on_extents;  // If set, the part is a whole extents request.
+
+    uint64_t get_cost_bytes() const { return std::max(destination.size(), kBlockBytes); }
   };
   using Slot = SlotPool<Part>::Slot;
 
+  void start_waiting_parts();
   void start_part(Slot slot);
   void finish_part(Slot slot, IoError error, Bytes result);
 
   BlockReader* reader_ = nullptr;
   GuestRequests requests_;
   SlotPool<Part> parts_;
+  RingBuffer<Slot> waiting_parts_;
+  uint64_t started_bytes_ = 0;
   Lifetime reader_lifetime_;
 };
 

@@ -7,24 +7,62 @@
 namespace remora {
 namespace {
 
-class FairShareTest : public testing::Test {
- protected:
-  using Direction = FairShare::Direction;
-  static constexpr uint64_t kWindowCount = FairShare::kMinWindowBytes / kBlockBytes;
+using Direction = FairShare::Direction;
 
-  // Returns how many of `request_count` 4 KiB requests start at once, with none in flight before.
-  uint64_t start_burst(uint64_t request_count = 10000, Direction direction = Direction::kWrite) {
-    uint64_t count = 0;
-    for (; count < request_count && share.admit_request(direction, count * kBlockBytes); ++count) {
-      share.record_start(direction, count * kBlockBytes, kBlockBytes);
-      scheduler.run_for(1ns);  // The real clock advances within a burst.
-    }
-    return count;
+// Serves requests one at a time, and answers after a further `latency`.
+struct Bottleneck {
+  static constexpr Duration kServiceTime = 10us;
+
+  Duration latency{};
+  Instant idle_time;
+};
+
+// Always has a 4 KiB read waiting.
+class SaturatingVolume {
+ public:
+  SaturatingVolume(EventLoop& loop, Bottleneck& bottleneck)
+      : loop_(loop), bottleneck_(bottleneck), share_(loop) {
+    start_requests();
   }
 
-  void exhaust_credit() {
-    share.record_sharing();
-    EXPECT_NEAR(start_burst(), kWindowCount + 6144, 1);  // 250 ms at 96 MiB/s.
+  int64_t completion_count = 0;
+  Duration total_latency{};
+
+ private:
+  void start_requests() {
+    share_.record_sharing();
+    for (; share_.admit_request(Direction::kRead, bytes_in_flight_);
+         bytes_in_flight_ += kBlockBytes) {
+      share_.record_start(Direction::kRead, bytes_in_flight_, kBlockBytes);
+      const Instant start_time = loop_.get_time();
+      bottleneck_.idle_time =
+          std::max(bottleneck_.idle_time, start_time) + Bottleneck::kServiceTime;
+      loop_.start_timer(bottleneck_.idle_time + bottleneck_.latency, [this, start_time] {
+        bytes_in_flight_ -= kBlockBytes;
+        ++completion_count;
+        total_latency += loop_.get_time() - start_time;
+        share_.record_completion(Direction::kRead, start_time, loop_.get_time());
+        start_requests();
+      });
+    }
+  }
+
+  EventLoop& loop_;
+  Bottleneck& bottleneck_;
+  FairShare share_;
+  uint64_t bytes_in_flight_ = 0;
+};
+
+class FairShareTest : public testing::Test {
+ protected:
+  // Returns the bytes that start at once, of 16 MiB.
+  uint64_t start_burst(Direction direction, uint64_t bytes_in_flight = 0) {
+    uint64_t size_bytes = 0;
+    for (; size_bytes < 16 * kMiB && share.admit_request(direction, bytes_in_flight + size_bytes);
+         size_bytes += kBlockBytes) {
+      share.record_start(direction, bytes_in_flight + size_bytes, kBlockBytes);
+    }
+    return size_bytes;
   }
 
   sim::Scheduler scheduler{1};
@@ -32,38 +70,52 @@ class FairShareTest : public testing::Test {
   FairShare share{process};
 };
 
-TEST_F(FairShareTest, DoesNotLimitAVolumeWithoutActiveNeighbours) {
-  EXPECT_EQ(start_burst(), 10000);
+TEST_F(FairShareTest, LimitsAnIdleVolumeOnlyWhileItHasActiveNeighbours) {
+  EXPECT_EQ(start_burst(Direction::kRead), 16 * kMiB);
   share.record_sharing();
+  EXPECT_EQ(start_burst(Direction::kRead), DelayWindow::kIdleBytes);
+  EXPECT_EQ(start_burst(Direction::kWrite), DelayWindow::kIdleBytes);
   scheduler.run_for(FairShare::kSharingMemory);
-  EXPECT_EQ(start_burst(), 10000);
+  EXPECT_EQ(start_burst(Direction::kRead), 16 * kMiB);
 }
 
-TEST_F(FairShareTest, SaturatingVolumeGetsNoBurstAfterAStall) {
-  exhaust_credit();
-  scheduler.run_for(100ms);
-  EXPECT_EQ(start_burst(), kWindowCount);
+TEST_F(FairShareTest, LimitsTheWritesOfOneIteration) {
+  constexpr uint64_t kLimitBytes = FairShare::kMaxIterationWriteBytes;
+  EXPECT_EQ(start_burst(Direction::kWrite), kLimitBytes);
+  EXPECT_TRUE(share.admit_request(Direction::kWrite, 0));
+  scheduler.run_for(1ms);
+  EXPECT_EQ(start_burst(Direction::kWrite, kLimitBytes), kLimitBytes);
 }
 
-TEST_F(FairShareTest, CreditAccruesOnceNoRequestWaits) {
-  exhaust_credit();
-  EXPECT_EQ(start_burst(kWindowCount), kWindowCount);
-  scheduler.run_for(10ms);
-  EXPECT_NEAR(start_burst(), kWindowCount + 246, 1);
+class DelayWindowTest : public FairShareTest,
+                        public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(DelayWindowTest, SaturatingVolumesUseTheBottleneckWithAShortQueue) {
+  const auto [latency_us, volume_count] = GetParam();
+  Bottleneck bottleneck{.latency = latency_us * 1us};
+  std::deque<SaturatingVolume> volumes;
+  for (int index = 0; index < volume_count; ++index) {
+    volumes.emplace_back(process, bottleneck);
+    scheduler.run_for(330ms);
+  }
+  scheduler.run_for(8s);
+  for (SaturatingVolume& volume : volumes) {
+    volume.completion_count = 0;
+    volume.total_latency = {};
+  }
+  scheduler.run_for(2s);
+  constexpr int64_t kMaxCount = 2s / Bottleneck::kServiceTime;
+  int64_t total_count = 0;
+  for (const SaturatingVolume& volume : volumes) {
+    total_count += volume.completion_count;
+    EXPECT_GT(volume.completion_count, kMaxCount / volume_count / 2);
+    EXPECT_LT(volume.total_latency / volume.completion_count / 1us, 2 * latency_us);
+  }
+  EXPECT_GT(total_count, kMaxCount * 9 / 10);
 }
 
-TEST_F(FairShareTest, WritesDoNotUseTheCreditOfReads) {
-  exhaust_credit();
-  EXPECT_EQ(start_burst(1000, Direction::kRead), 1000);
-}
-
-TEST_F(FairShareTest, WindowFollowsTheMeanLatency) {
-  exhaust_credit();
-  share.set_mean_latency(3ms);
-  EXPECT_EQ(start_burst(), 74);
-  share.set_mean_latency(100us);
-  EXPECT_EQ(start_burst(), kWindowCount);
-}
+INSTANTIATE_TEST_SUITE_P(LatencyAndVolumeCount, DelayWindowTest,
+                         testing::Combine(testing::Values(600, 3000), testing::Values(1, 4)));
 
 }  // namespace
 }  // namespace remora

@@ -1,49 +1,69 @@
 #include "replication/owner/read_router.h"
 
+#include <bit>
+
 namespace remora {
 namespace {
 
-// Doubles with each timeout of one read, so that an overloaded disk does not cause a retry storm.
-constexpr Duration kInitialReadTimeout = 250ms;
-constexpr int kMaxTimeoutDoublingCount = 5;
+// Local reads of holes complete without I/O, so a limit in flight does not bound an iteration.
+constexpr uint64_t kMaxIterationReadBytes = 256 * kKiB;
 constexpr Duration kReadRetryDelay = 20ms;
 
 uint64_t get_cost_bytes(const ReadQuery& query) {
   return (query.kind == ReadKind::kData ? query.block_count : 1) * kBlockBytes;
 }
 
+bool is_readable(const MemberLink& link) { return link.is_streaming() && !link.is_spare(); }
+
 }  // namespace
 
 ReadRouter::ReadRouter(EventLoop& loop, const MemberLinks& links, const WriteStream& stream,
                        const ReadLease& lease, ReadHeat& heat, FairShare& share,
                        Callback<void()> request_lease)
-    : links_(links),
+    : loop_(loop),
+      links_(links),
       stream_(stream),
       lease_(lease),
       heat_(heat),
       share_(share),
       request_lease_(std::move(request_lease)),
+      start_budget_(loop, kMaxIterationReadBytes, [this] { start_reads(); }),
+      hedge_timer_(loop),
       retry_timer_(loop) {}
 
 void ReadRouter::read(const ReadQuery& query, Completion done) {
   if (query.kind == ReadKind::kData) heat_.record_read(get_chunk(query.first_block));
-  unstarted_reads_.push_back(reads_.insert({query, std::move(done)}));
+  const Slot slot =
+      unstarted_reads_.push_back(reads_.insert({.query = query, .done = std::move(done)}));
+  if (slot >= generations_.size()) generations_.resize(slot + 1);
   start_reads();
 }
 
+ReadRouter::Read* ReadRouter::find_read(ReadId id) {
+  return generations_[id.slot] == id.generation ? &reads_[id.slot] : nullptr;
+}
+
+MemberReadState& ReadRouter::get_state(MemberMask member) {
+  return member_states_[std::countr_zero(member)];
+}
+
 void ReadRouter::start_reads() {
-  while (!unstarted_reads_.empty() &&
+  while (!unstarted_reads_.empty() && !start_budget_.is_exhausted() &&
          share_.admit_request(FairShare::Direction::kRead, started_bytes_)) {
     const Slot slot = unstarted_reads_.pop_front();
-    const uint64_t size_bytes = get_cost_bytes(reads_[slot].query);
+    Read& read = reads_[slot];
+    const uint64_t size_bytes = get_cost_bytes(read.query);
     share_.record_start(FairShare::Direction::kRead, started_bytes_, size_bytes);
+    start_budget_.consume_bytes(size_bytes);
     started_bytes_ += size_bytes;
-    send_read(slot);
+    read.start_time = loop_.get_time();
+    send_read({slot, generations_[slot]}, read.start_time);
   }
 }
 
 void ReadRouter::finish_read(Slot slot, IoError error, Bytes result) {
   Read read = reads_.remove(slot);
+  ++generations_[slot];
   started_bytes_ -= get_cost_bytes(read.query);
   start_reads();
   read.done(error, result);
@@ -55,71 +75,116 @@ void ReadRouter::retry_waiting_reads() {
   // once.
   if (waiting_reads_.empty() || (retry_timer_.is_running() && !lease_.is_valid())) return;
   retry_timer_.cancel();
-  for (const Slot slot : std::exchange(waiting_reads_, {})) send_read(slot);
+  for (const ReadId id : std::exchange(waiting_reads_, {})) {
+    if (Read* read = find_read(id)) {
+      read->is_waiting = false;
+      send_read(id, loop_.get_time());
+    }
+  }
 }
 
-MemberLink* ReadRouter::choose_member(MemberMask tried) const {
+MemberLink* ReadRouter::choose_member(MemberMask tried, Instant now) {
   // A member that is stalled accumulates unanswered appends, and so is avoided.
-  const auto get_cost = [](const MemberLink& link) {
-    return std::tuple(!link.is_local, !link.is_full(), link.session.unanswered_count);
+  const auto get_cost = [&](const MemberLink& link) {
+    return std::tuple(get_state(link.bit).is_avoided(now), !link.is_local, !link.is_full(),
+                      link.session.unanswered_count);
   };
   MemberLink* best = nullptr;
   for (const auto& link : links_) {
-    if ((link->bit & tried) != 0 || !link->is_streaming() || link->is_spare()) continue;
+    if ((link->bit & tried) != 0 || !is_readable(*link) || !get_state(link->bit).has_capacity()) {
+      continue;
+    }
     if (best == nullptr || get_cost(*link) < get_cost(*best)) best = link.get();
   }
   return best;
 }
 
-void ReadRouter::send_read(Slot slot) {
-  Read& read = reads_[slot];
-  MemberLink* link = choose_member(read.tried);
-  if (link == nullptr || !lease_.is_valid()) return postpone_read(slot);
+void ReadRouter::send_read(ReadId id, Instant now) {
+  Read& read = reads_[id.slot];
+  MemberLink* link = choose_member(read.tried, now);
+  if (link == nullptr || !lease_.is_valid()) return postpone_read(id);
+  const Attempt attempt{
+      id, now, get_cost_bytes(read.query), link->bit, read.unanswered, link->is_local};
+  read.send_time = now;
   read.tried |= link->bit;
-  read.is_local = link->is_local;
+  read.unanswered |= link->bit;
+  get_state(link->bit).record_request(attempt.cost_bytes);
+  hedge_candidates_.push_back(attempt);
+  if (!hedge_timer_.is_running()) {
+    hedge_timer_.start(hedge_policy_.get_delay(), [this] { hedge_late_reads(); });
+  }
   const ReadRequest request{stream_.make_header(*link), read.query};
-  link->channel.call_raw(
-      rpc::kRead, {view_struct(request)},
-      kInitialReadTimeout * (1 << std::min(read.timeout_count, kMaxTimeoutDoublingCount)),
-      lifetime_.guard(
-          [this, slot, member = link->bit](const absl::Status& status, rpc::Payload reply) {
-            handle_reply(slot, member, status, reply);
-          }));
+  link->channel.call_raw(rpc::kRead, {view_struct(request)}, rpc::kNoTimeout,
+                         lifetime_.guard([this, slot = attempts_.insert(attempt)](
+                                             const absl::Status& status, rpc::Payload reply) {
+                           handle_reply(attempts_.remove(slot), status, reply);
+                         }));
 }
 
-void ReadRouter::handle_reply(Slot slot, MemberMask member, const absl::Status& status,
+void ReadRouter::handle_reply(const Attempt& attempt, const absl::Status& status,
                               rpc::Payload reply) {
-  Read& read = reads_[slot];
+  const Instant now = loop_.get_time();
+  Read* read = find_read(attempt.read);
+  get_state(attempt.member).record_reply(attempt.cost_bytes, read != nullptr && status.ok(), now);
+  if (read == nullptr) return;
+  read->unanswered &= ~attempt.member;
   const auto header = consume_struct<ReadReply>(reply.body);
   // A version above the commit point was committed by a later epoch, whose takeover has begun.
   if (status.ok() && header && header->max_version <= stream_.get_commit_point() &&
-      read.query.is_valid_result(reply.data) && lease_.is_valid()) {
-    count_read(read);
+      read->query.is_valid_result(reply.data) && lease_.is_valid()) {
+    record_answer(*read, attempt, now);
     if (header->is_shared != 0) share_.record_sharing();
-    return finish_read(slot, IoError::kNone, reply.data);
+    return finish_read(attempt.read.slot, IoError::kNone, reply.data);
   }
-  if (absl::IsDeadlineExceeded(status)) ++read.timeout_count;
+  read->failed |= attempt.member;
+  read->damaged &= ~attempt.member;
   if (absl::IsDataLoss(status)) {
-    read.damaged |= member;
-    const MemberMask copies = links_.select([](const MemberLink& link) { return link.is_full(); });
-    if ((copies & ~read.damaged) == 0 && choose_member(read.tried) == nullptr) {
-      return finish_read(slot, IoError::kDamaged, {});
-    }
+    read->damaged |= attempt.member;
+    if (is_damaged_everywhere(*read)) return finish_read(attempt.read.slot, IoError::kDamaged, {});
   }
-  send_read(slot);
+  send_read(attempt.read, now);
 }
 
-void ReadRouter::count_read(const Read& read) {
+void ReadRouter::record_answer(const Read& read, const Attempt& attempt, Instant now) {
+  share_.record_completion(FairShare::Direction::kRead, read.start_time, now);
   if (read.query.kind != ReadKind::kData) return;
-  read.is_local ? counts_.set_local(counts_.local() + 1) : counts_.set_remote(counts_.remote() + 1);
+  hedge_policy_.record_answer(attempt.cost_bytes, now - attempt.send_time);
+  for (MemberMask late = read.unanswered & attempt.earlier_members; late != 0; late &= late - 1) {
+    get_state(late).record_loss(now);
+  }
+  attempt.is_local ? counts_.set_local(counts_.local() + 1)
+                   : counts_.set_remote(counts_.remote() + 1);
 }
 
-void ReadRouter::postpone_read(Slot slot) {
-  reads_[slot].tried = reads_[slot].damaged = 0;
-  waiting_reads_.push_back(slot);
+bool ReadRouter::is_damaged_everywhere(const Read& read) const {
+  const MemberMask copies = links_.select([](const MemberLink& link) { return link.is_full(); });
+  return (copies & ~read.damaged) == 0 && (links_.select(is_readable) & ~read.failed) == 0;
+}
+
+void ReadRouter::postpone_read(ReadId id) {
+  Read& read = reads_[id.slot];
+  read.tried = read.unanswered;
+  // A slow member's answer must still be able to complete the proof of damage.
+  if (read.unanswered == 0) read.failed = read.damaged = 0;
+  if (!std::exchange(read.is_waiting, true)) waiting_reads_.push_back(id);
   if (retry_timer_.is_running()) return;
   retry_timer_.start(kReadRetryDelay, [this] { retry_waiting_reads(); });
   if (!lease_.is_valid()) request_lease_();
+}
+
+void ReadRouter::hedge_late_reads() {
+  const Instant now = loop_.get_time();
+  const Duration delay = hedge_policy_.get_delay();
+  for (; !hedge_candidates_.empty(); hedge_candidates_.pop_front()) {
+    const Attempt attempt = hedge_candidates_.front();
+    const Read* read = find_read(attempt.read);
+    if (read == nullptr || read->is_waiting || read->send_time != attempt.send_time) continue;
+    const Duration remaining = attempt.send_time + delay - now;
+    if (remaining > 0s || !hedge_policy_.admit_hedge(attempt.cost_bytes, attempt.send_time, now)) {
+      return hedge_timer_.start(remaining > 0s ? remaining : delay, [this] { hedge_late_reads(); });
+    }
+    send_read(attempt.read, now);
+  }
 }
 
 }  // namespace remora

@@ -4,6 +4,7 @@
 #include "proto/host_control.pb.h"
 #include "replication/owner/block_reader.h"
 #include "replication/owner/read_heat.h"
+#include "replication/owner/read_hedging.h"
 #include "replication/owner/read_lease.h"
 #include "replication/owner/write_stream.h"
 
@@ -11,6 +12,8 @@ namespace remora {
 
 // An owner's reads. Tries the local replica, then the others: a member answers only if it can show
 // that its blocks are current at the commit point. The lease is checked after the data is read.
+//
+// A read has no timeout. If a member is late, the next is asked too, and the first answer counts.
 class ReadRouter final : public BlockReader {
  public:
   // `request_lease` asks for a renewal, after which the owner calls retry_waiting_reads().
@@ -26,21 +29,45 @@ class ReadRouter final : public BlockReader {
   struct Read {
     ReadQuery query;
     Completion done;
-    MemberMask tried = 0;
+    Instant start_time;
+    Instant send_time;  // Of the last attempt.
+    MemberMask unanswered = 0;
+    MemberMask tried = 0;  // Includes `unanswered`.
+    MemberMask failed = 0;
     MemberMask damaged = 0;
-    int timeout_count = 0;
-    bool is_local = false;  // Of the last attempt.
+    bool is_waiting = false;
   };
   using Slot = SlotPool<Read>::Slot;
+  // Stays distinct when the slot is reused.
+  struct ReadId {
+    Slot slot = 0;
+    uint64_t generation = 0;
+  };
+  // One request to one member. It may outlive its read.
+  struct Attempt {
+    ReadId read;
+    Instant send_time;
+    uint64_t cost_bytes = 0;
+    MemberMask member = 0;
+    MemberMask earlier_members = 0;  // Had not answered when this was sent.
+    bool is_local = false;
+  };
 
-  MemberLink* choose_member(MemberMask tried) const;
+  // Returns null if the read has finished.
+  Read* find_read(ReadId id);
+  // Of the lowest bit of `member`.
+  MemberReadState& get_state(MemberMask member);
+  MemberLink* choose_member(MemberMask tried, Instant now);
   void start_reads();
   void finish_read(Slot slot, IoError error, Bytes result);
-  void send_read(Slot slot);
-  void handle_reply(Slot slot, MemberMask member, const absl::Status& status, rpc::Payload reply);
-  void count_read(const Read& read);
-  void postpone_read(Slot slot);
+  void send_read(ReadId id, Instant now);
+  void handle_reply(const Attempt& attempt, const absl::Status& status, rpc::Payload reply);
+  void record_answer(const Read& read, const Attempt& attempt, Instant now);
+  bool is_damaged_everywhere(const Read& read) const;
+  void postpone_read(ReadId id);
+  void hedge_late_reads();
 
+  EventLoop& loop_;
   const MemberLinks& links_;
   const WriteStream& stream_;
   const ReadLease& lease_;
@@ -48,10 +75,17 @@ class ReadRouter final : public BlockReader {
   FairShare& share_;
   Callback<void()> request_lease_;
   SlotPool<Read> reads_;
-  RingBuffer<Slot> unstarted_reads_;  // Wait for the fair share.
+  std::vector<uint64_t> generations_;  // Indexed by slot.
+  RingBuffer<Slot> unstarted_reads_;   // Wait for the fair share.
   uint64_t started_bytes_ = 0;
-  std::vector<Slot> waiting_reads_;  // Wait for a lease or a member.
+  std::vector<ReadId> waiting_reads_;  // Wait for a lease or a member.
+  IterationBudget start_budget_;
+  SlotPool<Attempt> attempts_;
+  RingBuffer<Attempt> hedge_candidates_;  // In order of sending.
+  HedgePolicy hedge_policy_;
+  std::array<MemberReadState, std::numeric_limits<MemberMask>::digits> member_states_;
   proto::ReadCounts counts_;
+  Timer hedge_timer_;
   Timer retry_timer_;
   Lifetime lifetime_;
 };

@@ -145,9 +145,10 @@ void WriteStream::advance_commit_point() {
   }
   discard_entries();
   if (!issue_time) return;
-  const Duration latency = std::min(loop_.get_time() - *issue_time, kMaxHedgeDelay);
+  const Instant now = loop_.get_time();
+  const Duration latency = std::min(now - *issue_time, kMaxHedgeDelay);
   mean_commit_latency_ += (latency - mean_commit_latency_) / 256;
-  share_.set_mean_latency(mean_commit_latency_);
+  share_.record_completion(FairShare::Direction::kWrite, *issue_time, now);
   listener_.handle_commit(*issue_time);
 }
 

@@ -1,0 +1,68 @@
+#include "replication/owner/delay_window.h"
+
+#include <algorithm>
+
+namespace remora {
+namespace {
+
+constexpr Duration kProbeInterval = 500ms;
+constexpr int kProbeSampleCount = 6;
+// Limits the probes' share of the rounds on a slow device.
+constexpr uint64_t kMinRoundCountBetweenProbes = 32;
+
+}  // namespace
+
+bool DelayWindow::admit_request(uint64_t bytes_in_flight) {
+  const bool is_admitted =
+      bytes_in_flight < (missing_sample_count_ > 0 ? kMinBytes : window_bytes_);
+  round_.has_refused_request |= !is_admitted;
+  return is_admitted;
+}
+
+void DelayWindow::record_start(uint64_t bytes_in_flight) {
+  round_.peak_bytes = std::max(round_.peak_bytes, bytes_in_flight);
+}
+
+void DelayWindow::record_completion(Instant start_time, Instant now) {
+  round_.total_latency += now - start_time;
+  ++round_.completion_count;
+  if (start_time >= round_.start_time) finish_round(std::exchange(round_, {.start_time = now}));
+}
+
+void DelayWindow::finish_round(const Round& round) {
+  const Duration latency = std::max<Duration>(round.total_latency / round.completion_count, 1us);
+  // Most requests that completed in this round started in the previous one.
+  const uint64_t peak_bytes =
+      std::max(round.peak_bytes, std::exchange(previous_peak_bytes_, round.peak_bytes));
+  if (peak_bytes < kMinBytes) {
+    // Outside a probe, the window may be at its minimum because of another volume's queue.
+    const int smoothing_divisor =
+        round.has_refused_request && missing_sample_count_ == 0 ? 128 : 16;
+    if (base_latency_ == Duration::zero()) base_latency_ = latency;
+    base_latency_ += (std::min(latency, 2 * base_latency_) - base_latency_) / smoothing_divisor;
+    missing_sample_count_ = std::max(missing_sample_count_ - 1, 0);
+  }
+  schedule_probe(round);
+  if (missing_sample_count_ > 0) return;
+
+  // Each round moves a quarter of the way, so one stall of a device barely shrinks the window.
+  uint64_t target_bytes = std::max(kIdleBytes, std::min(window_bytes_, 2 * peak_bytes));
+  if (round.has_refused_request) {
+    const double factor = std::clamp(latency_factor_ * base_latency_ / latency, 0.5, 1.5);
+    target_bytes = static_cast<uint64_t>(factor * static_cast<double>(window_bytes_));
+  }
+  window_bytes_ = std::clamp((3 * window_bytes_ + target_bytes) / 4, kMinBytes, kMaxBytes);
+}
+
+void DelayWindow::schedule_probe(const Round& round) {
+  ++round_count_;
+  const int64_t interval_index = loop_.get_wall_time().time_since_epoch() / kProbeInterval;
+  const bool is_due = std::exchange(probe_interval_index_, interval_index) != interval_index &&
+                      round_count_ >= kMinRoundCountBetweenProbes;
+  if (round.has_refused_request && (is_due || base_latency_ == Duration::zero())) {
+    missing_sample_count_ = kProbeSampleCount;
+    round_count_ = 0;
+  }
+}
+
+}  // namespace remora

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "base/types.h"
+#include "io/event_loop.h"
+
+namespace remora {
+
+// The bytes that a volume may have in flight, such that its latency is `latency_factor` times the
+// base latency: the mean latency with less than kMinBytes in flight. As in TCP Vegas, the window
+// grows for as long as that costs no delay, so it follows the bottleneck and sets no rate.
+//
+// A round ends when a request that started in it completes. A volume that always fills its window
+// has no round that shows the base latency, so it periodically shrinks the window for a few rounds,
+// as in BBR. All volumes do so at the same wall time, lest one count another's queue as its base.
+class DelayWindow {
+ public:
+  static constexpr uint64_t kMinBytes = 64 * kKiB;
+  // What the window returns to while the volume uses less.
+  static constexpr uint64_t kIdleBytes = 256 * kKiB;
+  static constexpr uint64_t kMaxBytes = 4 * kMiB;
+
+  DelayWindow(EventLoop& loop, double latency_factor)
+      : loop_(loop), latency_factor_(latency_factor) {}
+
+  bool admit_request(uint64_t bytes_in_flight);
+  void record_start(uint64_t bytes_in_flight);
+  void record_completion(Instant start_time, Instant now);
+
+ private:
+  struct Round {
+    Instant start_time;
+    Duration total_latency{};
+    int64_t completion_count = 0;
+    uint64_t peak_bytes = 0;  // The most that were in flight ahead of a starting request.
+    bool has_refused_request = false;
+  };
+
+  void finish_round(const Round& round);
+  void schedule_probe(const Round& round);
+
+  EventLoop& loop_;
+  const double latency_factor_;
+  uint64_t window_bytes_ = kIdleBytes;
+  Duration base_latency_{};  // Zero until it is measured.
+  Round round_;
+  uint64_t previous_peak_bytes_ = 0;
+  uint64_t round_count_ = 0;      // Since the last probe.
+  int missing_sample_count_ = 0;  // Of the running probe.
+  int64_t probe_interval_index_ = 0;
+};
+
+}  // namespace remora
