@@ -1,10 +1,10 @@
 #include "node/erase_check.h"
 
-#include <map>
 #include <memory>
 #include <set>
 
 #include "metadata/volume_records.h"
+#include "replication/protocol/replica_report.h"
 
 namespace remora {
 namespace {
@@ -41,18 +41,27 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
           if (volume->record.opened_epoch() == 0) return self->check_next_replica();
           self->record_ = std::move(volume->record);
           self->copy_hosts_.clear();
-          self->unverified_hosts_.clear();
-          for (const proto::Member& member : self->record_.members()) {
-            ++self->unverified_hosts_[member.host()];
-          }
+          self->answering_ids_.clear();
+          self->complete_through_ = Sequence();
           self->count_other_copies(0);
         });
   }
 
  private:
+  // Counts the hosts that may have a write which the answering members lack.
+  size_t count_unverified_hosts() const {
+    const bool ignores_excluded = complete_through_ >= Sequence(record_.committed_sequence());
+    std::set<std::string_view> hosts;
+    for (const proto::Member& member : record_.members()) {
+      if (member.is_excluded() && ignores_excluded) continue;
+      if (!answering_ids_.contains(member.replica_id())) hosts.insert(member.host());
+    }
+    return hosts.size();
+  }
+
   void count_other_copies(int member_index) {
     if (std::ssize(copy_hosts_) >= required_.full_copy_count &&
-        (!required_.includes_every_write || std::ssize(unverified_hosts_) < kCopyCount)) {
+        count_unverified_hosts() < kCopyCount) {
       return check_next_replica();
     }
     if (member_index == record_.members_size()) {
@@ -60,21 +69,17 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
           fmt::format("it may hold the last copy of writes to volume {} ({} of {} required full "
                       "copies answer, and members on {} hosts do not)",
                       record_.name(), copy_hosts_.size(), required_.full_copy_count,
-                      unverified_hosts_.size())));
+                      count_unverified_hosts())));
     }
     const proto::Member& member = record_.members(member_index);
-    const bool is_full = member.role() == proto::ROLE_FULL;
-    if ((!is_full && !required_.includes_every_write) || member.host() == host_name_) {
-      return count_other_copies(member_index + 1);
-    }
+    if (member.host() == host_name_) return count_other_copies(member_index + 1);
     probe_(VolumeId(record_.id()), member,
-           [self = shared_from_this(), member_index, is_full](const absl::StatusOr<bool>& is_copy) {
-             if (!is_copy.ok()) return self->done_(is_copy.status());
-             const std::string& host = self->record_.members(member_index).host();
-             if (*is_copy && --self->unverified_hosts_.at(host) == 0) {
-               self->unverified_hosts_.erase(host);
+           [self = shared_from_this(), member_index, &member](std::optional<Sequence> through) {
+             if (through) {
+               self->answering_ids_.insert(member.replica_id());
+               self->complete_through_ = std::max(self->complete_through_, *through);
+               if (member.role() == proto::ROLE_FULL) self->copy_hosts_.insert(member.host());
              }
-             if (*is_copy && is_full) self->copy_hosts_.insert(host);
              self->count_other_copies(member_index + 1);
            });
   }
@@ -86,20 +91,24 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
   StatusCallback done_;
   std::vector<ReplicaInfo> replicas_;
   proto::VolumeRecord record_;
-  std::set<std::string> copy_hosts_;             // With a full member that passed the probe.
-  std::map<std::string, int> unverified_hosts_;  // How many members have not passed it.
+  std::set<std::string> copy_hosts_;  // With a full member that passed the probe.
+  std::set<uint64_t> answering_ids_;
+  Sequence complete_through_;
 };
 
 }  // namespace
 
 CopyProbe make_inspection_probe(rpc::HostChannels& channels) {
-  return [&channels](VolumeId volume, const proto::Member& member, ResultCallback<bool> done) {
+  return [&channels](VolumeId volume, const proto::Member& member, auto done) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() = metadata::make_replica_address(volume, member);
     channels.get_channel(member.host(), rpc::TrafficClass::kCopy)
         .call(rpc::kProbeReplica, request, kInspectionTimeout,
               [done = std::move(done)](const auto& response) mutable {
-                done(response.ok() && response->report().damaged_chunks().bounds().empty());
+                if (!response.ok()) return done(std::nullopt);
+                const auto report = ReplicaReport::decode(response->report());
+                if (!report.ok() || report->is_damaged) return done(std::nullopt);
+                done(report->get_complete_through());
               });
   };
 }

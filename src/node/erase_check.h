@@ -11,17 +11,17 @@
 
 namespace remora {
 
-// Finds out whether a full member counts as a copy.
-using CopyProbe = Callback<void(VolumeId, const proto::Member&, ResultCallback<bool>)>;
+// Yields the sequence through which a member has every write, or nothing if it does not count.
+using CopyProbe =
+    Callback<void(VolumeId, const proto::Member&, Callback<void(std::optional<Sequence>)>)>;
 
 // Counts a member only if it answers now, from a store in service, and knows of no damaged block.
 CopyProbe make_inspection_probe(rpc::HostChannels& channels);
 
-// What a volume must have on other hosts.
+// What a volume must have on other hosts. A full member may have missed writes, so members on all
+// but two hosts must answer too: they have every write between them.
 struct Redundancy {
   int full_copy_count = 0;
-  // A full member may have missed writes. Members on all but two hosts have every one between them.
-  bool includes_every_write = false;
   bool must_be_unlisted = false;  // No number of copies suffices.
 };
 

@@ -17,14 +17,17 @@ class EraseCheckTest : public testing::Test {
   static constexpr VolumeId kVolumeId{7};
 
   // Replica ids count from 1.
-  void create_volume(const std::vector<std::string>& member_hosts) {
+  void create_volume(const std::vector<std::string>& member_hosts,
+                     const std::string& excluded_host = "") {
     proto::VolumeRecord record;
     record.set_id(kVolumeId.value());
     record.set_opened_epoch(1);
+    record.set_committed_sequence(10);
     for (const std::string& host : member_hosts) {
       proto::Member& member = *record.add_members();
       member.set_replica_id(record.members_size());
       member.set_host(host);
+      member.set_is_excluded(host == excluded_host);
       member.set_role(proto::ROLE_FULL);
     }
     ASSERT_TRUE(etcd.commit({.puts = {{metadata::get_volume_key(kVolumeId),
@@ -32,13 +35,14 @@ class EraseCheckTest : public testing::Test {
                     .ok());
   }
 
-  absl::Status check_first_replica(const std::set<uint64_t>& answering_ids) {
+  absl::Status check_first_replica(const std::set<uint64_t>& answering_ids,
+                                   Sequence complete_through = {}) {
     absl::Status result = absl::UnknownError("the check did not finish");
     check_replicas_are_redundant(
-        store, "host0", {{.id = ReplicaId(1), .volume_id = kVolumeId}},
-        {.full_copy_count = 1, .includes_every_write = true},
-        [&](VolumeId, const proto::Member& member, ResultCallback<bool> done) {
-          done(answering_ids.contains(member.replica_id()));
+        store, "host0", {{.id = ReplicaId(1), .volume_id = kVolumeId}}, {.full_copy_count = 1},
+        [&](VolumeId, const proto::Member& member, auto done) {
+          done(answering_ids.contains(member.replica_id()) ? std::optional(complete_through)
+                                                           : std::nullopt);
         },
         [&](absl::Status status) { result = std::move(status); });
     scheduler.run_for(1s);
@@ -56,6 +60,12 @@ TEST_F(EraseCheckTest, HostWithTwoMembersCountsOnlyIfBothAnswer) {
   EXPECT_EQ(check_first_replica({4}).code(), absl::StatusCode::kFailedPrecondition);
   EXPECT_EQ(check_first_replica({3, 4}), absl::OkStatus());
   EXPECT_EQ(check_first_replica({2}), absl::OkStatus());
+}
+
+TEST_F(EraseCheckTest, ExcludedMemberNeedNotAnswerOnceAnotherHasItsWrites) {
+  create_volume({"host0", "host1", "host2", "host3"}, /*excluded_host=*/"host3");
+  EXPECT_EQ(check_first_replica({2}, Sequence(9)).code(), absl::StatusCode::kFailedPrecondition);
+  EXPECT_EQ(check_first_replica({2}, Sequence(10)), absl::OkStatus());
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ constexpr Duration kMountTimeout = 10s;
 // A device that hangs while it is opened does not keep its store listed for ever.
 constexpr Duration kOpeningTimeout = 10min;
 
-constexpr Redundancy kEveryWrite{.full_copy_count = 1, .includes_every_write = true};
+constexpr Redundancy kEveryWrite{.full_copy_count = 1};
 
 // Returns nothing if only an operator discards such a store.
 std::optional<Redundancy> find_required_redundancy(DefectiveStore::Kind kind) {
@@ -24,9 +24,8 @@ std::optional<Redundancy> find_required_redundancy(DefectiveStore::Kind kind) {
     case kMissing:  // It may return intact.
       return Redundancy{.must_be_unlisted = true};
     case kCorrupt:  // A restart makes most of it readable.
+    case kLost:     // It may be intact.
       return Redundancy{.full_copy_count = kCopyCount - 1};
-    case kLost:  // It may be intact.
-      return Redundancy{.full_copy_count = kCopyCount - 1, .includes_every_write = true};
     case kDamaged:
     case kRolledBack:  // These cannot serve, and two of them must not wait for each other.
       return kEveryWrite;
