@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -327,6 +328,47 @@ def test_device_with_a_file_system_is_refused(cluster, tmp_path):
         wait_for_stores(cluster, "host0", ["host0"])
     finally:
         run_tool("losetup", "--detach", device)
+
+
+def edit_config(cluster, key, value):
+    """Returns the path of host0's configuration file, and its previous content."""
+    path = Path(cluster.get_processes()["host0"]["config_path"])
+    content = path.read_text()
+    path.write_text(re.sub(rf"(?m)^{key} = .*", f'{key} = "{value}"', content))
+    return path, content
+
+
+@pytest.mark.cluster(nodes=3)
+def test_reload_that_would_end_the_connections_is_refused(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    processes = cluster.get_processes()
+    for key, value, cause in [
+            ("certificate_file", "/dev/null", "/dev/null"),
+            ("listen_address", processes["etcd"]["listen_address"], "in use"),
+            ("socket_directory", "/dev/null/sockets", "socket_directory"),
+            ("capacity", "777MiB", "configured size")]:
+        path, content = edit_config(cluster, key, value)
+        os.kill(processes["host0"]["pid"], signal.SIGHUP)
+        wait_until(lambda: re.search(f"refusing to reload.*{cause}", cluster.read_log("host0")),
+                   description=f"the refusal of {key}")
+        if key == "capacity":
+            with pytest.raises(CommandError, match=cause):
+                cluster.run(f"node --config {path} --check")
+        path.write_text(content)
+        guest.write(0, MIB)
+
+
+@pytest.mark.cluster(nodes=4)
+def test_guest_survives_a_reload_after_which_every_store_is_refused(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    path, content = edit_config(cluster, "data_directory", cluster.get_data_directory("host1"))
+    cluster.reload("host0")
+    assert "belongs to host 'host1'" in cluster.read_log("host0")
+    guest.write(0, MIB)
+    path.write_text(content)
+    cluster.reload("host0")
+    guest.check_content()
+    guest.volume.wait_until_converged()
 
 
 def test_second_daemon_of_a_host_is_refused(cluster):

@@ -3,7 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/status_macros.h"
-#include "cli/config/daemon_config.h"
+#include "cli/common/addresses.h"
+#include "cli/daemon/file_data_directory.h"
 #include "reactor/tls_context.h"
 
 namespace remora::cli {
@@ -24,11 +25,30 @@ absl::Status check_credentials(const DaemonConfig& config, const PeerIdentity& e
                   get_role_name(identity.role), expected.name, get_role_name(expected.role)));
 }
 
+absl::Status check_node_files(const NodeConfig& config) {
+  REMORA_RETURN_IF_ERROR(check_capacities(config));
+  return check_credentials(config.daemon, {config.node.host_name, PeerRole::kHost});
+}
+
 }  // namespace
 
 absl::Status check_node_config(const std::filesystem::path& config_path) {
   REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
-  return check_credentials(config.daemon, {config.node.host_name, PeerRole::kHost});
+  return check_node_files(config);
+}
+
+absl::Status check_reload(const NodeConfig& running, const std::filesystem::path& config_path,
+                          Network& network) {
+  REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
+  if (config.node.host_name != running.node.host_name ||
+      config.socket_directory != running.socket_directory) {
+    return absl::InvalidArgumentError(
+        "a change of name or socket_directory requires a stop and a start");
+  }
+  REMORA_RETURN_IF_ERROR(check_node_files(config));
+  std::string address = config.node.listen_address;
+  if (address == running.node.listen_address) address = replace_address_port(address, 0);
+  return network.listen(address, [](std::unique_ptr<Stream>) {}).status();
 }
 
 absl::Status check_placement_config(const std::filesystem::path& config_path) {

@@ -5,10 +5,16 @@
 
 #include <filesystem>
 
+#include "cli/config/daemon_config.h"
+
 namespace remora::cli {
 
 // These read the configuration and the files that it names, and change nothing.
 absl::Status check_node_config(const std::filesystem::path& config_path);
 absl::Status check_placement_config(const std::filesystem::path& config_path);
+
+// Fails if a daemon that replaces the `running` one could not take over its guests' connections.
+absl::Status check_reload(const NodeConfig& running, const std::filesystem::path& config_path,
+                          Network& network);
 
 }  // namespace remora::cli

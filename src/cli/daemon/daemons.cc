@@ -8,6 +8,7 @@
 #include "base/status_macros.h"
 #include "cli/config/daemon_config.h"
 #include "cli/daemon/command_relay.h"
+#include "cli/daemon/config_check.h"
 #include "cli/daemon/daemon_monitoring.h"
 #include "cli/daemon/file_data_directory.h"
 #include "cli/daemon/supervision.h"
@@ -76,7 +77,13 @@ class Daemon {
     REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls));
     daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls);
     for (const std::string& path : config.relayed_client_paths) {
-      REMORA_ASSIGN_OR_RETURN(daemon->relays_.emplace_back(), CommandRelay::start(path));
+      // Without a relay, commands connect to the placement service themselves.
+      if (auto relay = CommandRelay::start(path); relay.ok()) {
+        daemon->relays_.push_back(*std::move(relay));
+      } else {
+        spdlog::error("cannot relay the commands of {}: {}", path,
+                      std::string(relay.status().message()));
+      }
     }
     return daemon;
   }
@@ -119,12 +126,13 @@ class Daemon {
 };
 
 // Returns after a termination signal, or after SIGHUP if the configuration is still valid.
-absl::Status run_until_stop_or_reload(Daemon& daemon, const std::filesystem::path& config_path) {
+absl::Status run_until_stop_or_reload(Daemon& daemon, const NodeConfig& config,
+                                      const std::filesystem::path& config_path) {
   SignalHandler::set_reloadable(true);
   while (true) {
     REMORA_RETURN_IF_ERROR(daemon.run());
     if (SignalHandler::is_termination_requested()) break;
-    const absl::Status status = load_node_config(config_path).status();
+    const absl::Status status = check_reload(config, config_path, daemon.get_network());
     if (status.ok()) {
       spdlog::info("reloading on a signal");
       break;
@@ -167,7 +175,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   const std::string program_path = std::filesystem::read_symlink("/proc/self/exe");
   REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
   // A second daemon would otherwise count a boot, and take the attachments of the first.
-  REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
+  if (!inherited.is_open()) REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
   REMORA_ASSIGN_OR_RETURN(const auto daemon,
                           Daemon::create(config.node.host_name, config.daemon, {.name = "main"}));
   Reactor& reactor = daemon->get_reactor();
@@ -189,7 +197,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   const auto monitoring_server =
       start_monitoring(reactor, config.daemon,
                        monitoring::create_host_content([&] { return node.get_statistics(); }));
-  REMORA_RETURN_IF_ERROR(run_until_stop_or_reload(*daemon, config_path));
+  REMORA_RETURN_IF_ERROR(run_until_stop_or_reload(*daemon, config, config_path));
 
   exporter.prepare_restart([&] { node.stop([&] { reactor.stop(); }); });
   reactor.run();  // Another termination signal ends this too.
