@@ -183,8 +183,7 @@ struct DeletedReplica {
   bool operator==(const DeletedReplica&) const = default;
 };
 
-// A store that is empty, or damaged below a position that it recorded as durable, opens empty with
-// a new id.
+// Each format gives a store a new id.
 class Store {
  public:
   virtual ~Store() = default;
