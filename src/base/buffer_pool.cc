@@ -172,7 +172,7 @@ class SharedPool {
 
 // Never destroyed, because threads may release buffers while the process exits.
 SharedPool& get_shared_pool() {
-  static auto* const pool = new SharedPool;
+  static auto* pool = new SharedPool;
   return *pool;
 }
 

@@ -72,7 +72,7 @@ class BackgroundSink final : public spdlog::sinks::base_sink<std::mutex> {
 
 void start_background_log(const std::string& logger_name) {
   // Never destroyed, because its thread may be blocked when the process exits.
-  static const auto* const sink = new spdlog::sink_ptr(std::make_shared<BackgroundSink>());
+  static auto* sink = new spdlog::sink_ptr(std::make_shared<BackgroundSink>());
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(logger_name, *sink));
   std::atexit(flush_background_log);
   std::signal(SIGABRT, [](int signal_number) {
