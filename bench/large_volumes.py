@@ -39,10 +39,9 @@ class Case:
         self.dense_bytes = get_dense_bytes(self.size_bytes)
         self.seed = run.seed
         self.figures: list[Figure] = []
-        self.neighbours = [
-            remora.attach_guest(f"neighbour{index}", NEIGHBOUR_BYTES, f"host{index}")
-            for index in range(HOST_COUNT)]
-        for neighbour in self.neighbours:
+        self.neighbours = {host: remora.attach_guest(f"{host}-neighbour", NEIGHBOUR_BYTES, host)
+                           for host in (f"host{index}" for index in range(HOST_COUNT))}
+        for neighbour in self.neighbours.values():
             neighbour.prefill(is_aged=False)
 
     @contextlib.contextmanager
@@ -60,12 +59,18 @@ class Case:
                 for index in range(VOLUME_COUNT)}
 
     @contextlib.contextmanager
-    def measure_neighbours(self) -> Iterator[None]:
-        """Times the block. A TimeoutError in it is raised after the figures are recorded."""
+    def measure_neighbours(self, crashed_host: str | None = None) -> Iterator[None]:
+        """Times the block. A TimeoutError in it is raised after the figures are recorded.
+
+        The neighbour on `crashed_host` is timed once its own volume accepts writes again.
+        """
         timeout_error = None
-        with run_background_loads(self.neighbours, "--write-rate 500 --read-rate 500 --polling off "
-                                  + GUEST_TIMEOUT, self.seed) as results:
-            start_time = time.monotonic()
+        running = dict(self.neighbours)
+        recovering = [running.pop(crashed_host)] if crashed_host else []
+        load = f"--write-rate 500 --read-rate 500 --polling off {GUEST_TIMEOUT}"
+        start_time = time.monotonic()
+        with (run_background_loads(running.values(), load, self.seed) as results,
+              run_background_loads(recovering, f"{load} --prefill", self.seed) as late_results):
             try:
                 yield
             except TimeoutError as error:
@@ -74,7 +79,7 @@ class Case:
             time.sleep(1)  # Covers the checkpoint that follows.
         peak_memory_mib = max(map(get_peak_memory_mib, self.remora.list_server_pids()))
         self.figures += make_figures(None if timeout_error else duration_s, peak_memory_mib,
-                                     results)
+                                     results + late_results)
         if timeout_error:
             raise timeout_error
 
@@ -167,7 +172,7 @@ def return_member(case: Case) -> None:
         case.remora.run_cli(f"dev kill {host}")
         time.sleep(case.options.absence)
         case.remora.run_cli(f"dev restart {host}")
-        with case.measure_neighbours():
+        with case.measure_neighbours(host):
             case.wait_for_copies("db")
 
 
@@ -225,7 +230,7 @@ def trim_spare(case: Case) -> None:
     coverage = f"--all-chunks --length {CHUNK_BYTES}"
     guest.run_load(f"--prefill --duration 0 {coverage}")
     case.remora.run_cli(f"dev restart {host}")
-    with case.measure_neighbours():
+    with case.measure_neighbours(host):
         case.wait_for_copies("db")
         case.wait_until(lambda: case.sum_host_field("live_bytes", spare_host) <= max_live_bytes,
                         "the trim of the spare")
