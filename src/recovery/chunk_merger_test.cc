@@ -47,9 +47,9 @@ class SalvageTest : public testing::Test, public ReplicaReader {
     SequenceSet tail;
     for (const auto& write : replica.tail)
       tail.add(Sequence(write.sequence), Sequence(write.sequence + 1));
-    ChunkSet chunks;
+    ChunkBitmap chunks;
     for (const auto& [block, write] : replica.blocks) {
-      chunks.add(get_chunk(BlockIndex(block)), get_chunk(BlockIndex(block)) + 1);
+      chunks.add(get_chunk(BlockIndex(block)));
     }
     Reply<proto::InspectReplicaResponse> reply;
     *reply.message.mutable_report() =
@@ -58,7 +58,7 @@ class SalvageTest : public testing::Test, public ReplicaReader {
                       .is_unconfirmed = replica.is_unconfirmed}
             .encode();
     *reply.message.mutable_report()->mutable_coverage() = replica.coverage.encode();
-    *reply.message.mutable_written_chunks() = encode_intervals(chunks);
+    reply.message.set_data_chunks(chunks.encode());
     return reply;
   }
 
@@ -129,10 +129,9 @@ class SalvageTest : public testing::Test, public ReplicaReader {
       return absl::OkStatus();
     };
     ChunkMerger merger(*this, survey);
-    for (const auto& [begin, end] : survey.written_chunks.intervals()) {
-      for (ChunkIndex chunk = begin; chunk < end; ++chunk) {
-        EXPECT_EQ(merger.copy_chunk(chunk, write_range), absl::OkStatus());
-      }
+    for (auto chunk = survey.data_chunks.find_first(); chunk;
+         chunk = survey.data_chunks.find_first(*chunk + 1)) {
+      EXPECT_EQ(merger.copy_chunk(*chunk, write_range), absl::OkStatus());
     }
     unreadable_blocks = merger.get_unreadable_blocks();
     return content;

@@ -36,15 +36,14 @@ absl::StatusOr<Survivor> inspect_member(ReplicaReader& reader, const proto::Volu
   REMORA_ASSIGN_OR_RETURN(Coverage coverage, Coverage::decode(message.coverage(), chunk_count));
   const uint64_t volume_chunk_count = get_chunk_count(record.size_bytes());
   if (chunk_count < volume_chunk_count) coverage.grow(volume_chunk_count);
-  REMORA_ASSIGN_OR_RETURN(ChunkSet written_chunks,
-                          decode_intervals<ChunkIndex>(reply.message.written_chunks()));
-  written_chunks.intersect({ChunkIndex(), ChunkIndex(volume_chunk_count)});
+  REMORA_ASSIGN_OR_RETURN(ChunkBitmap data_chunks,
+                          ChunkBitmap::decode(reply.message.data_chunks(), volume_chunk_count));
   return Survivor{member,
                   request.replica(),
                   std::move(report),
                   std::move(coverage),
                   ChunkIndex(chunk_count),
-                  std::move(written_chunks)};
+                  std::move(data_chunks)};
 }
 
 // Each acknowledged write is on three hosts. An unconfirmed survivor may have been rolled back, and
@@ -88,7 +87,7 @@ absl::Status fetch_tail_record(ReplicaReader& reader, const Survivor& survivor, 
                                get_chunk_count(survey.record.size_bytes())));
   if (descriptor.header.kind == RecordKind::kData) {
     const ChunkIndex chunk = get_chunk(descriptor.header.first_block);
-    survey.written_chunks.add(chunk, chunk + 1);
+    survey.data_chunks.add(chunk);
   }
   survey.tail_records.push_back({descriptor.header, std::move(reply->data)});
   survey.tail_sequences.add(sequence, sequence + 1);
@@ -134,7 +133,7 @@ absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::Volum
   for (const proto::Member& member : survey.record.members()) {
     absl::StatusOr<Survivor> survivor = inspect_member(reader, survey.record, member);
     if (survivor.ok()) {
-      survey.written_chunks.add(survivor->written_chunks);
+      survey.data_chunks.add(survivor->data_chunks);
       survey.survivors.push_back(*std::move(survivor));
     } else {
       survey.missing_members.push_back({member, std::string(survivor.status().message())});

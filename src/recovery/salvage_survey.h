@@ -37,7 +37,7 @@ struct SalvageSurvey {
     ReplicaReport report;
     Coverage coverage;     // Of all of the volume's chunks.
     ChunkIndex end_chunk;  // Below the volume's if the replica missed a resize.
-    ChunkSet written_chunks;
+    ChunkBitmap data_chunks;
   };
   struct MissingMember {
     proto::Member member;
@@ -55,7 +55,7 @@ struct SalvageSurvey {
   bool may_lack_later_writes = false;    // A sequence above `end` may have been acknowledged.
   std::vector<TailRecord> tail_records;  // Those that belong to the stream and are readable.
   SequenceSet tail_sequences;
-  ChunkSet written_chunks;
+  ChunkBitmap data_chunks;   // In any survivor or tail record. All other chunks are zeros.
   ChunkSet outdated_chunks;  // No survivor reflects one of the sequences up to `end` in these.
 };
 

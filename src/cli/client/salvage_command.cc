@@ -80,13 +80,12 @@ class Salvage {
       salvaged_bytes_ += data.size();
       return write_range(offset_bytes, data);
     };
-    const auto chunk_count = static_cast<double>(survey_.written_chunks.count_values());
+    const auto chunk_count = static_cast<double>(survey_.data_chunks.get_count());
     double copied_count = 0;
-    for (const auto& [begin, end] : survey_.written_chunks.intervals()) {
-      for (ChunkIndex chunk = begin; chunk < end; ++chunk) {
-        REMORA_RETURN_IF_ERROR(merger_.copy_chunk(chunk, write_and_count));
-        bar.set_fraction(++copied_count / chunk_count);
-      }
+    for (auto chunk = survey_.data_chunks.find_first(); chunk;
+         chunk = survey_.data_chunks.find_first(*chunk + 1)) {
+      REMORA_RETURN_IF_ERROR(merger_.copy_chunk(*chunk, write_and_count));
+      bar.set_fraction(++copied_count / chunk_count);
     }
     return check_survey_is_current(reader_, survey_);
   }
