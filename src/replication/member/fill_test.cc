@@ -1,0 +1,101 @@
+// The work of whole fills, counted in slices and bytes.
+#include "replication/member/fill_fixture.h"
+
+namespace remora {
+namespace {
+
+using FillTest = FillFixture;
+
+TEST_P(FillTest, EmptyVolumeNeedsFewSlicesDespiteReads) {
+  for (int index = 0; index < 1000; ++index) miss_random_read();
+  on_request = [this] { miss_random_read(); };
+  run_fill();
+  EXPECT_LT(requests.size(), 100);
+}
+
+TEST_P(FillTest, SparseDataTravelsInFullSlicesFromEverySource) {
+  for (ChunkIndex chunk; chunk < end_chunk; chunk = chunk + (GetParam() / 256)) {
+    write_to_sources(get_first_block(chunk) + (chunk.value() % kBlocksPerChunk));
+  }
+  run_fill();
+  EXPECT_LE(requests.size(), 2 * 256 / kMaxTransferBlocks);
+  EXPECT_NE(requests.at(0).source().replica_id(), requests.at(1).source().replica_id());
+  EXPECT_EQ(fill->get_totals().chunk_count, 256);
+}
+
+TEST_P(FillTest, DenseChunkTravelsInFullSlices) {
+  for (uint64_t offset = 0; offset < kBlocksPerChunk; offset += kMaxTransferBlocks) {
+    write_to_sources(get_first_block(ChunkIndex(100)) + offset, kMaxTransferBlocks);
+  }
+  run_fill();
+  EXPECT_LT(requests.size(), (kBlocksPerChunk / kMaxTransferBlocks) + 64);
+  EXPECT_EQ(fill->get_totals().chunk_count, 1);
+}
+
+TEST_P(FillTest, CatchUpSkipsFragmentsInBulkWithBoundedRequests) {
+  for (ChunkIndex chunk; chunk < ChunkIndex(256); ++chunk) write_to_sources(get_first_block(chunk));
+  // The target claims every second chunk, so their blocks must not be sent.
+  std::erase_if(written_blocks, [](BlockIndex block) { return get_chunk(block).value() % 2 == 0; });
+  const uint64_t fragment_count = std::min<uint64_t>(GetParam(), 20'000);
+  for (ChunkIndex chunk; chunk.value() < fragment_count; chunk = chunk + 2) {
+    target->add_coverage(chunk, chunk + 1, {Sequence(1), kOrderedSequence + 1});
+  }
+  ASSERT_EQ(flush(*target), IoError::kNone);
+  run_fill();
+  EXPECT_LT(requests.size(), 40 + (fragment_count / 100));
+  for (const proto::FillRequest& request : requests) EXPECT_LT(request.ByteSizeLong(), kKiB);
+}
+
+TEST_P(FillTest, CoverageKeepsFewSetsWhileSourcesAdvance) {
+  for (ChunkIndex chunk; chunk < ChunkIndex(100); ++chunk) {
+    write_to_sources(get_first_block(chunk), kMaxTransferBlocks);
+  }
+  size_t max_set_count = 0;
+  on_request = [&] {
+    for (Replica* source : sources) {
+      source->add_coverage({}, end_chunk, {Sequence(1), kOrderedSequence + requests.size()});
+    }
+    max_set_count = std::max(max_set_count, target->get_coverage().get_set_count());
+  };
+  run_fill();
+  EXPECT_LE(max_set_count, 8);
+}
+
+TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
+  for (const uint64_t chunk : {10, 20, 30, 40}) {
+    write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);
+  }
+  for (const uint64_t chunk : {uint64_t{40}, GetParam(), uint64_t{20}}) order.add_hot_chunks(chunk);
+  fill->prioritize_chunk(ChunkIndex(30));
+  EXPECT_TRUE(fill->needs_hot_chunks());
+  run_fill();
+  EXPECT_FALSE(fill->needs_hot_chunks());
+  for (size_t index = 0; const uint64_t chunk : {30, 40, 20, 0}) {
+    EXPECT_EQ(requests.at(index++).first_block(), chunk * kBlocksPerChunk);
+  }
+}
+
+TEST_P(FillTest, CombinesSourcesThatAreDamagedInDifferentChunksOfASlice) {
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const BlockRun run{get_first_block(ChunkIndex(index)), 1, kOrderedSequence};
+    write_run(*sources[index], run);
+    store::TestBlocks expected;
+    expected.add_blocks(target->get_info().id, run.first_block, 1, run.version);
+    std::vector<std::byte> contents(kBlockBytes);
+    for (const uint64_t offset : disk.get_image().list_allocated_offsets()) {
+      disk.get_image().read(offset, contents);
+      if (contents == expected.data) disk.get_image().flip_bit(offset);
+    }
+    write_run(*sources[1 - index], run);
+    written_blocks.push_back(run.first_block);
+  }
+  order.set_preferred_source_count(1);
+  run_fill();
+  EXPECT_FALSE(sources[0]->get_damaged_blocks().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(ChunkCount, FillTest, testing::Values(256, 128'000, 1'280'000),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace remora
