@@ -28,6 +28,9 @@ class Disk {
                      Completion done) = 0;
   // Makes every operation durable that completed before this call.
   virtual void sync(Completion done) = 0;
+  // Reserves the range in the file system, so that writing it needs no further space. Changes no
+  // content. Like write(), fails with kNoSpace if the file system is full.
+  virtual void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
   // Returns the range to the file system. It then reads as zeros, as a new file does.
   virtual void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
 };

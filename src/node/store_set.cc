@@ -41,6 +41,7 @@ proto::StoreReport make_open_report(const Store& store) {
   report.set_capacity_bytes(usage.capacity_bytes);
   report.set_live_bytes(usage.live_bytes);
   report.set_available_bytes(usage.available_bytes);
+  report.set_is_file_system_full(store.get_usage().is_file_system_full);
   report.set_is_unresponsive(store.get_activity().is_unresponsive);
   report.set_is_copy_blocked(!usage.has_space_for_copies());
   return report;

@@ -78,6 +78,10 @@ void RingDisk::sync(Completion done) {
   start_operation({.type = OperationType::kSync, .done = std::move(done)});
 }
 
+void RingDisk::allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
+  start_operation({OperationType::kAllocate, offset_bytes, size_bytes, {}, std::move(done)});
+}
+
 void RingDisk::deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
   start_operation({OperationType::kDeallocate, offset_bytes, size_bytes, {}, std::move(done)});
 }
@@ -124,9 +128,12 @@ void RingDisk::prepare_request(uint32_t slot_index) {
     case OperationType::kSync:
       io_uring_prep_fsync(request, file_.get(), IORING_FSYNC_DATASYNC);
       break;
+    case OperationType::kAllocate:
     case OperationType::kDeallocate:
-      io_uring_prep_fallocate(request, file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                              static_cast<off_t>(offset_bytes), static_cast<off_t>(size_bytes));
+      io_uring_prep_fallocate(
+          request, file_.get(),
+          (type == OperationType::kAllocate ? 0 : FALLOC_FL_PUNCH_HOLE) | FALLOC_FL_KEEP_SIZE,
+          static_cast<off_t>(offset_bytes), static_cast<off_t>(size_bytes));
       break;
   }
   io_uring_sqe_set_data64(request, slot_index);
@@ -188,7 +195,8 @@ void RingDisk::handle_result(uint32_t slot_index, int result) {
 }
 
 IoError RingDisk::report_failure(const Operation& operation, int error_number) const {
-  static constexpr std::array kTypeNames{"read", "write", "synced write", "sync", "deallocation"};
+  static constexpr std::array kTypeNames{"read", "write",        "synced write",
+                                         "sync", "deallocation", "allocation"};
   spdlog::error("{} of {} failed at offset_bytes={} size_bytes={}: {}",
                 kTypeNames.at(static_cast<size_t>(operation.type)), path_, operation.offset_bytes,
                 operation.size_bytes, std::generic_category().message(error_number));

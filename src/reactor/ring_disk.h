@@ -29,10 +29,11 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   void read(uint64_t offset_bytes, Buffer buffer, Completion done) override;
   void write(uint64_t offset_bytes, Buffer buffer, Durability durability, Completion done) override;
   void sync(Completion done) override;
+  void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
 
  private:
-  enum class OperationType : uint8_t { kRead, kWrite, kSyncedWrite, kSync, kDeallocate };
+  enum class OperationType : uint8_t { kRead, kWrite, kSyncedWrite, kSync, kDeallocate, kAllocate };
   struct Operation {
     OperationType type = OperationType::kSync;
     // The range that remains to be transferred, which ends where `buffer` ends.

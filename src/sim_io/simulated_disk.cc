@@ -39,6 +39,11 @@ void SimulatedDisk::sync(Completion done) {
                     .done = std::move(done)});
 }
 
+void SimulatedDisk::allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
+  REMORA_CHECK_LE(offset_bytes + size_bytes, size_bytes_);
+  process_.post(0s, lifetime_.guard([done = std::move(done)]() mutable { done(IoError::kNone); }));
+}
+
 void SimulatedDisk::deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
   ++counters_.deallocate_count;
   submit_operation({.kind = OperationKind::kDeallocate,

@@ -44,6 +44,7 @@ class SimulatedDisk final : public Disk {
   void read(uint64_t offset_bytes, Buffer buffer, Completion done) override;
   void write(uint64_t offset_bytes, Buffer buffer, Durability durability, Completion done) override;
   void sync(Completion done) override;
+  void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
 
   // May be changed at any time.

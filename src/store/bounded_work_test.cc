@@ -88,7 +88,7 @@ TEST_F(BoundedWorkTest, CacheHoldsOneBlockPerChunkInAHundredBytes) {
 
 TEST_F(BoundedWorkTest, SlowCheckpointDelaysOnlyTheReplicaThatFillsTheDelta) {
   Replica& other = store->create_replica({ReplicaId(2), VolumeId(2), 1'280'000}, kEpoch);
-  map_state.max_latency = 1000h;
+  map_state.max_latency = 10h;
   uint64_t discard_count = 0;
   std::function<void()> discard_next = [&] {
     RecordHeader header =
@@ -110,7 +110,7 @@ TEST_F(BoundedWorkTest, SlowCheckpointDelaysOnlyTheReplicaThatFillsTheDelta) {
   EXPECT_LT(scheduler.get_time() - start, 1s);
 
   map_state.max_latency = 1ms;
-  scheduler.run_for(1001h);
+  scheduler.run_for(21h);
   EXPECT_EQ(discard_count, 5000);
 }
 

@@ -37,6 +37,12 @@ void Checkpointer::request_checkpoint(StatusCallback done) {
   trigger_.request_checkpoint();
 }
 
+void Checkpointer::fail_waiters(const absl::Status& status) {
+  std::ranges::move(next_waiters_, std::back_inserter(waiters_));
+  next_waiters_.clear();
+  complete_waiters(status);
+}
+
 void Checkpointer::start_checkpoint() {
   waiters_ = std::exchange(next_waiters_, {});
   const LogCursor cursor = log_.close_commit();
@@ -67,7 +73,7 @@ Disk::Completion Checkpointer::continue_with(void (Checkpointer::*step)()) {
     if (error == IoError::kNone) {
       (this->*step)();
     } else {
-      complete_waiters();
+      complete_waiters(device_.get_health());
       trigger_.resume();
     }
   };
@@ -121,7 +127,7 @@ void Checkpointer::confirm_checkpoint() {
 }
 
 void Checkpointer::mark_emptied_chunks() {
-  complete_waiters();
+  complete_waiters(device_.get_health());
   auto& chunks = job_.result.emptied_chunks;
   if (chunks.empty()) return retire_deltas();
   for (uint64_t count = 0; count < 8 * kSliceSize && !chunks.empty(); ++count, chunks.pop_back()) {
@@ -162,11 +168,10 @@ void Checkpointer::update_segments() {
   slice_timer_.start(kSlicePause, [this] { update_segments(); });
 }
 
-void Checkpointer::complete_waiters() {
+void Checkpointer::complete_waiters(const absl::Status& status) {
   // A waiter may destroy the store.
   for (StatusCallback& done : std::exchange(waiters_, {})) {
-    device_.defer(
-        [done = std::move(done), status = device_.get_health()]() mutable { done(status); });
+    device_.defer([done = std::move(done), status]() mutable { done(status); });
   }
 }
 

@@ -23,6 +23,8 @@ class Checkpointer {
 
   // `done` runs when a checkpoint that starts after this call is durable.
   void request_checkpoint(StatusCallback done);
+  // Completes the requests without waiting for their checkpoints, which continue.
+  void fail_waiters(const absl::Status& status);
   // Called by the trigger.
   void start_checkpoint();
 
@@ -40,7 +42,7 @@ class Checkpointer {
   // Returns a completion that calls `step`, or abandons the checkpoint after an error.
   Disk::Completion continue_with(void (Checkpointer::*step)());
   void write_superblock(uint64_t min_checkpoint, void (Checkpointer::*step)());
-  void complete_waiters();
+  void complete_waiters(const absl::Status& status);
   // The steps, in order.
   void freeze_replicas();
   void sync_data();

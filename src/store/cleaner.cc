@@ -47,8 +47,9 @@ double Cleaner::get_pressure() const {
 // the reserve makes appends fail, so it is used only if nothing else is about to free a segment.
 bool Cleaner::has_space_for_relocator() const {
   const bool is_only_source = busy_count_ == 0 && !segments_.has_cleaned_segments();
-  return segments_.get_free_count() >
-         (is_only_source ? kLogReserveSegments : kDataReserveSegments + (2 * (busy_count_ + 1)));
+  return segments_.has_space_for_cleaning() &&
+         (is_only_source ||
+          segments_.get_free_count() > kDataReserveSegments + (2 * (busy_count_ + 1)));
 }
 
 void Cleaner::start_relocators() {

@@ -90,6 +90,16 @@ TEST_F(CleanerTest, SlowsWriterDownInsteadOfRefusingIt) {
   }
 }
 
+TEST_F(CleanerTest, DiscardIsNotSlowedDownWithTheWriters) {
+  for (uint64_t block = 0; block < kCapacityBlocks * 7 / 10; block += 8)
+    write_with_retries(block, 8);
+  map_state.max_latency = 1h;
+  while (write(0, 8) == IoError::kNone) continue;
+  const Duration start = scheduler.get_time();
+  ASSERT_EQ(write(0, 8, RecordKind::kZero), IoError::kNone);
+  EXPECT_LT(scheduler.get_time() - start, 1ms);
+}
+
 TEST_F(CleanerTest, MakesProgressNearlyFullAcrossPowerLosses) {
   uint64_t block_count = 0;
   for (; !store->get_usage().is_nearly_full(); block_count += 8) write_with_retries(block_count, 8);
@@ -204,7 +214,7 @@ class LargeStoreCleanerTest : public CleanerTest {
   LargeStoreCleanerTest() : CleanerTest(kLargeSegmentCount) {
     options.is_thin = false;
     options.map_cache_bytes = 16 * kKiB;
-    map_state.read_delay = 3ms;  // Cleaning waits for the map, and writes do not.
+    map_state.read_delay = 20ms;  // Cleaning waits for the map, and writes do not.
     map_state.max_latency = 200us;
     options.checkpoint_interval_bytes = kMinSegmentBytes;
   }

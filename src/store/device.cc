@@ -3,6 +3,11 @@
 #include <spdlog/spdlog.h>
 
 namespace remora::store {
+namespace {
+
+constexpr Duration kSpaceRetryDelay = 500ms;
+
+}  // namespace
 
 void Device::record_status(const absl::Status& status) {
   if (status.ok() || is_failed()) return;
@@ -21,12 +26,48 @@ bool Device::detect_hang() {
 
 void Device::close(Callback<void()> done) {
   health_.Update(absl::UnavailableError("the store is closed"));
+  database_.stop_waiting_for_space();
   on_closed_ = std::move(done);
   notify_if_closed();
 }
 
 void Device::notify_if_closed() {
   if (on_closed_ && pending_job_count_ == 0) defer(std::move(on_closed_));
+}
+
+IoError Device::record_result(IoError error) {
+  if (error != IoError::kNone) {
+    record_status(
+        absl::UnavailableError(fmt::format("a write or sync of the data file failed{}",
+                                           error == IoError::kNoSpace ? " with ENOSPC" : "")));
+  }
+  return get_error();
+}
+
+void Device::write(Address address, Buffer buffer, Disk::Durability durability,
+                   Disk::Completion done) {
+  submit_write({address, std::move(buffer), durability, std::move(done)});
+}
+
+void Device::submit_write(Write write) {
+  if (reject_if_failed(write.done)) return;
+  activity_.written_bytes += write.buffer.size();
+  ++pending_request_count_;
+  const WriteSlot slot =
+      writes_.insert({write.address, write.buffer, write.durability, std::move(write.done)});
+  disk_.write(
+      write.address.value() * kBlockBytes, std::move(write.buffer), write.durability,
+      lifetime_.guard([this, slot](IoError error) { finish_write(writes_.remove(slot), error); }));
+}
+
+void Device::finish_write(Write write, IoError error) {
+  count_completion();
+  if (error != IoError::kNoSpace || !waits_for_space_) return write.done(record_result(error));
+  blocked_writes_.push_back(std::move(write));
+  if (retry_timer_.is_running()) return;
+  retry_timer_.start(kSpaceRetryDelay, [this] {
+    for (Write& blocked : std::exchange(blocked_writes_, {})) submit_write(std::move(blocked));
+  });
 }
 
 void Device::read_in_background(Address address, const Buffer& buffer, Disk::Completion done) {
@@ -54,6 +95,14 @@ void Device::sync(Disk::Completion done) {
   disk_.sync(wrap_disk_completion(std::move(done)));
 }
 
+void Device::allocate(Address address, uint64_t block_count, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  disk_.allocate(address.value() * kBlockBytes, block_count * kBlockBytes,
+                 lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+                   done(error == IoError::kNoSpace ? error : record_result(error));
+                 }));
+}
+
 void Device::deallocate(Address address, uint64_t block_count, Disk::Completion done) {
   if (reject_if_failed(done)) return;
   disk_.deallocate(address.value() * kBlockBytes, block_count * kBlockBytes,
@@ -67,7 +116,24 @@ void Device::read_map(MapDatabase::ReadJob job, Disk::Completion done) {
 
 void Device::update_map(MapDatabase::UpdateJob job, Disk::Completion done) {
   if (reject_if_failed(done)) return;
-  database_.update(std::move(job), wrap_map_completion(std::move(done)));
+  poll_map_space();
+  database_.update(std::move(job),
+                   wrap_map_completion([this, done = std::move(done)](IoError error) mutable {
+                     map_timer_.cancel();
+                     is_map_full_ = false;
+                     done(error);
+                   }));
+}
+
+void Device::poll_map_space() {
+  map_timer_.start(kSpaceRetryDelay, [this] {
+    poll_map_space();
+    const bool was_full = std::exchange(is_map_full_, database_.is_waiting_for_space());
+    if (!is_map_full_) return;
+    if (!was_full)
+      spdlog::warn("the map database's file system is full (ENOSPC); the store pauses");
+    full_map_listener_();
+  });
 }
 
 StatusCallback Device::wrap_map_completion(Disk::Completion done) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/slot_pool.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
 #include "store/background_queue.h"
@@ -12,10 +13,17 @@ namespace remora::store {
 // A store's access to its data file and map database. The first failed mutation takes it out of
 // service: nothing more is written, and every later completion receives kDeviceFailed. Destruction
 // drops all completions. Those of up to 24 bytes cause no allocation.
+//
+// A full file system is no failure: writes and map updates wait until it has space.
 class Device {
  public:
   Device(EventLoop& loop, Disk& disk, MapDatabase& database)
-      : loop_(loop), disk_(disk), database_(database), background_(loop) {}
+      : loop_(loop),
+        disk_(disk),
+        database_(database),
+        background_(loop),
+        retry_timer_(loop),
+        map_timer_(loop) {}
 
   EventLoop& get_loop() const { return loop_; }
   const absl::Status& get_health() const { return health_; }
@@ -26,6 +34,14 @@ class Device {
   // one pending. Call it periodically; requests then need no reading of the clock.
   bool detect_hang();
   void set_failure_listener(Callback<void()> listener) { failure_listener_ = std::move(listener); }
+  // Off at first, because opening and closing a store must end.
+  void set_writes_wait_for_space(bool waits_for_space) { waits_for_space_ = waits_for_space; }
+  bool is_map_full() const { return is_map_full_; }
+  bool is_waiting_for_space() const { return is_map_full_ || !blocked_writes_.empty(); }
+  // `listener` runs periodically while the map database waits for space.
+  void set_full_map_listener(Callback<void()> listener) {
+    full_map_listener_ = std::move(listener);
+  }
   // Keeps the first `status` that is not OK.
   void record_status(const absl::Status& status);
   // Takes the device out of service. `done` runs once no job of the map database is pending, and
@@ -52,39 +68,44 @@ class Device {
                }));
   }
 
-  template <class Function>
-  void write(Address address, Buffer buffer, Disk::Durability durability, Function done) {
-    Disk::Completion completion = wrap_disk_completion(std::move(done));
-    if (reject_if_failed(completion)) return;
-    activity_.written_bytes += buffer.size();
-    disk_.write(address.value() * kBlockBytes, std::move(buffer), durability,
-                std::move(completion));
-  }
+  void write(Address address, Buffer buffer, Disk::Durability durability, Disk::Completion done);
 
   // As read() and an unsynced write(), but through the BackgroundQueue.
   void read_in_background(Address address, const Buffer& buffer, Disk::Completion done);
   void write_in_background(Address address, const Buffer& buffer, Disk::Completion done);
 
   void sync(Disk::Completion done);
+  // May fail with kNoSpace.
+  void allocate(Address address, uint64_t block_count, Disk::Completion done);
   void deallocate(Address address, uint64_t block_count, Disk::Completion done);
   // A job that fails takes the device out of service.
   void read_map(MapDatabase::ReadJob job, Disk::Completion done);
   void update_map(MapDatabase::UpdateJob job, Disk::Completion done);
 
  private:
+  struct Write {
+    Address address;
+    Buffer buffer;
+    Disk::Durability durability{};
+    Disk::Completion done;
+  };
+  using WriteSlot = SlotPool<Write>::Slot;
+
+  void submit_write(Write write);
+  void finish_write(Write write, IoError error);
+  void poll_map_space();
   template <class Function>
   Disk::Completion wrap_disk_completion(Function done) {
     ++pending_request_count_;
     return lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
       count_completion();
-      if (error != IoError::kNone) {
-        record_status(absl::UnavailableError("a write or sync of the data file failed"));
-      }
-      done(get_error());
+      done(record_result(error));
     });
   }
   Disk::Completion wrap_background_completion(uint64_t size_bytes, Disk::Completion done);
   StatusCallback wrap_map_completion(Disk::Completion done);
+  // Returns the error for the completion of a mutation.
+  IoError record_result(IoError error);
   void notify_if_closed();
   bool reject_if_failed(Disk::Completion& done);
   void count_completion() {
@@ -97,6 +118,13 @@ class Device {
   Disk& disk_;
   MapDatabase& database_;
   BackgroundQueue background_;
+  SlotPool<Write> writes_;
+  std::vector<Write> blocked_writes_;  // They found the file system full.
+  Timer retry_timer_;
+  Timer map_timer_;  // Runs while an update is pending.
+  bool waits_for_space_ = false;
+  bool is_map_full_ = false;
+  Callback<void()> full_map_listener_;
   absl::Status health_;
   StoreActivity activity_;
   int consecutive_read_failures_ = 0;

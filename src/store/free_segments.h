@@ -12,8 +12,9 @@ namespace remora::store {
 
 // What the file system has allocated for a free segment.
 enum class Backing : uint8_t {
-  kWritten,  // Everything, so a write changes no file system metadata.
-  kUnknown,  // It was free at start-up.
+  kWritten,    // Everything, so a write changes no file system metadata.
+  kAllocated,  // Everything, but it was not written.
+  kUnknown,    // It was free at start-up.
   kHole,
 };
 
@@ -26,6 +27,10 @@ class FreeSegments {
 
   uint64_t count_all() const { return total_count_ + (segment_count_ - first_unused_); }
   uint64_t count_backed(Backing backing) const { return get_set(backing).size(); }
+  // Those whose writes cannot fail for lack of space.
+  uint64_t count_reserved() const {
+    return count_backed(Backing::kWritten) + count_backed(Backing::kAllocated);
+  }
 
   void add(SegmentIndex segment, Backing backing);
   // Removes the lowest segment of the first backing in `preference` that has one.
@@ -39,7 +44,7 @@ class FreeSegments {
   Set& get_set(Backing backing) { return sets_.at(static_cast<size_t>(backing)); }
   const Set& get_set(Backing backing) const { return sets_.at(static_cast<size_t>(backing)); }
 
-  std::array<Set, 3> sets_;
+  std::array<Set, 4> sets_;
   uint64_t total_count_ = 0;  // Of `sets_`.
   SegmentIndex first_unused_;
   uint64_t segment_count_;

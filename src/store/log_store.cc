@@ -31,9 +31,11 @@ class LogStore final : public Store {
   }
 
   StoreUsage get_usage() const override {
+    const bool is_full = parts_->mutations.is_file_system_full();
     return {.capacity_bytes = parts_->geometry.get_block_count() * kBlockBytes,
             .live_bytes = parts_->segments.get_live_blocks() * kBlockBytes,
-            .available_bytes = parts_->segments.get_available_blocks() * kBlockBytes};
+            .available_bytes = is_full ? 0 : parts_->segments.get_available_blocks() * kBlockBytes,
+            .is_file_system_full = is_full};
   }
 
   StoreActivity get_activity() const override {
@@ -57,6 +59,7 @@ class LogStore final : public Store {
   void close(Callback<void()> done) override {
     on_closed_ = std::move(done);
     if (!parts_) return release_memory();
+    parts_->device.set_writes_wait_for_space(false);
     parts_->attester.attest_now(
         [this](IoError) { parts_->device.close([this] { release_memory(); }); });
   }
@@ -195,7 +198,8 @@ class LogStore final : public Store {
   // Also reports the failure of an earlier step, which took the device out of service.
   void write_first_checkpoint() {
     parts_->checkpointer.request_checkpoint(
-        [done = std::move(on_open_)](absl::Status status) mutable {
+        [this, done = std::move(on_open_)](absl::Status status) mutable {
+          parts_->device.set_writes_wait_for_space(true);
           // The caller needs the replicas of a corrupt store to decide whether to format it.
           done(absl::IsDataLoss(status) ? absl::OkStatus() : std::move(status));
         });
@@ -205,8 +209,15 @@ class LogStore final : public Store {
 
   void release_memory() {
     replicas_.clear();
+    Callback<void()> free_structures = [] {};
+    if (parts_) free_structures = parts_->take_large_structures();
     parts_.reset();
-    database_->close(std::move(on_closed_));
+    database_->read(
+        [free_structures = std::move(free_structures)](MapReader&) mutable {
+          free_structures();
+          return absl::OkStatus();
+        },
+        [this](const absl::Status&) { database_->close(std::move(on_closed_)); });
   }
 
   EventLoop& loop_;

@@ -26,8 +26,12 @@ LogWriter::LogWriter(Device& device, const Geometry& geometry, SegmentTable& seg
       commits_(&memory),
       waiters_(&memory),
       ready_waiters_(&memory),
+      delayed_waiters_(&memory),
       backpressure_timer_(device.get_loop()) {
-  device_.set_failure_listener([this] { complete_waiters(waiters_); });
+  device_.set_failure_listener([this] {
+    complete_waiters(delayed_waiters_);
+    complete_waiters(waiters_);
+  });
 }
 
 void LogWriter::start(const LogCursor& cursor) {
@@ -65,9 +69,11 @@ bool LogWriter::can_accept_records() const {
   return commits_.size() < kMaxPendingCommits && segments_.get_free_count() > 0;
 }
 
-void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done) {
-  Waiter waiter{.position = position, .owner = owner, .done = std::move(done)};
-  if ((position <= durable_position_ && !backpressure_timer_.is_running()) || device_.is_failed()) {
+void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done,
+                                   bool has_data) {
+  Waiter waiter{
+      .position = position, .owner = owner, .has_data = has_data, .done = std::move(done)};
+  if (position <= durable_position_ || device_.is_failed()) {
     ready_waiters_.push_back(std::move(waiter));
   } else if (waiters_.empty() || waiters_.back().position <= position) {
     waiters_.push_back(std::move(waiter));
@@ -79,7 +85,7 @@ void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Co
 }
 
 void LogWriter::mark_deleted(ReplicaKey owner) {
-  for (auto* waiters : {&waiters_, &ready_waiters_}) {
+  for (auto* waiters : {&waiters_, &ready_waiters_, &delayed_waiters_}) {
     for (Waiter& waiter : *waiters) {
       if (waiter.owner == owner) waiter.error = IoError::kDeleted;
     }
@@ -185,12 +191,24 @@ void LogWriter::handle_durable_commit(uint64_t position) {
   }
   on_durable_();
   if (!commits_.empty()) schedule_processing();
-  if (backpressure_timer_.is_running()) return;
-  if (const Duration delay = segments_.get_backpressure_delay(); delay > Duration::zero()) {
-    backpressure_timer_.start(delay, [this] { complete_waiters(waiters_); });
-  } else {
-    complete_waiters(waiters_);
+  complete_waiters(waiters_);
+}
+
+bool LogWriter::apply_backpressure(Waiter& waiter) {
+  if (device_.is_failed() || !(waiter.has_data || delayed_owners_.contains(waiter.owner)))
+    return false;
+  if (!backpressure_timer_.is_running()) {
+    const Duration delay = segments_.get_backpressure_delay();
+    if (delay == Duration::zero()) return false;
+    backpressure_timer_.start(delay, [this] {
+      delayed_owners_.clear();
+      complete_waiters(delayed_waiters_);
+    });
   }
+  waiter.has_data = false;  // It is delayed only once.
+  delayed_owners_.insert(waiter.owner);
+  delayed_waiters_.push_back(std::move(waiter));
+  return true;
 }
 
 void LogWriter::complete_waiters(std::pmr::deque<Waiter>& waiters) {
@@ -199,6 +217,7 @@ void LogWriter::complete_waiters(std::pmr::deque<Waiter>& waiters) {
     if (waiters.front().position > durable_position_ && !device_.is_failed()) return;
     Waiter waiter = std::move(waiters.front());
     waiters.pop_front();
+    if (apply_backpressure(waiter)) continue;
     waiter.done(waiter.error == IoError::kNone ? device_.get_error() : waiter.error);
   }
 }

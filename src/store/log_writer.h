@@ -33,8 +33,10 @@ class LogWriter {
   uint64_t get_end_position() const { return cursor_.position + (has_open_commit_ ? 1 : 0); }
   uint64_t get_durable_position() const { return durable_position_; }
   uint64_t get_nonce() const { return cursor_.nonce; }
-  // Runs `done` when all commits below `position` are durable. `owner` may be zero.
-  void wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done);
+  // Runs `done` when all commits below `position` are durable. `owner` may be zero. While cleaning
+  // is behind, a completion with `has_data` is delayed, and so are the later ones of its owner.
+  void wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done,
+                          bool has_data = false);
   // The pending completions of `owner` will receive kDeleted.
   void mark_deleted(ReplicaKey owner);
   // Closes the open commit, and returns where the next one starts.
@@ -53,6 +55,7 @@ class LogWriter {
     uint64_t position = 0;
     ReplicaKey owner = 0;
     IoError error = IoError::kNone;
+    bool has_data = false;
     Disk::Completion done;
   };
 
@@ -61,6 +64,8 @@ class LogWriter {
   void schedule_processing();
   void submit_commits();
   void handle_durable_commit(uint64_t position);
+  // Takes `waiter` if it must be delayed.
+  bool apply_backpressure(Waiter& waiter);
   void complete_waiters(std::pmr::deque<Waiter>& waiters);
 
   Device& device_;
@@ -74,9 +79,11 @@ class LogWriter {
   size_t submitted_count_ = 0;       // A prefix of `commits_`.
   bool has_open_commit_ = false;     // The last of `commits_`.
   bool is_processing_scheduled_ = false;
-  std::pmr::deque<Waiter> waiters_;        // By position.
-  std::pmr::deque<Waiter> ready_waiters_;  // Their position was durable from the start.
-  Timer backpressure_timer_;               // Runs while durable `waiters_` are delayed.
+  std::pmr::deque<Waiter> waiters_;          // By position.
+  std::pmr::deque<Waiter> ready_waiters_;    // Their position was durable from the start.
+  std::pmr::deque<Waiter> delayed_waiters_;  // They are durable, and wait for the timer.
+  absl::btree_set<ReplicaKey> delayed_owners_;
+  Timer backpressure_timer_;
 };
 
 }  // namespace remora::store

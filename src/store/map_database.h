@@ -64,6 +64,9 @@ class MapDatabase {
   // Writes the batch that `job` fills, unless it fails. The batch is atomic across a power loss,
   // and durable when `done` runs. At most one update is pending.
   virtual void update(UpdateJob job, StatusCallback done) = 0;
+  // Updates wait while the file system is full. After the second call, they fail instead.
+  virtual bool is_waiting_for_space() const = 0;
+  virtual void stop_waiting_for_space() = 0;
   // Closes the files, and returns the process's free memory to the kernel, without blocking the
   // event loop. No job is pending, and none follows.
   virtual void close(Callback<void()> done) = 0;

@@ -53,7 +53,7 @@ IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica
   if (throttled != nullptr) {
     throttled->push_back(std::move(done));
   } else {
-    wait_until_durable(state, std::move(done));
+    wait_until_durable(state, std::move(done), !view.data.empty());
   }
   return IoError::kNone;
 }
@@ -145,7 +145,8 @@ void MutationLog::add_coverage(ReplicaState& state, ChunkIndex begin_chunk, Chun
 IoError MutationLog::admit_record(std::span<const uint32_t> checksums, Bytes data) const {
   REMORA_CHECK_LE(checksums.size(), kMaxTransferBlocks);
   REMORA_CHECK_EQ(data.size(), checksums.size() * kBlockBytes);
-  if (!data.empty() && !segments_.has_space_for_data()) return IoError::kNoSpace;
+  if (!data.empty() && (!segments_.has_space_for_data() || is_file_system_full()))
+    return IoError::kNoSpace;
   if (!log_.can_accept_records()) return IoError::kQueueFull;
   // Recovery would take a wrong checksum for a torn write, and drop acknowledged records.
   return verify_blocks(checksums, data) ? IoError::kNone : IoError::kDamaged;
@@ -168,9 +169,10 @@ void MutationLog::apply_record(ReplicaState& state, const LogRecord& record) {
   }
 }
 
-void MutationLog::wait_until_durable(ReplicaState& state, Replica::Completion done) {
+void MutationLog::wait_until_durable(ReplicaState& state, Replica::Completion done, bool has_data) {
   log_pending_commit(state);
-  log_.wait_until_durable(state.get_log_progress().end_position, state.get_key(), std::move(done));
+  log_.wait_until_durable(state.get_log_progress().end_position, state.get_key(), std::move(done),
+                          has_data);
 }
 
 void MutationLog::record_runs(ReplicaState& state, std::span<const BlockRun> runs,

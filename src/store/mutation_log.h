@@ -29,6 +29,9 @@ class MutationLog {
                     std::span<const uint32_t> checksums, Bytes data, Replica::Completion done);
   void add_coverage(ReplicaState& state, ChunkIndex begin_chunk, ChunkIndex end_chunk,
                     const SequenceSet& sequences);
+  bool is_file_system_full() const {
+    return device_.is_waiting_for_space() || segments_.is_file_system_full();
+  }
   // Called when a checkpoint has begun.
   void resume_throttled_replicas();
 
@@ -41,7 +44,7 @@ class MutationLog {
   IoError admit_record(std::span<const uint32_t> checksums, Bytes data) const;
   void log_pending_commit(ReplicaState& state);
   void apply_record(ReplicaState& state, const LogRecord& record);
-  void wait_until_durable(ReplicaState& state, Replica::Completion done);
+  void wait_until_durable(ReplicaState& state, Replica::Completion done, bool has_data = false);
   void record_runs(ReplicaState& state, std::span<const BlockRun> runs,
                    std::span<const uint32_t> checksums, std::span<const Address> addresses);
 

@@ -19,6 +19,7 @@ class ReplicaTable {
     states_.erase(key);
     context_.unswept_keys.erase(key);
   }
+  States take_states() { return std::move(states_); }
   const States& get_states() const { return states_; }
   DeletionMarkers& get_deletions() const { return context_.deletions; }
   ReplicaKey get_last_key() const { return last_key_; }

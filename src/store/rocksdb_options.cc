@@ -4,9 +4,9 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/merge_operator.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
 
 #include "store/map_rows.h"
-#include "store/paced_file_system.h"
 
 namespace remora {
 namespace {
@@ -44,15 +44,19 @@ class PatchOperator final : public rocksdb::MergeOperator {
   }
 };
 
-rocksdb::Env* get_environment() {
-  static const std::unique_ptr<rocksdb::Env> kEnvironment = [] {
-    std::unique_ptr<rocksdb::Env> environment = create_paced_environment();
-    // A compaction of a whole map takes minutes, and must not hold up the small ones.
-    environment->SetBackgroundThreads(1, rocksdb::Env::BOTTOM);
-    return environment;
-  }();
-  return kEnvironment.get();
-}
+// RocksDB's own logger writes a file beside the tables, and aborts if that fails.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::InfoLogLevel::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  [[gnu::format(printf, 2, 0)]] void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> line{};
+    std::vsnprintf(line.data(), line.size(), format, arguments);
+    spdlog::error("map database: {}", line.data());
+  }
+};
 
 // Partitioned and cached indexes and filters keep memory bounded for a map of any size. The cache
 // holds those of a full store, so that a lookup reads only blocks that have its key.
@@ -77,14 +81,13 @@ void set_compaction_options(rocksdb::Options& options) {
   // Bounds the patches per page, and so the reads per lookup.
   options.compaction_options_universal.max_size_amplification_percent = 50;
   options.target_file_size_base = 512 * kMiB;
-  options.max_background_jobs = 4;
+  options.max_background_jobs = 1 + kMaxCompactionCount;
 }
 
 }  // namespace
 
 rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes) {
   rocksdb::Options options;
-  options.env = get_environment();
   options.table_factory.reset(
       rocksdb::NewBlockBasedTableFactory(make_table_options(capacity_bytes)));
   options.merge_operator = std::make_shared<PatchOperator>();
@@ -95,8 +98,7 @@ rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes) {
   options.max_open_files = 512;
   options.max_manifest_file_size = 16 * kMiB;
   options.skip_stats_update_on_db_open = true;
-  options.info_log_level = rocksdb::InfoLogLevel::ERROR_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<ErrorLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.avoid_flush_during_shutdown = true;

@@ -10,6 +10,7 @@
 
 #include "base/status_macros.h"
 #include "base/worker_pool.h"
+#include "store/rocksdb_environment.h"
 #include "store/rocksdb_options.h"
 
 namespace remora {
@@ -77,11 +78,17 @@ absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& di
 // Has no write-ahead log: the store's log is one, and each batch is flushed to a table file.
 class RocksDbMapDatabase final : public MapDatabase, private MapReader {
  public:
-  RocksDbMapDatabase(std::unique_ptr<rocksdb::DB> database, rocksdb::Options options,
+  RocksDbMapDatabase(std::unique_ptr<RocksDbEnvironment> environment,
+                     std::unique_ptr<rocksdb::DB> database, rocksdb::Options options,
                      PostFunction post)
-      : database_(std::move(database)), options_(std::move(options)), post_(std::move(post)) {
+      : environment_(std::move(environment)),
+        database_(std::move(database)),
+        options_(std::move(options)),
+        post_(std::move(post)) {
     update_lookup_thread_count();
+    environment_->set_waits_for_space(true);
   }
+  ~RocksDbMapDatabase() override { environment_->set_waits_for_space(false); }
 
   void read(ReadJob job, StatusCallback done) override {
     submit_job(read_threads_, std::move(job), std::move(done));
@@ -98,6 +105,9 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
         },
         std::move(done));
   }
+
+  bool is_waiting_for_space() const override { return environment_->is_waiting_for_space(); }
+  void stop_waiting_for_space() override { environment_->set_waits_for_space(false); }
 
   void close(Callback<void()> done) override {
     update_thread_.submit_task([this, done = lifetime_.guard(std::move(done))]() mutable {
@@ -203,6 +213,7 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
     return status.ok() ? database_->Flush(rocksdb::FlushOptions()) : status;
   }
 
+  std::unique_ptr<RocksDbEnvironment> environment_;
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::Options options_;
   PostFunction post_;
@@ -218,9 +229,12 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
                                                                        uint64_t capacity_bytes,
                                                                        PostFunction post) {
-  const rocksdb::Options options = make_rocksdb_options(capacity_bytes);
+  auto environment = std::make_unique<RocksDbEnvironment>();
+  rocksdb::Options options = make_rocksdb_options(capacity_bytes);
+  options.env = &environment->get_env();
   REMORA_ASSIGN_OR_RETURN(auto database, open_database(directory, options));
-  return std::make_unique<RocksDbMapDatabase>(std::move(database), options, std::move(post));
+  return std::make_unique<RocksDbMapDatabase>(std::move(environment), std::move(database), options,
+                                              std::move(post));
 }
 
 absl::Status destroy_rocksdb_map_database(const std::string& directory) {

@@ -1,11 +1,15 @@
 // The map database on table files that the test has written or damaged.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
+#include <sys/stat.h>
 
+#include <csignal>
 #include <fstream>
 #include <map>
 
 #include "base/check.h"
+#include "os/file_descriptor.h"
 #include "reactor/test_support.h"
 #include "store/rocksdb_options.h"
 #include "store/rocksdb_store.h"
@@ -134,6 +138,34 @@ TEST_F(RocksDbTablesTest, ClearedRowsStayDeletedIfOnlyALaterPartOfTheTombstoneRe
   const RowMap found = scan_all_rows(*open_map()).value();
   ASSERT_EQ(found.size(), rows.size());
   EXPECT_EQ(found, rows);
+}
+
+TEST_F(RocksDbTablesTest, BlockedFlushDoesNotStopAnotherDatabase) {
+  const auto put_row = [](MapReader&, MapBatch& batch) {
+    batch.changes.push_back({MapBatch::Kind::kPut, "G1", "value"});
+    return absl::OkStatus();
+  };
+  const std::unique_ptr<MapDatabase> blocked = open_map();
+  // The flush blocks when it opens its table, which links to a leased file.
+  const std::string leased_path = directory.get_path("leased");
+  const FileDescriptor leased(open(leased_path.c_str(), O_CREAT | O_RDONLY | O_CLOEXEC, S_IRWXU));
+  ASSERT_EQ(fcntl(leased.get(), F_SETSIG, SIGURG), 0);  // Unlike SIGIO, it is ignored.
+  ASSERT_EQ(fcntl(leased.get(), F_SETLEASE, F_RDLCK), 0);
+  for (int number = 1; number < 30; ++number) {
+    std::filesystem::create_symlink(leased_path, fmt::format("{}/{:06}.sst", path, number));
+  }
+  bool is_blocked = true;
+  blocked->update(put_row, [&](const absl::Status&) { is_blocked = false; });
+
+  path = directory.get_path("other");
+  const std::unique_ptr<MapDatabase> other = open_map();
+  int update_count = 0;
+  for (int round = 0; round < 3 && !HasFailure(); ++round) {
+    other->update(put_row, [&](const absl::Status&) { ++update_count; });
+    EXPECT_TRUE(run_until(*reactor, [&] { return update_count > round; }));
+  }
+  EXPECT_TRUE(is_blocked);
+  EXPECT_EQ(fcntl(leased.get(), F_SETLEASE, F_UNLCK), 0);
 }
 
 TEST_F(RocksDbTablesTest, ClearingRemovesDamagedTables) {

@@ -2,16 +2,15 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-
 namespace remora::store {
 namespace {
 
-constexpr uint64_t kSliceBlocks = 256 * kKiB / kBlockBytes;
+// Each slice changes the file's metadata, which the next commit must sync, and occupies the file
+// while it runs.
+constexpr uint64_t kSliceBlocks = kMiB / kBlockBytes;
 constexpr Duration kPause = 1ms;
-constexpr Duration kIdleTimeout = 2s;
-// Deallocation blocks every write to the file while it runs.
-constexpr uint64_t kDeallocationSliceBlocks = kMiB / kBlockBytes;
+constexpr Duration kWindow = 1s;
+constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
@@ -19,9 +18,11 @@ SegmentPool::SegmentPool(Device& device, const Geometry& geometry, SegmentTable&
     : device_(device),
       geometry_(geometry),
       segments_(segments),
+      free_(segments.get_free_segments()),
       zeros_(kSliceBlocks * kBlockBytes),
       pause_timer_(device.get_loop()),
-      activity_timer_(device.get_loop()) {
+      retry_timer_(device.get_loop()),
+      window_timer_(device.get_loop()) {
   std::ranges::fill(zeros_.bytes(), std::byte{0});
 }
 
@@ -41,66 +42,105 @@ void SegmentPool::prewrite(Address begin, Address end, Duration pause, Disk::Com
 }
 
 void SegmentPool::handle_allocation() {
-  activity_timer_.start(kIdleTimeout, [this] { schedule_maintenance(); });
-  schedule_maintenance();
+  if (!geometry_.is_thin) return;
+  ++window_count_;
+  if (!window_timer_.is_running()) start_window();
+  device_.defer([this] { schedule_maintenance(); });
 }
 
 void SegmentPool::schedule_maintenance() {
-  if (!geometry_.is_thin || std::exchange(is_busy_, true)) return;
-  pause_timer_.start(kPause, [this] { run_maintenance(); });
+  if (!geometry_.is_thin) return;
+  reserve_segment();
+  if (!std::exchange(is_busy_, true)) pause_timer_.start(kPause, [this] { run_maintenance(); });
+}
+
+void SegmentPool::free_space_for_map() {
+  needs_space_for_map_ = true;
+  schedule_maintenance();
+}
+
+void SegmentPool::start_window() {
+  window_timer_.start(kWindow, [this] {
+    previous_window_count_ = std::exchange(window_count_, 0);
+    if (previous_window_count_ > 0) start_window();
+    schedule_maintenance();
+  });
+}
+
+// A segment cannot be allocated during its maintenance.
+bool SegmentPool::can_take_segment() const {
+  return !device_.is_failed() && free_.count_all() > kDataReserveSegments + 1;
+}
+
+void SegmentPool::reserve_segment() {
+  if (is_reserving_ || retry_timer_.is_running() || device_.is_map_full()) return;
+  const uint64_t target_count =
+      geometry_.get_pool_segments() +
+      std::min(count_recent_allocations() / 2, geometry_.get_checkpoint_interval_segments());
+  static constexpr std::array kPreference{Backing::kUnknown, Backing::kHole};
+  const std::optional<SegmentIndex> segment =
+      can_take_segment() && free_.count_reserved() + prewriting_count_ < target_count
+          ? free_.take_lowest(kPreference)
+          : std::nullopt;
+  if (!segment) return segments_.set_growth_blocked(false);
+  is_reserving_ = true;
+  const Address address = geometry_.get_address(*segment);
+  device_.allocate(
+      address, geometry_.segment_blocks, [this, address, segment = *segment](IoError error) {
+        segments_.set_growth_blocked(error == IoError::kNoSpace);
+        if (error != IoError::kNoSpace) return finish_reservation(segment, Backing::kAllocated);
+        retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
+        // A part of it may have been allocated.
+        device_.deallocate(address, geometry_.segment_blocks, [this, segment](IoError) {
+          finish_reservation(segment, Backing::kHole);
+        });
+      });
+}
+
+void SegmentPool::finish_reservation(SegmentIndex segment, Backing backing) {
+  free_.add(segment, backing);
+  is_reserving_ = false;
+  schedule_maintenance();
 }
 
 void SegmentPool::run_maintenance() {
-  const FreeSegments& free = segments_.get_free_segments();
-  const uint64_t written_count = free.count_backed(Backing::kWritten);
   // Checkpoints free segments in bursts, which a busy log consumes before the next one.
-  const uint64_t target_count = geometry_.get_pool_segments();
-  const uint64_t retained_count =
-      target_count +
-      (activity_timer_.is_running() ? geometry_.get_checkpoint_interval_segments() * 3 / 2 : 0);
-  // A segment cannot be allocated during its maintenance.
-  const bool can_take_segments =
-      !device_.is_failed() && free.count_all() > kDataReserveSegments + 1;
-  if (can_take_segments && written_count < std::min(target_count, free.count_all())) {
-    prewrite_segment();
-  } else if (can_take_segments && free.count_backed(Backing::kUnknown) > 0) {
-    deallocate_segment(Backing::kUnknown);
-  } else if (can_take_segments && written_count > retained_count) {
-    deallocate_segment(Backing::kWritten);
-  } else {
-    is_busy_ = false;
+  const uint64_t retained_count = std::exchange(needs_space_for_map_, false)
+                                      ? 0
+                                      : geometry_.get_pool_segments() + count_recent_allocations();
+  const bool has_unwritten = free_.count_backed(Backing::kAllocated) > 0;
+  if (can_take_segment()) {
+    if (free_.count_reserved() > retained_count) {
+      return deallocate_slices(
+          free_.take_highest(has_unwritten ? Backing::kAllocated : Backing::kWritten), 0);
+    }
+    if (has_unwritten && free_.count_backed(Backing::kWritten) < geometry_.get_pool_segments())
+      return prewrite_segment();
+    if (free_.count_backed(Backing::kUnknown) > 0 && !is_reserving_)
+      return deallocate_slices(free_.take_highest(Backing::kUnknown), 0);
   }
+  is_busy_ = false;
 }
 
 void SegmentPool::prewrite_segment() {
-  static constexpr std::array kPreference{Backing::kUnknown, Backing::kHole};
-  const SegmentIndex segment = segments_.get_free_segments().take_lowest(kPreference).value_or(0);
-  REMORA_CHECK(segment != 0);
+  const SegmentIndex segment = free_.take_highest(Backing::kAllocated);
+  prewriting_count_ = 1;
   prewrite(geometry_.get_address(segment), geometry_.get_address(segment + 1), kPause,
-           [this, segment](IoError) {
-             segments_.get_free_segments().add(segment, Backing::kWritten);
-             finish_operation();
-           });
-}
-
-void SegmentPool::deallocate_segment(Backing backing) {
-  deallocate_slices(segments_.get_free_segments().take_highest(backing), 0);
+           [this, segment](IoError) { finish_operation(segment, Backing::kWritten); });
 }
 
 void SegmentPool::deallocate_slices(SegmentIndex segment, uint64_t offset_blocks) {
-  if (offset_blocks == geometry_.segment_blocks) {
-    segments_.get_free_segments().add(segment, Backing::kHole);
-    return finish_operation();
-  }
-  const uint64_t block_count =
-      std::min(kDeallocationSliceBlocks, geometry_.segment_blocks - offset_blocks);
+  if (offset_blocks == geometry_.segment_blocks) return finish_operation(segment, Backing::kHole);
+  const uint64_t block_count = std::min(kSliceBlocks, geometry_.segment_blocks - offset_blocks);
   device_.deallocate(geometry_.get_address(segment, offset_blocks), block_count,
                      [this, segment, end = offset_blocks + block_count](IoError) {
                        pause_timer_.start(kPause, [=, this] { deallocate_slices(segment, end); });
                      });
 }
 
-void SegmentPool::finish_operation() {
+void SegmentPool::finish_operation(SegmentIndex segment, Backing backing) {
+  free_.add(segment, backing);
+  prewriting_count_ = 0;
   is_busy_ = false;
   schedule_maintenance();
 }

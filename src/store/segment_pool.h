@@ -5,8 +5,9 @@
 
 namespace remora::store {
 
-// Keeps a few free segments written, so that commits change no file system metadata, and returns
-// the other free segments to the file system. Runs one paced operation at a time.
+// Manages a thin store's free segments in the file system. It reserves some ahead of their use, so
+// that a full file system is noticed before a write fails. It keeps a few of those written, so that
+// commits change no file system metadata. It returns those that the recent rate does not need.
 class SegmentPool {
  public:
   SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments);
@@ -16,21 +17,35 @@ class SegmentPool {
   void handle_allocation();
   // Starts whatever the free segments now require.
   void schedule_maintenance();
+  // Returns one reserved segment, because only a checkpoint can free more.
+  void free_space_for_map();
 
  private:
+  void start_window();
+  uint64_t count_recent_allocations() const { return window_count_ + previous_window_count_; }
+  bool can_take_segment() const;
+  void reserve_segment();
+  void finish_reservation(SegmentIndex segment, Backing backing);
+  // These run one paced operation at a time.
   void run_maintenance();
   void prewrite_segment();
-  void deallocate_segment(Backing backing);
   void deallocate_slices(SegmentIndex segment, uint64_t offset_blocks);
-  void finish_operation();
+  void finish_operation(SegmentIndex segment, Backing backing);
 
   Device& device_;
   Geometry geometry_;
   SegmentTable& segments_;
+  FreeSegments& free_;
   Buffer zeros_;
   Timer pause_timer_;
-  Timer activity_timer_;  // Runs while segments are being allocated.
+  Timer retry_timer_;          // Runs after a failed reservation.
+  Timer window_timer_;         // Runs while segments are being allocated.
+  uint64_t window_count_ = 0;  // Of allocations.
+  uint64_t previous_window_count_ = 0;
+  uint64_t prewriting_count_ = 0;
+  bool is_reserving_ = false;
   bool is_busy_ = false;
+  bool needs_space_for_map_ = false;
 };
 
 }  // namespace remora::store

@@ -30,7 +30,7 @@ void SegmentRelocator::write_slice() {
          replicas_.check_replica(remainder_.front().replica_key) != IoError::kNone) {
     remainder_ = remainder_.subspan(1);
   }
-  if (remainder_.empty() || segments_.get_free_count() <= kLogReserveSegments) {
+  if (remainder_.empty() || !segments_.has_space_for_cleaning()) {
     return scan_.scan_next_batch();
   }
   const ReplicaKey key = remainder_.front().replica_key;

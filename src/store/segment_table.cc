@@ -46,10 +46,13 @@ SegmentIndex SegmentTable::finish_recovery() {
 }
 
 std::optional<SegmentIndex> SegmentTable::allocate(uint64_t spared_count) {
-  static constexpr std::array kWrittenFirst{Backing::kWritten, Backing::kUnknown, Backing::kHole};
-  static constexpr std::array kWrittenLast{Backing::kUnknown, Backing::kHole, Backing::kWritten};
+  static constexpr std::array kWrittenFirst{Backing::kWritten, Backing::kAllocated,
+                                            Backing::kUnknown, Backing::kHole};
+  static constexpr std::array kWrittenLast{Backing::kAllocated, Backing::kUnknown, Backing::kHole,
+                                           Backing::kWritten};
   const std::optional<SegmentIndex> index = free_.take_lowest(
-      free_.count_backed(Backing::kWritten) > spared_count ? kWrittenFirst : kWrittenLast);
+      free_.count_backed(Backing::kWritten) > spared_count || is_growth_blocked_ ? kWrittenFirst
+                                                                                 : kWrittenLast);
   if (!index) return std::nullopt;
   REMORA_CHECK(get_segment(*index).state == State::kFree);
   hold(*index);

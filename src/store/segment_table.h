@@ -68,6 +68,16 @@ class SegmentTable {
   // of being refused. Zero unless cleaning is far behind.
   Duration get_backpressure_delay() const;
   bool has_space_for_data() const { return get_usable_count() > kDataReserveSegments; }
+  // Whether the pool's last attempt to reserve a segment found the file system full.
+  void set_growth_blocked(bool is_blocked) { is_growth_blocked_ = is_blocked; }
+  // The remaining reserved segments are left to cleaning and to log records without data.
+  bool is_file_system_full() const {
+    return is_growth_blocked_ && free_.count_reserved() < geometry_.get_pool_segments();
+  }
+  bool has_space_for_cleaning() const {
+    return get_free_count() > kLogReserveSegments &&
+           (!is_file_system_full() || free_.count_reserved() >= kLogReserveSegments);
+  }
   bool has_live_blocks(SegmentIndex index) const;
   uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
   uint64_t get_available_blocks() const {
@@ -109,6 +119,7 @@ class SegmentTable {
   uint64_t batch_count_ = 0;  // Those cleaned since the last checkpoint began.
   uint64_t cleaning_reserve_count_ =
       0;  // Grows to the geometry's. Cleaned segments count toward it.
+  bool is_growth_blocked_ = false;
   uint64_t live_blocks_ = 0;
   uint64_t merging_blocks_ = 0;
   uint64_t unmerged_blocks_ = 0;

@@ -14,6 +14,14 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   }
 
   void update(UpdateJob job, StatusCallback done) override {
+    is_waiting_ = state_.is_full && may_wait_;
+    if (is_waiting_) {
+      return run_after_latency(
+          [this, job = std::move(job), done = std::move(done)]() mutable {
+            update(std::move(job), std::move(done));
+          },
+          100ms);
+    }
     run_job(
         Duration::zero(),
         [this, job = std::move(job)](MapReader& reader) mutable {
@@ -24,6 +32,8 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
         std::move(done));
   }
 
+  bool is_waiting_for_space() const override { return is_waiting_; }
+  void stop_waiting_for_space() override { may_wait_ = false; }
   void close(Callback<void()> done) override { run_after_latency(std::move(done)); }
 
  private:
@@ -58,7 +68,8 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   }
 
   absl::Status write_batch(MapBatch batch) {
-    if (state_.fails_updates) return absl::UnavailableError("injected map database failure");
+    if (state_.fails_updates || (state_.is_full && !may_wait_))
+      return absl::UnavailableError("injected map database failure");
     if (batch.clears_database) state_.rows.clear();
     for (auto& [kind, key, value] : batch.changes) {
       state_.written_bytes += key.size() + value.size();
@@ -81,6 +92,8 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
 
   EventLoop& loop_;
   SimulatedMapState& state_;
+  bool may_wait_ = true;
+  bool is_waiting_ = false;
   Lifetime lifetime_;
 };
 

@@ -156,6 +156,8 @@ struct StoreUsage {
   uint64_t capacity_bytes = 0;
   uint64_t live_bytes = 0;       // May count overwritten blocks until the next checkpoint.
   uint64_t available_bytes = 0;  // The live data that may be added before it is nearly full.
+  // The data file or the map cannot grow (ENOSPC). Nothing is available until space is freed.
+  bool is_file_system_full = false;
 
   // Appends with data will soon be refused. Owners stop sequencing them, and fills stop.
   bool is_nearly_full() const { return available_bytes == 0; }

@@ -38,6 +38,24 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                      cleaner.schedule_cleaning();
                    }),
       cleaner({device, geometry, replicas, checkpointer}, segments, trigger, extent_writer),
-      scrubber(device, geometry, segments, replicas, checkpointer, options.scrub_period) {}
+      scrubber(device, geometry, segments, replicas, checkpointer, options.scrub_period) {
+  device.set_full_map_listener([this] {
+    pool.free_space_for_map();
+    checkpointer.fail_waiters(absl::ErrnoToStatus(ENOSPC, "cannot write the map database"));
+  });
+}
+
+Callback<void()> StoreComponents::take_large_structures() {
+  struct Structures {
+    std::unique_ptr<std::pmr::memory_resource> memory_pool;
+    SegmentTable segments;
+    PageLru pages;
+    MapMerger merger;
+    ReplicaTable::States states;
+  };
+  return [structures = std::make_unique<Structures>(
+              std::move(memory_pool), std::move(segments), std::move(static_cast<PageLru&>(cache)),
+              std::move(merger), replicas.take_states())]() mutable { structures.reset(); };
+}
 
 }  // namespace remora::store

@@ -17,11 +17,15 @@ struct StoreComponents {
   StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& database, const Geometry& geometry,
                   const StoreOptions& options);
 
+  // Returns a function that frees them, on any thread, once this object has been destroyed.
+  Callback<void()> take_large_structures();
+
   Geometry geometry;
-  std::pmr::unsynchronized_pool_resource memory_pool;
+  std::unique_ptr<std::pmr::memory_resource> memory_pool =
+      std::make_unique<std::pmr::unsynchronized_pool_resource>();
   // For the containers of the data path. AddressSanitizer can check them only without the pool.
   std::pmr::memory_resource& memory =
-      __has_feature(address_sanitizer) ? *std::pmr::new_delete_resource() : memory_pool;
+      __has_feature(address_sanitizer) ? *std::pmr::new_delete_resource() : *memory_pool;
   Device device;
   CheckpointTrigger trigger;
   SegmentTable segments;

@@ -66,8 +66,9 @@ struct TestStore {
   // Returns kAborted if the process crashes meanwhile.
   absl::Status open() {
     return wait_for<absl::Status>([&](StatusCallback done) {
-             store = open_store(process, disk, create_simulated_map_database(process, map_state),
-                                options, std::move(done));
+             store =
+                 open_store(process, *data_file, create_simulated_map_database(process, map_state),
+                            options, std::move(done));
            })
         .value_or(absl::AbortedError("the process crashed"));
   }
@@ -136,6 +137,7 @@ struct TestStore {
   sim::Scheduler scheduler;
   sim::Process process;
   sim::SimulatedDisk disk;
+  Disk* data_file = &disk;  // A test may wrap it.
   SimulatedMapState map_state;
   StoreOptions options{.host_name = "host1", .segment_bytes = kMinSegmentBytes};
   std::unique_ptr<Store> store;

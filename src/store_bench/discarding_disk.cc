@@ -55,6 +55,10 @@ void DiscardingDisk::sync(Completion done) {
   loop_.start_timer(loop_.get_time(), [done = std::move(done)]() mutable { done(IoError::kNone); });
 }
 
+void DiscardingDisk::allocate(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/, Completion done) {
+  sync(std::move(done));
+}
+
 void DiscardingDisk::deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
   blocks_.erase(blocks_.lower_bound(offset_bytes), blocks_.lower_bound(offset_bytes + size_bytes));
   sync(std::move(done));

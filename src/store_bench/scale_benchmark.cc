@@ -77,6 +77,8 @@ class ObservedDatabase final : public MapDatabase {
       done(std::move(status));
     });
   }
+  bool is_waiting_for_space() const override { return database_->is_waiting_for_space(); }
+  void stop_waiting_for_space() override { database_->stop_waiting_for_space(); }
   void close(Callback<void()> done) override { database_->close(std::move(done)); }
 
  private:

@@ -1,9 +1,11 @@
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import MIB
+from tests.integration.test_devices import requires_root, run_or_skip
+from tests.support.cluster import CHUNK_BYTES, MIB
 from tests.support.guest import Guest, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -64,6 +66,50 @@ def test_freed_space_returns_to_the_file_system(cluster, action):
     for host in cluster.get_host_names():
         wait_until(lambda: cluster.get_host(host), lambda status: status["live_bytes"] < MIB)
         wait_for_disk_usage(cluster, host, usage_bytes[host] - 96 * MIB)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_discarded_chunks_are_not_allocated(cluster):
+    guest = Guest(Volume(cluster, "db", 64 * MIB))
+    guest.trim(0, 32 * MIB)
+    for offset in range(0, 64 * MIB, CHUNK_BYTES):
+        guest.write(offset, 8192)
+    for offset in range(CHUNK_BYTES, 64 * MIB, CHUNK_BYTES):
+        guest.trim(offset, CHUNK_BYTES - 4096)
+    guest.volume.wait_for_status(lambda status: status["allocated_bytes"] == CHUNK_BYTES,
+                                 "one allocated chunk")
+    guest.check_content()
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="4GiB")
+def test_full_file_systems_pause_writes_until_they_are_freed(cluster):
+    directories = {host: cluster.get_data_directory(host) for host in cluster.get_host_names()}
+    try:
+        for host, directory in directories.items():
+            cluster.kill(host)
+            cluster.run(f"dev wipe {host}")
+            run_or_skip("mount", "--types", "tmpfs", "--options", "size=256m", "tmpfs", directory)
+            cluster.restart(host)
+        other_guest = create_filled_guest(cluster, 8 * MIB, "other")
+        guest = Guest(Volume(cluster, "db", 96 * MIB))
+        for directory in directories.values():
+            subprocess.run(["cp", "/dev/zero", directory / "filler"], capture_output=True)
+        other_guest.trim(0, MIB)  # Starts a checkpoint, for which the map has no space either.
+        offset, cookie = write_until_stalled(guest)
+        guest.check_range(offset - MIB, MIB)
+        other_guest.trim(MIB, MIB)
+        other_guest.check_content()
+        assert any("No space left on device" in cluster.read_log(host) for host in directories)
+
+        for directory in directories.values():
+            (directory / "filler").unlink()
+        wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")
+        guest.fill()
+        guest.check_content()
+        guest.volume.wait_until_converged()
+    finally:
+        subprocess.run(["umount", "--lazy", "--quiet", *directories.values()])
 
 
 @pytest.mark.cluster(nodes=4, capacity="1GiB", replacement_delay=1)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <rocksdb/env.h>
+#include <rocksdb/io_status.h>
+
+#include <atomic>
+#include <memory>
+
+namespace remora {
+
+// The files and background threads of one map database, which it outlives. Thread-safe.
+//
+// It sends table files to the device in small writes, one at a time. Written back at once, each
+// table would hold up the log's commits on the same device for about a millisecond. RocksDB's
+// bytes_per_sync does not prevent that: it leaves out a file's last MiB.
+class RocksDbEnvironment {
+ public:
+  // Adds as many threads to RocksDB's pools as one database can occupy, so that a database whose
+  // device hangs stops no other.
+  RocksDbEnvironment();
+  RocksDbEnvironment(const RocksDbEnvironment&) = delete;
+  RocksDbEnvironment& operator=(const RocksDbEnvironment&) = delete;
+  ~RocksDbEnvironment();
+
+  rocksdb::Env& get_env() { return *env_; }
+  // While this is set, writes wait for space. RocksDB cannot recover from every failed write.
+  void set_waits_for_space(bool waits_for_space) { waits_for_space_ = waits_for_space; }
+  bool is_waiting_for_space() const { return waiting_count_ > 0; }
+
+ private:
+  class File;
+  class PacedFileSystem;
+
+  // `operation` is idempotent.
+  rocksdb::IOStatus retry_while_full(absl::FunctionRef<rocksdb::IOStatus()> operation);
+
+  std::atomic<bool> waits_for_space_ = false;
+  std::atomic<int> waiting_count_ = 0;
+  std::unique_ptr<rocksdb::Env> env_;
+};
+
+}  // namespace remora

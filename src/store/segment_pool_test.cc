@@ -1,0 +1,165 @@
+// A thin store in its file system.
+#include "store/test_store_fixture.h"
+
+namespace remora::store {
+namespace {
+
+// Tracks what a file system would allocate, and when it would change the file's metadata.
+class SparseFile final : public Disk {
+ public:
+  SparseFile(EventLoop& loop, Disk& disk)
+      : loop_(loop), disk_(disk), states_(disk.get_size_bytes() / kBlockBytes) {}
+
+  uint64_t get_size_bytes() const override { return disk_.get_size_bytes(); }
+  void read(uint64_t offset_bytes, Buffer buffer, Completion done) override {
+    disk_.read(offset_bytes, std::move(buffer), std::move(done));
+  }
+  void write(uint64_t offset_bytes, Buffer buffer, Durability durability,
+             Completion done) override {
+    if (set_state(offset_bytes, buffer.size(), State::kWritten, done)) {
+      disk_.write(offset_bytes, std::move(buffer), durability, std::move(done));
+    }
+  }
+  void sync(Completion done) override { disk_.sync(std::move(done)); }
+  void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
+    if (!reserves_space || set_state(offset_bytes, size_bytes, State::kAllocated, done)) {
+      disk_.allocate(offset_bytes, size_bytes, std::move(done));
+    }
+  }
+  void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
+    set_state(offset_bytes, size_bytes, State::kHole, done);
+    disk_.deallocate(offset_bytes, size_bytes, std::move(done));
+  }
+
+  uint64_t free_block_count = kGiB;
+  uint64_t metadata_change_count = 0;  // Of blocks.
+  bool reserves_space = true;          // A copy-on-write file system does not.
+
+ private:
+  enum class State : uint8_t { kHole, kAllocated, kWritten };
+
+  // Fails `done` and returns false if the space runs out.
+  bool set_state(uint64_t offset_bytes, uint64_t size_bytes, State next, Completion& done) {
+    for (State& state :
+         std::span(states_).subspan(offset_bytes / kBlockBytes, size_bytes / kBlockBytes)) {
+      if (state == next || (state == State::kWritten && next == State::kAllocated)) continue;
+      if (state == State::kHole && free_block_count == 0) {
+        loop_.defer([done = std::move(done)]() mutable { done(IoError::kNoSpace); });
+        return false;
+      }
+      if (state == State::kHole) --free_block_count;
+      if (next == State::kHole) ++free_block_count;
+      state = next;
+      ++metadata_change_count;
+    }
+    return true;
+  }
+
+  EventLoop& loop_;
+  Disk& disk_;
+  std::vector<State> states_;
+};
+
+class SegmentPoolTest : public StoreFixture {
+ protected:
+  SegmentPoolTest() : StoreFixture(256) { data_file = &file; }
+  ~SegmentPoolTest() override { store.reset(); }
+
+  // Returns the number of blocks written from block zero on.
+  uint64_t write_until_refused() {
+    uint64_t block = 0;
+    for (int refusal_count = 0; refusal_count < 10; ++refusal_count) {
+      while (write(block, 8) == IoError::kNone) block += 8;
+      scheduler.run_for(20s);
+    }
+    return block;
+  }
+
+  void expect_paused_store() {
+    EXPECT_EQ(store->get_health(), absl::OkStatus());
+    EXPECT_TRUE(store->get_usage().is_file_system_full);
+    EXPECT_TRUE(store->get_usage().is_nearly_full());
+    EXPECT_EQ(write(0, 1), IoError::kNoSpace);
+    EXPECT_EQ(fill(get_replica(), {BlockIndex(0), 1, Sequence(1), false}), IoError::kNoSpace);
+    expect_all_blocks_readable();
+    EXPECT_EQ(write(0, 1, RecordKind::kZero), IoError::kNone);
+    EXPECT_EQ(flush(get_replica()), IoError::kNone);
+  }
+
+  void expect_resumed_store() {
+    scheduler.run_for(3s);
+    EXPECT_FALSE(store->get_usage().is_file_system_full);
+    EXPECT_EQ(write(0, 8), IoError::kNone);
+    ASSERT_EQ(flush(get_replica()), IoError::kNone);
+    restart();
+    expect_all_blocks_readable();
+  }
+
+  SparseFile file{process, disk};
+};
+
+TEST_F(SegmentPoolTest, SteadyOverwritesChangeNoFileSystemMetadata) {
+  const auto overwrite = [&] {
+    for (int count = 0; count < 10'000; ++count) {
+      ASSERT_EQ(write(scheduler.get_random().draw_index(1000) * 4, 4), IoError::kNone);
+    }
+  };
+  map_state.max_latency = 20ms;
+  overwrite();
+  file.metadata_change_count = 0;
+  overwrite();
+  EXPECT_LT(file.metadata_change_count, 1000);  // The peak may still rise; the log wrote 50,000.
+}
+
+TEST_F(SegmentPoolTest, FullFileSystemPausesWritesUntilSpaceIsFreed) {
+  file.free_block_count = 4000;
+  write_until_refused();
+  expect_paused_store();
+  file.free_block_count += 4000;
+  expect_resumed_store();
+}
+
+TEST_F(SegmentPoolTest, DiscardFreesSpaceInAFullFileSystem) {
+  file.free_block_count = 4000;
+  ASSERT_EQ(write(0, write_until_refused() / 2, RecordKind::kZero), IoError::kNone);
+  expect_resumed_store();
+}
+
+TEST_F(SegmentPoolTest, CommitThatFindsNoSpaceIsRepeated) {
+  file.reserves_space = false;
+  file.free_block_count = 0;
+  bool was_full = false;
+  scheduler.schedule(5s, [&] {
+    was_full = store->get_usage().is_file_system_full;
+    file.free_block_count = kGiB;
+  });
+  for (uint64_t block = 0; block < 4000; block += 8) {
+    while (write(block, 8) == IoError::kNoSpace) scheduler.run_for(100ms);
+  }
+  EXPECT_TRUE(was_full);
+  EXPECT_EQ(versions.size(), 4000);
+  expect_resumed_store();
+}
+
+TEST_F(SegmentPoolTest, FullMapPausesWritesAndGetsThePoolsSpace) {
+  ASSERT_EQ(write(0, 8), IoError::kNone);
+  scheduler.run_for(5s);
+  map_state.is_full = true;
+  file.free_block_count = 0;
+  EXPECT_EQ(wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); }),
+            absl::ErrnoToStatus(ENOSPC, "cannot write the map database"));
+  scheduler.run_for(1s);
+  expect_paused_store();
+  EXPECT_GT(file.free_block_count, 0);
+  map_state.is_full = false;
+  expect_resumed_store();
+}
+
+TEST_F(SegmentPoolTest, StoreWithAFullMapCloses) {
+  map_state.is_full = true;
+  wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); });
+  close_store();
+}
+
+}  // namespace
+}  // namespace remora::store
