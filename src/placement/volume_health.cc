@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "metadata/serials.h"
 #include "placement/chunk_map.h"
 #include "placement/planner.h"
 #include "proto/conversions.h"
@@ -136,6 +137,8 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   status.set_size_bytes(record.size_bytes());
   status.set_epoch(record.epoch());
   *status.mutable_limits() = record.limits();
+  status.set_serial(metadata::get_serial(record));
+  if (record.attachment().has_vm()) *status.mutable_vm() = record.attachment().vm();
   status.set_is_importing(record.is_importing());
   if (has_guest(record)) {
     status.set_owner(record.attachment().host());

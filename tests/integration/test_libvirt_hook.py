@@ -30,7 +30,8 @@ class Domain:
         self._sockets = {name: self.link_directory / name / "nbd" for name in volume_names}
         disks = "".join(f"<disk><source><host socket='{socket}'/></source></disk>"
                         for socket in self._sockets.values())
-        self._xml = f"<domain><uuid>{domain_uuid}</uuid><devices>{disks}</devices></domain>"
+        self._xml = (f"<domain><name>web</name><uuid>{domain_uuid}</uuid>"
+                     f"<devices>{disks}</devices></domain>")
 
     def run_hook(self, operation, *options):
         result = subprocess.run(
@@ -190,6 +191,36 @@ def test_start_waits_for_the_daemon_with_all_volumes_at_once(deployment, volumes
                 "prepare", "--start-timeout", "1")
         deployment.start("host0")
         start.result().write_all()
+
+
+@pytest.mark.sanitized
+def test_commands_refuse_a_running_domain_unless_forced(deployment, volumes):
+    def assert_commands_are_refused(domain):
+        for volume in volumes:
+            assert volume.get_status()["vm"] == {"name": "web", "uuid": str(DOMAIN_UUID)}
+            for verb, options in [("detach", ""), ("migrate", "--to host2")]:
+                with pytest.raises(CommandError, match="libvirt domain 'web'"):
+                    volume.run(verb, options)
+        domain.write_all()
+
+    volumes[0].attach("host0")
+    source = Domain(deployment, "host0").start()
+    assert_commands_are_refused(source)
+    for volume in volumes:
+        volume.run("migrate", "--to host1 --force")
+        volume.run("abort-migration")
+        volume.wait_for_status(lambda status: status["owner"] == "host0", "the abort")
+        volume.prepare_migration("host2")
+    assert_commands_are_refused(source)
+    volumes[1].prepare_migration("host1")
+    destination = Domain(deployment, "host1").receive_migration()
+    source.stop()
+    assert_commands_are_refused(destination)
+
+    volumes[0].run("detach", "--force")
+    volumes[1].run("migrate", "--to host2 --force")
+    volumes[1].run("detach")
+    assert [volume.get_status()["vm"] for volume in volumes] == [None, None]
 
 
 def test_second_domain_is_refused_and_leaves_the_first_alone(deployment, volumes):

@@ -1,5 +1,6 @@
 import pytest
 
+from tests.integration.test_recovery import erase_etcd, wait_until_frozen
 from tests.support.cluster import MIB
 from tests.support.guest import connect_nbd
 from tests.support.vhost_user import VhostUserClient
@@ -33,6 +34,21 @@ def test_both_frontends_serve_the_same_data(cluster):
     assert client.read(0, 8192) == handle.pread(8192, 0) == b"n" * 512 + b"v" * 512 + b"n" * 7168
     with pytest.raises(OSError):
         client.write(16 * MIB, bytes(512))
+
+
+def test_serial_survives_the_loss_of_etcd(cluster):
+    volume = Volume(cluster, "customer-0123456789-data", 4 * MIB)
+    serial = volume.get_status()["serial"]
+    assert not volume.name.startswith(serial)
+    connect_nbd(volume.attach("host0")).pwrite(bytes(4096), 0)
+    volume.run("detach")
+    erase_etcd(cluster)
+    cluster.restart("etcd")
+    wait_until_frozen(cluster)
+    cluster.run("metadata recover")
+    client = VhostUserClient(volume.run("attach", "--host host1")["vhost_user_socket"])
+    client.start_ring()
+    assert client.read_serial() == serial
 
 
 def test_ring_start_moves_the_volume_and_a_resumed_source_takes_it_back(cluster):

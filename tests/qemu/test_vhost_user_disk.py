@@ -1,5 +1,6 @@
 """What Linux sees of a vhost-user-blk disk."""
 
+from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.machine import get_reconnect_option, make_volume_disk
 from tests.qemu.write_load import WriteLoad, verify_file_system
 from tests.support.cluster import MIB
@@ -35,6 +36,15 @@ def test_guest_uses_the_features_and_sees_a_resize(cluster, machines):
     wait_for_size(128 * MIB)
     machine.run_command("dd if=/dev/vdb of=/dev/vdb bs=1M count=1 skip=2 seek=127 oflag=direct")
     assert connect_nbd(attachment["nbd_uri"]).pread(MIB, 127 * MIB) == b"x" * MIB
+
+
+def test_disks_whose_names_share_20_bytes_have_distinct_serials(cluster, machines):
+    prefix = "customer-0123456789-"
+    volumes = [Volume(cluster, prefix + suffix, 4 * MIB) for suffix in ("data", "log", "")]
+    machine = ClusterGuest(machines, volumes, "vhost-user", "host0").machine
+    serials = [machine.run_command(f"cat /sys/block/vd{letter}/serial") for letter in "bcd"]
+    assert len(set(serials)) == 3 and serials[2] == prefix
+    assert serials == [volume.get_status()["serial"] for volume in volumes]
 
 
 def test_guest_that_cannot_reconnect_survives_planned_restarts(cluster, machines):

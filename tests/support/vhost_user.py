@@ -13,7 +13,7 @@ SET_VRING_NUM, SET_VRING_ADDR, SET_VRING_BASE, GET_VRING_BASE = 8, 9, 10, 11
 SET_VRING_KICK, SET_VRING_CALL, SET_VRING_ENABLE = 12, 13, 18
 FEATURE_PROTOCOL_FEATURES, FEATURE_VERSION_1 = 1 << 30, 1 << 32
 DESCRIPTOR_NEXT, DESCRIPTOR_WRITE = 1, 2
-COMMAND_READ, COMMAND_WRITE = 0, 1
+COMMAND_READ, COMMAND_WRITE, COMMAND_GET_ID = 0, 1, 8
 MESSAGE_HEADER = struct.Struct("<3I")
 
 # A request occupies one slot: three descriptors, and a header, a status byte and a data buffer.
@@ -75,7 +75,8 @@ class VhostUserRing:
         address, head = get_slot_address(slot), 3 * slot
         struct.pack_into("<2IQB", self._memory, address, command, 0, offset_bytes // 512, 0xff)
         self._memory[address + DATA_OFFSET:address + DATA_OFFSET + len(data)] = data
-        data_flags = DESCRIPTOR_NEXT | (DESCRIPTOR_WRITE if command == COMMAND_READ else 0)
+        is_input = command in (COMMAND_READ, COMMAND_GET_ID)
+        data_flags = DESCRIPTOR_NEXT | (DESCRIPTOR_WRITE if is_input else 0)
         struct.pack_into("<" + "QI2H" * 3, self._memory, 16 * head,
                          address, 16, DESCRIPTOR_NEXT, head + 1,
                          address + DATA_OFFSET, len(data), data_flags, head + 2,
@@ -133,6 +134,11 @@ class VhostUserClient:
         self._ring.submit_request(0, COMMAND_READ, offset_bytes, b"\xff" * size_bytes)
         self.wait_for_completion()
         return self._ring.get_data(0, size_bytes)
+
+    def read_serial(self) -> str:
+        self._ring.submit_request(0, COMMAND_GET_ID, 0, bytes(20))
+        self.wait_for_completion()
+        return self._ring.get_data(0, 20).rstrip(b"\0").decode()
 
     def write(self, offset_bytes: int, data: bytes) -> None:
         self.start_write(offset_bytes, data)

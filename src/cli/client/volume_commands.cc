@@ -63,6 +63,9 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
           {"wait_reason", make_string_or_null(volume.wait_reason())},
           {"read_counts", make_read_counts_json(volume)},
           {"limits", make_limits_json(volume.limits())},
+          {"serial", volume.serial()},
+          {"vm", volume.has_vm() ? Json{{"name", volume.vm().name()}, {"uuid", volume.vm().uuid()}}
+                                 : Json()},
           {"is_importing", volume.is_importing()},
           {"members", std::move(members)}};
 }
@@ -87,6 +90,8 @@ std::string format_volume(const proto::VolumeStatus& volume) {
   if (const std::string limits = format_limits(volume.limits()); !limits.empty()) {
     fields.push_back({"Limits:", limits});
   }
+  if (!volume.serial().empty()) fields.push_back({"Serial:", volume.serial()});
+  if (volume.has_vm()) fields.push_back({"VM:", volume.vm().name()});
   if (volume.is_importing()) fields.push_back({"Import:", "not finished"});
   if (!volume.wait_reason().empty()) fields.push_back({"Waiting:", volume.wait_reason()});
 

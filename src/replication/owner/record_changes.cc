@@ -100,6 +100,10 @@ void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& r
 absl::Status record_preparation(proto::VolumeRecord& record, proto::Successor successor,
                                 const proto::Member* member) {
   successor.set_reserved_epoch(get_unused_epoch(record));
+  // The record may name a VM that started after the host had made its attachment.
+  if (successor.is_abort() && record.predecessor().attachment().has_vm()) {
+    *successor.mutable_attachment()->mutable_vm() = record.predecessor().attachment().vm();
+  }
   *record.mutable_successor() = std::move(successor);
   // A full member list must not prevent a migration. The planner adds the replica later.
   if (member == nullptr || record.members_size() == metadata::kMaxMembers) return absl::OkStatus();
