@@ -43,6 +43,7 @@ What QEMU's source says (7.2.22 and 11.2.50; only 7.2 was run):
 
 ## What remains
 
-A guest that resets the device while disconnected arrives with new rings or none, and with none QEMU
+A guest that resets the device while disconnected arrives with new rings or none. New rings with a
+request are refused at QEMU's first start. Empty ones look like a boot, and with none QEMU
 asks the backend nothing. libvirt 9.0 has no hook between the end of the stream and `cont`, so the hook
 leaves a process that kills a refused QEMU.

@@ -78,6 +78,21 @@ def test_memory_is_correct_after_a_restart_of_the_source(cluster, migration, is_
     migration.assert_guest_is_intact(migration.destination)
 
 
+def test_guest_does_not_run_after_reloading_its_drivers_without_a_daemon(cluster, migration):
+    source = migration.source
+    with migration.run_with_unread_log():
+        cluster.kill("host0")
+        for volume in migration.volumes:
+            device = source.run_command(f"basename $(readlink /sys/block/{volume.name}/device)")
+            driver_command = f"echo {device.strip()} >/sys/bus/virtio/drivers/virtio_blk/"
+            source.run_command(driver_command + "unbind")
+        source.start_command(driver_command + "bind")
+        wait_until(lambda: source.run_command("cat /sys/block/vdb/inflight || true").split(),
+                   lambda counts: counts == ["1", "0"], "the read of the partition table")
+    wait_until(lambda: "reset the device" in cluster.read_log("host1"), description="the refusal")
+    migration.destination.assert_start_is_blocked()
+
+
 @pytest.mark.parametrize("owner", ["host0", "host1"])
 def test_guest_does_not_run_after_a_crash_of_the_source(cluster, migration, owner):
     with migration.run_with_unread_log():

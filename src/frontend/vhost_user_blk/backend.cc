@@ -128,7 +128,9 @@ absl::Status Backend::apply_ring_state(RequestType type, RingState state) {
   REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(state.queue_index));
   if (type == RequestType::kSetRingSize) return queue->set_size(state.value);
   if (type == RequestType::kSetRingBase) queue->set_base_index(state.value);
-  if (type == RequestType::kSetRingEnable) queue->set_enabled(state.value != 0);
+  if (type != RequestType::kSetRingEnable) return absl::OkStatus();
+  REMORA_RETURN_IF_ERROR(check_driver_start());
+  queue->set_enabled(state.value != 0);
   return absl::OkStatus();
 }
 
@@ -209,6 +211,20 @@ absl::StatusOr<Backend::Outcome> Backend::set_log(const Message& message, Messag
   }
   reply.append(uint64_t{0});
   return Outcome::kAnswered;
+}
+
+// A reset erases the log marks. A VIRTIO 1 driver adds no request before the device has started,
+// so requests in rings that were never served show a reset without a daemon. That was on another
+// host if this is QEMU's first connection, the only one on which it reads the configuration first.
+absl::Status Backend::check_driver_start() const {
+  const bool is_first_start =
+      guest_state_ == GuestState::kNeverStarted && announced_size_bytes_ != 0;
+  const bool guest_awaits_start = status_ != 0 && (features_ & kFeatureVersion1) != 0;
+  if (is_first_start && guest_awaits_start && has_queue(&Queue::has_chains) &&
+      !has_queue(&Queue::was_served)) {
+    return absl::DataLossError("its memory may be stale, and it has reset the device since");
+  }
+  return absl::OkStatus();
 }
 
 // QEMU runs the guest after an error or a disconnection, but not while it waits for a reply.

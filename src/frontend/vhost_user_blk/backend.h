@@ -47,6 +47,7 @@ class Backend {
   absl::Status set_inflight_region(const Message& message);
   absl::Status read_config(const Message& message, Message& reply);
   absl::StatusOr<Outcome> set_log(const Message& message, Message& reply);
+  absl::Status check_driver_start() const;
   Outcome refuse_guest(const absl::Status& cause);
   absl::StatusOr<Outcome> stop_queue(const Message& message, Message& reply);
 

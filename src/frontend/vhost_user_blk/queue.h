@@ -53,6 +53,8 @@ class Queue final : private Reactor::DescriptorHandler,
 
   bool is_started() const { return ring_.has_value(); }
   bool is_running() const { return is_started() && is_enabled_; }
+  bool has_chains() const { return is_started() && ring_->has_chains(); }
+  bool was_served() const { return is_started() && ring_->was_served(); }
 
  private:
   enum class State : uint8_t {

@@ -331,6 +331,8 @@ class VhostMigrationTest : public VhostServerTest {
   void start_destination() {
     client.discard_inflight_region();
     client.connect(server.connect());
+    client.read_config();
+    client.send(TestClient::make_message(RequestType::kSetStatus, uint64_t{8}));
     device.guest_events.clear();
     submit_sector_write(0, 'a');
     client.request_start();
@@ -344,6 +346,7 @@ class VhostMigrationTest : public VhostServerTest {
 };
 
 TEST_F(VhostMigrationTest, DestinationRunsAfterAllRingsWereStopped) {
+  ASSERT_EQ(run_request(Command::kFlush, 0, {}), RequestStatus::kOk);
   client.stop_rings();
   start_destination();
   EXPECT_NE(client.try_receive().value(), std::nullopt);
@@ -352,6 +355,7 @@ TEST_F(VhostMigrationTest, DestinationRunsAfterAllRingsWereStopped) {
 }
 
 TEST_F(VhostMigrationTest, DestinationGetsNoReplyAfterADisconnectionBeforeTheLastStop) {
+  ASSERT_EQ(run_request(Command::kFlush, 0, {}), RequestStatus::kOk);
   client.request_stop(0);
   ASSERT_TRUE(client.receive().ok());
   start_destination();
@@ -359,6 +363,17 @@ TEST_F(VhostMigrationTest, DestinationGetsNoReplyAfterADisconnectionBeforeTheLas
   EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused));
   EXPECT_THAT(device.guest_events, ElementsAre());
   EXPECT_EQ(device.request_count, 0);
+}
+
+TEST_F(VhostMigrationTest, GuestThatWasResetWhileDisconnectedRunsOnlyOnItsSource) {
+  client.disconnect();
+  server.run_iterations();
+  std::memset(client.memory.bytes.data(), 0, client.get_data_address());
+  start_destination();
+  EXPECT_EQ(device.request_count, 0);
+  client.discard_inflight_region();
+  connect_client();
+  EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused, GuestStart::kAccepted));
 }
 
 TEST_F(VhostMigrationTest, OnlyAReconnectionLogsAllPages) {

@@ -49,6 +49,8 @@ class SplitRing {
   // True while chains that were in flight before recover_state() have not been taken again.
   bool has_recovered_chains() const { return !recovered_heads_.empty(); }
   bool has_chains() const;
+  // True if any daemon has taken a chain since the guest zeroed the ring.
+  bool was_served() const { return available_index_ != 0 || used_elements_[0].written_bytes != 0; }
   // Takes the next chain; requires has_chains(). After an error the ring is unusable until the
   // guest resets it, but the chains that were taken earlier can be completed.
   absl::Status take_chain(DescriptorChain& chain);
