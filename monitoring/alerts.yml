@@ -1,5 +1,5 @@
 # Prometheus alert rules for one remora cluster. Each has a runbook entry in docs/monitoring.md, and
-# a test in alerts_test.yml.
+# a test in alerts_test.yml. Each condition that affects the health in `remora status` has a rule.
 groups:
   - name: remora-volumes
     rules:
@@ -11,18 +11,18 @@ groups:
           summary: Writes to volume {{ $labels.volume }} on {{ $labels.host }} wait.
           runbook: docs/monitoring.md#remoravolumestalled
       - alert: RemoraVolumesCritical
-        expr: max(remora_cluster_critical_volumes) > 0
+        expr: sum(max by (code) (remora_cluster_conditions{code=~"volume_owner_down|volume_stalled|volume_copies_critical"})) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Volumes with fewer than two online copies, or whose writes wait: {{ $value }}."
           runbook: docs/monitoring.md#remoravolumescritical
       - alert: RemoraVolumesDegraded
-        expr: max(remora_cluster_degraded_volumes) > 0
+        expr: sum(max by (code) (remora_cluster_conditions{code=~"volume_degraded|volume_state_unknown|volume_domain_shared"})) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Volumes with only two online copies: {{ $value }}."
+          summary: "Volumes without three known copies in three domains: {{ $value }}."
           runbook: docs/monitoring.md#remoravolumesdegraded
       - alert: RemoraVolumeNotLocal
         expr: remora_volume_local == 0
@@ -44,23 +44,28 @@ groups:
   - name: remora-hosts
     rules:
       - alert: RemoraHostDown
-        expr: >-
-          max by (host, domain) (remora_cluster_host_up + remora_cluster_host_in_maintenance) == 0
-          unless on (host) remora_cluster_drain_remaining_volumes == 0
+        expr: max by (host) (remora_cluster_host_condition{code="host_down"})
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: Host {{ $labels.host }} is down, and not in maintenance.
           runbook: docs/monitoring.md#remorahostdown
       - alert: RemoraMaintenanceNotEnded
-        expr: max by (host) (remora_cluster_host_in_maintenance) == 1
+        expr: max by (host) (remora_cluster_host_condition{code="host_in_maintenance"})
         for: 4h
         labels: {severity: warning}
         annotations:
           summary: Host {{ $labels.host }} has been in maintenance for four hours.
           runbook: docs/monitoring.md#remoramaintenancenotended
+      - alert: RemoraMaintenanceUnsafe
+        expr: max by (host) (remora_cluster_host_condition{code="maintenance_unsafe"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} has a grant, but must not go down now.
+          runbook: docs/monitoring.md#remoramaintenanceunsafe
       - alert: RemoraStoreFailed
-        expr: remora_store_failed == 1
+        expr: max by (host, store) (remora_cluster_host_condition{code=~"store_failed|store_unresponsive"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -73,12 +78,19 @@ groups:
           summary: Store {{ $labels.store }} on {{ $labels.host }} has read errors or damaged blocks.
           runbook: docs/monitoring.md#remorastoreerrors
       - alert: RemoraStoreNearlyFull
-        expr: remora_store_available_bytes / remora_store_capacity_bytes < 0.05
+        expr: max by (host, store) (remora_cluster_host_condition{code="store_nearly_full"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Store {{ $labels.store }} on {{ $labels.host }} will soon refuse writes.
           runbook: docs/monitoring.md#remorastorenearlyfull
+      - alert: RemoraStoreSpaceLow
+        expr: max by (host, store) (remora_cluster_host_condition{code="store_space_low"})
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Store {{ $labels.store }} on {{ $labels.host }} stays over 80% full.
+          runbook: docs/monitoring.md#remorastorespacelow
       - alert: RemoraCleaningSaturated
         expr: avg_over_time(remora_store_cleaning_pressure[10m]) > 0.9
         for: 15m
@@ -97,7 +109,7 @@ groups:
           summary: The cluster is {{ $value | humanizePercentage }} full.
           runbook: docs/monitoring.md#remoraclusterspacelow
       - alert: RemoraDrainStuck
-        expr: max by (host) (remora_cluster_drain_stuck_volumes) > 0
+        expr: max by (host) (remora_cluster_host_condition{code="drain_stuck"})
         for: 2h
         labels: {severity: warning}
         annotations:
@@ -110,8 +122,17 @@ groups:
         annotations:
           summary: No placement instance leads.
           runbook: docs/monitoring.md#remoranoleader
+      - alert: RemoraPlanningPaused
+        expr: max(remora_cluster_conditions{code="planning_paused"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Many hosts keep falling silent or returning.
+          runbook: docs/monitoring.md#remoraplanningpaused
       - alert: RemoraEtcdUnreachable
-        expr: remora_placement_etcd_up == 0
+        expr: >-
+          max by (instance) (remora_cluster_conditions{code="etcd_unavailable"}) > 0
+          or max by (instance) (remora_placement_etcd_up) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -19,8 +19,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'remora_cluster_critical_volumes{instance="a"}', values: 0 2 stale}
-      - {series: 'remora_cluster_critical_volumes{instance="b"}', values: _ _ 2 2}
+      - {series: 'remora_cluster_conditions{code="volume_stalled",instance="a"}', values: 0 2 stale}
+      - {series: 'remora_cluster_conditions{code="volume_owner_down",instance="b"}', values: _ _ 2 2}
     alert_rule_test:
       - {alertname: RemoraVolumesCritical, eval_time: 1m}
       - alertname: RemoraVolumesCritical
@@ -33,7 +33,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'remora_cluster_degraded_volumes', values: 3x40}
+      - {series: 'remora_cluster_conditions{code="volume_degraded"}', values: 1x30}
+      - {series: 'remora_cluster_conditions{code="volume_in_maintenance"}', values: 1x30}
     alert_rule_test:
       - {alertname: RemoraVolumesDegraded, eval_time: 29m}
       - alertname: RemoraVolumesDegraded
@@ -41,7 +42,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
-              summary: "Volumes with only two online copies: 3."
+              summary: "Volumes without three known copies in three domains: 1."
               runbook: docs/monitoring.md#remoravolumesdegraded
 
   - interval: 1m
@@ -84,48 +85,40 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'remora_cluster_host_up{host="failed",domain="d"}', values: 0x5}
-      - {series: 'remora_cluster_host_in_maintenance{host="failed",domain="d"}', values: 0x5}
-      - {series: 'remora_cluster_host_up{host="patched",domain="d"}', values: 0x5}
-      - {series: 'remora_cluster_host_in_maintenance{host="patched",domain="d"}', values: 1x5}
-      - {series: 'remora_cluster_drain_remaining_volumes{host="failed"}', values: 3x5}
-      - {series: 'remora_cluster_host_up{host="drained",domain="d"}', values: 0x5}
-      - {series: 'remora_cluster_host_in_maintenance{host="drained",domain="d"}', values: 0x5}
-      - {series: 'remora_cluster_drain_remaining_volumes{host="drained"}', values: 0x5}
-      - {series: 'remora_cluster_host_up{host="healthy",domain="d"}', values: 1x5}
-      - {series: 'remora_cluster_host_in_maintenance{host="healthy",domain="d"}', values: 0x5}
+      - {series: 'remora_cluster_host_condition{code="host_down",host="h"}', values: 1x2}
+      - {series: 'remora_cluster_host_condition{code="host_in_maintenance",host="patched"}', values: 1x2}
     alert_rule_test:
       - {alertname: RemoraHostDown, eval_time: 1m}
       - alertname: RemoraHostDown
         eval_time: 2m
         exp_alerts:
-          - exp_labels: {severity: warning, host: failed, domain: d}
+          - exp_labels: {severity: warning, host: h}
             exp_annotations:
-              summary: "Host failed is down, and not in maintenance."
+              summary: "Host h is down, and not in maintenance."
               runbook: docs/monitoring.md#remorahostdown
 
   - interval: 1m
     input_series:
-      - {series: 'remora_cluster_host_in_maintenance{host="overdue",domain="d"}', values: 1x240}
-      - {series: 'remora_cluster_host_in_maintenance{host="patched",domain="d"}', values: 1x59 0x180}
+      - {series: 'remora_cluster_host_condition{code="host_in_maintenance",host="h"}', values: 1x240}
+      - {series: 'remora_cluster_host_condition{code="drain_stuck",host="other"}', values: 1x240}
     alert_rule_test:
       - {alertname: RemoraMaintenanceNotEnded, eval_time: 239m}
       - alertname: RemoraMaintenanceNotEnded
-        eval_time: 4h
+        eval_time: 240m
         exp_alerts:
-          - exp_labels: {severity: warning, host: overdue}
+          - exp_labels: {severity: warning, host: h}
             exp_annotations:
-              summary: "Host overdue has been in maintenance for four hours."
+              summary: "Host h has been in maintenance for four hours."
               runbook: docs/monitoring.md#remoramaintenancenotended
 
   - interval: 1m
     input_series:
-      - {series: 'remora_store_failed{host="h",store="/a"}', values: 0 1 1}
-      - {series: 'remora_store_failed{host="h",store="/b"}', values: 0x2}
+      - {series: 'remora_cluster_host_condition{code="store_unresponsive",host="h",store="/a"}', values: 1x1}
+      - {series: 'remora_cluster_host_condition{code="store_space_low",host="h",store="/b"}', values: 1x1}
     alert_rule_test:
-      - {alertname: RemoraStoreFailed, eval_time: 1m}
+      - {alertname: RemoraStoreFailed, eval_time: 0m}
       - alertname: RemoraStoreFailed
-        eval_time: 2m
+        eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: warning, host: h, store: /a}
             exp_annotations:
@@ -161,14 +154,12 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'remora_store_available_bytes{host="h",store="/a"}', values: 6 6 4 4}
-      - {series: 'remora_store_capacity_bytes{host="h",store="/a"}', values: 100x3}
-      - {series: 'remora_store_available_bytes{host="h",store="/missing"}', values: 0x3}
-      - {series: 'remora_store_capacity_bytes{host="h",store="/missing"}', values: 0x3}
+      - {series: 'remora_cluster_host_condition{code="store_nearly_full",host="h",store="/a"}', values: 1x1}
+      - {series: 'remora_cluster_host_condition{code="store_space_low",host="h",store="/b"}', values: 1x1}
     alert_rule_test:
-      - {alertname: RemoraStoreNearlyFull, eval_time: 2m}
+      - {alertname: RemoraStoreNearlyFull, eval_time: 0m}
       - alertname: RemoraStoreNearlyFull
-        eval_time: 3m
+        eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: critical, host: h, store: /a}
             exp_annotations:
@@ -207,16 +198,16 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'remora_cluster_drain_stuck_volumes{host="stuck"}', values: 1x130}
-      - {series: 'remora_cluster_drain_stuck_volumes{host="copying"}', values: 9x30 0x100}
+      - {series: 'remora_cluster_host_condition{code="drain_stuck",host="h"}', values: 1x120}
+      - {series: 'remora_cluster_host_condition{code="host_down",host="other"}', values: 1x120}
     alert_rule_test:
       - {alertname: RemoraDrainStuck, eval_time: 119m}
       - alertname: RemoraDrainStuck
-        eval_time: 2h
+        eval_time: 120m
         exp_alerts:
-          - exp_labels: {severity: warning, host: stuck}
+          - exp_labels: {severity: warning, host: h}
             exp_annotations:
-              summary: "The drain of stuck waits for an operator."
+              summary: "The drain of h waits for an operator."
               runbook: docs/monitoring.md#remoradrainstuck
 
   - interval: 1m
@@ -286,3 +277,45 @@ tests:
             exp_annotations:
               summary: "etcd has lost data, and the metadata is frozen until it is recovered."
               runbook: docs/monitoring.md#remorametadatafrozen
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_host_condition{code="store_space_low",host="h",store="/a"}', values: 1x30}
+      - {series: 'remora_cluster_host_condition{code="store_failed",host="h",store="/b"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: RemoraStoreSpaceLow, eval_time: 29m}
+      - alertname: RemoraStoreSpaceLow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h, store: /a}
+            exp_annotations:
+              summary: "Store /a on h stays over 80% full."
+              runbook: docs/monitoring.md#remorastorespacelow
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_host_condition{code="maintenance_unsafe",host="h"}', values: 1x1}
+      - {series: 'remora_cluster_host_condition{code="host_in_maintenance",host="other"}', values: 1x1}
+    alert_rule_test:
+      - {alertname: RemoraMaintenanceUnsafe, eval_time: 0m}
+      - alertname: RemoraMaintenanceUnsafe
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h}
+            exp_annotations:
+              summary: "Host h has a grant, but must not go down now."
+              runbook: docs/monitoring.md#remoramaintenanceunsafe
+
+  - interval: 1m
+    input_series:
+      - {series: 'remora_cluster_conditions{code="planning_paused"}', values: 1x2}
+      - {series: 'remora_cluster_conditions{code="host_down"}', values: 1x2}
+    alert_rule_test:
+      - {alertname: RemoraPlanningPaused, eval_time: 1m}
+      - alertname: RemoraPlanningPaused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "Many hosts keep falling silent or returning."
+              runbook: docs/monitoring.md#remoraplanningpaused

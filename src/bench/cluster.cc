@@ -18,12 +18,15 @@ Value get_or_default(const Json& object, const char* key) {
 
 VolumeStatus parse_volume(const Json& json) {
   VolumeStatus volume{.owner = get_or_default<std::string>(json, "owner"),
-                      .locality = json.at("locality"),
-                      .min_durable_copies = json.at("min_durable_copies"),
+                      .locality = get_or_default<double>(json, "locality"),
                       .replica_hosts = json.at("replica_hosts")};
+  if (const Json& count = json.at("min_durable_copies"); !count.is_null()) {
+    volume.min_durable_copies = count.get<int>();
+  }
   for (const Json& member : json.at("members")) {
     volume.members.push_back({member.at("host"), member.at("role"), member.at("is_reachable"),
-                              member.at("completeness"), member.at("filled_bytes")});
+                              get_or_default<double>(member, "completeness"),
+                              member.at("filled_bytes")});
   }
   if (const Json counts = json.value("read_counts", Json()); !counts.is_null()) {
     volume.read_counts = {counts.at("local"), counts.at("remote")};

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,7 +36,7 @@ struct ReadCounts {
 struct VolumeStatus {
   std::string owner;  // Empty if detached.
   double locality = 0;
-  int min_durable_copies = 0;
+  std::optional<int> min_durable_copies = {};  // Absent while it is unknown.
   std::vector<std::string> replica_hosts;
   std::vector<MemberStatus> members;
   ReadCounts read_counts;  // Zeros if the owner reported none.

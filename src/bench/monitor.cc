@@ -91,7 +91,8 @@ void Monitor::end_interval() {
   if (const auto status = watcher_ != nullptr ? watcher_->get_latest_status() : std::nullopt) {
     entry["owner"] = status->owner;
     entry["locality"] = status->locality;
-    entry["min_durable_copies"] = status->min_durable_copies;
+    entry["min_durable_copies"] =
+        status->min_durable_copies ? Json(*status->min_durable_copies) : Json();
   }
   if (!is_quiet_ && duration >= kMinPrintedDuration) std::cerr << format_progress(entry);
   timeline_.push_back(std::move(entry));

@@ -44,13 +44,13 @@ void VolumeWatcher::run(const std::stop_token& stop_token) {
   for (; !stop_token.stop_requested(); wait_for_interval(stop_token)) {
     const absl::StatusOr<VolumeStatus> status = cluster_.get_volume(volume_name_);
     const std::lock_guard lock(mutex_);
-    if (!status.ok()) {
+    if (!status.ok() || !status->min_durable_copies) {
       ++failed_poll_count_;
       continue;
     }
     latest_status_ = *status;
     if (status->locality >= 1) locality_times_.try_emplace(status->owner, Clock::now());
-    const int copy_count = status->min_durable_copies;
+    const int copy_count = *status->min_durable_copies;
     min_durable_copies_ = std::min(min_durable_copies_.value_or(copy_count), copy_count);
   }
 }

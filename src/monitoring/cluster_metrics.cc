@@ -1,5 +1,6 @@
 #include "monitoring/cluster_metrics.h"
 
+#include "placement/conditions.h"
 #include "placement/copy_admission.h"
 
 namespace remora::monitoring {
@@ -11,15 +12,28 @@ void add_volume_counts(MetricSet& metrics, const proto::ClusterStatus& cluster) 
   metrics.add_gauge("cluster_volumes", "All volumes.", cluster.volume_count());
   metrics.add_gauge("cluster_attached_volumes", "Volumes that a guest has attached.",
                     cluster.attached_volume_count());
-  metrics.add_gauge("cluster_critical_volumes",
-                    "Volumes with fewer than two online copies, or whose writes wait.",
+  metrics.add_gauge("cluster_critical_volumes", "Volumes with a critical condition.",
                     cluster.critical_volume_count());
-  metrics.add_gauge("cluster_degraded_volumes",
-                    "Volumes with two online copies, outside a maintenance.",
+  metrics.add_gauge("cluster_degraded_volumes", "Volumes with a warning.",
                     cluster.degraded_volume_count());
   metrics.add_gauge("cluster_maintenance_volumes",
                     "Volumes whose third copy is on a host that is down for maintenance.",
                     cluster.maintenance_volume_count());
+}
+
+// A series for each volume would make their number unbounded, so those are only counted.
+void add_conditions(MetricSet& metrics, const proto::ClusterStatus& cluster) {
+  for (const auto& entry : cluster.condition_counts()) {
+    metrics.add_gauge(
+        "cluster_conditions", "Subjects that have the condition.", entry.count(),
+        {{"code", entry.code()}, {"severity", placement::format_severity(entry.severity())}});
+  }
+  for (const proto::Condition& condition : cluster.conditions()) {
+    if (condition.host().empty()) continue;
+    metrics.add_gauge(
+        "cluster_host_condition", "1 while the host or its store has the condition.", 1,
+        {{"code", condition.code()}, {"host", condition.host()}, {"store", condition.store()}});
+  }
 }
 
 void add_host_state(MetricSet& metrics, const proto::ClusterStatus::Host& host) {
@@ -53,6 +67,7 @@ void add_drain_state(MetricSet& metrics, const proto::DrainStatus& drain) {
 }  // namespace
 
 void add_cluster_metrics(MetricSet& metrics, const proto::ClusterStatus& cluster) {
+  add_conditions(metrics, cluster);
   add_volume_counts(metrics, cluster);
   for (const auto& host : cluster.hosts()) add_host_state(metrics, host);
   for (const auto& copies : cluster.copies()) add_copy_state(metrics, copies);

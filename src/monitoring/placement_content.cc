@@ -4,11 +4,10 @@
 
 #include "base/status_macros.h"
 #include "metadata/generation_guard.h"
-#include "metadata/keys.h"
-#include "metadata/read_transaction.h"
 #include "monitoring/cluster_client.h"
 #include "monitoring/cluster_metrics.h"
 #include "monitoring/page_files.h"
+#include "placement/etcd_probe.h"
 #include "proto/admin.pb.h"
 #include "proto/events.pb.h"
 #include "proto/volumes.pb.h"
@@ -18,7 +17,7 @@ namespace {
 
 namespace json = google::protobuf::util;
 
-constexpr Duration kCallTimeout = 3s;
+constexpr Duration kCallTimeout = 3800ms;
 
 absl::Status parse_request(const std::string& text, google::protobuf::Message& request) {
   const auto status = json::JsonStringToMessage(text.empty() ? "{}" : text, &request);
@@ -44,12 +43,8 @@ class PlacementContent final : public Content {
       : store_(store), address_(std::move(address)), client_(loop, network, store) {}
 
   absl::Status collect_metrics(ReactorBridge& bridge, MetricSet& metrics) override {
-    // Under an alarm etcd still answers reads, so the probe is a write whose condition never holds.
-    const auto probe = bridge.call<TransactionResult>([this](auto done) {
-      store_.commit({.conditions = {{metadata::kGenerationKey, metadata::kImpossibleRevision}},
-                     .puts = {{metadata::kLastDeletionKey, ""}}},
-                    std::move(done));
-    });
+    const auto probe = bridge.call<TransactionResult>(
+        [this](auto done) { store_.commit(placement::make_probe_transaction(), std::move(done)); });
     metrics.add_gauge("placement_etcd_up", "1 if this instance can write to etcd.", probe.ok());
     if (probe.ok()) {
       metrics.add_gauge("placement_metadata_frozen", "1 while etcd's records await a recovery.",
@@ -57,7 +52,7 @@ class PlacementContent final : public Content {
     }
     const auto status = bridge.call<proto::ClusterStatus>([this](auto done) {
       if (client_.get_leader_address() != address_) return done(absl::UnavailableError(""));
-      send_request(rpc::kGetClusterStatus, proto::Empty(), std::move(done));
+      send_request(rpc::kGetClusterStatus, proto::ClusterStatusRequest(), std::move(done));
     });
     metrics.add_gauge("placement_leader", "1 if this instance leads and answers.", status.ok());
     if (status.ok()) add_cluster_metrics(metrics, *status);

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kRoundInterval = 1s;
 // After a round that found no move. Bounds the work of an imbalance that cannot be resolved.
 constexpr Duration kMaxSearchInterval = 60s;
+constexpr Duration kReliefRetryInterval = 10s;
+// Bounds the work of a round in a cluster that is full.
+constexpr size_t kMaxReliefTargetCount = 64;
 // The band's half-width is the larger of these shares of the mean usage and of the capacity.
 constexpr double kRelativeTolerance = 0.05;
 constexpr double kAbsoluteTolerance = 0.01;
@@ -22,8 +25,14 @@ double get_share(const HostView& host, uint64_t bytes) {
 
 double get_usage(const HostView* host) { return get_share(*host, host->get_committed_bytes()); }
 
-bool is_overfull(const StoreView& store, uint64_t leaving_bytes) {
-  return store.live_bytes * 100 > store.capacity_bytes * kAdmissionPercent + leaving_bytes * 100;
+bool needs_relief(const StoreView& store) {
+  return store.is_in_service() && (store.is_overfull() || store.is_nearly_full);
+}
+
+void sort_by_usage(std::vector<const HostView*>& hosts) {
+  std::ranges::sort(hosts, {}, [](const HostView* host) {
+    return std::pair(get_usage(host), std::string_view(host->name));
+  });
 }
 
 }  // namespace
@@ -40,6 +49,53 @@ Balancer::Balancer(Context context, Reconciler& reconciler, Duration quiet_perio
 }
 
 void Balancer::start_round() {
+  std::vector<const HostView*> sources;
+  targets_.clear();
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (host.is_in_service() && std::ranges::any_of(host.stores, needs_relief)) {
+      sources.push_back(&host);
+    }
+  }
+  if (sources.empty()) return balance_hosts();
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (host.is_eligible()) targets_.push_back(&host);
+  }
+  sort_by_usage(targets_);
+  targets_.resize(std::min(targets_.size(), kMaxReliefTargetCount));
+  const auto relieve_host = [this](const HostView* source) {
+    for (const StoreView& store : source->stores) relieve_store(*source, store);
+  };
+  visit_in_slices(context_.loop, lifetime_, std::move(sources), 1, relieve_host,
+                  [this] { balance_hosts(); });
+}
+
+void Balancer::relieve_store(const HostView& source, const StoreView& store) {
+  if (!needs_relief(store) || targets_.empty()) return;
+  const Instant now = context_.loop.get_time();
+  FailedRelief& failure = failed_reliefs_[store.id];
+  if (now < failure.retry_time && store.live_bytes < failure.retry_live_bytes) return;
+  if (!evict_copy(source, store)) {
+    failure = {now + kReliefRetryInterval, store.live_bytes + store.capacity_bytes / 100};
+  }
+}
+
+// Prefers far copies, and of those the largest that another store admits.
+bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
+  uint64_t leaving_bytes = 0;
+  std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
+  const bool stays_nearly_full =
+      store.is_nearly_full && leaving_bytes * 100 < store.capacity_bytes * kNearlyFullPercent;
+  if (!store.is_overfull(leaving_bytes) && !stays_nearly_full) return false;
+  std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
+    return std::tuple(!candidate.is_local, candidate.bytes, candidate.volume);
+  });
+  return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    return candidate.store == &store && (!candidate.is_local || stays_nearly_full) &&
+           start_move(candidate, [](const HostView& /*target*/) { return true; });
+  });
+}
+
+void Balancer::balance_hosts() {
   const Instant now = context_.loop.get_time();
   if (has_copy(proto::COPY_PURPOSE_DRAIN)) last_drain_time_ = now;
   if (now < last_drain_time_ + quiet_period_ || now < next_search_time_) {
@@ -80,9 +136,7 @@ std::vector<const HostView*> Balancer::list_sources() {
   const double tolerance = std::max(mean_usage_ * kRelativeTolerance, kAbsoluteTolerance);
   min_usage_ = mean_usage_ - tolerance;
   max_usage_ = mean_usage_ + tolerance;
-  std::ranges::sort(hosts, {}, [](const HostView* host) {
-    return std::pair(get_usage(host), std::string_view(host->name));
-  });
+  sort_by_usage(hosts);
   targets_ = hosts;
   std::erase_if(targets_, [this](const HostView* host) { return get_usage(host) >= max_usage_; });
   std::ranges::reverse(hosts);
@@ -95,10 +149,8 @@ void Balancer::move_copy_from(const HostView& source) {
   };
   const auto target = std::ranges::find_if_not(targets_, is_busy);
   if (target == targets_.end() || !source.is_in_service()) return;
-  const bool has_overfull_store = std::ranges::any_of(
-      source.stores, [](const StoreView& store) { return is_overfull(store, 0); });
   const double threshold = get_usage(*target) < min_usage_ ? mean_usage_ : max_usage_;
-  if (get_usage(&source) <= threshold && !has_overfull_store) return;
+  if (get_usage(&source) <= threshold) return;
 
   uint64_t leaving_bytes = 0;
   std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
@@ -110,9 +162,13 @@ void Balancer::move_copy_from(const HostView& source) {
   });
   for (const Candidate& candidate : candidates) {
     const bool keeps_source_in_band = usage - get_share(source, candidate.bytes) >= min_usage_;
-    const bool is_store_overfull = is_overfull(*candidate.store, leaving_bytes);
-    if (!is_store_overfull && (usage <= threshold || !keeps_source_in_band)) continue;
-    if (start_move(candidate, !is_store_overfull && usage <= max_usage_)) return;
+    if (candidate.is_local || usage <= threshold || !keeps_source_in_band) continue;
+    const auto improves_balance = [&](const HostView& host) {
+      const double host_usage = get_usage(&host);
+      return (usage > max_usage_ || host_usage < min_usage_) &&
+             host_usage + get_share(host, candidate.copy_bytes) <= max_usage_;
+    };
+    if (start_move(candidate, improves_balance)) return;
   }
 }
 
@@ -125,26 +181,23 @@ std::vector<Balancer::Candidate> Balancer::list_candidates(const HostView& sourc
     const MemberView* member = layout.find_member_on(source);
     if (member == nullptr || (!member->is_kept && !member->is_destination)) continue;
     leaving_bytes -= member->live_bytes;
-    if (member->is_full() && !member->is_local && member->live_bytes != 0) {
-      candidates.push_back(
-          {volume, record, member->id, member->live_bytes, source.find_store(*member->entry)});
+    if (member->is_full() && member->live_bytes != 0) {
+      candidates.push_back({volume, record, member->id, member->live_bytes, layout.get_copy_bytes(),
+                            source.find_store(*member->entry), member->is_local});
     }
   }
   return candidates;
 }
 
-bool Balancer::start_move(const Candidate& candidate, bool needs_underfull_target) {
+bool Balancer::start_move(const Candidate& candidate, HostPredicate predicate) {
   const CopyAdmission& admission = reconciler_.get_admission();
   const VolumeLayout layout = context_.make_layout(*candidate.record);
   if (!admission.admits_copy({proto::COPY_PURPOSE_BALANCE, layout.list_copy_sources()})) {
     return false;
   }
   for (const HostView* target : targets_) {
-    const double usage = get_usage(target);
     const BalanceMove move{candidate.replica, target};
-    if ((needs_underfull_target && usage >= min_usage_) ||
-        usage + get_share(*target, layout.get_copy_bytes()) > max_usage_ ||
-        !admission.admits_target(proto::COPY_PURPOSE_BALANCE, *target) ||
+    if (!predicate(*target) || !admission.admits_target(proto::COPY_PURPOSE_BALANCE, *target) ||
         !can_move_copy(layout, move)) {
       continue;
     }

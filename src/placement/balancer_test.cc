@@ -52,7 +52,7 @@ TEST_F(BalancerTest, RelievesHostThatFillsUp) {
 
 TEST_F(BalancerTest, NewLeaderFinishesTheRunningMoves) {
   start_cluster();
-  finishes_copies = false;
+  rates.copy_bytes_per_second = kMiB;
   add_hosts(1, kCapacityBytes);
   scheduler.run_for(30s);
   EXPECT_EQ(get_status().copies(proto::COPY_PURPOSE_BALANCE).running_count(),
@@ -62,7 +62,7 @@ TEST_F(BalancerTest, NewLeaderFinishesTheRunningMoves) {
   scheduler.run_for(30s);
   EXPECT_EQ(get_host_status("host6").replica_count(), replica_count);
   expect_no_change();
-  finishes_copies = true;
+  rates.copy_bytes_per_second = 1024.0 * kGiB;
   scheduler.run_for(60s);
   expect_balance();
 }

@@ -94,23 +94,30 @@ void HostCommands::unregister_if_empty(const HostView& host, ReadinessReply done
 
 void HostCommands::list_hosts(const proto::ListHostsRequest& request,
                               ResultCallback<proto::ListHostsResponse> done) {
+  const bool awaits_reports = request.awaits_reports();
   if (!request.host().empty()) {
-    auto reply = [this](const HostView* host, ResultCallback<proto::ListHostsResponse> done) {
-      proto::ListHostsResponse response;
-      *response.add_hosts() = make_host_status(*host);
-      done(std::move(response));
+    auto reply = [=, this](const HostView* host, ResultCallback<proto::ListHostsResponse> done) {
+      describe_hosts({host->name}, awaits_reports, std::move(done));
     };
     return context_.monitor.refresh_host(request.host(), on_success(std::move(done), reply));
   }
-  context_.monitor.refresh_all_hosts([this, done = std::move(done)]() mutable {
+  context_.monitor.refresh_all_hosts([=, this, done = std::move(done)]() mutable {
+    describe_hosts(context_.monitor.list_hosts(), awaits_reports, std::move(done));
+  });
+}
+
+void HostCommands::describe_hosts(std::vector<std::string> names, bool awaits_reports,
+                                  ResultCallback<proto::ListHostsResponse> done) {
+  auto reply = [this, names, done = std::move(done)]() mutable {
     const auto response = std::make_shared<proto::ListHostsResponse>();
     visit_in_slices(
-        context_.loop, lifetime_, context_.monitor.list_hosts(), kHostsPerSlice,
+        context_.loop, lifetime_, std::move(names), kHostsPerSlice,
         [this, response](const std::string& name) {
           *response->add_hosts() = make_host_status(context_.hosts.get_host(name));
         },
         [response, done = std::move(done)]() mutable { done(std::move(*response)); });
-  });
+  };
+  awaits_reports ? context_.monitor.await_reports(std::move(names), std::move(reply)) : reply();
 }
 
 proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
@@ -129,16 +136,14 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   }
   status.set_capacity_bytes(host.get_capacity_bytes());
   status.set_live_bytes(host.get_live_bytes());
+  status.set_provisioned_bytes(host.get_provisioned_bytes());
   status.set_replica_count(progress_.count_replicas(host));
   if (host.is_draining) *status.mutable_drain() = progress_.describe_drain(host);
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     if (has_guest(*record) && record->attachment().host() == host.name) {
       status.add_attached_volumes(record->name());
     }
-    if (!host.is_draining ||
-        std::ranges::count(record->members(), host.name, &proto::Member::host) == 0) {
-      continue;
-    }
+    if (!host.is_draining) continue;
     if (const std::string reason = progress_.get_drain_wait_reason(*record, host);
         !reason.empty()) {
       status.add_drain_wait_reasons(fmt::format("volume {}: {}", record->name(), reason));
@@ -148,26 +153,40 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   return status;
 }
 
-void HostCommands::get_cluster_status(const proto::Empty& /*request*/,
+void HostCommands::get_cluster_status(const proto::ClusterStatusRequest& request,
                                       ResultCallback<proto::ClusterStatus> done) {
-  reconciler_.call_when_planned([this, done = std::move(done)]() mutable {
-    const auto status =
-        std::make_shared<proto::ClusterStatus>(summarize_cluster(context_, reconciler_));
-    progress_.describe_copies(*status);
-    std::vector<std::string> draining_hosts;
-    for (const proto::ClusterStatus::Host& host : status->hosts()) {
-      if (host.is_draining()) draining_hosts.push_back(host.name());
-    }
-    const bool uses_samples = draining_hosts.size() > kMaxVisitedDrainCount;
-    visit_in_slices(
-        context_.loop, lifetime_, std::move(draining_hosts), 1,
-        [this, status, uses_samples](const std::string& name) {
-          const HostView& host = context_.hosts.get_host(name);
-          *status->add_drains() = uses_samples ? progress_.describe_sampled_drain(host)
-                                               : progress_.describe_drain(host);
-        },
-        [status, done = std::move(done)]() mutable { done(std::move(*status)); });
-  });
+  const bool awaits_reports = request.awaits_reports();
+  etcd_probe_.check_etcd(
+      !awaits_reports, [=, this, done = std::move(done)](const absl::Status& etcd_status) mutable {
+        auto reply = [this, etcd_status, done = std::move(done)]() mutable {
+          describe_cluster(etcd_status, std::move(done));
+        };
+        context_.monitor.await_reports(
+            awaits_reports ? context_.monitor.list_hosts() : std::vector<std::string>(),
+            [this, reply = std::move(reply)]() mutable {
+              reconciler_.call_when_current(std::move(reply));
+            });
+      });
+}
+
+void HostCommands::describe_cluster(const absl::Status& etcd_status,
+                                    ResultCallback<proto::ClusterStatus> done) {
+  const auto status =
+      std::make_shared<proto::ClusterStatus>(summarize_cluster(context_, reconciler_, etcd_status));
+  progress_.describe_copies(*status);
+  std::vector<std::string> draining_hosts;
+  for (const proto::ClusterStatus::Host& host : status->hosts()) {
+    if (host.is_draining()) draining_hosts.push_back(host.name());
+  }
+  const bool uses_samples = draining_hosts.size() > kMaxVisitedDrainCount;
+  visit_in_slices(
+      context_.loop, lifetime_, std::move(draining_hosts), 1,
+      [this, status, uses_samples](const std::string& name) {
+        const HostView& host = context_.hosts.get_host(name);
+        add_drain(*status, uses_samples ? progress_.describe_sampled_drain(host)
+                                        : progress_.describe_drain(host));
+      },
+      [status, done = std::move(done)]() mutable { done(std::move(*status)); });
 }
 
 }  // namespace remora::placement

@@ -4,6 +4,7 @@
 
 #include "placement/context.h"
 #include "placement/continuation.h"
+#include "placement/etcd_probe.h"
 #include "placement/maintenance_registry.h"
 #include "placement/progress_tracker.h"
 #include "placement/reconciler.h"
@@ -18,7 +19,8 @@ class HostCommands {
       : context_(context),
         reconciler_(reconciler),
         maintenance_(maintenance),
-        progress_(context, reconciler) {}
+        progress_(context, reconciler),
+        etcd_probe_(context.loop, context.store) {}
 
   void set_draining(const proto::SetHostDrainingRequest& request,
                     ResultCallback<proto::Empty> done);
@@ -32,7 +34,8 @@ class HostCommands {
   }
   void list_hosts(const proto::ListHostsRequest& request,
                   ResultCallback<proto::ListHostsResponse> done);
-  void get_cluster_status(const proto::Empty& request, ResultCallback<proto::ClusterStatus> done);
+  void get_cluster_status(const proto::ClusterStatusRequest& request,
+                          ResultCallback<proto::ClusterStatus> done);
 
  private:
   static constexpr Duration kStoreCommandTimeout = 60s;
@@ -47,12 +50,16 @@ class HostCommands {
   }
   void write_policy(const std::string& host, const proto::HostPolicy& policy, StatusCallback done);
   void unregister_if_empty(const HostView& host, ResultCallback<proto::HostReadiness> done);
+  void describe_hosts(std::vector<std::string> names, bool awaits_reports,
+                      ResultCallback<proto::ListHostsResponse> done);
+  void describe_cluster(const absl::Status& etcd_status, ResultCallback<proto::ClusterStatus> done);
   proto::HostStatus make_host_status(const HostView& host) const;
 
   Context context_;
   Reconciler& reconciler_;
   MaintenanceRegistry& maintenance_;
   ProgressTracker progress_;
+  EtcdProbe etcd_probe_;
   Lifetime lifetime_;
 };
 

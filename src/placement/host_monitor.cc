@@ -16,6 +16,9 @@ constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRequestedPollDelay = 5ms;
 // How long a command waits to learn of a host that has just started.
 constexpr Duration kRefreshTimeout = 1s;
+// A burst of more polls would delay commands, so more hosts are awaited at their regular interval.
+constexpr size_t kMaxRequestedPollCount = 32;
+constexpr Duration kReportCheckInterval = 10ms;
 
 std::string get_host_name(const std::string& key) {
   return std::string(metadata::get_trailing_name(key));
@@ -73,6 +76,28 @@ void HostMonitor::request_report(const std::string& name) {
   Host& host = hosts_.at(name);
   if (std::exchange(host.is_report_requested, true)) return;
   if (host.poll_timer.is_running()) schedule_poll(name, kRequestedPollDelay);
+}
+
+void HostMonitor::await_reports(std::vector<std::string> names, Callback<void()> done) {
+  if (names.size() <= kMaxRequestedPollCount) {
+    for (const std::string& name : names) request_report(name);
+  }
+  check_reports(std::move(names), poll_count_, std::move(done));
+}
+
+// A silent host always has a poll pending, so its state is current.
+void HostMonitor::check_reports(std::vector<std::string> names, uint64_t poll_id,
+                                Callback<void()> done) {
+  std::erase_if(names, [&](const std::string& name) {
+    return !is_registered(name) || hosts_.at(name).is_silent ||
+           (hosts_.at(name).applied_poll_id > poll_id && !table_.get_host(name).is_awaiting_poll);
+  });
+  if (names.empty()) return done();
+  loop_.start_timer(
+      loop_.get_time() + kReportCheckInterval,
+      lifetime_.guard([this, names = std::move(names), poll_id, done = std::move(done)]() mutable {
+        check_reports(std::move(names), poll_id, std::move(done));
+      }));
 }
 
 void HostMonitor::refresh_host(const std::string& name, ResultCallback<const HostView*> done) {

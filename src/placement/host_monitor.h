@@ -43,6 +43,9 @@ class HostMonitor {
 
   // Polls the host sooner than the regular interval would.
   void request_report(const std::string& name);
+  // Calls `done`, possibly inside this call, once each of `names` is down or has answered a poll
+  // that was sent after this call.
+  void await_reports(std::vector<std::string> names, Callback<void()> done);
   // Makes the view of a host that has just started current: reads its record, and polls it if it
   // seems down. Fails with kNotFound for an unknown host, and if a CommandDeadline passes
   // meanwhile.
@@ -100,6 +103,7 @@ class HostMonitor {
 
   static absl::Status annotate_error(const std::string& name, const absl::Status& status);
 
+  void check_reports(std::vector<std::string> names, uint64_t poll_id, Callback<void()> done);
   void set_silent(Host& host, bool is_silent);
   void handle_record(const std::string& name, const proto::HostRecord* record);
   void update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update);
@@ -127,6 +131,7 @@ class HostMonitor {
   metadata::RecordCache<proto::HostRecord> records_;
   metadata::RecordCache<proto::HostPolicy> policies_;
   rpc::HostChannels channels_;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora::placement

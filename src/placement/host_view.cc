@@ -13,9 +13,7 @@ constexpr uint64_t kProvisionedBytesDivisor = 2;
 constexpr uint64_t kMemberWeightBytes = 256 * kMiB;
 
 uint64_t get_weighted_bytes(const HostView& host, const StoreView& store) {
-  const auto found = host.allocations.find(store.id);
-  const StoreAllocation allocation =
-      found == host.allocations.end() ? StoreAllocation() : found->second;
+  const StoreAllocation allocation = host.get_allocation(store.id);
   return host.get_committed_bytes(store) + allocation.provisioned_bytes / kProvisionedBytesDivisor +
          allocation.member_count * kMemberWeightBytes;
 }
@@ -48,14 +46,16 @@ uint64_t sum_stores_in_service(const HostView& host, Function get_bytes) {
 
 std::vector<ReplicaView> decode_replicas(const proto::HostReport& report) {
   const int count = report.replica_ids_size();
-  const bool has_sizes =
-      report.replica_volume_ids_size() == count && report.replica_bytes_size() == count;
+  const bool has_sizes = report.replica_volume_ids_size() == count &&
+                         report.replica_bytes_size() == count &&
+                         report.replica_filled_bytes_size() == count;
   std::vector<ReplicaView> replicas(count);
   for (int index = 0; index < count; ++index) {
     replicas[index].id = ReplicaId(report.replica_ids(index));
     if (!has_sizes) continue;
     replicas[index].volume = VolumeId(report.replica_volume_ids(index));
     replicas[index].live_bytes = report.replica_bytes(index);
+    replicas[index].filled_bytes = report.replica_filled_bytes(index);
   }
   std::ranges::sort(replicas, {}, &ReplicaView::id);
   return replicas;
@@ -86,16 +86,25 @@ bool HostView::matches_report(const proto::HostReport& report) const {
 void HostView::apply_report(const proto::HostReport& report, Instant time,
                             Duration replacement_delay) {
   report_time = time;
-  replicas = decode_replicas(report);
+  std::vector<ReplicaView> reported_replicas = decode_replicas(report);
+  const auto has_fill_progress = [this](const ReplicaView& replica) {
+    return replica.filled_bytes != 0 &&
+           replica.filled_bytes != get_replica(replica.id).filled_bytes;
+  };
+  if (std::ranges::any_of(reported_replicas, has_fill_progress)) fill_time = time;
+  replicas = std::move(reported_replicas);
   for (StoreView& store : stores) {
     const proto::StoreReport& reported =
         *std::ranges::find(report.stores(), store.id.value(), &proto::StoreReport::id);
     store.is_failed = !reported.failure().empty() && !reported.is_missing();
-    store.missing_since =
-        reported.is_missing() ? std::optional(store.missing_since.value_or(time)) : std::nullopt;
+    store.is_unresponsive = reported.is_unresponsive() && reported.failure().empty();
+    store.missing_since = reported.is_missing() || store.is_unresponsive
+                              ? std::optional(store.missing_since.value_or(time))
+                              : std::nullopt;
     store.is_absent =
         store.missing_since && is_overdue(*store.missing_since, time, replacement_delay);
     store.is_copy_blocked = reported.is_copy_blocked();
+    store.is_nearly_full = is_store_nearly_full(reported);
     store.capacity_bytes = reported.capacity_bytes();
     store.live_bytes = reported.live_bytes();
   }
@@ -106,7 +115,7 @@ std::vector<uint64_t> HostView::encode_planning_state() const {
                               is_draining, is_retiring, has_space()};
   for (const StoreView& store : stores) {
     state.insert(state.end(), {store.id.value(), store.is_failed, store.missing_since.has_value(),
-                               store.is_absent, store.is_copy_blocked});
+                               store.is_absent, store.is_copy_blocked, store.is_nearly_full});
   }
   return state;
 }
@@ -119,7 +128,10 @@ std::string HostView::describe_ineligibility() const {
   if (is_draining) return "is draining";
   if (has_grant()) return "is in maintenance";
   if (!is_up) return "is down";
-  if (!is_healthy()) return "has a failed store";
+  if (!is_healthy()) {
+    return std::ranges::any_of(stores, &StoreView::is_unresponsive) ? "has an unresponsive store"
+                                                                    : "has a failed store";
+  }
   if (!has_space()) return fmt::format("is at least {}% full", kAdmissionPercent);
   return "";
 }
@@ -145,9 +157,14 @@ bool HostView::is_replica_missing(const proto::Member& member) const {
                                      &ReplicaView::id);
 }
 
-uint64_t HostView::get_replica_bytes(ReplicaId replica) const {
+ReplicaView HostView::get_replica(ReplicaId replica) const {
   const auto found = std::ranges::lower_bound(replicas, replica, {}, &ReplicaView::id);
-  return found != replicas.end() && found->id == replica ? found->live_bytes : 0;
+  return found != replicas.end() && found->id == replica ? *found : ReplicaView();
+}
+
+StoreAllocation HostView::get_allocation(StoreId store) const {
+  const auto found = allocations.find(store);
+  return found == allocations.end() ? StoreAllocation() : found->second;
 }
 
 uint64_t HostView::get_unfilled_bytes(const Reservation& reservation) const {
@@ -178,7 +195,9 @@ const StoreView* HostView::choose_store(uint64_t added_bytes, uint64_t max_perce
 }
 
 const StoreView* HostView::choose_emergency_store() const {
-  return find_least_loaded_store(*this, std::mem_fn(&StoreView::is_in_service));
+  return find_least_loaded_store(*this, [](const StoreView& store) {
+    return store.is_in_service() && !store.is_copy_blocked;
+  });
 }
 
 uint64_t HostView::get_capacity_bytes() const {
@@ -192,6 +211,11 @@ uint64_t HostView::get_live_bytes() const {
 uint64_t HostView::get_committed_bytes() const {
   return sum_stores_in_service(
       *this, [this](const StoreView& store) { return get_committed_bytes(store); });
+}
+
+uint64_t HostView::get_provisioned_bytes() const {
+  return sum_stores_in_service(
+      *this, [this](const StoreView& store) { return get_allocation(store.id).provisioned_bytes; });
 }
 
 double HostView::compute_load() const {

@@ -18,6 +18,13 @@ inline constexpr uint64_t kAdmissionPercent = 80;
 // below kAdmissionPercent up to this.
 inline constexpr uint64_t kRepairAdmissionPercent = 90;
 
+inline constexpr uint64_t kNearlyFullPercent = 5;
+
+// True if less than kNearlyFullPercent of the capacity can be written before writes are refused.
+inline bool is_store_nearly_full(const proto::StoreReport& store) {
+  return store.available_bytes() * 100 < store.capacity_bytes() * kNearlyFullPercent;
+}
+
 struct StoreView {
   StoreId id;
   bool is_failed = false;
@@ -26,14 +33,21 @@ struct StoreView {
   bool is_copy_blocked = false;          // Its incoming members are not filled, for lack of space.
   uint64_t capacity_bytes = 0;
   uint64_t live_bytes = 0;
+  bool is_nearly_full = false;   // See is_store_nearly_full().
+  bool is_unresponsive = false;  // Also counts as missing, because it may return intact.
 
   bool is_in_service() const { return !is_failed && !missing_since; }
+  // True if it is above kAdmissionPercent even without `leaving_bytes`.
+  bool is_overfull(uint64_t leaving_bytes = 0) const {
+    return live_bytes * 100 > capacity_bytes * kAdmissionPercent + leaving_bytes * 100;
+  }
 };
 
 struct ReplicaView {
   ReplicaId id;
   VolumeId volume;
-  uint64_t live_bytes = 0;  // Zero on a host of version 0.1.0.
+  uint64_t live_bytes = 0;
+  uint64_t filled_bytes = 0;  // Written by fills in the host's current boot.
 };
 
 // What the volume records place on one store.
@@ -63,6 +77,7 @@ struct HostView {
   Duration max_downtime{};                        // Zero unless maintenance is granted.
   Instant maintenance_end_time = Instant::min();  // The replacement delay starts anew there.
   Instant report_time = Instant::min();           // When the last answered poll was sent.
+  Instant fill_time = Instant::min();  // Of the last report that showed a fill's progress.
   // These two keep the last report's values while the host is down.
   std::vector<StoreView> stores;
   std::vector<ReplicaView> replicas;  // By ascending id.
@@ -103,8 +118,10 @@ struct HostView {
   bool is_copy_blocked(const proto::Member& member) const;
   // True if the host has restarted and lacks the replica, as after an undetected rollback.
   bool is_replica_missing(const proto::Member& member) const;
-  // Returns zero for a replica that the host has not reported.
-  uint64_t get_replica_bytes(ReplicaId replica) const;
+  // Returns a default view for a replica that the host has not reported.
+  ReplicaView get_replica(ReplicaId replica) const;
+  uint64_t get_replica_bytes(ReplicaId replica) const { return get_replica(replica).live_bytes; }
+  StoreAllocation get_allocation(StoreId store) const;
 
   uint64_t get_unfilled_bytes(const Reservation& reservation) const;
   // Returns the live bytes of `store` once its copies have finished.
@@ -115,13 +132,15 @@ struct HostView {
   // Returns the least loaded store that admits `added_bytes`, or null.
   const StoreView* choose_store(uint64_t added_bytes,
                                 uint64_t max_percent = kAdmissionPercent) const;
-  // Returns the least loaded store in service, however full, or null.
+  // Returns the least loaded store in service that has space beyond the margin which it keeps for
+  // its full members, or null.
   const StoreView* choose_emergency_store() const;
 
-  // These four are totals of the stores in service.
+  // These five are totals of the stores in service.
   uint64_t get_capacity_bytes() const;
   uint64_t get_live_bytes() const;
   uint64_t get_committed_bytes() const;
+  uint64_t get_provisioned_bytes() const;
   double compute_load() const;
 };
 

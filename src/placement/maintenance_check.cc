@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include "placement/volume_condition.h"
 #include "placement/volume_reasons.h"
 
 namespace remora::placement {
@@ -19,12 +20,7 @@ const char* describe_outage(const VolumeLayout& layout, const MemberView& member
 // A restarted host lists the volume as unsettled until it has caught up, which covers the time in
 // which the owner's last report predates the restart.
 bool is_current_copy(Context context, const proto::VolumeRecord& record, const MemberView& member) {
-  const VolumeId volume(record.id());
-  if (!member.is_online_full() ||
-      context.monitor.get_reported_state(member.host->name).is_unsettled(volume) ||
-      (record.opened_epoch() != 0 && member.host->is_replica_missing(*member.entry))) {
-    return false;
-  }
+  if (!member.is_online_full() || is_replica_unsettled(context, record, member)) return false;
   if (!record.has_attachment()) return !record.needs_repair();
   const auto* report = context.find_owner_report(record);
   const auto* state = find_member_state(report, *member.entry);

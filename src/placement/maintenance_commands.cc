@@ -8,11 +8,20 @@ namespace remora::placement {
 namespace {
 
 constexpr uint32_t kDefaultMaxDowntimeSeconds = 3600;
-constexpr Duration kReportCheckInterval = 50ms;
 constexpr size_t kHostsPerSlice = 8;
 
 absl::Status make_ended_error(const std::string& host) {
   return absl::AbortedError(fmt::format("the maintenance of host '{}' was ended", host));
+}
+
+// Returns `host` and the hosts that share a volume with it.
+std::vector<std::string> list_related_hosts(Context context, const std::string& host) {
+  std::set<std::string> names{host};
+  for (const auto& [volume, record] : context.catalog.get_volumes_on(host)) {
+    names.insert(record->attachment().host());
+    for (const proto::Member& member : record->members()) names.insert(member.host());
+  }
+  return {names.begin(), names.end()};
 }
 
 }  // namespace
@@ -50,9 +59,9 @@ void MaintenanceCommands::check_request(const proto::StartMaintenanceRequest& re
   auto grant = [this, request, done = std::move(done)](const absl::Status& status) mutable {
     status.ok() ? grant_request(request, std::move(done)) : done(status);
   };
-  await_reports(host, context_.loop.get_time(), [this, &host, grant = std::move(grant)]() mutable {
-    read_volumes(host, std::move(grant));
-  });
+  context_.monitor.await_reports(
+      list_related_hosts(context_, host.name),
+      [this, &host, grant = std::move(grant)]() mutable { read_volumes(host, std::move(grant)); });
 }
 
 void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& request,
@@ -77,25 +86,6 @@ void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& re
         }
         done(*readiness);
       });
-}
-
-void MaintenanceCommands::await_reports(const HostView& host, Instant time, Callback<void()> done) {
-  const auto is_outdated = [&](const std::string& name) {
-    const HostView& view = context_.hosts.get_host(name);
-    return view.is_up && view.report_time < time;
-  };
-  const auto has_outdated_host = [&](const auto& entry) {
-    return is_outdated(entry.second->attachment().host()) ||
-           std::ranges::any_of(entry.second->members(), is_outdated, &proto::Member::host);
-  };
-  if (!is_outdated(host.name) &&
-      std::ranges::none_of(context_.catalog.get_volumes_on(host.name), has_outdated_host)) {
-    return done();
-  }
-  context_.loop.start_timer(context_.loop.get_time() + kReportCheckInterval,
-                            lifetime_.guard([this, &host, time, done = std::move(done)]() mutable {
-                              await_reports(host, time, std::move(done));
-                            }));
 }
 
 // The catalog can lag without bound. The host's report names the volumes that it would omit.

@@ -23,9 +23,6 @@ class MaintenanceCommands {
  private:
   void check_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
   void grant_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
-  // Calls `done` once every host that shares a volume with `host` is down, or has answered a poll
-  // that was sent after `time`.
-  void await_reports(const HostView& host, Instant time, Callback<void()> done);
   void read_volumes(const HostView& host, StatusCallback done);
 
   Context context_;

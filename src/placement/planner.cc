@@ -15,7 +15,8 @@ constexpr int kMaxReachableMembers = 8;
 constexpr int kMaxPlannedMembers = metadata::kMaxMembers - 1;
 
 bool accepts_copy(const VolumeLayout& layout, const HostView& host) {
-  return host.is_in_service() && !layout.get_history().overflowed_hosts.contains(host.name);
+  return host.is_in_service() && !layout.get_history().overflowed_hosts.contains(host.name) &&
+         !layout.get_history().failing_hosts.contains(host.name);
 }
 
 class Planner {
@@ -41,6 +42,8 @@ class Planner {
     for (const MemberView& member : members_) {
       if (member.host->is_copy_blocked(*member.entry)) {
         set_wait_reason(fmt::format("the copy to {} waits for space", member.host->name));
+      } else if (layout_.get_history().stuck_members.contains(member.id)) {
+        set_wait_reason(fmt::format("the copy to {} makes no progress", member.host->name));
       }
     }
     if (!plan_.has_step()) plan_removal();
@@ -50,11 +53,7 @@ class Planner {
 
  private:
   void plan_stall_spares() {
-    plan_.wait_reason = "writes wait: fewer than three hosts accept them";
-    for (const MemberView& member : members_) {
-      if (member.is_writable) continue;
-      plan_.wait_reason += fmt::format("; {} {}", member.host->name, member.describe_outage());
-    }
+    plan_.wait_reason = layout_.describe_stall();
     DomainSet domains = layout_.collect_domains(&MemberView::is_writable);
     for (int count = layout_.count_members(&MemberView::is_writable);
          count < kCopyCount && has_room(); ++count) {
@@ -62,7 +61,16 @@ class Planner {
       if (host == nullptr) host = find_emergency_host();
       if (host == nullptr) {
         plan_.needs_host = true;
-        plan_.wait_reason += "; no other host is up";
+        const bool has_full_host =
+            std::ranges::any_of(hosts_.get_hosts(), [this](const auto& entry) {
+              return entry.second.is_healthy() && is_unused(entry.second);
+            });
+        const bool has_full_member = std::ranges::any_of(members_, [](const MemberView& member) {
+          return member.is_reachable && member.host->find_store(*member.entry)->is_nearly_full;
+        });
+        plan_.wait_reason += has_full_host || has_full_member
+                                 ? "; no other host has space: free some, or add a host"
+                                 : "; no other host is up";
         return;
       }
       domains.insert(host->domain);
@@ -72,19 +80,20 @@ class Planner {
 
   const HostView* find_spare_host(const DomainSet& excluded_domains) const {
     return hosts_.find_least_loaded(excluded_domains, [this](const HostView& host) {
-      return is_unused(host) && host.has_space();
+      return is_unused(host) && host.has_space() &&
+             !layout_.get_history().failing_hosts.contains(host.name);
     });
   }
 
-  // Resuming writes outranks domains, drains, maintenance and the admission limit. Stores reserve
-  // space for spares.
+  // Resuming writes outranks domains, drains, maintenance and the admission limit. A spare never
+  // goes to a store that has only the margin for its full members left.
   const HostView* find_emergency_host() const {
     const auto get_rank = [](const HostView& host) {
       return std::tuple(host.has_grant(), host.is_retiring, host.is_draining, host.load);
     };
     const HostView* best = nullptr;
     for (const auto& [name, host] : hosts_.get_hosts()) {
-      if (!host.is_healthy() || !is_unused(host)) continue;
+      if (!host.is_up || host.choose_emergency_store() == nullptr || !is_unused(host)) continue;
       if (best == nullptr || get_rank(host) < get_rank(*best)) best = &host;
     }
     return best;
@@ -330,7 +339,10 @@ bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
         member.host->maintenance != proto::MAINTENANCE_STATE_NONE) {
       return false;
     }
-    if (member.id == move.replica) return member.is_full() && !member.is_local;
+    if (member.id == move.replica) {
+      return member.is_full() &&
+             (!member.is_local || member.host->find_store(*member.entry)->is_nearly_full);
+    }
     return member.is_spare() || member.host->domain != move.target->domain;
   };
   return !layout.get_record().has_successor() &&

@@ -23,7 +23,7 @@ struct Addition {
   ReplicaId replaced_replica = {};             // Not zero in a move for balance.
 };
 
-// The balancer's proposal to move a far copy.
+// The balancer's proposal to move a far copy, or a local one from a store that is nearly full.
 struct BalanceMove {
   ReplicaId replica;
   const HostView* target = nullptr;

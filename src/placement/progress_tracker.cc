@@ -9,19 +9,24 @@ constexpr Duration kSampleInterval = 1s;
 // A drain's sample takes milliseconds. This bounds their share of the thread.
 constexpr Duration kDrainSampleSpacing = 90ms;
 
-// Returns the bytes to copy before the volume's member on the draining `host` can be removed.
-uint64_t get_drain_bytes(const VolumeLayout& layout, const HostView& host) {
+// Returns what must be copied before the volume's member on the draining `host` can be removed.
+RemainingCopy measure_drain_copy(const VolumeLayout& layout, const HostView& host) {
   const MemberView* leaving = layout.find_member_on(host);
-  if (leaving != nullptr && !leaving->is_full()) return 0;
-  const uint64_t copy_bytes = layout.get_copy_bytes();
+  if ((leaving != nullptr && !leaving->is_full()) ||
+      std::ranges::count(layout.get_members(), &host, &MemberView::host) == 0) {
+    return {};
+  }
   int full_count = 0;
-  uint64_t filled_bytes = 0;
+  ReplicaView target;
   for (const MemberView& member : layout.get_members()) {
     if (!member.is_live_copy() || member.host->is_draining) continue;
     full_count += member.is_full() ? 1 : 0;
-    if (member.is_incoming()) filled_bytes = std::max(filled_bytes, member.live_bytes);
+    if (member.is_incoming() && member.live_bytes >= target.live_bytes) {
+      target = member.host->get_replica(member.id);
+    }
   }
-  return full_count >= kCopyCount ? 0 : copy_bytes - filled_bytes;
+  if (full_count >= kCopyCount) return {};
+  return {layout.get_copy_bytes() - target.live_bytes, target.id, target.filled_bytes};
 }
 
 }  // namespace
@@ -43,18 +48,34 @@ proto::DrainStatus ProgressTracker::describe_drain(const HostView& host) const {
 
 proto::DrainStatus ProgressTracker::describe_sampled_drain(const HostView& host) const {
   const auto found = drains_.find(host.name);
-  return found == drains_.end() ? describe_drain(host) : found->second.sampled_status;
+  // A sample must not call a host drained that has received a guest since.
+  return found == drains_.end() || found->second.sampled_status.is_complete()
+             ? describe_drain(host)
+             : found->second.sampled_status;
+}
+
+// The catalog can lag, so the host's own report counts too.
+bool ProgressTracker::is_drained(const HostView& host) const {
+  return context_.catalog.get_volumes_on(host.name).empty() && count_replicas(host) == 0 &&
+         !context_.monitor.get_reported_state(host.name).has_owned_volume();
+}
+
+bool ProgressTracker::is_copy_finished(VolumeId volume, const RemainingCopy& copy) const {
+  const VersionedVolume* current = context_.catalog.find_volume(volume);
+  if (current == nullptr) return false;
+  if (copy.target == ReplicaId()) return reconciler_.get_wait_reason(volume).empty();
+  const proto::Member* target = metadata::find_member(current->record, copy.target);
+  return target != nullptr && target->role() == proto::ROLE_FULL;
 }
 
 proto::DrainStatus ProgressTracker::make_drain_status(const HostView& host,
                                                       const ProgressMeter& meter,
-                                                      const RemainingBytes& remaining) const {
+                                                      const RemainingCopies& remaining) const {
   proto::DrainStatus status;
   status.set_host(host.name);
   *status.mutable_progress() = meter.make_progress(remaining);
-  status.set_is_complete(remaining.empty() && count_replicas(host) == 0);
+  status.set_is_complete(is_drained(host));
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
-    if (!remaining.contains(volume)) continue;
     const std::string reason = get_drain_wait_reason(*record, host);
     if (reason.empty() || reason == kAdmissionWaitReason) continue;
     status.set_stuck_volume_count(status.stuck_volume_count() + 1);
@@ -98,7 +119,8 @@ void ProgressTracker::describe_copies(proto::ClusterStatus& status) const {
 void ProgressTracker::take_samples() {
   ByPurpose<CopySet> sets = measure_copies();
   for (size_t purpose = 0; purpose < sets.size(); ++purpose) {
-    copy_meters_[purpose].add_sample(context_.loop.get_time(), std::move(sets[purpose].remaining));
+    copy_meters_[purpose].add_sample(context_.loop.get_time(), std::move(sets[purpose].remaining),
+                                     std::bind_front(&ProgressTracker::is_copy_finished, this));
   }
   std::erase_if(drains_, [this](const auto& entry) {
     return !context_.hosts.get_host(entry.first).is_draining;
@@ -118,19 +140,20 @@ void ProgressTracker::sample_next_drain() {
   drain_timer_.start(kDrainSampleSpacing, [this] { sample_next_drain(); });
   if (!host.is_draining) return;
   Drain& drain = drains_[host.name];
-  drain.meter.add_sample(context_.loop.get_time(), measure_drain(host, {}));
+  drain.meter.add_sample(context_.loop.get_time(), measure_drain(host, {}),
+                         std::bind_front(&ProgressTracker::is_copy_finished, this));
   drain.sampled_status = make_drain_status(host, drain.meter, drain.meter.get_last_sample());
 }
 
-RemainingBytes ProgressTracker::measure_drain(const HostView& host,
-                                              const RemainingBytes& known) const {
-  RemainingBytes remaining;
+RemainingCopies ProgressTracker::measure_drain(const HostView& host,
+                                               const RemainingCopies& known) const {
+  RemainingCopies remaining;
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
-    if (std::ranges::count(record->members(), host.name, &proto::Member::host) == 0) continue;
     const auto found = known.find(volume);
-    remaining[volume] = found != known.end()
-                            ? found->second
-                            : get_drain_bytes({*record, context_.hosts, /*report=*/nullptr}, host);
+    remaining[volume] =
+        found != known.end()
+            ? found->second
+            : measure_drain_copy({*record, context_.hosts, /*report=*/nullptr}, host);
   }
   return remaining;
 }
@@ -139,11 +162,14 @@ ProgressTracker::ByPurpose<ProgressTracker::CopySet> ProgressTracker::measure_co
   ByPurpose<CopySet> sets;
   reconciler_.get_admission().visit_copies([&](VolumeId volume, const Copy& copy) {
     ++sets[copy.purpose].running_count;
-    sets[copy.purpose].remaining[volume] += copy.target->get_unfilled_bytes(copy.reservation);
+    RemainingCopy& remaining = sets[copy.purpose].remaining[volume];
+    remaining.bytes += copy.target->get_unfilled_bytes(copy.reservation);
+    remaining.target = copy.reservation.replica;
+    remaining.filled_bytes += copy.target->get_replica(remaining.target).filled_bytes;
   });
   for (const auto& [key, copy] : reconciler_.get_waiting_copies()) {
     ++sets[copy.purpose].waiting_count;
-    sets[copy.purpose].remaining[key.second] += copy.reservation.total_bytes;
+    sets[copy.purpose].remaining[key.second].bytes += copy.reservation.total_bytes;
   }
   return sets;
 }

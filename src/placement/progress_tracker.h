@@ -21,7 +21,7 @@ class ProgressTracker {
   proto::DrainStatus describe_drain(const HostView& host) const;
   // Returns describe_drain() as of the last sample, if there is one. That visits no volume.
   proto::DrainStatus describe_sampled_drain(const HostView& host) const;
-  // Returns why a volume with a member on the draining `host` waits, or an empty string.
+  // Returns why a volume on the draining `host` waits, or an empty string.
   std::string get_drain_wait_reason(const proto::VolumeRecord& record, const HostView& host) const;
   // Counts the members that records list on `host`, and the replicas that it has yet to delete.
   size_t count_replicas(const HostView& host) const;
@@ -30,7 +30,7 @@ class ProgressTracker {
 
  private:
   struct CopySet {
-    RemainingBytes remaining;
+    RemainingCopies remaining;
     int running_count = 0;
     int waiting_count = 0;
   };
@@ -41,12 +41,14 @@ class ProgressTracker {
   template <class Value>
   using ByPurpose = std::array<Value, proto::CopyPurpose_ARRAYSIZE>;
 
+  bool is_drained(const HostView& host) const;
+  bool is_copy_finished(VolumeId volume, const RemainingCopy& copy) const;
   void take_samples();
   void sample_next_drain();
   proto::DrainStatus make_drain_status(const HostView& host, const ProgressMeter& meter,
-                                       const RemainingBytes& remaining) const;
-  // Lists the volumes with a member on `host`, and computes the bytes of those not in `known`.
-  RemainingBytes measure_drain(const HostView& host, const RemainingBytes& known) const;
+                                       const RemainingCopies& remaining) const;
+  // Lists the volumes on `host`, and computes the bytes of those not in `known`.
+  RemainingCopies measure_drain(const HostView& host, const RemainingCopies& known) const;
   ByPurpose<CopySet> measure_copies() const;
 
   Context context_;

@@ -23,7 +23,9 @@ Reconciler::Reconciler(Context context, Duration replacement_delay, Duration ste
       admission_(context.hosts),
       pacer_(context.loop, step_interval, [this] { schedule_batch(); }),
       batch_timer_(context.loop),
-      admission_timer_(context.loop) {}
+      admission_timer_(context.loop) {
+  for (const ConditionType* type : kConditionTypes) volumes_by_condition_[type] = {};
+}
 
 void Reconciler::start() {
   is_started_ = true;
@@ -32,6 +34,13 @@ void Reconciler::start() {
 
 void Reconciler::call_when_planned(Callback<void()> done) {
   if (is_planned_) return done();
+  planning_waiters_.push_back(std::move(done));
+}
+
+void Reconciler::call_when_current(Callback<void()> done) {
+  if (runnable_volumes_.empty() || context_.monitor.is_reachability_changing()) {
+    return call_when_planned(std::move(done));
+  }
   planning_waiters_.push_back(std::move(done));
 }
 
@@ -74,6 +83,13 @@ bool Reconciler::start_move(VolumeId volume, const BalanceMove& move) {
 std::string Reconciler::get_wait_reason(VolumeId volume) const {
   const auto found = entries_.find(volume.value());
   return found == entries_.end() ? "" : found->second.controller.get_wait_reason();
+}
+
+const VolumeCondition* Reconciler::find_condition(VolumeId volume) const {
+  const auto found = entries_.find(volume.value());
+  return found != entries_.end() && found->second.has_run
+             ? &found->second.controller.get_condition()
+             : nullptr;
 }
 
 Reconciler::Entry& Reconciler::get_entry(VolumeId volume) {
@@ -119,7 +135,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   if (entry.queued_purpose) copy_queue_.erase({*entry.queued_purpose, volume});
   volumes_needing_host_.erase(volume);
   volumes_needing_domain_.erase(volume);
-  volumes_by_risk_[condition.risk].erase(volume);
+  if (condition.type != nullptr) volumes_by_condition_[condition.type].erase(volume);
   attached_volume_count_ -= condition.has_guest ? 1 : 0;
   const uint64_t previous_release_count = admission_.get_release_count();
 
@@ -130,7 +146,8 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
     if (plan.copy) copy_queue_.emplace(std::pair(plan.copy->purpose, volume), *plan.copy);
     if (plan.needs_domain) volumes_needing_domain_.insert(volume);
     if (plan.needs_host) volumes_needing_host_.insert(volume);
-    volumes_by_risk_[condition.risk].insert(volume);
+    entry.has_run = true;
+    if (condition.type != nullptr) volumes_by_condition_[condition.type].insert(volume);
     attached_volume_count_ += condition.has_guest ? 1 : 0;
     needs_admission_ |= plan.is_copy_admitted && !may_start_copy;
   } else {

@@ -20,7 +20,6 @@ namespace remora::placement {
 class Reconciler {
  public:
   using CopyQueue = absl::btree_map<std::pair<proto::CopyPurpose, VolumeId>, Copy>;
-  using VolumesByRisk = std::map<VolumeCondition::Risk, std::set<VolumeId>>;
 
   Reconciler(Context context, Duration replacement_delay, Duration step_interval);
 
@@ -28,6 +27,9 @@ class Reconciler {
   void start();
   // Calls `done`, possibly inside this call, once every host was polled and every volume planned.
   void call_when_planned(Callback<void()> done);
+  // The same, but also waits for the volumes that events have made runnable since, unless planning
+  // is paused.
+  void call_when_current(Callback<void()> done);
   void handle_record_change(VolumeId volume);
   void handle_volume_report(VolumeId volume, bool is_newly_unsettled);
   void handle_host_change(const HostView& host);
@@ -48,11 +50,11 @@ class Reconciler {
 
   // Returns why the volume's writes, repair or drain cannot progress, or an empty string.
   std::string get_wait_reason(VolumeId volume) const;
-  // `volume` must be in get_volumes_by_risk().
-  const VolumeCondition& get_condition(VolumeId volume) const {
-    return entries_.at(volume.value()).controller.get_condition();
+  // Returns null for a volume that has not been planned yet.
+  const VolumeCondition* find_condition(VolumeId volume) const;
+  const std::set<VolumeId>& get_volumes_with(const ConditionType& type) const {
+    return volumes_by_condition_.at(&type);
   }
-  const VolumesByRisk& get_volumes_by_risk() const { return volumes_by_risk_; }
   int get_attached_volume_count() const { return attached_volume_count_; }
   const StepPacer& get_pacer() const { return pacer_; }
   const CopyAdmission& get_admission() const { return admission_; }
@@ -64,6 +66,7 @@ class Reconciler {
 
     VolumeController controller;
     std::optional<proto::CopyPurpose> queued_purpose;
+    bool has_run = false;
   };
 
   Entry& get_entry(VolumeId volume);
@@ -86,7 +89,7 @@ class Reconciler {
   std::set<VolumeId> volumes_needing_host_;
   std::set<VolumeId> volumes_needing_domain_;
   size_t domain_count_ = 0;  // At the last change of a host.
-  VolumesByRisk volumes_by_risk_;
+  std::map<const ConditionType*, std::set<VolumeId>> volumes_by_condition_;  // Never iterated.
   int attached_volume_count_ = 0;
   CopyQueue copy_queue_;
   bool needs_admission_ = false;  // An entry of `copy_queue_` may be able to start.

@@ -14,6 +14,9 @@ void ReportedState::apply_report(proto::HostReport& report, ChangeCallback& on_c
     unsettled_volumes_.emplace(id);
     if (!previous_unsettled.contains(VolumeId(id))) on_change(VolumeId(id), true);
   }
+  for (const VolumeId volume : previous_unsettled) {
+    if (!is_unsettled(volume)) on_change(volume, false);
+  }
 }
 
 const proto::OwnedVolumeReport* ReportedState::find_owned_volume(VolumeId volume) const {

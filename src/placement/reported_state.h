@@ -25,6 +25,7 @@ class ReportedState {
   // HostReport.owned_volumes_digest.
   uint64_t get_digest() const { return digest_; }
   const proto::OwnedVolumeReport* find_owned_volume(VolumeId volume) const;
+  bool has_owned_volume() const { return !owned_volumes_.empty(); }
   bool is_unsettled(VolumeId volume) const { return unsettled_volumes_.contains(volume); }
 
  private:

@@ -192,7 +192,11 @@ void VolumeCommands::commit_deletion(const VersionedVolume& volume, Deletion del
 
 void VolumeCommands::update_volume(const proto::VolumeUpdate& update,
                                    ResultCallback<proto::VolumeSummary> done) {
-  placement::update_volume(context_, lifetime_, update, std::move(done));
+  auto add_health = [this](proto::VolumeSummary summary, auto done) {
+    add_volume_health(context_, reconciler_, summary);
+    done(std::move(summary));
+  };
+  placement::update_volume(context_, lifetime_, update, on_success(std::move(done), add_health));
 }
 
 void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
@@ -202,13 +206,16 @@ void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
     if (host.empty() || context_.monitor.is_registered(host)) continue;
     return done(make_unknown_host_error(host));
   }
-  done(placement::list_volumes(context_, request));
+  reconciler_.call_when_current([this, request, done = std::move(done)]() mutable {
+    placement::list_volumes(context_, reconciler_, lifetime_, request, std::move(done));
+  });
 }
 
 void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, StatusReply done) {
   auto add_wait_reason = [this](proto::VolumeStatus status, StatusReply done) {
-    if (status.wait_reason().empty())
-      status.set_wait_reason(reconciler_.get_wait_reason(VolumeId(status.volume_id())));
+    const std::string reason = reconciler_.get_wait_reason(VolumeId(status.volume_id()));
+    const char* separator = status.wait_reason().empty() || reason.empty() ? "" : "; ";
+    status.set_wait_reason(status.wait_reason() + separator + reason);
     done(std::move(status));
   };
   inspect_volume(context_, request.name(), on_success(std::move(done), add_wait_reason));

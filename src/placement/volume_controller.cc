@@ -8,8 +8,9 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
-// Free space changes without an event.
+// Free space changes, and a replica is created, without an event.
 constexpr Duration kSpaceRetryDelay = 5s;
+constexpr Duration kReplicaRetryDelay = 1s;
 constexpr Duration kReadRetryDelay = 500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 6;
@@ -58,17 +59,8 @@ const char* describe_removal(const MemberView& member) {
   return member.is_incoming() ? "no longer needed" : "surplus copy";
 }
 
-VolumeCondition assess_condition(const VolumeLayout& layout) {
-  using Risk = VolumeCondition::Risk;
-  const int online_count = layout.count_hosts(&MemberView::is_online_full);
-  const int expected_count = layout.count_hosts([](const MemberView& member) {
-    return member.is_online_full() || (member.is_live_full() && member.host->has_grant());
-  });
-  const Risk risk = layout.is_stalled() || online_count < kCopyCount - 1 ? Risk::kCritical
-                    : expected_count < kCopyCount                        ? Risk::kDegraded
-                    : online_count < kCopyCount                          ? Risk::kMaintenance
-                                                                         : Risk::kNone;
-  return {risk, online_count, layout.is_stalled(), has_guest(layout.get_record())};
+bool lacks_replica(const MemberView& member) {
+  return member.is_full() && member.host->is_replica_missing(*member.entry);
 }
 
 }  // namespace
@@ -83,7 +75,7 @@ VolumeController::VolumeController(Context context, CopyAdmission& admission, St
       request_run_(std::move(request_run)),
       tracker_(replacement_delay),
       history_timer_(context.loop),
-      space_timer_(context.loop),
+      recheck_timer_(context.loop),
       member_call_(context.loop),
       attachment_call_(context.loop),
       reattach_timer_(context.loop) {}
@@ -94,7 +86,7 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   const proto::VolumeRecord& record = volume.record;
   const proto::OwnedVolumeReport* report = context_.find_owner_report(record);
   const VolumeLayout layout(record, context_.hosts, report, update_history(record, report));
-  condition_ = assess_condition(layout);
+  condition_ = assess_volume(context_, layout);
   // An admitted copy that the record does not list yet is planned again, and keeps its turn.
   if (member_call_.is_ready(volume.revision) && std::exchange(requested_copy_, std::nullopt)) {
     may_start_copy = true;
@@ -103,7 +95,13 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   Plan plan = take_step(volume, layout, report, may_start_copy);
   if (requested_copy_) register_copies(layout);
   if (!requested_copy_ || requested_copy_->purpose != proto::COPY_PURPOSE_BALANCE) move_.reset();
-  if (plan.needs_space) space_timer_.start(kSpaceRetryDelay, [this] { request_run_(); });
+  if (plan.needs_space) recheck_timer_.start(kSpaceRetryDelay, [this] { request_run_(); });
+  if (condition_.type != nullptr && std::ranges::any_of(layout.get_members(), lacks_replica)) {
+    recheck_timer_.start(kReplicaRetryDelay, [this] { request_run_(); });
+  }
+  // A repair tries a host that has failed before rather than none.
+  if (plan.is_urgent && plan.needs_host && plan.needs_space && tracker_.forget_failing_hosts())
+    request_run_();
   return plan;
 }
 
@@ -120,6 +118,7 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     if (may_change_attachment && pacer_.request_slot(id_)) attach_internally(volume);
     return {};
   }
+  if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();
   if (!member_call_.is_ready(volume.revision)) return {};
   if (report != nullptr && may_abandon_awaited_members(layout, *report)) {
     abandon_awaited_members(volume, *report);
@@ -127,7 +126,7 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   }
 
   Plan plan = plan_members(layout, context_.hosts, admission_, move_);
-  wait_reason_ = plan.wait_reason;
+  if (!layout.is_takeover_waiting()) wait_reason_ = plan.wait_reason;
   if (plan.is_copy_admitted && !may_start_copy) return plan;
   if (plan.is_copy_admitted) {
     requested_copy_ = std::exchange(plan.copy, std::nullopt);
@@ -193,9 +192,11 @@ void VolumeController::change_members(const VersionedVolume& volume, const Volum
     const HostView& host = *member.host;
     spdlog::info("volume {}: removing the member on {}", record.name(), host.name);
     request.set_removed_replica_id(member.id.value());
-    if (layout.get_history().unwritable_members.contains(member.id) && member.is_reachable &&
-        !host.admits_bytes(*host.find_store(*member.entry), 0, kAdmissionPercent)) {
-      tracker_.exclude_host(host.name, context_.loop.get_time());
+    if (layout.get_history().unwritable_members.contains(member.id) && member.is_reachable) {
+      const Instant now = context_.loop.get_time();
+      host.admits_bytes(*host.find_store(*member.entry), 0, kAdmissionPercent)
+          ? tracker_.exclude_failing_host(host, now)
+          : tracker_.exclude_host(host.name, now);
     }
   }
   if (member_call_.failure_count == 0) record_step(layout, plan);

@@ -8,19 +8,9 @@
 #include "placement/member_tracker.h"
 #include "placement/planner.h"
 #include "placement/step_pacer.h"
+#include "placement/volume_condition.h"
 
 namespace remora::placement {
-
-// A volume's availability, as of its controller's last run.
-struct VolumeCondition {
-  // From the most to the least severe. proto::Health describes the first two.
-  enum class Risk : uint8_t { kCritical, kDegraded, kMaintenance, kNone };
-
-  Risk risk = Risk::kNone;
-  int online_copy_count = 0;
-  bool is_stalled = false;
-  bool has_guest = false;
-};
 
 // Sends one volume's planned steps to its owner, and attaches the volume internally while it has
 // no guest and needs an owner. Level-triggered: run() derives its action from the current state,
@@ -48,6 +38,7 @@ class VolumeController {
 
   // Why writes, repair or a drain cannot progress, or empty.
   std::string get_wait_reason() const;
+  // As of the last run.
   const VolumeCondition& get_condition() const { return condition_; }
 
  private:
@@ -92,7 +83,7 @@ class VolumeController {
   Callback<void()> request_run_;
   MemberTracker tracker_;
   Timer history_timer_;
-  Timer space_timer_;
+  Timer recheck_timer_;
   CallState member_call_;
   CallState attachment_call_;  // Separate, because a takeover can wait for additional members.
   // Admitted by the last plan. The record may not list it yet.

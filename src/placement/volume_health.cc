@@ -190,8 +190,6 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
 
   const ChunkSet allocated_chunks = convert_to_intervals(data_chunks);
   proto::VolumeStatus status = describe_record(record);
-  status.set_allocated_bytes(allocated_chunks.count_values() * kChunkBytes);
-  *status.mutable_chunk_map() = map_local_chunks(status, holdings, allocated_chunks);
   // Three silent members may hold committed writes that no answer mentions.
   const bool is_end_known =
       record.opened_epoch() == 0 || record.members_size() - std::ssize(holdings) < kCopyCount;
@@ -199,21 +197,33 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
     status.set_min_durable_copies(
         count_min_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));
   } else {
+    status.set_min_durable_copies(0);
     status.set_wait_reason("three members are unreachable or lost, and may hold the latest writes");
+  }
+  // Otherwise the chunks of some committed write are unknown.
+  const bool is_content_known = record.opened_epoch() == 0 || status.min_durable_copies() > 0;
+  if (is_content_known) {
+    status.set_allocated_bytes(allocated_chunks.count_values() * kChunkBytes);
+    *status.mutable_chunk_map() = map_local_chunks(status, holdings, allocated_chunks);
+    status.set_locality(0);
   }
   for (const proto::Member& member : record.members()) {
     proto::VolumeStatus::MemberStatus& entry = *status.add_members();
     entry.set_host(member.host());
     entry.set_role(member.role());
+    if (is_content_known) entry.set_completeness(0);
     const auto holding = std::ranges::find(holdings, &member, &Holding::member);
     if (holding == holdings.end()) continue;
     const auto& inspection = inspections.at(ReplicaId(member.replica_id()));
     entry.set_is_reachable(true);
-    if (is_end_known) entry.set_completeness(compute_completeness(*holding, allocated_chunks));
     entry.set_damaged_chunk_count(holding->damaged_chunks.count_values());
     entry.set_filled_bytes(inspection.filled_bytes());
     entry.set_filled_chunk_count(inspection.filled_chunk_count());
-    if (member.host() == status.owner()) status.set_locality(entry.completeness());
+    if (!is_content_known) continue;
+    entry.set_completeness(compute_completeness(*holding, allocated_chunks));
+    if (member.host() == status.owner()) {
+      status.set_locality(std::max(status.locality(), entry.completeness()));
+    }
   }
   return status;
 }

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kInspectTimeout = 1s;
 constexpr Duration kReadCountsTimeout = 250ms;
 constexpr int kMaxAttempts = 16;
+// For a member that fails to answer although its host is up.
+constexpr int kMaxSilentAttempts = 3;
 
 bool have_same_members(const proto::VolumeRecord& left, const proto::VolumeRecord& right) {
   return std::ranges::equal(left.members(), right.members(), [](const auto& a, const auto& b) {
@@ -150,10 +152,61 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     record_ = std::move(volume->record);
     if (!is_unchanged && attempt_count_ < kMaxAttempts) return inspect_members();
     auto status = compute_volume_status(record_, inspections_, commit_point_);
-    status.ok() ? finish_with_read_counts(*std::move(status)) : done_(status.status());
+    if (!status.ok()) return done_(status.status());
+    if (proto::VolumeStatus copy = *status; !clear_uncertain_figures(copy)) {
+      return send_status(*std::move(status));
+    }
+    context_.monitor.await_reports(list_silent_hosts(), [self = shared_from_this(), status] {
+      self->handle_silent_hosts(*status);
+    });
   }
 
-  void finish_with_read_counts(proto::VolumeStatus status) {
+  // A member counts as offline only once its host is down. Until then it is asked again.
+  void handle_silent_hosts(proto::VolumeStatus status) {
+    if (clear_uncertain_figures(status) && ++silent_attempt_count_ < kMaxSilentAttempts) {
+      return inspect_members();
+    }
+    send_status(std::move(status));
+  }
+
+  // Returns the hosts that seem to serve a member for which there is no answer.
+  std::vector<std::string> list_silent_hosts() const {
+    std::vector<std::string> hosts;
+    for (const proto::Member& member : record_.members()) {
+      if (is_reachable(member) && !inspections_.contains(ReplicaId(member.replica_id()))) {
+        hosts.push_back(member.host());
+      }
+    }
+    return hosts;
+  }
+
+  // Clears the figures that the silent hosts may explain. Returns true if there are any.
+  bool clear_uncertain_figures(proto::VolumeStatus& status) const {
+    const std::vector<std::string> hosts = list_silent_hosts();
+    const bool lacks_copies = !hosts.empty() && status.min_durable_copies() < kCopyCount;
+    const bool lacks_owner = std::ranges::count(hosts, status.owner()) != 0;
+    if (lacks_owner) status.clear_locality();
+    if (lacks_copies) {
+      status.clear_min_durable_copies();
+      status.set_wait_reason(fmt::format("{} is up, but its replica does not answer", hosts[0]));
+    }
+    return lacks_copies || lacks_owner;
+  }
+
+  // Three copies promise that any two hosts may be destroyed. A takeover could then not finish if
+  // it also needed a member that is already away. A detached volume cannot exclude one, and waits
+  // for it.
+  bool lists_needed_offline_member() const {
+    return context_.make_layout(record_).count_members([this](const MemberView& member) {
+      return !member.entry->is_excluded() && !inspections_.contains(member.id) &&
+             (record_.has_attachment() ? !member.is_reachable : member.is_dead);
+    }) != 0;
+  }
+
+  void send_status(proto::VolumeStatus status) {
+    if (status.min_durable_copies() >= kCopyCount && lists_needed_offline_member()) {
+      status.set_min_durable_copies(kCopyCount - 1);
+    }
     for (const proto::OwnedVolumeReport& owned : owner_report_.owned_volumes()) {
       if (owned.volume_id() == record_.id() && owned.epoch() == status.epoch() &&
           owned.has_read_counts()) {
@@ -173,6 +226,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   absl::StatusOr<VersionedVolume> final_record_;
   proto::HostReport owner_report_;
   int attempt_count_ = 0;
+  int silent_attempt_count_ = 0;
 };
 
 }  // namespace

@@ -3,14 +3,28 @@
 #include <tuple>
 
 namespace remora::placement {
+namespace {
+
+std::string describe_takeover_remedy(const MemberView& member) {
+  const std::string& host = member.host->name;
+  if (member.host->has_lost(*member.entry)) return "it cannot return";
+  if (!member.host->is_up) return fmt::format("start it, or run `remora host remove {}`", host);
+  if (member.is_reachable) return "check the network";
+  return fmt::format("restore it, or run `remora host discard-store {} {:016x}`", host,
+                     member.entry->store_id());
+}
+
+}  // namespace
 
 const char* MemberView::describe_outage() const {
   if (host->has_lost(*entry)) return "has lost its store";
   if (!host->is_up) return "is down";
+  const StoreView& store = *host->find_store(*entry);
+  if (store.is_unresponsive) return "has an unresponsive store";
   if (!is_reachable) return "has a failed store";
-  return host->admits_bytes(*host->find_store(*entry), 0, kAdmissionPercent)
-             ? "is unreachable from the owner, or full"
-             : "is full";
+  return store.is_nearly_full || !host->admits_bytes(store, 0, kAdmissionPercent)
+             ? "is full"
+             : "is unreachable from the owner";
 }
 
 VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& hosts,
@@ -34,10 +48,12 @@ MemberView VolumeLayout::make_view(const proto::Member& member) const {
   view.is_reachable = host.can_serve(member);
   const auto* state = find_member_state(report_, member);
   view.is_accepting = state != nullptr && state->is_accepting_writes();
+  view.is_reported_complete = state != nullptr && state->is_complete();
   view.is_writable =
       view.is_reachable && (view.is_accepting || history_.connecting_members.contains(view.id));
-  view.is_complete = view.is_live_full() && view.is_reachable && !host.has_grant() &&
-                     (!record_.has_attachment() || (view.is_accepting && state->is_complete()));
+  view.is_complete =
+      view.is_live_full() && view.is_reachable && !host.has_grant() &&
+      (!record_.has_attachment() || (view.is_accepting && view.is_reported_complete));
   view.is_local = has_guest(record_) && member.host() == record_.attachment().host();
   view.is_destination = member.host() == record_.successor().attachment().host();
   return view;
@@ -54,10 +70,12 @@ void VolumeLayout::mark_replaced_members() {
 
 // Sorts the members from the most to the least valuable, and keeps the first three copies and the
 // first spare whose domains differ. The destination of a prepared migration comes last, so that it
-// displaces nothing before the switchover.
+// displaces nothing before the switchover. A local copy is replaced only if its store lacks space.
 void VolumeLayout::select_kept_members() {
   std::ranges::sort(members_, {}, [](const MemberView& member) {
-    return std::tuple(member.is_spare(), !member.is_local, member.is_destination,
+    const StoreView* store = member.is_replaced ? member.host->find_store(*member.entry) : nullptr;
+    const bool is_evicted = store != nullptr && (store->is_overfull() || store->is_nearly_full);
+    return std::tuple(member.is_spare(), !member.is_local || is_evicted, member.is_destination,
                       member.is_replaced, !member.is_full(), !member.is_complete,
                       !member.is_reachable, member.host->load, member.id);
   });
@@ -86,6 +104,26 @@ bool VolumeLayout::is_stalled() const {
   return (report_ != nullptr && report_->is_stalled()) ||
          (count_members(&MemberView::is_accepting) >= kCopyCount &&
           count_members(&MemberView::is_writable) < kCopyCount);
+}
+
+std::string VolumeLayout::describe_stall() const {
+  if (is_takeover_waiting()) {
+    std::string reason = "the takeover waits for members that may hold the latest writes";
+    for (const MemberView& member : members_) {
+      if (std::ranges::count(report_->awaited_replica_ids(), member.id.value()) == 0) continue;
+      reason +=
+          fmt::format("; {} (store {:016x}) {}: {}", member.host->name, member.entry->store_id(),
+                      member.describe_outage(), describe_takeover_remedy(member));
+    }
+    return reason + "; if none can return, see `remora volume salvage`";
+  }
+  if (!is_stalled()) return "";
+  std::string reason = "writes wait: fewer than three hosts accept them";
+  for (const MemberView& member : members_) {
+    if (member.is_writable) continue;
+    reason += fmt::format("; {} {}", member.host->name, member.describe_outage());
+  }
+  return reason;
 }
 
 int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberView* removed) const {

@@ -16,6 +16,10 @@ struct MemberHistory {
   std::set<ReplicaId> connecting_members;  // So new that the owner may not have reached them yet.
   std::set<ReplicaId> unwritable_members;  // Accepted no writes or fills for the replacement delay.
   std::set<std::string> overflowed_hosts;  // Recently ran out of space with this volume on them.
+  std::set<std::string> failing_hosts;     // Were recently up, yet took no writes or fills for it.
+  // The owner does not report them as complete, and is not so new that this is expected.
+  std::set<ReplicaId> unverified_members;
+  std::set<ReplicaId> stuck_members;  // Incomplete, and no fill reaches their host.
 };
 
 struct MemberView {
@@ -27,9 +31,10 @@ struct MemberView {
   bool is_dead = false;       // It must be replaced.
   bool is_reachable = false;  // Its host is up, and its store in service.
   bool is_accepting = false;  // The owner reports that it accepts writes.
-  bool is_writable = false;   // It is reachable, and accepts writes or should soon.
-  bool is_complete = false;   // It is full and current, and its host has no maintenance grant.
-  bool is_local = false;      // It is on the guest's host.
+  bool is_reported_complete = false;  // By the owner.
+  bool is_writable = false;           // It is reachable, and accepts writes or should soon.
+  bool is_complete = false;     // It is full and current, and its host has no maintenance grant.
+  bool is_local = false;        // It is on the guest's host.
   bool is_destination = false;  // It is on the host of a prepared migration.
   bool is_replaced = false;     // Another member was added for balance, to take over from it.
   bool is_kept = false;         // It is part of the goal.
@@ -93,6 +98,12 @@ class VolumeLayout {
 
   // Fewer than three hosts accept writes.
   bool is_stalled() const;
+  // A takeover cannot finish without members that do not answer. Further members would not help.
+  bool is_takeover_waiting() const {
+    return report_ != nullptr && !report_->awaited_replica_ids().empty();
+  }
+  // Returns the members' causes if one of the two above holds, or an empty string.
+  std::string describe_stall() const;
   // Returns how many more members the volume needs to keep three online while the granted hosts
   // and one requested host are down, if `removed` is not counted.
   int count_maintenance_deficit(bool counts_draining, const MemberView* removed = nullptr) const;

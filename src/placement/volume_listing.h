@@ -1,13 +1,21 @@
-// Lists volumes from the leader's caches, without a request to etcd or to a host.
+// Describes volumes from the leader's caches, without a request to etcd or to a host.
 #pragma once
 
 #include "placement/context.h"
+#include "placement/reconciler.h"
 #include "proto/volumes.pb.h"
 
 namespace remora::placement {
 
-proto::VolumeSummary summarize_volume(Context context, const proto::VolumeRecord& record);
-// Returns one page.
-proto::ListVolumesResponse list_volumes(Context context, const proto::ListVolumesRequest& request);
+// Omits what add_volume_health() sets.
+proto::VolumeSummary summarize_volume(const proto::VolumeRecord& record);
+// Sets the online copies, the locality and the condition of the volume that `summary` names.
+void add_volume_health(Context context, const Reconciler& reconciler,
+                       proto::VolumeSummary& summary);
+
+// Yields to the event loop after a bounded number of volumes. Ends silently with `lifetime`.
+void list_volumes(Context context, const Reconciler& reconciler, const Lifetime& lifetime,
+                  const proto::ListVolumesRequest& request,
+                  ResultCallback<proto::ListVolumesResponse> done);
 
 }  // namespace remora::placement

@@ -57,7 +57,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (!status.ok()) return done_(status);
     if (!needs_new_limits_version_ &&
         next.SerializeAsString() == volume.record.SerializeAsString()) {
-      return done_(summarize_volume(context_, next));
+      return done_(summarize_volume(next));
     }
     if (++attempt_count_ > kMaxAttemptCount || !deadline_.check().ok()) {
       last_failure_.Update(deadline_.check());

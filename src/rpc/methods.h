@@ -12,6 +12,7 @@ class AttachmentInfo;
 class AttachmentStatistics;
 class ChangeMembersRequest;
 class ClusterStatus;
+class ClusterStatusRequest;
 class CountConnectionsRequest;
 class CountConnectionsResponse;
 class CreateVolumeRequest;
@@ -135,7 +136,7 @@ inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeAttachments> kLi
 inline constexpr Method<proto::NamedVolumeRequest, proto::VerifyVolumeResponse> kVerifyVolume{{72, "volume verify", kAdministrators}};
 inline constexpr Method<proto::SetHostDrainingRequest, proto::Empty> kSetHostDraining{{73, "host drain", kAdministrators}};
 inline constexpr Method<proto::ListHostsRequest, proto::ListHostsResponse> kListHosts{{74, "host list", kReaders}};
-inline constexpr Method<proto::Empty, proto::ClusterStatus> kGetClusterStatus{{80, "status", kReaders}};
+inline constexpr Method<proto::ClusterStatusRequest, proto::ClusterStatus> kGetClusterStatus{{80, "status", kReaders}};
 inline constexpr Method<proto::StartMaintenanceRequest, proto::HostReadiness> kStartMaintenance{{81, "host maintenance", kAdministrators}};
 // Ends it at once. Idempotent, so a caller repeats it to wait until the host has caught up.
 inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kEndMaintenance{{82, "host maintenance --end", kAdministrators}};

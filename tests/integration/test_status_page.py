@@ -5,6 +5,7 @@ from urllib.parse import quote
 
 import pytest
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 from tests.support.cluster import MIB
 from tests.support.guest import create_filled_guest
@@ -44,7 +45,7 @@ def test_shows_a_drain_and_the_chunks_becoming_local(cluster, browser):
         Volume(cluster, f"logs-{index}", 4 * MIB, "host1")
     wait_for_texts(browser, "#health .badge", ["Healthy"])
     wait_for_texts(browser, "#hosts .host.up b", cluster.get_host_names())
-    wait_for_text(browser, "#volumes", "More match")
+    wait_for_text(browser, "#volumes", "1–10 of 13")
     browser.find_element(By.ID, "search").send_keys("d")
     wait_for_texts(browser, "#volumes td:first-child", ["db"])
     browser.find_element(By.CSS_SELECTOR, "#volumes td a").click()
@@ -74,6 +75,37 @@ def test_shows_a_drain_and_the_chunks_becoming_local(cluster, browser):
     urls = browser.execute_script(
         "return performance.getEntriesByType('resource').map(e => e.name)")
     assert urls and all(url.startswith(get_http_url(cluster, "placement")) for url in urls)
+
+
+def test_lists_are_sorted_paged_and_filtered(cluster, browser):
+    def click(selector):
+        browser.find_element(By.CSS_SELECTOR, selector).click()
+
+    names = [f"Vm-{index:02}" for index in range(12)]
+    for index, name in enumerate(names):
+        Volume(cluster, name, (index + 1) * 4 * MIB, "host1")
+    cluster.run("volume attach Vm-03 --host host1")
+    wait_for_text(browser, "#volumes", "1–10 of 12")
+    click("#volumes [data-step='1']")
+    wait_for_texts(browser, "#volumes td:first-child", names[10:])
+    for expected in (names[:10], names[:1:-1]):
+        click("#volumes [data-column='1']")
+        wait_for_texts(browser, "#volumes td:first-child", expected)
+    browser.find_element(By.ID, "search").send_keys("M-0")
+    wait_for_texts(browser, "#volumes td:first-child", names[9::-1])
+    Select(browser.find_element(By.ID, "owner")).select_by_visible_text("host1")
+    wait_for_texts(browser, "#volumes td:first-child", ["Vm-03"])
+
+    cluster.run("host maintenance host0")
+    wait_for_texts(browser, "#hosts .host.safe", ["host0safe to reboot"])
+    cluster.kill(*cluster.run("volume show Vm-03")["replica_hosts"])
+    wait_for_text(browser, "#volumes", "host1 down")
+    wait_for_text(browser, "#risks", "1–10 of 12")
+    wait_for_text(browser, "#conditions", "host_downhost1")
+    wait_for_text(browser, "#age", " s old")
+    click("#volumes td a")
+    wait_for_text(browser, "#volume", "an unknown part of 16 MiB written")
+    assert "% local" not in get_texts(browser, "#volume")[0]
 
 
 @pytest.mark.cluster(nodes=3)

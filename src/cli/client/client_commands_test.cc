@@ -88,7 +88,7 @@ proto::ListHostsResponse make_host_list(bool is_draining, uint32_t replica_count
   proto::HostStatus& host = *response.add_hosts();
   host.set_name("host0");
   host.set_is_draining(is_draining);
-  host.set_replica_count(replica_count);
+  host.mutable_drain()->set_is_complete(replica_count == 0);
   host.mutable_drain()->mutable_progress()->set_remaining_volume_count(replica_count);
   if (replica_count > 0) host.mutable_drain()->add_stuck_volumes()->set_reason("is attached here");
   return response;

@@ -18,11 +18,20 @@ absl::Status set_host_draining(PlacementClient& client, const std::string& host,
   return client.call_idempotent(rpc::kSetHostDraining, request).status();
 }
 
+absl::StatusOr<proto::ListHostsResponse> list_current_hosts(PlacementClient& client,
+                                                            const std::string& host) {
+  proto::ListHostsRequest request;
+  request.set_host(host);
+  request.set_awaits_reports(true);
+  return client.call_idempotent(rpc::kListHosts, request);
+}
+
 absl::Status wait_until_drained(PlacementClient& client, const HostArguments& arguments) {
   return poll_until_done(arguments.timeout, [&]() -> absl::StatusOr<std::string> {
-    REMORA_ASSIGN_OR_RETURN(const proto::HostStatus host, client.get_host_status(arguments.name));
+    REMORA_ASSIGN_OR_RETURN(const auto response, list_current_hosts(client, arguments.name));
+    const proto::HostStatus& host = response.hosts(0);
     if (!host.is_draining()) return absl::AbortedError("host " + host.name() + " was undrained");
-    return host.replica_count() == 0 ? "" : format_drain(host.drain());
+    return host.drain().is_complete() ? "" : format_drain(host.drain());
   });
 }
 
@@ -34,7 +43,9 @@ Json make_stores_json(const proto::HostStatus& host) {
                       {"failure", make_string_or_null(store.failure())},
                       {"is_missing", store.is_missing()},
                       {"capacity_bytes", store.capacity_bytes()},
-                      {"live_bytes", store.live_bytes()}});
+                      {"live_bytes", store.live_bytes()},
+                      {"available_bytes", store.available_bytes()},
+                      {"is_unresponsive", store.is_unresponsive()}});
   }
   return stores;
 }
@@ -47,6 +58,7 @@ Json make_host_json(const proto::HostStatus& host) {
           {"store_failure", make_string_or_null(host.store_failure())},
           {"capacity_bytes", host.capacity_bytes()},
           {"live_bytes", host.live_bytes()},
+          {"provisioned_bytes", host.provisioned_bytes()},
           {"replica_count", host.replica_count()},
           {"attached_volumes", host.attached_volumes()},
           {"drain_wait_reasons", host.drain_wait_reasons()},
@@ -59,9 +71,10 @@ Json make_host_json(const proto::HostStatus& host) {
 std::string format_stores(const proto::HostStatus& host, bool includes_healthy) {
   std::string text;
   for (const proto::StoreReport& store : host.stores()) {
-    if (store.failure().empty() && !includes_healthy) continue;
-    const std::string usage = fmt::format("{} of {} used", format_size(store.live_bytes()),
-                                          format_size(store.capacity_bytes()));
+    if (store.failure().empty() && !store.is_unresponsive() && !includes_healthy) continue;
+    const std::string usage = fmt::format("{} of {} used{}", format_size(store.live_bytes()),
+                                          format_size(store.capacity_bytes()),
+                                          store.is_unresponsive() ? ", unresponsive" : "");
     text += fmt::format("{}: store {}: {}\n", host.name(), store.path(),
                         store.failure().empty() ? usage : store.failure());
   }
@@ -106,7 +119,7 @@ CommandResult readmit_store(PlacementClient& client, const HostArguments& argume
 }
 
 CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(const auto response, client.list_hosts(arguments.name));
+  REMORA_ASSIGN_OR_RETURN(const auto response, list_current_hosts(client, arguments.name));
   Json hosts = Json::array();
   Table rows{{"HOST", "DOMAIN", "STATE", "USED", "CAPACITY", "REPLICAS", "ATTACHED"}};
   std::string notes;
@@ -114,11 +127,11 @@ CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments
     hosts.push_back(make_host_json(host));
     rows.push_back(
         {host.name(), host.domain(),
-         format_host_state(host, host.replica_count() == 0, !host.store_failure().empty()),
+         format_host_state(host, host.drain().is_complete(), !host.store_failure().empty()),
          format_size(host.live_bytes()), format_size(host.capacity_bytes()),
          std::to_string(host.replica_count()), std::to_string(host.attached_volumes_size())});
     notes += format_stores(host, /*includes_healthy=*/!arguments.name.empty());
-    if (host.has_drain() && host.replica_count() != 0) notes += format_drain(host.drain()) + "\n";
+    if (host.has_drain() && !host.drain().is_complete()) notes += format_drain(host.drain()) + "\n";
   }
   return Output{{{"hosts", std::move(hosts)}},
                 format_table(rows) + (notes.empty() ? "" : "\n" + notes)};

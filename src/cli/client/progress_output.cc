@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/common/sizes.h"
+#include "placement/conditions.h"
 
 namespace remora::cli {
 
@@ -54,6 +55,22 @@ Json make_drain_json(const proto::DrainStatus& drain) {
   json["stuck_volume_count"] = drain.stuck_volume_count();
   json["stuck_volumes"] = make_volume_reasons_json(drain.stuck_volumes());
   return json;
+}
+
+std::string format_subject(const proto::Condition& condition) {
+  if (!condition.volume().empty()) return "volume " + condition.volume();
+  if (!condition.store().empty()) return "store " + condition.host() + ":" + condition.store();
+  return condition.host().empty() ? "cluster" : "host " + condition.host();
+}
+
+Json make_condition_json(const proto::Condition& condition) {
+  return {{"code", condition.code()},
+          {"severity", placement::format_severity(condition.severity())},
+          {"subject", format_subject(condition)},
+          {"host", make_string_or_null(condition.host())},
+          {"store", make_string_or_null(condition.store())},
+          {"volume", make_string_or_null(condition.volume())},
+          {"message", condition.message()}};
 }
 
 Json make_maintenance_json(proto::MaintenanceState state) {

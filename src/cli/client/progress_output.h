@@ -20,6 +20,9 @@ std::string format_drain(const proto::DrainStatus& drain);
 Json make_progress_json(const proto::Progress& progress);
 Json make_volume_reasons_json(const VolumeReasons& reasons);
 Json make_drain_json(const proto::DrainStatus& drain);
+// As in "cluster", "host a", "store a:/data" or "volume db".
+std::string format_subject(const proto::Condition& condition);
+Json make_condition_json(const proto::Condition& condition);
 // Returns "requested", "granted" or null.
 Json make_maintenance_json(proto::MaintenanceState state);
 

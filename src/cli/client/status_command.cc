@@ -6,12 +6,15 @@
 
 #include "cli/client/progress_output.h"
 #include "cli/common/sizes.h"
+#include "placement/conditions.h"
 #include "placement/copy_admission.h"
 
 namespace remora::cli {
 namespace {
 
 using Host = proto::ClusterStatus::Host;
+
+constexpr uint32_t kMaxRowsPerCode = 20;
 
 double get_usage(uint64_t live_bytes, uint64_t capacity_bytes) {
   return static_cast<double>(live_bytes) /
@@ -25,10 +28,12 @@ void add_section(Output& output, const Table& rows) {
 void add_totals(Output& output, const proto::ClusterStatus& status) {
   uint64_t capacity_bytes = 0;
   uint64_t live_bytes = 0;
+  uint64_t provisioned_bytes = 0;
   double max_usage = 0;
   for (const Host& host : status.hosts()) {
     capacity_bytes += host.capacity_bytes();
     live_bytes += host.live_bytes();
+    provisioned_bytes += host.provisioned_bytes();
     max_usage = std::max(max_usage, get_usage(host.live_bytes(), host.capacity_bytes()));
   }
   const double mean_usage = get_usage(live_bytes, capacity_bytes);
@@ -40,6 +45,7 @@ void add_totals(Output& output, const proto::ClusterStatus& status) {
                  {"up_host_count", up_count},
                  {"capacity_bytes", capacity_bytes},
                  {"live_bytes", live_bytes},
+                 {"provisioned_bytes", provisioned_bytes},
                  {"fullest_host_ratio", live_bytes == 0 ? 1 : max_usage / mean_usage},
                  {"volume_count", status.volume_count()},
                  {"attached_volume_count", status.attached_volume_count()},
@@ -52,12 +58,40 @@ void add_totals(Output& output, const proto::ClusterStatus& status) {
       {"Space:", fmt::format("{} of {} used ({:.0f}%); the fullest host is at {:.0f}%",
                              format_size(live_bytes), format_size(capacity_bytes), mean_usage * 100,
                              max_usage * 100)},
+      {"Provisioned:",
+       fmt::format("{} in all copies ({:.0f}% of the capacity)", format_size(provisioned_bytes),
+                   get_usage(provisioned_bytes, capacity_bytes) * 100)},
       {"Volumes:", fmt::format("{} ({} attached); {} critical, {} degraded, {} with a copy offline "
                                "for maintenance",
                                status.volume_count(), status.attached_volume_count(),
                                status.critical_volume_count(), status.degraded_volume_count(),
                                status.maintenance_volume_count())},
   });
+}
+
+void add_conditions(Output& output, const proto::ClusterStatus& status) {
+  Json conditions = Json::array();
+  Json counts = Json::object();
+  Table rows{{"SEVERITY", "CONDITION", "SUBJECT", "MESSAGE"}};
+  for (const proto::ClusterStatus::ConditionCount& entry : status.condition_counts()) {
+    const std::string severity = placement::format_severity(entry.severity());
+    counts[entry.code()] = entry.count();
+    uint32_t row_count = 0;
+    for (const proto::Condition& condition : status.conditions()) {
+      if (condition.code() != entry.code()) continue;
+      conditions.push_back(make_condition_json(condition));
+      if (row_count == kMaxRowsPerCode) continue;
+      rows.push_back({severity, entry.code(), format_subject(condition), condition.message()});
+      ++row_count;
+    }
+    if (entry.count() > row_count) {
+      rows.push_back(
+          {severity, entry.code(), "-", fmt::format("{} not listed", entry.count() - row_count)});
+    }
+  }
+  output.json["conditions"] = std::move(conditions);
+  output.json["condition_counts"] = std::move(counts);
+  add_section(output, rows);
 }
 
 // Omits the hosts that are plainly in service.
@@ -70,29 +104,29 @@ void add_hosts(Output& output, const proto::ClusterStatus& status) {
     });
     const std::string state = format_host_state(host, is_drained, host.failed_store_count() != 0);
     if (state == "up") continue;
-    rows.push_back({host.name(), host.domain(), state});
+    rows.push_back({host.name(), host.domain(),
+                    state + (host.is_safe_to_reboot() && host.is_up() ? ", safe to reboot" : "")});
     hosts.push_back({{"name", host.name()},
                      {"domain", host.domain()},
                      {"is_up", host.is_up()},
                      {"is_draining", host.is_draining()},
                      {"is_retiring", host.is_retiring()},
                      {"maintenance", make_maintenance_json(host.maintenance())},
-                     {"failed_store_count", host.failed_store_count()}});
+                     {"failed_store_count", host.failed_store_count()},
+                     {"is_safe_to_reboot", host.is_safe_to_reboot()}});
   }
   add_section(output, rows);
 }
 
+// The text has them among the conditions.
 void add_volumes_at_risk(Output& output, const proto::ClusterStatus& status) {
   Json& volumes = output.json["volumes_at_risk"] = Json::array();
-  Table rows{{"VOLUME AT RISK", "ONLINE COPIES", "REASON"}};
   for (const proto::ClusterStatus::VolumeAtRisk& volume : status.volumes_at_risk()) {
-    rows.push_back({volume.name(), std::to_string(volume.online_copies()), volume.reason()});
     volumes.push_back({{"name", volume.name()},
                        {"online_copies", volume.online_copies()},
                        {"is_stalled", volume.is_stalled()},
                        {"reason", volume.reason()}});
   }
-  add_section(output, rows);
 }
 
 void add_copies(Output& output, const proto::ClusterStatus& status) {
@@ -123,10 +157,13 @@ void add_drains(Output& output, const proto::ClusterStatus& status) {
 }  // namespace
 
 CommandResult show_status(PlacementClient& client) {
+  proto::ClusterStatusRequest request;
+  request.set_awaits_reports(true);
   REMORA_ASSIGN_OR_RETURN(const proto::ClusterStatus status,
-                          client.call_idempotent(rpc::kGetClusterStatus, proto::Empty()));
+                          client.call_idempotent(rpc::kGetClusterStatus, request));
   Output output;
   add_totals(output, status);
+  add_conditions(output, status);
   add_hosts(output, status);
   add_volumes_at_risk(output, status);
   add_copies(output, status);

@@ -40,25 +40,37 @@ Json make_read_counts_json(const proto::VolumeStatus& volume) {
   return {{"local", volume.read_counts().local()}, {"remote", volume.read_counts().remote()}};
 }
 
+template <class Value>
+Json make_value_or_null(bool is_known, Value value) {
+  return is_known ? Json(value) : Json();
+}
+
+std::string format_if_known(bool is_known, const std::string& text) {
+  return is_known ? text : "unknown";
+}
+
 Json make_volume_json(const proto::VolumeStatus& volume) {
   Json members = Json::array();
   for (const auto& member : volume.members()) {
-    members.push_back({{"host", member.host()},
-                       {"role", get_member_role_name(member.role())},
-                       {"is_reachable", member.is_reachable()},
-                       {"completeness", member.completeness()},
-                       {"damaged_chunk_count", member.damaged_chunk_count()},
-                       {"filled_bytes", member.filled_bytes()},
-                       {"filled_chunk_count", member.filled_chunk_count()}});
+    members.push_back(
+        {{"host", member.host()},
+         {"role", get_member_role_name(member.role())},
+         {"is_reachable", member.is_reachable()},
+         {"completeness", make_value_or_null(member.has_completeness(), member.completeness())},
+         {"damaged_chunk_count", member.damaged_chunk_count()},
+         {"filled_bytes", member.filled_bytes()},
+         {"filled_chunk_count", member.filled_chunk_count()}});
   }
   return {{"name", volume.name()},
           {"size_bytes", volume.size_bytes()},
-          {"allocated_bytes", volume.allocated_bytes()},
+          {"allocated_bytes",
+           make_value_or_null(volume.has_allocated_bytes(), volume.allocated_bytes())},
           {"owner", make_string_or_null(volume.owner())},
           {"epoch", volume.epoch()},
           {"migration_destination", make_string_or_null(volume.migration_destination())},
-          {"locality", volume.locality()},
-          {"min_durable_copies", volume.min_durable_copies()},
+          {"locality", make_value_or_null(volume.has_locality(), volume.locality())},
+          {"min_durable_copies",
+           make_value_or_null(volume.has_min_durable_copies(), volume.min_durable_copies())},
           {"replica_hosts", get_replica_hosts(volume)},
           {"wait_reason", make_string_or_null(volume.wait_reason())},
           {"read_counts", make_read_counts_json(volume)},
@@ -79,11 +91,15 @@ std::string format_volume(const proto::VolumeStatus& volume) {
   const bool is_attached = !volume.owner().empty();
   Table fields{{"Volume:", volume.name()},
                {"Size:", fmt::format("{} ({} allocated)", format_size(volume.size_bytes()),
-                                     format_size(volume.allocated_bytes()))},
+                                     format_if_known(volume.has_allocated_bytes(),
+                                                     format_size(volume.allocated_bytes())))},
                {"Owner:", is_attached ? volume.owner() : "none (detached)"},
                {"Epoch:", std::to_string(volume.epoch())},
-               {"Durable copies:", std::to_string(volume.min_durable_copies())}};
-  if (is_attached) fields.push_back({"Locality:", format_percentage(volume.locality())});
+               {"Durable copies:", format_if_known(volume.has_min_durable_copies(),
+                                                   std::to_string(volume.min_durable_copies()))}};
+  if (is_attached)
+    fields.push_back({"Locality:", format_if_known(volume.has_locality(),
+                                                   format_percentage(volume.locality()))});
   if (!volume.migration_destination().empty()) {
     fields.push_back({"Migrating to:", volume.migration_destination()});
   }
@@ -100,7 +116,9 @@ std::string format_volume(const proto::VolumeStatus& volume) {
     const bool has_copy = member.is_reachable() && member.role() != proto::ROLE_SPARE;
     members.push_back(
         {member.host(), get_member_role_name(member.role()), member.is_reachable() ? "yes" : "no",
-         has_copy ? format_percentage(member.completeness()) : "-",
+         has_copy
+             ? format_if_known(member.has_completeness(), format_percentage(member.completeness()))
+             : "-",
          format_size(member.filled_bytes()), std::to_string(member.damaged_chunk_count())});
   }
   return format_table(fields) + "\n" + format_table(members);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/status_macros.h"
+#include "cli/client/progress_output.h"
 #include "cli/common/sizes.h"
 #include "proto/volumes.pb.h"
 
@@ -31,6 +32,7 @@ Json make_summary_json(const proto::VolumeSummary& volume) {
   json["replica_hosts"] = volume.replica_hosts();
   json["online_copies"] = volume.online_copies();
   json["is_local"] = volume.is_local();
+  json["condition"] = volume.has_condition() ? make_condition_json(volume.condition()) : Json();
   json["limits"] = make_limits_json(volume.limits());
   return json;
 }
@@ -41,7 +43,8 @@ std::vector<std::string> make_summary_row(const proto::VolumeSummary& volume) {
   const char* const locality = volume.is_local() ? "yes" : "no";
   return {volume.name(),
           format_size(volume.size_bytes()),
-          get_state_name(volume.state()),
+          get_state_name(volume.state()) +
+              (volume.has_condition() ? " (" + volume.condition().code() + ")" : ""),
           std::move(owner),
           volume.owner().empty() ? "-" : locality,
           std::to_string(volume.online_copies()),

@@ -16,6 +16,8 @@ constexpr Duration kMaxStepIntervalPerFill = 1ms;
 // A host's report follows a fill in this many steps. Rebuilding it for each poll would occupy the
 // thread too.
 constexpr uint64_t kReportedStepCount = 256;
+// The placement service replaces a copy that reports no progress.
+constexpr Duration kMaxFillReportInterval = 3s;
 
 }  // namespace
 
@@ -208,7 +210,9 @@ void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
   target.stored_bytes += added_bytes;
   store.live_bytes += added_bytes;
   const uint64_t step_bytes = std::max<uint64_t>(fill.record->size_bytes() / kReportedStepCount, 1);
-  if (target.missing_bytes == 0 || target.missing_bytes % step_bytes + byte_count >= step_bytes) {
+  if (target.missing_bytes == 0 || target.missing_bytes % step_bytes + byte_count >= step_bytes ||
+      last_step_time_ >= store.host->fill_report_time + kMaxFillReportInterval) {
+    store.host->fill_report_time = last_step_time_;
     ++store.host->storage_version;
   }
   copied_bytes_ += byte_count;

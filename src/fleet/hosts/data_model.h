@@ -22,7 +22,8 @@ struct DataRates {
 struct ModelledHost {
   std::string domain;
   bool is_online = false;
-  Instant change_time;  // Of `is_online`.
+  Instant change_time;       // Of `is_online`.
+  Instant fill_report_time;  // When a fill last raised `storage_version`.
   std::vector<StoreId> stores;
   std::set<ReplicaId> replicas;
   uint64_t storage_version = 0;  // Rises with each change of its stores or replicas.

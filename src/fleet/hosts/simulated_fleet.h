@@ -23,6 +23,10 @@ class SimulatedFleet {
   void start_host(const std::string& name, const std::string& listen_address, HostIo io);
   void stop_host(const std::string& name) { hosts_.at(name).process.reset(); }
   uint64_t get_boot_count(const std::string& name) const { return hosts_.at(name).boot_count; }
+  // The host is running.
+  void set_report_filter(const std::string& name, ReportFilter filter) {
+    running_hosts_.at(name)->set_report_filter(std::move(filter));
+  }
   // Returns the names of the volumes whose guests are on a running host.
   std::vector<std::string> list_guests(const std::string& name) const;
 

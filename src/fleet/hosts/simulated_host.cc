@@ -247,6 +247,13 @@ std::string SimulatedHost::encode_report(uint64_t known_digest) {
     }
     metadata::abbreviate_report(owner_report_, 0);
   }
+  if (report_filter_) {
+    proto::HostReport report = owner_report_;
+    report.MergeFromString(storage_encoding_);
+    report_filter_(report);
+    metadata::abbreviate_report(report, known_digest);
+    return report.SerializeAsString();
+  }
   proto::HostReport abbreviated;
   abbreviated.set_owned_volumes_digest(owner_report_.owned_volumes_digest());
   const bool is_known = known_digest == abbreviated.owned_volumes_digest();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,6 +17,8 @@ class SimulatedHost;
 
 // The running hosts, by name. They call each other directly instead of by RPC.
 using RunningHosts = std::map<std::string, SimulatedHost*>;
+
+using ReportFilter = std::function<void(proto::HostReport&)>;
 
 struct HostIo {
   EventLoop& loop;
@@ -38,6 +41,8 @@ class SimulatedHost {
   SimulatedOwner* find_owner(VolumeId volume) const;
   // Returns the names of the volumes that guests have attached here.
   std::vector<std::string> list_guests() const;
+  // Lets `filter`, unless it is null, change each report: for states that the model lacks.
+  void set_report_filter(ReportFilter filter) { report_filter_ = std::move(filter); }
 
  private:
   using VersionedVolume = metadata::VersionedVolume;
@@ -87,6 +92,7 @@ class SimulatedHost {
   std::optional<uint64_t> storage_version_;
   proto::HostReport owner_report_;
   std::optional<uint64_t> owner_version_;
+  ReportFilter report_filter_;
   bool has_loaded_attachments_ = false;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> attachment_watch_;

@@ -1,40 +1,21 @@
-// Renders a ClusterStatus: health, totals, hosts, drains and volumes at risk.
+// Renders a ClusterStatus: health, totals, conditions, hosts and drains.
 
 import {
-  createBar, createElement, createHostLink, createLegend, createNote, createTable, createVolumeLink,
-  getLinkTarget, getSelection, renderContent,
+  createBar, createConditionBadge, createElement, createHostLink, createNote, createVolumeLink,
+  renderContent,
 } from './dom.js';
 import {
   formatBytes, formatCount, formatDuration, formatEnum, formatNumber, formatPercent, sumValues,
 } from './format.js';
+import {renderHosts} from './host_views.js';
+import {PagedTable} from './paged_table.js';
 
-const MAX_NAMED_HOST_COUNT = 48;
-const MAX_LISTED_REASON_COUNT = 3;
-const HOST_STATE_LABELS = {
-  up: 'up', draining: 'draining', maintenance: 'in maintenance', failed: 'store failed',
-  down: 'down',
-};
-
-function getHostState(host) {
-  if (host.maintenance === 'MAINTENANCE_STATE_GRANTED') return 'maintenance';
-  if (!host.is_up) return 'down';
-  if (host.failed_store_count > 0) return 'failed';
-  return host.is_draining ? 'draining' : 'up';
-}
-
-function countHosts(cluster, state) {
-  return cluster.hosts.filter(host => getHostState(host) === state).length;
-}
+const MAX_LISTED_REASON_COUNT = 2;
+const SEVERITIES = ['SEVERITY_CRITICAL', 'SEVERITY_WARNING', 'SEVERITY_INFO'];
 
 function describeHealth(cluster) {
-  const problems = [
-    [cluster.critical_volume_count, 'volume', 'critical'],
-    [cluster.degraded_volume_count, 'volume', 'with two copies'],
-    [countHosts(cluster, 'down'), 'host', 'down'],
-    [sumValues(cluster.hosts, host => host.failed_store_count), 'store', 'failed'],
-    [countHosts(cluster, 'maintenance'), 'host', 'in maintenance'],
-  ].filter(([count]) => count > 0);
-  return problems.map(([count, noun, state]) => `${formatCount(count, noun)} ${state}`).join(', ')
+  return cluster.condition_counts.filter(({count}) => count > 0)
+      .map(({code, count}) => `${code.replaceAll('_', ' ')}: ${formatNumber(count)}`).join(' · ')
       || 'Every volume has three online copies';
 }
 
@@ -63,95 +44,74 @@ function renderSummary(cluster) {
     createTotal('Volumes', formatNumber(cluster.volume_count),
                 `${formatNumber(cluster.attached_volume_count)} attached`),
     createTotal('Space used', formatBytes(liveBytes),
-                `${formatPercent(liveBytes / capacityBytes || 0)} of ${formatBytes(capacityBytes)}`),
+                `${formatPercent(liveBytes / capacityBytes || 0)} of ${formatBytes(capacityBytes)}` +
+                `, ${formatBytes(sumValues(hosts, host => host.provisioned_bytes))} provisioned`),
     createTotal('Copying', `${formatBytes(sumProgress('bytes_per_second'))}/s`,
                 `${formatNumber(runningCount)} running, ${formatNumber(waitingCount)} waiting, ` +
                 `${formatBytes(sumProgress('remaining_bytes'))} left`));
 }
 
-function createHostTile(host, isNamed, selectedHost) {
-  const state = getHostState(host);
-  const usedFraction = host.live_bytes / host.capacity_bytes || 0;
-  const isSelected = host.name === selectedHost;
-  const description = state === 'up' ? `${formatBytes(host.live_bytes)} used`
-                                     : HOST_STATE_LABELS[state];
-  return createElement(`a.host.${state}`, {
-    href: getLinkTarget({host: isSelected ? '' : host.name}),
-    title: `${host.name}: ${HOST_STATE_LABELS[state]}, ${formatPercent(usedFraction)} full`,
-    style: `--fraction: ${usedFraction.toFixed(2)}`,
-    'aria-current': isSelected,
-  }, isNamed && [createElement('b', {}, host.name), description]);
-}
+const conditionTable = new PagedTable('conditions', [
+  {
+    heading: 'Condition', createCell: createConditionBadge,
+    sortKey: ({severity, code, host}) => `${SEVERITIES.indexOf(severity)} ${code} ${host}`,
+  },
+  {
+    heading: 'Subject', sortKey: condition => condition.host,
+    createCell: ({host, store}) => host ? [createHostLink(host), ` ${store}`] : 'cluster',
+  },
+  {heading: 'Message', createCell: condition => condition.message},
+]);
 
-function renderHosts(hosts) {
-  const compareNames = new Intl.Collator('en', {numeric: true}).compare;
-  const hostsByDomain = new Map();
-  for (const host of [...hosts].sort((left, right) =>
-    compareNames(left.domain, right.domain) || compareNames(left.name, right.name))) {
-    if (!hostsByDomain.has(host.domain)) hostsByDomain.set(host.domain, []);
-    hostsByDomain.get(host.domain).push(host);
-  }
-  const isNamed = hosts.length <= MAX_NAMED_HOST_COUNT;
-  const selectedHost = getSelection().host;
-  renderContent('hosts',
-    createElement(`div.domains.${isNamed ? 'named' : 'compact'}`, {},
-      [...hostsByDomain].map(([domain, members]) =>
-        createElement('div.domain', {}, createElement('h3', {}, domain), createElement('div', {},
-          members.map(host => createHostTile(host, isNamed, selectedHost)))))),
-    !isNamed && createLegend(HOST_STATE_LABELS));
+// Those of volumes are a sample, so the list of volumes at risk shows them instead.
+function renderConditions(conditions) {
+  const items = conditions.filter(condition => !condition.volume);
+  document.getElementById('conditions').parentElement.hidden = items.length === 0;
+  conditionTable.renderItems(
+    items, ({code, host, store, message}) => `${code} ${host} ${store} ${message}`);
 }
 
 // The service does not know how much a drain started with, so a bar measures from the largest
 // remainder that this page has seen.
 let peakBytesByHost = new Map();
 
-function describeDrain({is_complete, progress}) {
-  if (is_complete) return 'drained';
+function createDrainProgress({host, is_complete, progress, stuck_volumes, stuck_volume_count}) {
+  const copiedFraction = 1 - progress.remaining_bytes / peakBytesByHost.get(host) || 0;
+  const reasons = stuck_volumes.slice(0, MAX_LISTED_REASON_COUNT);
+  const omittedCount = stuck_volume_count - reasons.length;
   return [
-    `${formatCount(progress.remaining_volume_count, 'volume')}, ` +
-        `${formatBytes(progress.remaining_bytes)} left`,
-    progress.bytes_per_second > 0 && `${formatBytes(progress.bytes_per_second)}/s`,
-    progress.remaining_seconds > 0 && `about ${formatDuration(progress.remaining_seconds)}`,
-  ].filter(Boolean).join(' · ');
+    is_complete ? 'drained' : `${formatCount(progress.remaining_volume_count, 'volume')}, ` +
+                              `${formatBytes(progress.remaining_bytes)}`,
+    progress.bytes_per_second > 0 && ` · ${formatBytes(progress.bytes_per_second)}/s`,
+    createBar(is_complete ? 1 : copiedFraction),
+    reasons.map(({volume, reason}) => createNote(createVolumeLink(volume), `: ${reason}`)),
+    omittedCount > 0 && createNote(`and ${formatCount(omittedCount, 'other waiting volume')}`),
+  ];
 }
 
-function createDrain(drain) {
-  const copiedFraction = 1 - drain.progress.remaining_bytes / peakBytesByHost.get(drain.host) || 0;
-  const reasons = drain.stuck_volumes.slice(0, MAX_LISTED_REASON_COUNT);
-  const omittedCount = drain.stuck_volume_count - reasons.length;
-  return createElement('div.drain', {},
-    createElement('div.spread', {}, createHostLink(drain.host),
-                  createElement('span.note', {}, describeDrain(drain))),
-    createBar(drain.is_complete ? 1 : copiedFraction),
-    reasons.map(({volume, reason}) => createNote(createVolumeLink(volume), `: ${reason}`)),
-    omittedCount > 0 && createNote(`and ${formatCount(omittedCount, 'other waiting volume')}`));
-}
+const drainTable = new PagedTable('drains', [
+  {heading: 'Host', sortKey: drain => drain.host, createCell: drain => createHostLink(drain.host)},
+  {
+    heading: 'Remaining', sortKey: drain => Number(drain.progress.remaining_bytes),
+    createCell: createDrainProgress,
+  },
+  {
+    heading: 'Estimate', sortKey: drain => Number(drain.progress.remaining_seconds ?? -1),
+    createCell: ({progress}) =>
+      progress.remaining_seconds > 0 ? formatDuration(progress.remaining_seconds) : '–',
+  },
+]);
 
 function renderDrains(drains) {
   peakBytesByHost = new Map(drains.map(({host, progress}) =>
     [host, Math.max(progress.remaining_bytes, peakBytesByHost.get(host) ?? 0)]));
-  renderContent('drains', drains.map(createDrain),
-                drains.length === 0 && createNote('No host is draining.'));
-}
-
-function renderRisks(cluster) {
-  const rows = cluster.volumes_at_risk.map(volume => [
-    createVolumeLink(volume.name),
-    createElement(`span.badge.${volume.is_stalled || volume.online_copies < 2 ? 'critical'
-                                                                              : 'degraded'}`,
-                  {}, `${volume.online_copies} of 3`),
-    volume.reason,
-  ]);
-  const omittedCount = cluster.critical_volume_count + cluster.degraded_volume_count - rows.length;
-  renderContent('risks',
-    rows.length > 0 ? createTable(['Volume', 'Copies', 'Reason'], rows) : createNote('None.'),
-    omittedCount > 0 && createNote(`and ${formatCount(omittedCount, 'other volume')}`));
+  drainTable.renderItems(drains, drain => drain.host);
 }
 
 export function renderCluster(cluster) {
   renderHealth(formatEnum(cluster.health, 'HEALTH_'), describeHealth(cluster));
   renderSummary(cluster);
-  renderHosts(cluster.hosts);
+  renderConditions(cluster.conditions);
+  renderHosts(cluster);
   renderDrains(cluster.drains);
-  renderRisks(cluster);
 }

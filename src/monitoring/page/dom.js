@@ -1,6 +1,8 @@
 // Builds and updates the document. Strings only ever become text nodes or attribute values, so no
 // name can inject markup.
 
+import {formatEnum} from './format.js';
+
 const SVG_TAGS = new Set(['svg', 'line', 'path', 'text']);
 
 // The policy of the page forbids the attribute `style`, but not the property.
@@ -49,10 +51,11 @@ export function renderContent(id, ...children) {
   updateChildren(document.getElementById(id), createElement('div', {}, children));
 }
 
-// The selected volume and host are in the URL's fragment, so that a view can be bookmarked.
+// The selection is in the URL's fragment, so that a view can be bookmarked.
 export function getSelection() {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  return {volume: parameters.get('volume') ?? '', host: parameters.get('host') ?? ''};
+  return Object.fromEntries(
+    ['volume', 'host', 'owner'].map(name => [name, parameters.get(name) ?? '']));
 }
 
 export function getLinkTarget(changes) {
@@ -66,6 +69,10 @@ export function createVolumeLink(volume) {
 
 export function createHostLink(host) {
   return createElement('a', {href: getLinkTarget({host})}, host);
+}
+
+export function createConditionBadge({code, severity}) {
+  return createElement(`span.badge.${formatEnum(severity, 'SEVERITY_')}`, {}, code);
 }
 
 export function createBar(fraction) {

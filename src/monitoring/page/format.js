@@ -39,6 +39,13 @@ export function formatEnum(name, prefix) {
   return name.slice(prefix.length).toLowerCase().replaceAll('_', ' ');
 }
 
+const compareNames = new Intl.Collator('en', {numeric: true}).compare;
+
+// Orders two numbers, or two strings so that "host2" precedes "host10".
+export function compareValues(left, right) {
+  return typeof left === 'number' ? left - right : compareNames(left, right);
+}
+
 export function sumValues(items, getValue = value => value) {
   return items.reduce((sum, item) => sum + Number(getValue(item)), 0);
 }

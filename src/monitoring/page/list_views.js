@@ -1,16 +1,14 @@
-// Renders the volume search's results and the newest events.
+// Renders the lists that the placement service pages: volumes, volumes at risk and events.
 
 import {
-  createElement, createHostLink, createNote, createTable, createVolumeLink, getLinkTarget,
+  createConditionBadge, createElement, createHostLink, createNote, createVolumeLink, getLinkTarget,
   renderContent,
 } from './dom.js';
 import {formatBytes, formatEnum} from './format.js';
-
-export const MAX_VOLUME_ROW_COUNT = 10;
-export const MAX_EVENT_ROW_COUNT = 8;
+import {PagedTable, createPager} from './paged_table.js';
 
 // Returns a note on what restricts a list, with a link that clears the selection `key`.
-function createFilterNote(description, key) {
+export function createFilterNote(description, key) {
   return createNote(`${description}. `,
                     createElement('a', {href: getLinkTarget({[key]: ''})}, 'Show all'));
 }
@@ -20,20 +18,38 @@ function createOwnerCell(volume) {
     return createElement('span.note', {}, formatEnum(volume.state, 'VOLUME_STATE_'));
   }
   const destination = volume.migration_destination;
-  return [createHostLink(volume.owner), destination !== '' && [' → ', createHostLink(destination)]];
+  return [
+    createHostLink(volume.owner),
+    volume.condition?.code === 'volume_owner_down' &&
+        [' ', createElement('span.badge.critical', {}, 'down')],
+    destination !== '' && [' → ', createHostLink(destination)],
+  ];
 }
 
-export function renderVolumes(volumes, host) {
-  const rows = volumes.slice(0, MAX_VOLUME_ROW_COUNT).map(volume => [
-    createVolumeLink(volume.name), formatBytes(volume.size_bytes), createOwnerCell(volume),
-    volume.online_copies, volume.owner && (volume.is_local ? 'local' : 'remote'),
-  ]);
-  renderContent('volumes',
-    host !== '' && createFilterNote(`Only those with a member on ${host}`, 'host'),
-    rows.length > 0 ? createTable(['Name', 'Size', 'Owner', 'Copies', 'Data'], rows)
-                    : createNote('No volume matches.'),
-    volumes.length > rows.length && createNote('More match. Type a longer prefix to see them.'));
-}
+const NAME_COLUMN =
+    {heading: 'Name', sortKey: 'KEY_NAME', createCell: volume => createVolumeLink(volume.name)};
+const OWNER_COLUMN = {heading: 'Owner', sortKey: 'KEY_OWNER', createCell: createOwnerCell};
+const COPIES_COLUMN =
+    {heading: 'Copies', sortKey: 'KEY_COPIES', createCell: volume => `${volume.online_copies} of 3`};
+
+export const volumeTable = new PagedTable('volumes', [
+  NAME_COLUMN,
+  {heading: 'Size', sortKey: 'KEY_SIZE', createCell: volume => formatBytes(volume.size_bytes)},
+  OWNER_COLUMN,
+  COPIES_COLUMN,
+  {
+    heading: 'Data', sortKey: 'KEY_LOCALITY',
+    createCell: volume => volume.owner && (volume.is_local ? 'local' : 'remote'),
+  },
+]);
+
+export const riskTable = new PagedTable('risks', [
+  NAME_COLUMN,
+  COPIES_COLUMN,
+  OWNER_COLUMN,
+  {heading: 'Condition', createCell: ({condition}) => condition && createConditionBadge(condition)},
+  {heading: 'Reason', createCell: volume => volume.condition?.message},
+], 1);
 
 function createEvent(event) {
   const time = new Date(event.unix_time_us / 1000);
@@ -48,9 +64,10 @@ function createEvent(event) {
           .filter(Boolean).join(' · '))));
 }
 
-export function renderEvents(events, {volume, host}) {
+export function renderEvents(events, {volume, host}, pageIndex, hasNextPage) {
   const filterKey = volume ? 'volume' : 'host';
   renderContent('events',
     (volume || host) !== '' && createFilterNote(`Only those of ${volume || host}`, filterKey),
-    events.map(createEvent), events.length === 0 && createNote('None.'));
+    events.map(createEvent), events.length === 0 && createNote('None.'),
+    createPager(`Page ${pageIndex + 1}, newest first`, pageIndex > 0, hasNextPage));
 }

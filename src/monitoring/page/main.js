@@ -2,11 +2,11 @@
 // on the number of hosts, but not on that of volumes.
 
 import {renderCluster, renderHealth} from './cluster_view.js';
-import {createNote, getSelection, renderContent} from './dom.js';
+import {createNote, getLinkTarget, getSelection, renderContent} from './dom.js';
+import {formatDuration} from './format.js';
 import {LatencyChart} from './latency_chart.js';
-import {
-  MAX_EVENT_ROW_COUNT, MAX_VOLUME_ROW_COUNT, renderEvents, renderVolumes,
-} from './list_views.js';
+import {createFilterNote, renderEvents, riskTable, volumeTable} from './list_views.js';
+import {PAGE_SIZE} from './paged_table.js';
 import {renderVolume, renderVolumeError} from './volume_view.js';
 
 const FAST_POLL_INTERVAL_MS = 1000;
@@ -50,33 +50,58 @@ function showConnectionError(error) {
   renderHealth('unknown', 'The placement service does not answer');
 }
 
+let oldestReportTimeMs;
+
+function renderDataAge() {
+  if (oldestReportTimeMs === undefined) return;
+  const ageSeconds = Math.ceil((Date.now() - oldestReportTimeMs) / 1000);
+  renderContent('age', `Data is ${formatDuration(ageSeconds)} old`);
+}
+
 async function refreshCluster(callApi) {
-  renderCluster(await callApi('status'));
+  const requestTimeMs = Date.now();
+  const cluster = await callApi('status');
+  oldestReportTimeMs = requestTimeMs - cluster.report_age_ms;
+  renderCluster(cluster);
+  renderDataAge();
   showConnectionError(undefined);
 }
 
-async function refreshVolumes(callApi) {
-  const {host} = getSelection();
-  const request = {name_prefix: document.getElementById('search').value.trim(), member_host: host};
-  const volumes = [];
-  do {
-    const page = await callApi('volumes', {...request, limit: MAX_VOLUME_ROW_COUNT + 1});
-    volumes.push(...page.volumes);
-    request.start_after = page.next_start_after;
-  } while (request.start_after && volumes.length <= MAX_VOLUME_ROW_COUNT);
-  renderVolumes(volumes, host);
+async function refreshVolumeTable(callApi, table, filters, note) {
+  const {substring, sortKey, isDescending, offset} = table.getQuery();
+  const page = await callApi('volumes', {
+    ...filters, name_substring: substring, limit: PAGE_SIZE,
+    order: {key: sortKey, is_descending: isDescending, offset},
+  });
+  table.renderPage(page.volumes, page.match_count, note);
 }
+
+function refreshVolumes(callApi) {
+  const {host, owner} = getSelection();
+  return refreshVolumeTable(callApi, volumeTable, {member_host: host, owner},
+    host !== '' && createFilterNote(`Only those with a member on ${host}`, 'host'));
+}
+
+function refreshRisks(callApi) {
+  return refreshVolumeTable(callApi, riskTable, {is_at_risk: true});
+}
+
+// The tokens of the pages up to the one that is shown, and then that of the next.
+let eventPages = {index: 0, tokens: ['']};
 
 async function refreshEvents(callApi) {
   const selection = getSelection();
+  const {index, tokens} = eventPages;
   const request = selection.volume ? {volume: selection.volume} : {host: selection.host};
+  request.page_token = tokens[index];
   const events = [];
   do {
-    const page = await callApi('events', {...request, limit: MAX_EVENT_ROW_COUNT - events.length});
+    const page = await callApi('events', {...request, limit: PAGE_SIZE - events.length});
     events.push(...page.events);
     request.page_token = page.next_page_token;
-  } while (request.page_token && events.length < MAX_EVENT_ROW_COUNT);
-  renderEvents(events, selection);
+  } while (request.page_token && events.length < PAGE_SIZE);
+  tokens[index + 1] = request.page_token;
+  renderEvents(events, selection, index, request.page_token !== '');
 }
 
 let selected = {name: '', chart: undefined};
@@ -102,15 +127,30 @@ async function refreshSelectedVolume(callApi) {
 }
 
 const showErrorIn = id => error => renderContent(id, createNote(error.message));
-const pollVolumes = startPolling(SLOW_POLL_INTERVAL_MS, refreshVolumes, showErrorIn('volumes'));
+volumeTable.onChange = startPolling(SLOW_POLL_INTERVAL_MS, refreshVolumes, showErrorIn('volumes'));
+riskTable.onChange = startPolling(SLOW_POLL_INTERVAL_MS, refreshRisks, showErrorIn('risks'));
+const pollEvents = startPolling(SLOW_POLL_INTERVAL_MS, refreshEvents, showErrorIn('events'));
 const polls = [
-  pollVolumes,
+  volumeTable.onChange,
+  riskTable.onChange,
+  pollEvents,
   startPolling(FAST_POLL_INTERVAL_MS, refreshCluster, showConnectionError),
-  startPolling(SLOW_POLL_INTERVAL_MS, refreshEvents, showErrorIn('events')),
   startPolling(FAST_POLL_INTERVAL_MS, refreshSelectedVolume,
                error => renderVolumeError(selected.name, error.message)),
 ];
-document.getElementById('search').addEventListener('input', pollVolumes);
+setInterval(renderDataAge, FAST_POLL_INTERVAL_MS);
+document.getElementById('owner').addEventListener('change', ({target}) => {
+  location.hash = getLinkTarget({owner: target.value});
+});
+document.getElementById('events').addEventListener('click', ({target}) => {
+  const index = eventPages.index + Number(target.dataset.step);
+  if (!(index in eventPages.tokens)) return;
+  eventPages.index = index;
+  pollEvents();
+});
+addEventListener('hashchange', () => {
+  eventPages = {index: 0, tokens: ['']};
+});
 for (const eventName of ['hashchange', 'visibilitychange']) {
   addEventListener(eventName, () => polls.forEach(poll => poll()));
 }

@@ -24,9 +24,14 @@ function createCell(allocatedCount, localCount) {
   return createElement(localCount === allocatedCount ? 'i.local' : 'i.partial');
 }
 
-function createChunkPane({host, bytes_per_cell, allocated_counts, local_counts}) {
+function createChunkPane(volume) {
+  if (volume.locality === undefined) {
+    return createPane('Chunks', 'unknown', createNote('Too few members answer.'));
+  }
+  const {host, bytes_per_cell, allocated_counts, local_counts} = volume.chunk_map;
   const allocatedCount = sumValues(allocated_counts);
-  const localFraction = allocatedCount > 0 ? sumValues(local_counts) / allocatedCount : 1;
+  const localFraction = allocatedCount > 0 ? sumValues(local_counts) / allocatedCount
+                                           : volume.locality;
   // Keeps the map about as high as the chart beside it.
   const columnCount = Math.max(16, Math.round(Math.sqrt(allocated_counts.length * 2.7)));
   return createPane(host ? `Chunks on ${host}` : 'Chunks',
@@ -57,15 +62,16 @@ export function renderVolume(volume, chart) {
   const destination = volume.migration_destination;
   renderContent('volume',
     createHeading(volume.name, [
-      `${formatBytes(volume.allocated_bytes)} of ${formatBytes(volume.size_bytes)} written`,
+      `${volume.allocated_bytes ? formatBytes(volume.allocated_bytes) : 'an unknown part'} of ` +
+          `${formatBytes(volume.size_bytes)} written`,
       volume.owner ? `attached to ${volume.owner}` : 'detached',
       destination && `migrating to ${destination}`,
       `epoch ${volume.epoch}`,
-      `durable copies: ${volume.min_durable_copies}`,
+      `durable copies: ${volume.min_durable_copies ?? 'unknown'}`,
     ].filter(Boolean).join(' · ')),
     createElement('div.members', {}, volume.members.map(createMember)),
     volume.wait_reason !== '' && createNote(`Waiting: ${volume.wait_reason}`),
-    createElement('div.panes', {}, createChunkPane(volume.chunk_map),
+    createElement('div.panes', {}, createChunkPane(volume),
                   createPane('Latency', chart.describeLoad(), chart.createChart())));
 }
 
