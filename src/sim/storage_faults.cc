@@ -47,6 +47,14 @@ void StorageFaults::inject_transient_fault(Fault fault, Host& host, Device& devi
     recoveries_.schedule_recovery([&device] { device.set_full(false); });
   } else if (fault == Fault::kMissingMount) {
     host.get_process().crash();
+    // The first device stays configured, because a host needs one.
+    if (&device != &host.get_device() && random_.draw_boolean()) {
+      device.set_configured(false);
+      return recoveries_.schedule_recovery([&host, &device] {
+        device.set_configured(true);
+        host.get_process().crash();
+      });
+    }
     device.set_mounted(false);
     recoveries_.schedule_recovery([&device] { device.set_mounted(true); });
   } else if (fault == Fault::kMountSwap) {
