@@ -29,6 +29,9 @@ These options were compared by reasoning; only the chosen ones were built.
   the records, so a marker up to the generation key's revision must be exempt.
 - Refusing an empty map in the loader is not enough. RocksDB has created `map/` by then, and `mv` puts the real
   map inside it. The directory is now checked before anything is created.
+- Every format first waited for a watermark write. A simulator seed froze the metadata in between: the recovery
+  waited for the damaged store's directory, and the directory for the recovery. That also showed that a format
+  could follow its proof by any length of time. A proof now expires after 5 s.
 
 ## What remains
 

@@ -33,12 +33,9 @@ void StoreBoot::open_store() {
   }));
 }
 
-void StoreBoot::abandon_store() {
+void StoreBoot::format_store(Revision watermark_revision) {
   timer_.cancel();
   lifetime_.reset();
-}
-
-void StoreBoot::format_store(Revision watermark_revision) {
   spdlog::warn("{} is formatted, and its replicas will be replaced", directory_.get_path());
   has_saved_revision_ = true;
   saved_counts_.reset();

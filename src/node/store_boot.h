@@ -31,7 +31,7 @@ struct BootContext {
 // rollback of etcd even if the store is damaged or has been formatted.
 class StoreBoot {
  public:
-  // Receives the result of each of the next three methods, and kFilesRestored. `failure` is for the
+  // Receives the result of each of the next four methods, and kFilesRestored. `failure` is for the
   // operator.
   using EventCallback = Callback<void(DirectoryEvent event, absl::Status failure)>;
 
@@ -50,9 +50,9 @@ class StoreBoot {
   void format_store(Revision watermark_revision);
   // Continues after kFoundOutdated, as if the store matched its watermark.
   void readmit_store() { count_boot(); }
+  // Reports kFoundOutdated for the open store.
+  void report_outdated_store(bool is_rolled_back);
 
-  // Precedes format_store(). No event follows until then.
-  void abandon_store();
   // Records the revision, unless the store has the same replicas as at the last call.
   void save_watermark_revision(Revision revision);
 
@@ -75,7 +75,6 @@ class StoreBoot {
   void check_metadata();
   void check_deletion(const DeletedReplica& marker, StatusCallback done);
   void check_watermark();
-  void report_outdated_store(bool is_rolled_back);
   void count_boot();
   void raise_promise(ReplicaId id);
   void finish_boot();

@@ -14,6 +14,8 @@ using enum DirectoryState;
 using Kind = DefectiveStore::Kind;
 
 constexpr Duration kMountPollInterval = 1s;
+// After this, the other copies may no longer be what the decision to format a store relied on.
+constexpr Duration kDiscardTimeout = 5s;
 
 template <class Message, class Predicate>
 void erase_messages(google::protobuf::RepeatedPtrField<Message>& messages, Predicate predicate) {
@@ -231,19 +233,24 @@ void StoreSet::discard_store(const DefectiveStore& store, StatusCallback done) {
     return done(
         absl::AbortedError(fmt::format("the store of {} has changed its state", store.path)));
   }
-  if (store.id != StoreId()) {
-    spdlog::warn("store {:016x} is lost", store.id);
-    context_.lost_ids.insert(store.id);
-    erase_messages(*watermark_.mutable_stores(),
-                   [&](const auto& entry) { return entry.store_id() == store.id.value(); });
-  }
-  if (store.replicas) watermark_.add_discarded_store_ids(store.id.value());
   Slot* slot = store.kind == Kind::kMissing ? nullptr : find_slot(slots_, store.path);
-  if (slot != nullptr) {
-    change_state(*slot, kDiscarded);
-    slot->boot.abandon_store();
+  if (slot != nullptr) change_state(*slot, kDiscarded);
+  // It has no id to record, and a recovery waits for its directory, so it must not wait for etcd.
+  if (store.kind == Kind::kDamaged) {
+    slot->boot.format_store(writer_.get_revision());
+    return done(absl::OkStatus());
   }
-  publish_stores([this, slot, done = std::move(done)]() mutable {
+  spdlog::warn("store {:016x} is lost", store.id);
+  context_.lost_ids.insert(store.id);
+  erase_messages(*watermark_.mutable_stores(),
+                 [&](const auto& entry) { return entry.store_id() == store.id.value(); });
+  if (slot != nullptr) watermark_.add_discarded_store_ids(store.id.value());
+  publish_stores([this, slot, deadline = context_.loop.get_time() + kDiscardTimeout,
+                  is_intact = store.kind == Kind::kLost, done = std::move(done)]() mutable {
+    if (slot != nullptr && context_.loop.get_time() > deadline) {
+      slot->boot.report_outdated_store(/*is_rolled_back=*/!is_intact);
+      return done(absl::AbortedError("the store is lost, but etcd answered too late to format it"));
+    }
     if (slot != nullptr) slot->boot.format_store(writer_.get_revision());
     done(absl::OkStatus());
   });

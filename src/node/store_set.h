@@ -42,7 +42,8 @@ class StoreSet {
   // `has_guests`, check_configuration() never fails, because they can use other hosts' copies.
   void start(bool has_guests, StatusCallback done);
   // Declares `store` lost, and formats its directory unless it is missing. `done` runs when etcd
-  // has recorded the loss. Fails with kAborted if the store has changed its state.
+  // has recorded the loss. Fails with kAborted if the store has changed its state, or if etcd
+  // took so long that the caller must decide again; the store is not formatted then.
   void discard_store(const DefectiveStore& store, StatusCallback done);
   // Returns a lost or rolled-back store of the current list_defective_stores() to service.
   void readmit_store(const DefectiveStore& store);

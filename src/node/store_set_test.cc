@@ -25,6 +25,7 @@ class TestDirectory final : public DataDirectory {
   }
   void open_store(OpenMode mode, ResultCallback<Store*> done) override {
     store.reset();
+    if (is_damaged && mode == OpenMode::kRecover) return done(absl::DataLossError("damaged"));
     if (mode == OpenMode::kFormat) map_state_.rows.clear();
     store = remora::open_store(
         process_, disk_, create_simulated_map_database(process_, map_state_),
@@ -41,6 +42,7 @@ class TestDirectory final : public DataDirectory {
 
   std::string path;
   absl::Status inspection_status;
+  bool is_damaged = false;
   StoreId id;
   std::unique_ptr<Store> store;
 
@@ -151,6 +153,29 @@ TEST_F(StoreSetTest, DecisionFromBeforeAReadmissionErasesNothing) {
   stores->readmit_store(lost_store);
   EXPECT_TRUE(absl::IsAborted(discard_store(lost_store)));
   EXPECT_EQ(second.id, second_id);
+}
+
+TEST_F(StoreSetTest, DecisionFromBeforeAnOutageOfEtcdErasesNothing) {
+  restart_host({&first, &replacement});
+  restart_host({&first, &second});
+  key_values.set_reachable(false);
+  absl::Status result;
+  stores->discard_store(stores->list_defective_stores().at(0),
+                        [&](const absl::Status& status) { result = status; });
+  scheduler.run_for(1min);
+  key_values.set_reachable(true);
+  scheduler.run_for(5s);
+  EXPECT_TRUE(absl::IsAborted(result));
+  EXPECT_THAT(list_defects(), ElementsAre(kLost, kMissing));
+}
+
+TEST_F(StoreSetTest, FormatOfADamagedStoreDoesNotBlockARecovery) {
+  second.is_damaged = true;
+  restart_host({&first, &second});
+  ASSERT_THAT(list_defects(), ElementsAre(kDamaged, kMissing));
+  key_values.set_reachable(false);
+  EXPECT_EQ(discard_store(stores->list_defective_stores().at(0)), absl::OkStatus());
+  EXPECT_EQ(stores->list_unchecked_stores().status(), absl::OkStatus());
 }
 
 }  // namespace
