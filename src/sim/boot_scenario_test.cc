@@ -337,6 +337,16 @@ TEST_P(BootScenarioTest, DamagedStoreNoticesARollbackOfEtcd) {
   expect_store_is_kept(*peers[0], "the store is damaged");
 }
 
+TEST_P(BootScenarioTest, StoreNoticesARollbackOfEtcdFromItsRecords) {
+  ASSERT_NO_FATAL_FAILURE(start_three_hosts());
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  restart_cluster();
+  ASSERT_TRUE(wait_for_write(20s));
+  StorageSnapshot snapshot = peers[0]->get_device().take_snapshot();
+  snapshot.watermark_revision = 0;
+  expect_rollback_is_noticed(*peers[0], backup, std::move(snapshot));
+}
+
 TEST_P(BootScenarioTest, StoreWithoutReplicasNoticesARollbackOfEtcdFromItsDeletions) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(5));
   Host& host = *list_hosts(proto::ROLE_FULL).at(0);
