@@ -287,6 +287,7 @@ TEST_P(BootScenarioTest, MemberThatIsDownIsNoCopyOfARolledBackStore) {
   ASSERT_TRUE(simulation->run_for(15s));
   for (const auto& host : cluster->hosts) host->get_process().crash();
   boot_from_snapshot(*peers[0], std::move(snapshot));
+  if (peers[0]->is_in_service()) cluster->environment.report_violation("rolled-back store serves");
   ASSERT_NO_FATAL_FAILURE(expect_store_is_kept(*peers[0], "last copy"));
   for (const auto& method : {rpc::kDiscardStore, rpc::kReadmitStore}) {
     EXPECT_EQ(run_store_command(method, *peers[0]).code(), absl::StatusCode::kFailedPrecondition);
