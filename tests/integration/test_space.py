@@ -185,3 +185,14 @@ def test_repair_leaves_space_for_guests_and_resumes_when_space_is_freed(cluster)
     other_guest.volume.run("delete")
     guest.volume.wait_until_converged(excluded_host=victim)
     guest.check_content()
+
+
+@pytest.mark.cluster(nodes=4, capacity="128MiB", replacement_delay=600)
+def test_spare_leaves_space_in_its_store(cluster):
+    guest = Guest(Volume(cluster, "db", 128 * MIB))
+    spare_host = guest.volume.get_hosts_without_copy()[0]
+    cluster.kill(guest.volume.get_remote_hosts()[0])
+    write_until_stalled(guest)
+    assert cluster.get_host(spare_host)["stores"][0]["available_bytes"] > MIB
+    guest.volume.wait_for_status(
+        lambda status: "no other host has space" in status["wait_reason"], "the cause")

@@ -70,8 +70,13 @@ void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error) {
     return responder.fail(absl::InvalidArgumentError("record data does not match its checksums"));
   }
   if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-  responder.reply(
-      {view_struct(AppendReply{context_.store.get_usage().is_nearly_full(), record_activity()})});
+  responder.reply({view_struct(AppendReply{lacks_space(), record_activity()})});
+}
+
+// A spare leaves the same margin as a fill, so that it never stops the store's other volumes.
+bool Member::lacks_space() const {
+  const StoreUsage usage = context_.store.get_usage();
+  return replica_.is_promoted() ? usage.is_nearly_full() : !usage.has_space_for_copies();
 }
 
 bool Member::record_activity() {
@@ -219,7 +224,7 @@ ReplicaReport Member::make_report() const {
           .release = replica_.get_release(),
           .is_damaged = !replica_.get_damaged_blocks().empty(),
           .is_unconfirmed = is_unconfirmed_,
-          .is_nearly_full = context_.store.get_usage().is_nearly_full(),
+          .is_nearly_full = lacks_space(),
           .needs_hot_chunks = fill_target_.needs_hot_chunks(),
           .boot_count = context_.host.boot_count};
 }

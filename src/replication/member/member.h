@@ -45,6 +45,7 @@ class Member {
   void finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error);
   // Returns whether another replica of the store is active too.
   bool record_activity();
+  bool lacks_space() const;
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void close_epochs(const proto::SyncRequest& request);
