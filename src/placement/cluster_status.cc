@@ -30,16 +30,18 @@ void add_store_conditions(const HostView& host, const proto::StoreReport& store,
     condition.set_store(store.path());
   };
   const auto describe_space = [&] {
-    return fmt::format(
-        "{} of {} MiB are used, and writes are refused after {} MiB more; its volumes can grow to "
-        "{} MiB",
-        store.live_bytes() / kMiB, store.capacity_bytes() / kMiB, store.available_bytes() / kMiB,
-        host.get_allocation(StoreId(store.id())).provisioned_bytes / kMiB);
+    const uint64_t percent_bytes = std::max<uint64_t>(store.capacity_bytes() / 100, 1);
+    return fmt::format("{}% used and {}% provisioned; it refuses writes after {} MiB more",
+                       store.live_bytes() / percent_bytes,
+                       host.get_allocation(StoreId(store.id())).provisioned_bytes / percent_bytes,
+                       store.available_bytes() / kMiB);
   };
   if (!store.failure().empty()) {
     add_store_condition(kStoreFailed, store.failure());
   } else if (store.is_unresponsive()) {
     add_store_condition(kStoreUnresponsive, "its device has stopped completing requests");
+  } else if (store.is_file_system_full()) {
+    add_store_condition(kStoreNearlyFull, "its file system is full (ENOSPC), so its writes wait");
   } else if (is_store_nearly_full(store)) {
     add_store_condition(kStoreNearlyFull, describe_space());
   } else if (store.live_bytes() * 100 > store.capacity_bytes() * kAdmissionPercent) {

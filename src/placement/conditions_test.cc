@@ -134,6 +134,16 @@ TEST_F(ConditionsTest, StoreIsReportedBeforeItRefusesWrites) {
   EXPECT_THAT(list_conditions(), Contains("store_nearly_full host1"));
 }
 
+TEST_F(ConditionsTest, FullFileSystemIsNamed) {
+  start_cluster();
+  fleet.set_report_filter("host4", [](proto::HostReport& report) {
+    report.mutable_stores(0)->set_is_file_system_full(true);
+  });
+  scheduler.run_for(1s);
+  ASSERT_THAT(list_conditions(), ElementsAre("store_nearly_full host4"));
+  EXPECT_THAT(get_status().conditions(0).message(), HasSubstr("ENOSPC"));
+}
+
 TEST_F(ConditionsTest, UnresponsiveStoreIsNamedAndGetsNothingUntilItRecovers) {
   start_cluster();
   fleet.set_report_filter("host0", [](proto::HostReport& report) {

@@ -1,0 +1,36 @@
+# Health from one list of conditions
+
+## Problem
+
+`status` said ok with etcd down, with full members that were 0% complete, and with stores 21 MiB from
+refusing writes. It counted a full member on a host that answered polls as a copy, and knew nothing else. The page
+and the alerts each had their own rules, so the three could disagree. `volume show` filled what it did not know
+with zeros, from which the page computed "0 B written, 100% local".
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where are the rules? | Add each missing check to the CLI, the page and the alerts; or derive coded conditions once | Once. A test fails if a code lacks an alert or a row in the manual. |
+| Stale polls | Document them; poll all hosts at once; wait for each host's next poll | Poll at once up to 32 hosts, otherwise wait. A burst of 600 polls would delay migrations; waiting adds no poll and at most 625 ms. The page and the scrapes do not wait, and the page shows the age. |
+| A member that the owner does not report as complete | Count it as behind at once; or after a delay | At once, except for 2 s after a change of owner and only if it was complete before. A new owner knows nothing until its first syncs, so every migration would otherwise be critical. A general delay would say ok just after a restart, which is when an upgrade script asks. |
+| An inspection that times out | No copy; a longer timeout; unknown | Ask again while the host answers polls, and then report null. Any fixed timeout only moves the wrong answer to a higher load. |
+| A copy's progress | The replica's live bytes; its filled bytes; the filled bytes of its whole host | The host's. Live bytes change with the guest's writes and not with a catch-up, and one fill may rightly wait behind more urgent ones. The cost: a copy that is stuck alone is found only when its host's other fills end. |
+| A hung store | Fail it; infer it from owners' reports; treat it as missing | Missing, after 5 s without a completion. Failing it would recopy everything after each hiccup, and one partitioned owner would blame every peer. |
+| A store that its volumes outgrow | The balancer's band; a separate rule | Separate. The band refused any target that a large copy would take above the mean, never moved a local copy, and paused for ten minutes after each drain. |
+
+## Two copies in a rolling drain
+
+Pausing one member for 1.5 s during `volume show` is enough to time out its 1 s inspection, which counted as
+a member that holds nothing. With the retry the same scenario shows 3 (`InspectionTimeoutIsNoLostCopy`). A real
+drop needs a removal without three other complete members, which the owner refuses, and which the simulator checks
+against the stores themselves. The saturated run was not repeated.
+
+## What went wrong
+
+- The simulated fleet reported a fill only in coarse steps, so a slow copy looked stuck and was replaced. It now
+  also reports every 3 s.
+- A balancer test froze all copies for two minutes and expected no change, which is the fault itself. It now uses
+  slow copies.
+- The rate counted any fall of the remaining bytes as copying, including a cancelled copy. It now needs a change of the
+  target's filled bytes, or a promotion.
