@@ -12,8 +12,6 @@ constexpr Duration kRoundInterval = 1s;
 // After a round that found no move. Bounds the work of an imbalance that cannot be resolved.
 constexpr Duration kMaxSearchInterval = 60s;
 constexpr Duration kReliefRetryInterval = 10s;
-// Bounds the work of a round in a cluster that is full.
-constexpr size_t kMaxReliefTargetCount = 64;
 // The band's half-width is the larger of these shares of the mean usage and of the capacity.
 constexpr double kRelativeTolerance = 0.05;
 constexpr double kAbsoluteTolerance = 0.01;
@@ -61,7 +59,9 @@ void Balancer::start_round() {
     if (host.is_eligible()) targets_.push_back(&host);
   }
   sort_by_usage(targets_);
-  targets_.resize(std::min(targets_.size(), kMaxReliefTargetCount));
+  // A search may have failed only on the copy limits, and must get a freed slot before the band
+  // does.
+  if (has_copy(proto::COPY_PURPOSE_BALANCE)) failed_reliefs_.clear();
   const auto relieve_host = [this](const HostView* source) {
     for (const StoreView& store : source->stores) relieve_store(*source, store);
   };

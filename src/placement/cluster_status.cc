@@ -5,6 +5,9 @@
 namespace remora::placement {
 namespace {
 
+// A small store refuses writes long before kAdmissionPercent.
+constexpr uint64_t kLowSpaceBytes = 32 * kMiB;
+
 proto::ClusterStatus::Host describe_host(Context context, const HostView& view) {
   proto::ClusterStatus::Host host;
   host.set_name(view.name);
@@ -44,7 +47,8 @@ void add_store_conditions(const HostView& host, const proto::StoreReport& store,
     add_store_condition(kStoreNearlyFull, "its file system is full (ENOSPC), so its writes wait");
   } else if (is_store_nearly_full(store)) {
     add_store_condition(kStoreNearlyFull, describe_space());
-  } else if (store.live_bytes() * 100 > store.capacity_bytes() * kAdmissionPercent) {
+  } else if (store.live_bytes() * 100 > store.capacity_bytes() * kAdmissionPercent ||
+             store.available_bytes() < kLowSpaceBytes) {
     add_store_condition(kStoreSpaceLow, describe_space());
   }
 }

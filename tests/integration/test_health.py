@@ -54,6 +54,8 @@ def test_status_warns_before_a_store_refuses_writes(cluster):
     guest = Guest(Volume(cluster, "db", 256 * MIB))
     offset = 0
     while not get_subjects(status := cluster.run("status"), "store_nearly_full"):
+        available_bytes = cluster.get_host("host0")["stores"][0]["available_bytes"]
+        assert status["health"] != "ok" or available_bytes > 24 * MIB
         guest.write(offset, 2 * MIB)
         offset += 2 * MIB
     assert (status["health"], status["provisioned_bytes"]) == ("critical", 3 * 256 * MIB)
