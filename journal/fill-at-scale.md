@@ -36,6 +36,9 @@ twice as many after a slice with room left. Chunks in between that are complete 
 skip. A missed read starts a claim too, so in sparse data it completes 32 chunks, and soon all of an empty volume.
 Reads and the sweep have separate claim sizes, because one may be in sparse data while the other is in dense.
 
+A pass starts at the complete source with the fewest passes. With a fixed rotation, all 32 end up waiting for the
+slowest source, although a drained host has no guests and could serve most of them.
+
 No set of pending chunks is kept. It would have to be rebuilt after each new gap in the stream, which is a
 cost per sync that grows with the volume. A cursor reads the coverage instead, 128 runs at most per search.
 

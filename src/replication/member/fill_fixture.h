@@ -34,7 +34,11 @@ class FillFixture : public testing::TestWithParam<uint64_t>, protected store::Te
     server.add_handler(rpc::kFill, [this](const auto& request, rpc::Responder responder) {
       requests.push_back(request);
       on_request();
-      fill_sources.at(request.source().replica_id() - 1).serve_slice(request, std::move(responder));
+      const uint64_t index = request.source().replica_id() - 1;
+      process.start_timer(process.get_time() + source_delays.at(index),
+                          [this, index, request, responder = std::move(responder)]() mutable {
+                            fill_sources.at(index).serve_slice(request, std::move(responder));
+                          });
     });
   }
 
@@ -102,6 +106,7 @@ class FillFixture : public testing::TestWithParam<uint64_t>, protected store::Te
   CopyThrottle receive_throttle{process, controller};
   std::vector<Replica*> sources;
   std::deque<FillSource> fill_sources;
+  std::array<Duration, 2> source_delays{};
   Replica* target = nullptr;
   std::optional<FillTarget> fill;
   proto::FillOrder order;

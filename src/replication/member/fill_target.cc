@@ -109,13 +109,26 @@ void FillTarget::schedule_pass() {
 void FillTarget::start_pass() {
   FillQueue::Claim claim = order_.sources().empty() ? FillQueue::Claim() : queue_.claim_chunks();
   if (claim.chunks.empty()) return throttle_.refund(kSliceBytes);
-  const auto pass = passes_.insert(
-      passes_.end(), {.claim = std::move(claim),
-                      .through = Sequence(order_.through_sequence()),
-                      .first_source_index =
-                          started_pass_count_++ % std::max(order_.preferred_source_count(), 1U)});
+  const auto pass = passes_.insert(passes_.end(), {.claim = std::move(claim),
+                                                   .through = Sequence(order_.through_sequence()),
+                                                   .first_source_index = choose_source_index()});
   start_attempt(pass);
   request_slice(pass);
+}
+
+// The preferred source with the fewest passes, so that each serves in proportion to its speed.
+uint64_t FillTarget::choose_source_index() {
+  const uint64_t source_count =
+      std::clamp<uint64_t>(order_.preferred_source_count(), 1, order_.sources_size());
+  const auto count_passes = [this](uint64_t index) {
+    return std::ranges::count(passes_, order_.sources(static_cast<int>(index)).replica_id(),
+                              [](const Pass& pass) { return pass.source.replica_id(); });
+  };
+  uint64_t best_index = started_pass_count_++ % source_count;
+  for (uint64_t index = 0; index < source_count; ++index) {
+    if (count_passes(index) < count_passes(best_index)) best_index = index;
+  }
+  return best_index;
 }
 
 void FillTarget::start_attempt(PassIterator pass) {

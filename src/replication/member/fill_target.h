@@ -50,6 +50,7 @@ class FillTarget {
   BlockSet find_damaged_blocks(const Pass& pass) const;
   void schedule_pass();
   void start_pass();
+  uint64_t choose_source_index();
   void start_attempt(PassIterator pass);
   void acquire_slice(PassIterator pass);
   void request_slice(PassIterator pass);

@@ -61,6 +61,17 @@ TEST_P(FillTest, CoverageKeepsFewSetsWhileSourcesAdvance) {
   EXPECT_LE(max_set_count, 8);
 }
 
+TEST_P(FillTest, FasterSourceServesMostSlices) {
+  for (ChunkIndex chunk; chunk < ChunkIndex(200); ++chunk) {
+    write_to_sources(get_first_block(chunk), (kMaxTransferBlocks / 2) + 1);
+  }
+  source_delays[1] = 100ms;
+  run_fill();
+  const uint64_t slow_count = std::ranges::count(
+      requests, 2U, [](const auto& request) { return request.source().replica_id(); });
+  EXPECT_LT(slow_count, requests.size() / 4);
+}
+
 TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
   for (const uint64_t chunk : {10, 20, 30, 40}) {
     write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);
