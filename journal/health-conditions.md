@@ -24,7 +24,21 @@ with zeros, from which the page computed "0 B written, 100% local".
 Pausing one member for 1.5 s during `volume show` is enough to time out its 1 s inspection, which counted as
 a member that holds nothing. With the retry the same scenario shows 3 (`InspectionTimeoutIsNoLostCopy`). A real
 drop needs a removal without three other complete members, which the owner refuses, and which the simulator checks
-against the stores themselves. The saturated run was not repeated.
+against the stores themselves.
+
+On a dev cluster of seven hosts, four volumes took writes during 40 s of consecutive drains, while a random host
+was paused for 1.3 s of every 2 s. One run of each:
+
+| Build | Drains | Samples of `min_durable_copies` | Below 3 | Null |
+|---|---|---|---|---|
+| 0.3.0 | 37 | 2,494 | 13 | |
+| With the retry | 39 | 2,458 | 0 | 0 |
+
+## A thin volume that grows
+
+Six stores of 256 MiB held five volumes of 40 MiB, and a sixth grew to 150 MiB. With 0.3.0 the stores ended at 120
+to 230 MiB, one copy had no target, and the health was ok. With the relief rule they ended at 160 to 190 MiB and
+nothing waited (one run of each).
 
 ## What went wrong
 
