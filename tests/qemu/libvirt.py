@@ -32,7 +32,7 @@ DISK_TEMPLATES = {
     "nbd": """
     <disk type='network' device='disk'>
       <driver name='qemu' type='raw' cache='none' discard='unmap'
-              error_policy='stop'/>
+              error_policy='{error_policy}'/>
       <source protocol='nbd'>
         <host transport='unix' socket='/run/remora-libvirt/{volume}/nbd'/>
       </source>
@@ -40,9 +40,10 @@ DISK_TEMPLATES = {
     </disk>"""}
 
 
-def make_domain_xml(frontend: str, volume_names: Sequence[str]) -> str:
+def make_domain_xml(frontend: str, volume_names: Sequence[str], error_policy: str) -> str:
     """The guest sees the volumes as /dev/vdb, /dev/vdc and so on."""
-    disks = "".join(DISK_TEMPLATES[frontend].format(volume=name, target=f"vd{letter}")
+    disks = "".join(DISK_TEMPLATES[frontend].format(volume=name, target=f"vd{letter}",
+                                                    error_policy=error_policy)
                     for name, letter in zip(volume_names, "bcde"))
     # libvirt rounds <memory> to whole MiB, so the size that avoids QEMU's bug needs arguments.
     size = f"{get_memory_size_kib(MEMORY_MIB)}K"

@@ -1,6 +1,7 @@
 """The libvirt hook, between two real libvirt daemons."""
 
 import os
+import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -25,10 +26,10 @@ LIVE_OPTIONS = ("--live", "--persistent", "--undefinesource")
 class Site:
     """Two hypervisors, and a domain with two volumes that has booted on the first."""
 
-    def __init__(self, deployment, frontend, source, destination):
+    def __init__(self, deployment, xml, source, destination):
         self.deployment, self.source, self.destination = deployment, source, destination
         self.volumes = [Volume(deployment.administrator, name, 64 * MIB) for name in DEVICES]
-        self.xml = make_domain_xml(frontend, DEVICES)
+        self.xml = xml
         source.wait_until_ready()
         self.boot(source)
         destination.wait_until_ready()
@@ -56,6 +57,21 @@ class Site:
             with pytest.raises(CommandError):
                 migration.result()
 
+    def resume_after_io_error(self):
+        """QEMU reconnects in the background, so the first repeated requests can fail again."""
+        def get_request_counts():
+            return re.findall(r"_req (\d+)", self.source.run_domain_command("domblkstat", "vdb"))
+
+        def try_resume():
+            has_progress = get_request_counts() != initial_counts
+            if self.source.is_running():
+                return has_progress
+            self.source.run_domain_command("resume")
+            return False
+
+        initial_counts = get_request_counts()
+        wait_until(try_resume, description="QEMU to reconnect")
+
     def wait_for_release(self, host):
         wait_until(lambda: list(host.root_directory.glob("run/remora-libvirt/*")),
                    lambda paths: not paths, f"the release hook on {host.name}")
@@ -67,12 +83,18 @@ def frontend(request):
 
 
 @pytest.fixture
-def site(frontend):
+def error_policy():
+    return "stop"
+
+
+@pytest.fixture
+def site(frontend, error_policy):
+    xml = make_domain_xml(frontend, DEVICES, error_policy)
     with create_deployment() as deployment:
         start_cluster(deployment)
         with (run_libvirt_host(deployment, "host0") as source,
               run_libvirt_host(deployment, "host1") as destination):
-            yield Site(deployment, frontend, source, destination)
+            yield Site(deployment, xml, source, destination)
 
 
 def test_volumes_follow_start_migrate_and_destroy(site, frontend):
@@ -85,11 +107,14 @@ def test_volumes_follow_start_migrate_and_destroy(site, frontend):
         assert site.get_hosts() == {(destination.name, None)}
         destination.wait_for_agent()
         load.wait_for_round(destination)
-    if frontend == "vhost-user":  # libvirt cannot make QEMU's NBD client reconnect.
-        site.deployment.kill("host0")
-        site.deployment.start("host0")
-        site.deployment.wait_until_up("host0")
-        load.wait_for_round(site.source)
+    site.deployment.kill("host0")
+    if frontend == "nbd":  # libvirt cannot make QEMU's NBD requests wait for a reconnection.
+        wait_until(lambda: not site.source.is_running(), description="the pause on an I/O error")
+    site.deployment.start("host0")
+    site.deployment.wait_until_up("host0")
+    if frontend == "nbd":
+        site.resume_after_io_error()
+    load.wait_for_round(site.source)
     round_count = load.stop(site.source)
     site.source.run_domain_command("destroy")
     assert site.get_hosts() == {(None, None)}
@@ -144,6 +169,7 @@ def test_migration_fails_after_a_crash_of_the_source_daemon(site):
                lambda paths: not paths, "the hook's background process to end")
 
 
+@pytest.mark.parametrize("error_policy", ["report"])
 def test_source_is_rejected_once_the_destination_has_written(site):
     with site.run_failing_migration():
         handle = connect_nbd(site.volumes[0].prepare_migration("host1"))
