@@ -5,9 +5,9 @@
 namespace remora::store {
 namespace {
 
-// Each slice changes the file's metadata, which the next commit must sync, and occupies the file
-// while it runs.
-constexpr uint64_t kSliceBlocks = kMiB / kBlockBytes;
+constexpr uint64_t kSliceBlocks = 256 * kKiB / kBlockBytes;
+// Allocation and deallocation block every write to the file while they run.
+constexpr uint64_t kAllocationSliceBlocks = kMiB / kBlockBytes;
 constexpr Duration kPause = 1ms;
 constexpr Duration kWindow = 1s;
 constexpr Duration kRetryDelay = 1s;
@@ -84,17 +84,18 @@ void SegmentPool::reserve_segment() {
           : std::nullopt;
   if (!segment) return segments_.set_growth_blocked(false);
   is_reserving_ = true;
-  const Address address = geometry_.get_address(*segment);
-  device_.allocate(
-      address, geometry_.segment_blocks, [this, address, segment = *segment](IoError error) {
-        segments_.set_growth_blocked(error == IoError::kNoSpace);
-        if (error != IoError::kNoSpace) return finish_reservation(segment, Backing::kAllocated);
-        retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
-        // A part of it may have been allocated.
-        device_.deallocate(address, geometry_.segment_blocks, [this, segment](IoError) {
-          finish_reservation(segment, Backing::kHole);
-        });
-      });
+  reserve_slices(*segment, 0);
+}
+
+void SegmentPool::reserve_slices(SegmentIndex segment, uint64_t offset_blocks) {
+  const uint64_t end = std::min(offset_blocks + kAllocationSliceBlocks, geometry_.segment_blocks);
+  device_.allocate(geometry_.get_address(segment, offset_blocks), end - offset_blocks, [=, this](IoError error) {
+    if (error == IoError::kNone && end < geometry_.segment_blocks) return reserve_slices(segment, end);
+    segments_.set_growth_blocked(error == IoError::kNoSpace);
+    if (error != IoError::kNoSpace) return finish_reservation(segment, Backing::kAllocated);
+    retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
+    device_.deallocate(geometry_.get_address(segment), geometry_.segment_blocks, [this, segment](IoError) { finish_reservation(segment, Backing::kHole); });
+  });
 }
 
 void SegmentPool::finish_reservation(SegmentIndex segment, Backing backing) {
@@ -131,7 +132,8 @@ void SegmentPool::prewrite_segment() {
 
 void SegmentPool::deallocate_slices(SegmentIndex segment, uint64_t offset_blocks) {
   if (offset_blocks == geometry_.segment_blocks) return finish_operation(segment, Backing::kHole);
-  const uint64_t block_count = std::min(kSliceBlocks, geometry_.segment_blocks - offset_blocks);
+  const uint64_t block_count =
+      std::min(kAllocationSliceBlocks, geometry_.segment_blocks - offset_blocks);
   device_.deallocate(geometry_.get_address(segment, offset_blocks), block_count,
                      [this, segment, end = offset_blocks + block_count](IoError) {
                        pause_timer_.start(kPause, [=, this] { deallocate_slices(segment, end); });

@@ -29,7 +29,8 @@ struct StoreOptions {
   uint64_t checkpoint_interval_bytes = 128 * kMiB;
   // A checkpoint also starts this long after a mutation, and 20 times sooner if that frees space.
   Duration checkpoint_delay = 10s;
-  // The size of each of two caches, for reads and for checkpoints. A MiB covers 160 MiB of data.
+  // The size of each of two caches, for reads and for checkpoints. A MiB covers 160 MiB of dense
+  // data.
   uint64_t map_cache_bytes = 64 * kMiB;
   // The scrub reads all live data once in this time.
   Duration scrub_period = 7 * 24h;
