@@ -1,4 +1,5 @@
 // Space: the file's footprint, and the behaviour of a full store.
+#include "store/map_rows.h"
 #include "store/test_store_fixture.h"
 
 namespace remora::store {
@@ -41,6 +42,28 @@ class CleanerTest : public StoreFixture {
     return block;
   }
 
+  // Returns the number of summaries.
+  uint64_t convert_summaries_to_version_two() {
+    MapBatch batch;
+    const auto parse_row = [&](const RowKey& key, google::protobuf::MessageLite& message) {
+      const auto row = map_state.rows.extract(encode_key(key));
+      return row && message.ParseFromString(row.mapped().substr(2 * sizeof(uint32_t)));
+    };
+    proto::StoreCheckpoint checkpoint;
+    EXPECT_TRUE(parse_row({Table::kCheckpoint}, checkpoint));
+    checkpoint.clear_initial_map_version();
+    put_row(batch, {Table::kCheckpoint}, checkpoint);
+    for (SegmentIndex segment = 0; segment < kSegmentCount; ++segment) {
+      proto::SegmentSummary summary;
+      if (!parse_row({Table::kSegmentSummary, 0, segment}, summary)) continue;
+      summary.clear_checksums();
+      summary.clear_freed_extents();
+      put_row(batch, {Table::kOldSegmentSummary, segment, 1}, summary);
+    }
+    for (const MapBatch::Change& change : batch.changes) map_state.rows[change.key] = change.value;
+    return batch.changes.size() - 1;
+  }
+
   uint64_t draw_block(uint64_t block_count) {
     return scheduler.get_random().draw_index(block_count);
   }
@@ -77,6 +100,26 @@ TEST_F(CleanerTest, MovesBlocksWithoutReadingTheirPages) {
   // One page per write. The cleaner and up to three checkpoints read a cleaned segment's summary.
   const uint64_t cleaned_count = store->get_activity().cleaned_bytes / kMinSegmentBytes;
   EXPECT_LE(map_state.read_count, kPageCount + (4 * cleaned_count));
+  expect_all_blocks_readable();
+}
+
+TEST_F(CleanerTest, CleansSegmentsOfFormatVersionTwo) {
+  constexpr uint64_t kBlockCount = kCapacityBlocks * 7 / 10;
+  const auto overwrite = [&] {
+    for (uint64_t count = 0; count < 2 * kBlockCount; ++count)
+      write_with_retries(draw_block(kBlockCount), 1);
+  };
+  overwrite();
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  crash();
+  const uint64_t initial_count = convert_summaries_to_version_two();
+  options.map_cache_bytes = 0;
+  restart();
+  overwrite();
+  const uint64_t remaining_count = std::ranges::count_if(map_state.rows, [](const auto& row) {
+    return row.first.starts_with(static_cast<char>(Table::kOldSegmentSummary));
+  });
+  EXPECT_LT(remaining_count, initial_count / 10);
   expect_all_blocks_readable();
 }
 

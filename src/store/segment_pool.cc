@@ -89,13 +89,18 @@ void SegmentPool::reserve_segment() {
 
 void SegmentPool::reserve_slices(SegmentIndex segment, uint64_t offset_blocks) {
   const uint64_t end = std::min(offset_blocks + kAllocationSliceBlocks, geometry_.segment_blocks);
-  device_.allocate(geometry_.get_address(segment, offset_blocks), end - offset_blocks, [=, this](IoError error) {
-    if (error == IoError::kNone && end < geometry_.segment_blocks) return reserve_slices(segment, end);
-    segments_.set_growth_blocked(error == IoError::kNoSpace);
-    if (error != IoError::kNoSpace) return finish_reservation(segment, Backing::kAllocated);
-    retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
-    device_.deallocate(geometry_.get_address(segment), geometry_.segment_blocks, [this, segment](IoError) { finish_reservation(segment, Backing::kHole); });
-  });
+  device_.allocate(geometry_.get_address(segment, offset_blocks), end - offset_blocks,
+                   [=, this](IoError error) {
+                     if (error == IoError::kNone && end < geometry_.segment_blocks)
+                       return reserve_slices(segment, end);
+                     segments_.set_growth_blocked(error == IoError::kNoSpace);
+                     if (error != IoError::kNoSpace)
+                       return finish_reservation(segment, Backing::kAllocated);
+                     retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
+                     device_.deallocate(
+                         geometry_.get_address(segment), geometry_.segment_blocks,
+                         [this, segment](IoError) { finish_reservation(segment, Backing::kHole); });
+                   });
 }
 
 void SegmentPool::finish_reservation(SegmentIndex segment, Backing backing) {
