@@ -9,6 +9,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tempfile
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -16,6 +17,8 @@ from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 VIOLATION_PATTERN = r"(.*?)(?:: \w+=.*)?$"  # Captures the message without its values.
+# A removed rule leaves unused variables. Unlike a compiler flag, this keeps ccache's other entries.
+WARNING_PRAGMA = '#pragma clang diagnostic ignored "-Weverything"\n'
 
 
 @dataclass
@@ -58,13 +61,11 @@ def check_documentation(names: Iterable[str]) -> None:
 
 
 def configure_copy(directory: Path) -> None:
-    shutil.rmtree(directory, ignore_errors=True)
     for name in ("cmake", "src"):
         shutil.copytree(REPOSITORY_DIRECTORY / name, directory / name)
     for name in ("CMakeLists.txt", "CMakePresets.json"):
         shutil.copy(REPOSITORY_DIRECTORY / name, directory)
-    # A removed rule leaves unused variables, so warnings are off.
-    command = ["cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-w"]
+    command = ["cmake", "--preset", "release"]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
 
 
@@ -102,7 +103,7 @@ def run_mutation(mutation: Mutation, directory: Path, seed_count: int, job_count
     """Prints a row of a Markdown table. Returns whether the simulator detected the mutation."""
     originals = {path: (directory / path).read_text() for path in mutation.mutated_files}
     for path, text in mutation.mutated_files.items():
-        (directory / path).write_text(text)
+        (directory / path).write_text(WARNING_PRAGMA + text)
     failure = (
         run_scenario(directory, mutation.scenario, job_count)
         if mutation.scenario
@@ -130,12 +131,16 @@ def main() -> None:
         return
 
     undetected_rules = []
-    directory = REPOSITORY_DIRECTORY / "build" / "mutations"
-    configure_copy(directory)
-    for name in arguments.rules or mutations:
-        is_detected = run_mutation(mutations[name], directory, arguments.seed_count, arguments.jobs)
-        if mutations[name].is_detection_expected and not is_detected:
-            undetected_rules.append(name)
+    build_directory = REPOSITORY_DIRECTORY / "build"
+    build_directory.mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="mutations-", dir=build_directory) as directory_name:
+        directory = Path(directory_name)
+        configure_copy(directory)
+        for name in arguments.rules or mutations:
+            mutation = mutations[name]
+            is_detected = run_mutation(mutation, directory, arguments.seed_count, arguments.jobs)
+            if mutation.is_detection_expected and not is_detected:
+                undetected_rules.append(name)
     if undetected_rules:
         sys.exit(f"expected a violation without: {', '.join(undetected_rules)}")
 
