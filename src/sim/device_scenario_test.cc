@@ -212,6 +212,20 @@ TEST_P(DeviceScenarioTest, StoreOfAnOmittedDirectoryRejoins) {
   EXPECT_EQ(list_member_stores(*peer), initial_stores);
 }
 
+TEST_P(DeviceScenarioTest, TombstoneStaysWhileItsStoreMayReturn) {
+  ASSERT_NO_FATAL_FAILURE(start_hosts(3, 2s));
+  peer->get_process().crash();
+  member_device->set_mounted(false);
+  peer->start_daemon();
+  const std::string prefix = metadata::get_tombstone_prefix(peer->get_name());
+  const auto has_tombstone = [&] { return !cluster->environment.etcd.read_prefix(prefix).empty(); };
+  ASSERT_TRUE(cluster->run_until(has_tombstone, 120s));
+  ASSERT_TRUE(cluster->run_until([&] { return !has_tombstone(); }, 120s));
+  if (is_in_watermark(*peer, initial_stores.at(0))) {
+    cluster->environment.report_violation("tombstone deleted before its replica");
+  }
+}
+
 TEST_P(DeviceScenarioTest, MissingStoreThatNoVolumeListsHoldsBackNoTombstone) {
   ASSERT_NO_FATAL_FAILURE(start_hosts(3, 5s));
   peer->get_process().crash();

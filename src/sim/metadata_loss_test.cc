@@ -1,4 +1,6 @@
 // Scripted losses of etcd's data. Random seeds cover them too, with other faults.
+#include <gmock/gmock.h>
+
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "sim/idle_cluster_fixture.h"
@@ -110,6 +112,40 @@ TEST_P(MetadataLossTest, DrainedHostsDoNotRecreateTheirReplicas) {
   for (Host* host : former_members) host->start_daemon();
   ASSERT_TRUE(simulation->run_for(10s));
   if (!is_frozen()) cluster->environment.report_violation("rollback of etcd not noticed");
+
+  restart_cluster();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, RunningHostsDoNotRecreateTheirDeletedReplicas) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  const KeyValueService::Backup old_backup = get_etcd().take_backup();
+  const Host& destination = start_migration();
+  const auto former_members = {owner, first_peer, second_peer, spare};
+  for (Host* host : former_members) simulation->get_operator().set_draining(host->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(30s));
+  ASSERT_TRUE(write_block(destination));
+  stop_placement();
+  for (const auto& host : cluster->hosts) {
+    if (get_role(*host) != proto::ROLE_UNSPECIFIED) host->get_process().crash();
+  }
+
+  // Only the volume's keys are rolled back, and the only host that boots is empty. So no check of a
+  // revision or watermark precedes the former owner's seal.
+  const auto is_volume_entry = [](const KeyValue& entry) {
+    return entry.key.starts_with(metadata::kVolumePrefix) ||
+           entry.key.starts_with(metadata::kOrderPrefix);
+  };
+  KeyValueService::Backup backup = get_etcd().take_backup();
+  std::erase_if(backup.entries, is_volume_entry);
+  std::ranges::copy_if(old_backup.entries, std::back_inserter(backup.entries), is_volume_entry);
+  restore_backup(backup);
+  restart_from_snapshot(*owner, {});
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_THAT(metadata::decode_generation(get_etcd().read(metadata::kGenerationKey)).record.cause(),
+              testing::HasSubstr("which was deleted"));
 
   restart_cluster();
   recover_metadata();

@@ -260,9 +260,14 @@ TEST_P(SafetyRuleTest, TakeoverDoesNotWaitForAStoreThatItsHostReportsAsLost) {
   restart_from_snapshot(*owner, {});
   restart_from_snapshot(*first_peer, {});
   ASSERT_TRUE(simulation->run_for(2s));
-  if (!run_command(Command::kForcedAttach, claimant)) {
+  const uint64_t old_epoch = volume->record.epoch();
+  simulation->get_operator().send_command(Command::kForcedAttach, *volume, claimant.get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.epoch() > old_epoch; }, 5s));
+  stop_placement();  // It would abandon the lost members.
+  if (!cluster->run_until([&] { return volume->record.opened_epoch() > old_epoch; }, 5s)) {
     cluster->environment.report_violation("takeover waits for a lost store");
   }
+  start_placement();
   claimant.get_key_values().get_options() = {};
   claimant.get_process().crash();
   check_recovery_after_healing();
@@ -290,13 +295,14 @@ TEST_P(SafetyRuleTest, OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted) {
   reconnect_hosts(target, claimant);
   ASSERT_TRUE(simulation->run_for(20ms));
 
-  // Within the old lease, a read times out locally and goes to the fill's target, which has the
-  // write. The next read is local, and returns the previous content.
+  // Within the old lease, a slow local read is hedged to the fill's target, which has the write.
+  // Only the local member answers the next read, with the previous content.
   Latency& disk_latency = owner->get_device().get_disk().get_options().latency;
   const Latency normal_latency = std::exchange(disk_latency, {1s, 1s});
-  ASSERT_FALSE(run_request(*owner, RequestKind::kRead, 10ms));
+  EXPECT_FALSE(run_request(*owner, RequestKind::kRead, 10ms));
   disk_latency = normal_latency;
   ASSERT_TRUE(simulation->run_for(270ms));
+  partition_hosts({owner}, {&target});
   EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 10ms));
   check_recovery_after_healing();
 }
