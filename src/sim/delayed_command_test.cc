@@ -209,6 +209,20 @@ TEST_P(DelayedCommandTest, ClaimIsNotResentOnceItsCommandHasFailed) {
   expect_unchanged_owner();
 }
 
+TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsCancelled) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kMigrate, *first_peer));
+  ASSERT_TRUE(simulation->run_for(1s));
+  for (const Command command : {Command::kAbortMigration, Command::kMigrate}) {
+    first_peer->get_key_values().set_reachable(false);
+    simulation->get_operator().send_command(command, *volume, second_peer->get_name());
+    ASSERT_FALSE(wait_for_commands().ok());
+    first_peer->get_key_values().set_reachable(true);
+    ASSERT_NO_FATAL_FAILURE(expect_unchanged_owner());
+    EXPECT_FALSE(volume->record.has_successor());
+  }
+}
+
 TEST_P(DelayedCommandTest, DetachOutlastsARestartOfTheOwner) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   owner->get_process().crash();

@@ -67,7 +67,13 @@ void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
         if (status.ok()) successor_.reset();
         return status;
       },
-      [this, done = std::move(done)](const absl::Status& status) mutable {
+      [this, deadline, done = std::move(done)](const absl::Status& status) mutable {
+        // The swap is resent until etcd answers, and a source completes any abort that it finds.
+        if (status.ok() && loop_.get_time() >= deadline) {
+          return cancel_handover([done = std::move(done)](const absl::Status&) mutable {
+            done(make_expired_error());
+          });
+        }
         if (status.ok()) adopt_preparation();
         done(status);
       });
