@@ -23,6 +23,7 @@
 #define ABORT_REFUSED_AFTER_WRITE 14
 #define ABORT_NEEDS_RELEASE 15       /* An abort takes over only if the source has released. */
 #define FENCED_OWNER_RECLAIMS 16
+#define KEPT_SUCCESSOR_GETS_NEW_EPOCH 17 /* When a source recovers a prepared volume. */
 
 #ifndef DISABLED_RULE
 #define DISABLED_RULE 0
@@ -59,6 +60,7 @@ typedef VolumeRecord {
   unsigned opened_epoch : 4 = 1;
   unsigned attachment : 3 = 1;
   unsigned predecessor : 3;
+  unsigned source : 3; /* The attachment that prepared the successor. */
   bit is_forced;
   bit is_written; /* The recorded end is past the predecessor's release. */
   Successor successor
@@ -191,13 +193,31 @@ inline finish_takeover() {
   owner = (self.has_sealed_release && !record.is_forced && RULE(RELEASE_DECIDES_OWNER) ->
            tails[record.opened_epoch].recipient : record.attachment);
   record_end(self.has_sealed_write);
-  record.is_written = record.is_written || self.has_sealed_write;
-  record.predecessor = (owner == record.attachment && !record.is_forced &&
-                        owner != record.successor.attachment -> record.predecessor : NONE);
+  if
+  :: record.is_forced || owner == NONE ->
+     record.predecessor = NONE;
+     clear_successor(record.successor)
+  :: !record.is_forced && owner != NONE && owner == record.successor.attachment ->
+     /* Without a release, the end is where the source stopped. With one, a sealed write may be the
+      * successor's. */
+     record.predecessor = (record.successor.is_abort -> NONE : record.source);
+     record.is_written = self.has_sealed_release && self.has_sealed_write;
+     clear_successor(record.successor)
+  :: else ->
+     record.is_written = record.is_written || self.has_sealed_write;
+     if
+     :: record.successor.attachment == NONE || record.successor.is_abort ->
+        clear_successor(record.successor)
+     :: else ->
+        record.successor.epoch =
+            (RULE(KEPT_SUCCESSOR_GETS_NEW_EPOCH) -> self.epoch + 1 : self.epoch)
+     fi
+  fi;
   record.attachment = owner;
   record.opened_epoch = self.epoch;
   record.is_forced = false;
-  clear_successor(record.successor);
+  set_successor(self.honoured, record.successor.attachment, record.successor.epoch,
+                record.successor.is_abort, record.successor.has_restarted);
   self.has_sealed_write = false;
   self.has_sealed_release = false;
   if
@@ -234,6 +254,7 @@ inline send_release(successor_attachment) {
 }
 
 inline swap_successor(new_attachment, new_is_abort) {
+  record.source = record.attachment;
   set_successor(record.successor, new_attachment, MAX(record.epoch, record.successor.epoch) + 1,
                 new_is_abort, false);
   self.phase = SWAPPED
