@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/callback.h"
 #include "base/types.h"
+#include "io/event_loop.h"
 #include "io/io_error.h"
 
 namespace remora {
@@ -70,9 +71,11 @@ class Export {
 class Exporter {
  public:
   virtual ~Exporter() = default;
+  // Called on `loop`, to which the export then belongs.
   // The addresses depend only on the arguments, so they survive a restart. `device` outlives the
   // export.
-  virtual absl::StatusOr<std::unique_ptr<Export>> create_export(const std::string& volume_name,
+  virtual absl::StatusOr<std::unique_ptr<Export>> create_export(EventLoop& loop,
+                                                                const std::string& volume_name,
                                                                 AttachmentId attachment_id,
                                                                 BlockDevice& device) = 0;
 };

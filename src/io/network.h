@@ -23,6 +23,7 @@ PeerRole parse_role_name(std::string_view name);
 struct PeerIdentity {
   std::string name;
   PeerRole role = PeerRole::kNone;
+  bool is_authorized = false;  // A thread of this process, which has checked its caller's role.
 };
 
 // Any of these methods may destroy the stream.

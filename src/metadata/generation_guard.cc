@@ -115,7 +115,8 @@ void GenerationGuard::require_revision(const std::vector<std::string>& keys, Rev
        .done = [done = std::move(done)](const auto& result) mutable { done(result.status()); }});
 }
 
-void GenerationGuard::report_loss(const std::string& cause) {
+void GenerationGuard::report_loss(Revision revision, const std::string& cause) {
+  if (!status_.ok() || metadata::get_generation(revision) != get_generation()) return;
   required_generation_ = get_generation() + 1;  // So that a freeze which fails is repeated.
   Versioned<proto::Generation> generation = generation_;
   freeze_generation(generation, cause);

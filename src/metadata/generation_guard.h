@@ -40,8 +40,8 @@ class GenerationGuard final : public KeyValueStore {
   void require_revision(const std::vector<std::string>& keys, Revision revision, std::string source,
                         StatusCallback done);
 
-  // For a loss of data that the caller has found in a result, inside that result's callback.
-  void report_loss(const std::string& cause);
+  // For a loss of data that the caller has found in a value that has `revision`.
+  void report_loss(Revision revision, const std::string& cause);
 
   void read(const std::string& key, ResultCallback<KeyValue> done) override;
   void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,

@@ -12,19 +12,16 @@ HostDirectory::HostDirectory(KeyValueStore& store, Callback<void()> on_change)
           },
           std::move(on_change)) {}
 
-const proto::HostRecord* HostDirectory::find_host(const std::string& name) const {
+proto::HostRecord HostDirectory::get_host(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
   const auto found = hosts_.find(name);
-  return found == hosts_.end() ? nullptr : &found->second;
-}
-
-std::string HostDirectory::get_address(const std::string& name) const {
-  const proto::HostRecord* host = find_host(name);
-  return host == nullptr ? std::string() : host->address();
+  return found == hosts_.end() ? proto::HostRecord() : found->second;
 }
 
 void HostDirectory::update_host(const std::string& key,
                                 const Versioned<proto::HostRecord>* current) {
   const std::string name(get_trailing_name(key));
+  const std::scoped_lock lock(mutex_);
   if (current == nullptr) {
     hosts_.erase(name);
   } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <string>
 
 #include "io/key_value_store.h"
@@ -19,15 +20,15 @@ class HostDirectory {
   HostDirectory& operator=(const HostDirectory&) = delete;
 
   bool is_loaded() const { return records_.is_loaded(); }
-  // Returns null if the host is unknown. The pointer is valid until the next update.
-  const proto::HostRecord* find_host(const std::string& name) const;
-  // Returns an empty string if the host is unknown.
-  std::string get_address(const std::string& name) const;
+  // These two are thread-safe, and return an empty value if the host is unknown.
+  proto::HostRecord get_host(const std::string& name) const;
+  std::string get_address(const std::string& name) const { return get_host(name).address(); }
   const std::map<std::string, proto::HostRecord>& get_hosts() const { return hosts_; }
 
  private:
   void update_host(const std::string& key, const Versioned<proto::HostRecord>* current);
 
+  mutable std::mutex mutex_;  // Held for changes of `hosts_`, and for reads by other threads.
   std::map<std::string, proto::HostRecord> hosts_;
   RecordCache<proto::HostRecord> records_;
 };

@@ -6,7 +6,7 @@
 namespace remora::monitoring {
 namespace {
 
-using StatisticsSource = Callback<absl::StatusOr<proto::HostStatistics>()>;
+using StatisticsSource = Callback<void(ResultCallback<proto::HostStatistics>)>;
 
 class HostContent final : public Content {
  public:
@@ -14,9 +14,9 @@ class HostContent final : public Content {
       : get_statistics_(std::move(get_statistics)) {}
 
   absl::Status collect_metrics(ReactorBridge& bridge, MetricSet& metrics) override {
-    REMORA_ASSIGN_OR_RETURN(
-        const auto statistics,
-        bridge.call<proto::HostStatistics>([this](auto done) { done(get_statistics_()); }));
+    REMORA_ASSIGN_OR_RETURN(const auto statistics,
+                            bridge.call<proto::HostStatistics>(
+                                [this](auto done) { get_statistics_(std::move(done)); }));
     add_host_metrics(metrics, statistics);
     return absl::OkStatus();
   }

@@ -6,6 +6,6 @@ namespace remora::monitoring {
 
 // A host serves only its metrics. `get_statistics` runs on the reactor, once for each scrape.
 std::unique_ptr<Content> create_host_content(
-    Callback<absl::StatusOr<proto::HostStatistics>()> get_statistics);
+    Callback<void(ResultCallback<proto::HostStatistics>)> get_statistics);
 
 }  // namespace remora::monitoring

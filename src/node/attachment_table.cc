@@ -19,10 +19,7 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
       exporter_(exporter),
       on_loaded_(std::move(on_loaded)),
       events_(host.loop, host.key_values),
-      sweep_timer_(host.loop),
-      watch_(host.key_values.watch(
-          metadata::get_attachment_prefix(host.host_name),
-          [this](const WatchUpdate& update) { handle_watch_update(update); })) {
+      sweep_timer_(host.loop) {
   sweep_entries();
 }
 
@@ -116,7 +113,7 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     entry.device = std::make_unique<ThrottledDevice>(host_.loop, *entry.attachment);
     entry.device->set_limits(record.limits());
     entry.meter = std::make_unique<MeteredDevice>(host_.loop, *entry.device);
-    auto guest_export = exporter_.create_export(record.name(), id, *entry.meter);
+    auto guest_export = exporter_.create_export(host_.loop, record.name(), id, *entry.meter);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
     entry.guest_export->set_serial(metadata::get_serial(record));
@@ -165,15 +162,20 @@ void AttachmentTable::fill_report(proto::HostReport& report) const {
   }
 }
 
-void AttachmentTable::fill_statistics(proto::HostStatistics& statistics) const {
+GuestCounters AttachmentTable::sum_counters() const {
   GuestCounters total = erased_counters_;
   for (const auto& [id, entry] : entries_) {
     if (entry.meter) total.add_counters(entry.meter->get_counters());
   }
-  *statistics.mutable_guests() = total.make_statistics(GuestCounters::Buckets::kIncluded);
+  return total;
+}
+
+std::vector<proto::AttachmentStatistics> AttachmentTable::describe_owners() const {
+  std::vector<proto::AttachmentStatistics> owners;
   for (const auto& [name, entry] : list_owning_entries()) {
-    *statistics.add_attachments() = describe_entry(*entry, GuestCounters::Buckets::kOmitted);
+    owners.push_back(describe_entry(*entry, GuestCounters::Buckets::kOmitted));
   }
+  return owners;
 }
 
 absl::StatusOr<proto::AttachmentStatistics> AttachmentTable::get_activity(

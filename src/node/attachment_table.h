@@ -10,13 +10,15 @@
 
 namespace remora {
 
-// This host's attachments and their sockets, kept in agreement with the volume records: one that a
+// One thread's attachments and their sockets, kept in agreement with the volume records: one that a
 // record names exists, also after a restart, and one that no record names ends.
 class AttachmentTable {
  public:
   // `on_loaded` runs once every attachment that the records named at the start has its socket.
   AttachmentTable(HostContext& host, Exporter& exporter, Callback<void()> on_loaded);
 
+  // `update` has the changes of this host's attachment keys that concern this table's volumes.
+  void handle_watch_update(const WatchUpdate& update);
   // Reads the record, linearizably, and reconciles the volume's attachments with it.
   void load_volume(VolumeId id, ResultCallback<metadata::VersionedVolume> done);
   // Returns the attachment with `identity`, which is created if it does not exist.
@@ -45,7 +47,8 @@ class AttachmentTable {
   // Zero for an internal or unknown attachment.
   size_t get_connection_count(AttachmentId id) const;
   void fill_report(proto::HostReport& report) const;
-  void fill_statistics(proto::HostStatistics& statistics) const;
+  GuestCounters sum_counters() const;
+  std::vector<proto::AttachmentStatistics> describe_owners() const;
   // Fails with kNotFound unless a guest's attachment here owns the volume.
   absl::StatusOr<proto::AttachmentStatistics> get_activity(const std::string& volume_name) const;
 
@@ -65,7 +68,6 @@ class AttachmentTable {
   std::map<std::string_view, const Entry*> list_owning_entries() const;
   static proto::AttachmentStatistics describe_entry(const Entry& entry,
                                                     GuestCounters::Buckets buckets);
-  void handle_watch_update(const WatchUpdate& update);
   void refresh_volume(VolumeId id);
   void start_refresh(VolumeId id);
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
@@ -83,7 +85,6 @@ class AttachmentTable {
   std::map<VolumeId, bool> refreshes_;
   Timer sweep_timer_;
   Lifetime lifetime_;
-  std::unique_ptr<KeyValueStore::Watch> watch_;
 };
 
 }  // namespace remora

@@ -9,7 +9,7 @@ namespace remora {
 
 // Where one device's store is kept. The daemon and the simulator implement it. Calls take effect in
 // order, and none blocks the event loop. None is made while open_store() is pending. Thread
-// ownership: one event loop.
+// ownership: get_loop().
 class DataDirectory {
  public:
   struct State {
@@ -23,6 +23,8 @@ class DataDirectory {
 
   virtual ~DataDirectory() = default;
 
+  // These two are thread-safe.
+  virtual EventLoop& get_loop() const = 0;
   virtual const std::string& get_path() const = 0;
   // Changes nothing. Fails with kNotFound if it is empty because a file system is not mounted, as
   // far as the machine knows.

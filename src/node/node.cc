@@ -4,16 +4,12 @@
 
 #include "base/parallel.h"
 #include "metadata/batching_store.h"
-#include "metadata/host_stores.h"
-#include "metadata/report_digest.h"
 #include "metadata/volume_settings.h"
-#include "node/handover_service.h"
+#include "node/host_reporter.h"
 #include "node/peer_connector.h"
-#include "node/statistics.h"
+#include "node/request_router.h"
 #include "node/store_replacer.h"
-#include "node/volume_commands.h"
-#include "replication/member/member_service.h"
-#include "rpc/stream_pair.h"
+#include "node/tombstone_watcher.h"
 
 namespace remora {
 namespace {
@@ -34,58 +30,30 @@ constexpr Duration kLeaseReleaseTimeout = 500ms;
 struct Node::Services {
   explicit Services(Node& node)
       : key_values(node.loop_, node.key_values_),
-        channels(
-            node.loop_,
-            [this, &node](const std::string& name, rpc::TrafficClass) -> std::unique_ptr<Stream> {
-              if (name == node.options_.host_name) {
-                auto streams = rpc::create_stream_pair(node.loop_, {name, PeerRole::kHost});
-                server.accept(std::move(streams.second));
-                return std::move(streams.first);
-              }
-              const std::string address = node.hosts_.get_address(name);
-              return address.empty() ? nullptr : node.network_.connect(address, name);
-            }),
+        channels(node.loop_, node.network_,
+                 [&node](const std::string& name) { return node.hosts_.get_address(name); }),
         connector(node.loop_, node.hosts_, channels),
         host{node.loop_,
              key_values,
              channels,
              node.hosts_,
              node.options_.host_name,
-             node.stores_.get_stores(),
-             node.stores_.get_boot_count(),
-             [&node](const std::string& cause) { node.key_values_.report_loss(cause); }},
-        members(host, node.options_.copy_rates, server,
-                [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
+             node.stores_.get_boot_count()},
         store_replacer(host, node.stores_, server),
-        attachments(host, node.exporter_,
-                    [&node] {
-                      node.are_attachments_loaded_ = true;
-                      node.notify_if_ready();
-                    }),
-        commands(host, attachments, server) {
-    add_handover_handlers(host, attachments, server);
+        bulk_relay(node.threads_.bulk),
+        workers(
+            {host, node.key_values_, server, bulk_relay, node.exporter_, node.options_.copy_rates},
+            node.threads_.io, node.stores_.get_directory_count(),
+            [&node] {
+              node.are_attachments_loaded_ = true;
+              node.notify_if_ready();
+            }),
+        router(node.loop_, workers, bulk_relay, server),
+        tombstones(host, workers,
+                   [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
+        reporter(host, node.stores_, workers, server) {
+    workers.update_stores(node.stores_.get_stores());
     node.recovery_.add_handler(server);
-    server.add_handler(rpc::kGetHostReport, [this, &stores = node.stores_](
-                                                const auto& request, rpc::Responder responder) {
-      responder.reply(make_report(stores, request));
-    });
-    server.add_handler(
-        rpc::kGetVolumeActivity, [this](const auto& request, rpc::Responder responder) {
-          const auto activity = attachments.get_activity(request.volume());
-          activity.ok() ? responder.reply(*activity) : responder.fail(activity.status());
-        });
-  }
-
-  proto::HostReport make_report(const StoreSet& stores,
-                                const proto::HostReportRequest& request) const {
-    proto::HostReport report;
-    report.mutable_time()->set_boot_count(host.boot_count);
-    report.mutable_time()->set_clock_ns(host.loop.get_time().time_since_epoch().count());
-    metadata::set_store_reports(report, stores.make_reports());
-    members.fill_report(report);
-    attachments.fill_report(report);
-    metadata::abbreviate_report(report, request.known_digest());
-    return report;
   }
 
   metadata::BatchingStore key_values;
@@ -93,25 +61,26 @@ struct Node::Services {
   rpc::HostChannels channels;
   PeerConnector connector;
   HostContext host;
-  MemberService members;
   StoreReplacer store_replacer;
-  AttachmentTable attachments;
-  VolumeCommands commands;
+  BulkRelay bulk_relay;
+  WorkerSet workers;
+  RequestRouter router;
+  TombstoneWatcher tombstones;
+  HostReporter reporter;
 };
 
-Node::Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
+Node::Node(NodeThreads threads, KeyValueStore& key_values,
            std::span<DataDirectory* const> directories, Exporter& exporter, NodeOptions options)
-    : loop_(loop),
-      network_(network),
+    : threads_(std::move(threads)),
       exporter_(exporter),
       options_(std::move(options)),
-      key_values_(loop, key_values, "host " + options_.host_name,
+      key_values_(loop_, key_values, "host " + options_.host_name,
                   [this] { handle_metadata_disruption(); }),
       hosts_(key_values_, [this] { notify_if_ready(); }),
-      stores_(loop, key_values_, options_.host_name, directories,
+      stores_(loop_, key_values_, options_.host_name, directories,
               [this] { handle_store_change(); }),
       recovery_(key_values, key_values_, stores_, [this] { return make_host_record(); }),
-      timer_(loop) {}
+      timer_(loop_) {}
 
 Node::~Node() = default;
 
@@ -127,13 +96,19 @@ void Node::start(StartKind kind, StatusCallback done) {
 }
 
 void Node::handle_store_change() {
-  if (services_) services_->members.update_stores();
+  if (services_) {
+    services_->workers.update_stores(stores_.get_stores());
+    services_->tombstones.retry_deletions();
+  }
   if (is_stopping_) return;
   if (const absl::Status status = stores_.check_configuration();
       on_ready_ && stores_.is_settled() && !status.ok()) {
     finish_start(status);
   } else if (services_) {
-    services_->attachments.sync_members();
+    for (size_t index = 0; index < threads_.io.size(); ++index) {
+      services_->workers.post_task(
+          index, [](IoWorker& worker) { worker.get_attachments().sync_members(); });
+    }
     register_host();
   } else if (stores_.is_settled()) {
     start_services();
@@ -142,12 +117,9 @@ void Node::handle_store_change() {
 
 void Node::start_services() {
   timer_.start(kReadinessTimeout, [this] { notify_if_ready(); });
+  if (const absl::Status status = start_listener(); !status.ok()) return finish_start(status);
   services_ = std::make_unique<Services>(*this);
   recovery_server_.reset();
-  if (const absl::Status status = start_listener(); !status.ok()) {
-    services_.reset();
-    return finish_start(status);
-  }
   spdlog::info("host {}: boot {}, listening on {}", options_.host_name, services_->host.boot_count,
                listener_->get_address());
   register_host();
@@ -194,20 +166,9 @@ void Node::register_host() {
   });
 }
 
-absl::StatusOr<proto::HostStatistics> Node::get_statistics() const {
-  if (!services_) return absl::UnavailableError("the host is starting or stopping");
-  proto::HostStatistics statistics;
-  statistics.set_name(options_.host_name);
-  services_->attachments.fill_statistics(statistics);
-  for (const proto::StoreReport& report : stores_.make_reports()) {
-    proto::StoreStatistics& store = *statistics.add_stores();
-    if (const MemberContext* context = services_->members.find_context(StoreId(report.id()))) {
-      store = describe_store(*context);
-    }
-    store.set_path(report.path());
-    store.set_is_failed(!report.failure().empty());
-  }
-  return statistics;
+void Node::collect_statistics(ResultCallback<proto::HostStatistics> done) const {
+  if (!services_) return done(absl::UnavailableError("the host is starting"));
+  services_->reporter.collect_statistics(std::move(done));
 }
 
 void Node::notify_if_ready() {
@@ -229,7 +190,8 @@ void Node::stop(Callback<void()> done) {
   on_stopped_ = std::move(done);
   const auto write_checkpoint = [](const auto& entry, const auto& finish) {
     if (entry.second == nullptr) return finish();
-    entry.second->write_checkpoint([finish](const absl::Status&) { finish(); });
+    entry.second->run_task(std::mem_fn(&Store::write_checkpoint),
+                           [finish](const absl::Status&) { finish(); });
   };
   run_in_parallel(stores_.get_stores(), write_checkpoint,
                   schedule_stop_step(&Node::close_stores, kCheckpointTimeout));
@@ -243,14 +205,23 @@ void Node::close_stores() {
 
 void Node::release_leases() {
   if (!services_) return stop_services();
-  services_->attachments.release_leases(
-      schedule_stop_step(&Node::stop_services, kLeaseReleaseTimeout));
+  const auto release = [this](const NodeThread& thread, const auto& finish) {
+    services_->workers.post_task(&thread - threads_.io.data(),
+                                 [done = bind_to_loop(loop_, finish)](IoWorker& worker) mutable {
+                                   worker.get_attachments().release_leases(std::move(done));
+                                 });
+  };
+  run_in_parallel(threads_.io, release,
+                  schedule_stop_step(&Node::stop_services, kLeaseReleaseTimeout));
 }
 
 void Node::stop_services() {
   listener_.reset();
-  services_.reset();
   on_stopped_();
+}
+
+void Node::destroy_thread_state(size_t io_thread_index) {
+  if (services_) services_->workers.destroy_worker(io_thread_index);
 }
 
 Callback<void()> Node::schedule_stop_step(void (Node::*step)(), Duration timeout) {

@@ -4,9 +4,8 @@
 #include <string>
 
 #include "io/block_device.h"
-#include "io/event_loop.h"
 #include "io/key_value_store.h"
-#include "io/network.h"
+#include "node/node_threads.h"
 #include "node/recovery_service.h"
 #include "proto/statistics.pb.h"
 #include "replication/member/copy_rate_controller.h"
@@ -22,14 +21,15 @@ struct NodeOptions {
 };
 
 // One host: its replicas, its attachments and their RPC services. The daemon and the simulator run
-// the same Node. The arguments outlive it. Thread ownership: `loop`.
+// the same Node. The arguments outlive it. Thread ownership: the control thread. The other threads
+// have stopped before it is destroyed.
 class Node {
  public:
   // In a planned restart, guests wait on the connections that the previous process has passed on.
   enum class StartKind : uint8_t { kBoot, kPlannedRestart };
 
-  Node(EventLoop& loop, Network& network, KeyValueStore& key_values,
-       std::span<DataDirectory* const> directories, Exporter& exporter, NodeOptions options);
+  Node(NodeThreads threads, KeyValueStore& key_values, std::span<DataDirectory* const> directories,
+       Exporter& exporter, NodeOptions options);
   ~Node();
 
   // Opens the stores, registers the host and takes its attachments back. Attachments wait only
@@ -41,13 +41,16 @@ class Node {
   // guests until the stores are closed. Its duration is bounded. Afterwards the node may only be
   // destroyed.
   void stop(Callback<void()> done);
+  // Destroys the exports and everything else of an I/O thread. Called there, after its loop has
+  // stopped.
+  void destroy_thread_state(size_t io_thread_index);
 
   // Empty before start() has read the host's watermark.
   const HostStores& get_stores() const { return stores_.get_stores(); }
   std::vector<proto::StoreReport> make_store_reports() const { return stores_.make_reports(); }
 
   // Copies the counters. Fails with kUnavailable until the host answers requests.
-  absl::StatusOr<proto::HostStatistics> get_statistics() const;
+  void collect_statistics(ResultCallback<proto::HostStatistics> done) const;
 
  private:
   struct Services;
@@ -66,8 +69,9 @@ class Node {
   // Runs `step` after the returned function has been called, or after `timeout`.
   Callback<void()> schedule_stop_step(void (Node::*step)(), Duration timeout);
 
-  EventLoop& loop_;
-  Network& network_;
+  const NodeThreads threads_;
+  EventLoop& loop_ = threads_.control.loop;
+  Network& network_ = threads_.control.network;
   Exporter& exporter_;
   const NodeOptions options_;
   metadata::GenerationGuard key_values_;

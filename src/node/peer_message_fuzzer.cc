@@ -19,8 +19,8 @@ namespace {
 
 class RefusingExporter final : public Exporter {
  public:
-  absl::StatusOr<std::unique_ptr<Export>> create_export(const std::string&, AttachmentId,
-                                                        BlockDevice&) override {
+  absl::StatusOr<std::unique_ptr<Export>> create_export(EventLoop& /*loop*/, const std::string&,
+                                                        AttachmentId, BlockDevice&) override {
     return absl::UnimplementedError("this node has no guests");
   }
 };
@@ -29,6 +29,7 @@ class NewDirectory final : public DataDirectory {
  public:
   explicit NewDirectory(sim::Process& process) : process_(process) {}
 
+  EventLoop& get_loop() const override { return process_; }
   const std::string& get_path() const override { return path_; }
   void inspect(ResultCallback<State> done) override {
     process_.defer([done = std::move(done)]() mutable { done(State{.is_empty = true}); });
@@ -53,8 +54,10 @@ class NewDirectory final : public DataDirectory {
 class FuzzedNode {
  public:
   FuzzedNode() {
-    node_.emplace(process_, network_, key_values_, std::array<DataDirectory*, 1>{&directory_},
-                  exporter_, NodeOptions{.host_name = "host", .listen_address = "host:1"});
+    const NodeThread thread{process_, network_};
+    node_.emplace(NodeThreads{thread, thread, {thread}}, key_values_,
+                  std::array<DataDirectory*, 1>{&directory_}, exporter_,
+                  NodeOptions{.host_name = "host", .listen_address = "host:1"});
     node_->start(Node::StartKind::kBoot, make_completion());
     await_completion();
 

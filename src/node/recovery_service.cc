@@ -27,6 +27,20 @@ proto::Inventory::Replica describe_replica(const Replica& replica) {
   return state;
 }
 
+// Runs on the store's thread. A replica that fails the flush serves nothing until a boot raises its
+// promise again.
+void seal_store(Store& store, Epoch promised_epoch, proto::Inventory& inventory,
+                StatusCallback done) {
+  if (store.get_health().ok()) inventory.add_store_ids(store.get_watermark().store_id.value());
+  const auto seal_replica = [&](Replica* replica, const auto& finish) {
+    replica->raise_promised_epoch(promised_epoch);
+    *inventory.add_replicas() = describe_replica(*replica);
+    replica->flush([finish](IoError /*error*/) { finish(); });
+  };
+  run_in_parallel(store.get_replicas(), seal_replica,
+                  [done = std::move(done)]() mutable { done(absl::OkStatus()); });
+}
+
 }  // namespace
 
 void RecoveryService::add_handler(rpc::Server& server) {
@@ -56,28 +70,24 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
     spdlog::warn("fencing every epoch below generation {}", request.next_generation());
     guard_.require_generation(request.next_generation());
   }
-  proto::Inventory inventory;
-  *inventory.mutable_host() = make_host_record_();
-  inventory.set_generation(guard_.get_required_generation());
-  std::vector<Replica*> replicas;
-  for (Store* store : *stores) {
-    const uint64_t store_id = store->get_watermark().store_id.value();
-    if (store->get_health().ok()) inventory.add_store_ids(store_id);
-    for (Replica* replica : store->get_replicas()) {
-      if (is_seal)
-        replica->raise_promised_epoch(metadata::get_first_epoch(request.next_generation()));
-      *inventory.add_replicas() = describe_replica(*replica);
-      replicas.push_back(replica);
-    }
-  }
-  // A replica that fails the flush serves nothing until a boot raises its promise again.
-  const auto flush_replica = [](Replica* replica, const auto& finish) {
-    replica->flush([finish](IoError /*error*/) { finish(); });
+  const auto inventory = std::make_shared<proto::Inventory>();
+  *inventory->mutable_host() = make_host_record_();
+  inventory->set_generation(guard_.get_required_generation());
+  const Epoch epoch = is_seal ? metadata::get_first_epoch(request.next_generation()) : Epoch();
+  const auto add_store = [&](StoreHandle* handle, const auto& finish) {
+    const auto part = std::make_shared<proto::Inventory>();
+    handle->run_task(
+        [epoch, part](Store& store, StatusCallback done) {
+          seal_store(store, epoch, *part, std::move(done));
+        },
+        [inventory, part, finish](const absl::Status&) {
+          inventory->MergeFrom(*part);
+          finish();
+        });
   };
-  run_in_parallel(replicas, flush_replica,
-                  [responder = std::move(responder), inventory = std::move(inventory)]() mutable {
-                    responder.reply(inventory);
-                  });
+  run_in_parallel(*stores, add_store, [responder = std::move(responder), inventory]() mutable {
+    responder.reply(*inventory);
+  });
 }
 
 }  // namespace remora

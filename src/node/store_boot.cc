@@ -46,8 +46,8 @@ void StoreBoot::format_store(Revision watermark_revision) {
 
 void StoreBoot::save_watermark_revision(Revision revision) {
   const std::array<uint64_t, 3> counts{metadata::get_generation(revision),
-                                       store_->get_replicas().size(),
-                                       store_->get_deleted_replicas().size()};
+                                       store_->get_summary().replicas.size(),
+                                       store_->get_summary().deleted_count};
   if (saved_counts_ == counts || has_missed_recovery()) return;
   has_saved_revision_ = true;
   saved_counts_ = counts;
@@ -75,10 +75,10 @@ absl::Status StoreBoot::check_mount_point() const {
 
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
   store_ = nullptr;
-  directory_.open_store(mode, lifetime_.guard([this, mode](absl::StatusOr<Store*> store) {
-    if (mode == kRecover && absl::IsDataLoss(store.status())) return report_damage(store.status());
-    if (!store.ok()) return fail_boot(store.status());
-    store_ = *store;
+  directory_.open_store(mode, lifetime_.guard([this, mode](const absl::Status& status) {
+    if (mode == kRecover && absl::IsDataLoss(status)) return report_damage(status);
+    if (!status.ok()) return fail_boot(status);
+    store_ = &directory_;
     mode == kFormat ? count_boot() : check_metadata();
   }));
 }
@@ -127,10 +127,10 @@ void StoreBoot::require_recovery(StatusCallback done) {
 
 // A recovery raises the promise of each replica that it sees, and a boot that of each listed one.
 bool StoreBoot::has_missed_recovery() const {
-  return std::ranges::any_of(store_->get_replicas(), [this](const Replica* replica) {
+  return std::ranges::any_of(store_->get_summary().replicas, [this](const auto& replica) {
     const uint64_t generation = context_.key_values.get_generation();
-    return metadata::get_generation(replica->get_promised_epoch()) < generation &&
-           metadata::get_generation(load_record(*replica).revision()) < generation;
+    return metadata::get_generation(replica.promised_epoch) < generation &&
+           metadata::get_generation(decode_label(replica.label).revision()) < generation;
   });
 }
 
@@ -152,9 +152,9 @@ absl::Status StoreBoot::check_volumes_are_listed() const {
 // The record is at least as new as a replica's copy, or else the last deletion is. A replica that
 // version 0.1.0 stored has no copy, and proves only that one of the two keys exists.
 void StoreBoot::check_metadata() {
-  const std::vector<Replica*> replicas = store_->get_replicas();
-  const std::vector<DeletedReplica> markers = store_->get_deleted_replicas();
-  if (replicas.empty() && markers.empty() && !is_watermark_outdated()) return check_watermark();
+  const auto& replicas = store_->get_summary().replicas;
+  const std::optional<DeletedReplica> marker = store_->get_summary().newest_deletion;
+  if (replicas.empty() && !marker && !is_watermark_outdated()) return check_watermark();
   if (!context_.key_values.get_status().ok()) {
     was_frozen_ = true;
     return timer_.start(kRetryDelay, [this] { check_metadata(); });
@@ -169,10 +169,10 @@ void StoreBoot::check_metadata() {
       timer_.start(kRetryDelay, [this] { check_metadata(); });
     });
   };
-  for (const Replica* replica : replicas) {
-    const VolumeId volume = replica->get_info().volume_id;
-    const proto::VersionedRecord copy = load_record(*replica);
-    const uint64_t generation = metadata::get_generation(replica->get_promised_epoch());
+  for (const auto& replica : replicas) {
+    const VolumeId volume = replica.info.volume_id;
+    const proto::VersionedRecord copy = decode_label(replica.label);
+    const uint64_t generation = metadata::get_generation(replica.promised_epoch);
     context_.key_values.require_revision(
         {metadata::get_volume_key(volume), metadata::kLastDeletionKey},
         std::max(copy.revision(), metadata::tag_revision(generation, 1)),
@@ -180,9 +180,7 @@ void StoreBoot::check_metadata() {
                     volume, directory_.get_path()),
         add_check());
   }
-  if (!markers.empty()) {
-    check_deletion(std::ranges::max(markers, {}, &DeletedReplica::revision), add_check());
-  }
+  if (marker) check_deletion(*marker, add_check());
   if (is_watermark_outdated()) require_recovery(add_check());
 }
 
@@ -204,7 +202,7 @@ void StoreBoot::check_deletion(const DeletedReplica& marker, StatusCallback done
 }
 
 void StoreBoot::check_watermark() {
-  const StoreWatermark stored = store_->get_watermark();
+  const StoreWatermark stored = store_->get_summary().watermark;
   const proto::HostWatermark& previous = context_.previous.record;
   // The store is new, or etcd has lost the watermark.
   if (state_.is_empty || was_frozen_ || stored.boot_count > previous.boot_count()) {
@@ -241,38 +239,48 @@ void StoreBoot::report_outdated_store(bool is_rolled_back) {
 
 void StoreBoot::count_boot() {
   const uint64_t boot_count =
-      std::max(store_->get_watermark().boot_count, context_.previous.record.boot_count()) + 1;
-  store_->set_boot_count(boot_count, lifetime_.guard([this](const absl::Status& status) {
+      std::max(store_->get_summary().watermark.boot_count, context_.previous.record.boot_count()) +
+      1;
+  const auto set_boot_count = [boot_count](Store& store, StatusCallback finish) {
+    store.set_boot_count(boot_count, std::move(finish));
+  };
+  store_->run_task(set_boot_count, lifetime_.guard([this](const absl::Status& status) {
     if (!status.ok() && !absl::IsDataLoss(status)) return fail_boot(status);
-    const std::vector<Replica*> replicas = store_->get_replicas();
+    const auto& replicas = store_->get_summary().replicas;
     if (replicas.empty()) return finish_boot();
     unraised_count_ = replicas.size();
-    for (const Replica* replica : replicas) raise_promise(replica->get_info().id);
+    for (const auto& replica : replicas) raise_promise(replica.info);
   }));
 }
 
 // An undetected rollback may have lowered the promise, which would let a fenced owner write.
-void StoreBoot::raise_promise(ReplicaId id) {
-  metadata::read_volume(
-      context_.key_values, store_->find_replica(id)->get_info().volume_id,
-      lifetime_.guard([this, id](absl::StatusOr<metadata::VersionedVolume> volume) {
-        if (volume.ok()) {
-          store_->find_replica(id)->raise_promised_epoch(Epoch(volume->record.epoch()));
-          store_record(*store_->find_replica(id), volume->record, volume->revision);
-        } else if (!absl::IsNotFound(volume.status()) && !absl::IsDataLoss(volume.status())) {
-          retried_replicas_.push_back(id);
-          return timer_.start(kRetryDelay, [this] {
-            for (const ReplicaId retried : std::exchange(retried_replicas_, {}))
-              raise_promise(retried);
-          });
-        }
-        if (--unraised_count_ == 0) finish_boot();
-      }));
+void StoreBoot::raise_promise(const ReplicaInfo& replica) {
+  auto count_replica = lifetime_.guard([this](const absl::Status&) {
+    if (--unraised_count_ == 0) finish_boot();
+  });
+  auto handle_record = [=, this](const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
+    if (absl::IsNotFound(volume.status()) || absl::IsDataLoss(volume.status()))
+      return count_replica(volume.status());
+    if (!volume.ok()) {
+      retried_replicas_.push_back(replica);
+      return timer_.start(kRetryDelay, [this] {
+        for (const auto& retried : std::exchange(retried_replicas_, {})) raise_promise(retried);
+      });
+    }
+    store_->run_task(
+        [id = replica.id, volume](Store& store, StatusCallback finish) {
+          store.find_replica(id)->raise_promised_epoch(Epoch(volume->record.epoch()));
+          store_record(*store.find_replica(id), volume->record, volume->revision);
+          finish(absl::OkStatus());
+        },
+        count_replica);
+  };
+  metadata::read_volume(context_.key_values, replica.volume_id, lifetime_.guard(handle_record));
 }
 
 void StoreBoot::finish_boot() {
   // Checked last, because the loss may have been declared during any earlier step.
-  if (context_.lost_ids.contains(store_->get_watermark().store_id)) {
+  if (context_.lost_ids.contains(store_->get_summary().watermark.store_id)) {
     return report_outdated_store(/*is_rolled_back=*/false);
   }
   on_event_(kCheckPassed, absl::OkStatus());

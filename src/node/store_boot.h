@@ -7,8 +7,8 @@
 
 #include "io/event_loop.h"
 #include "metadata/generation_guard.h"
-#include "node/data_directory.h"
 #include "node/directory_state.h"
+#include "node/store_handle.h"
 #include "proto/records.pb.h"
 
 namespace remora {
@@ -38,7 +38,7 @@ class StoreBoot {
   // `context` and `directory` outlive this object.
   StoreBoot(const BootContext& context, DataDirectory& directory, EventCallback on_event)
       : context_(context),
-        directory_(directory),
+        directory_(context.loop, directory),
         on_event_(std::move(on_event)),
         timer_(context.loop) {}
 
@@ -57,7 +57,7 @@ class StoreBoot {
   void save_watermark_revision(Revision revision);
 
   // Null unless the store is open. It may not have passed its check.
-  Store* get_store() const { return store_; }
+  StoreHandle* get_store() const { return store_; }
   const std::string& get_mount_point() const { return state_.mount_point; }
   // After kFoundOutdated: true if the store may lack writes that it has acknowledged.
   bool is_rolled_back() const { return is_rolled_back_; }
@@ -76,15 +76,15 @@ class StoreBoot {
   void check_deletion(const DeletedReplica& marker, StatusCallback done);
   void check_watermark();
   void count_boot();
-  void raise_promise(ReplicaId id);
+  void raise_promise(const ReplicaInfo& replica);
   void finish_boot();
   void fail_boot(const absl::Status& failure);
 
   const BootContext& context_;
-  DataDirectory& directory_;
+  StoreHandle directory_;
   EventCallback on_event_;
   DataDirectory::State state_;
-  Store* store_ = nullptr;
+  StoreHandle* store_ = nullptr;
   bool is_rolled_back_ = false;
   bool was_frozen_ = false;          // The metadata was, so the previous watermark may be outdated.
   bool has_saved_revision_ = false;  // In this boot.
@@ -93,7 +93,7 @@ class StoreBoot {
   size_t unchecked_count_ = 0;
   absl::Status check_status_;
   size_t unraised_count_ = 0;
-  std::vector<ReplicaId> retried_replicas_;
+  std::vector<ReplicaInfo> retried_replicas_;
   Timer timer_;
   Lifetime lifetime_;
 };

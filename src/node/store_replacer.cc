@@ -97,7 +97,8 @@ void StoreReplacer::check_replicas(const DefectiveStore& store, Redundancy requi
                                    StatusCallback done) {
   std::vector<ReplicaInfo> replicas = store.replicas.value_or(std::vector<ReplicaInfo>());
   for (const auto& [id, replica] : scanned_members_) {
-    const bool is_open = host_.stores.contains(id) && host_.stores.at(id) != nullptr;
+    const bool is_open =
+        stores_.get_stores().contains(id) && stores_.get_stores().at(id) != nullptr;
     if ((store.kind == kMissing && id == store.id) || (store.kind == kDamaged && !is_open)) {
       replicas.push_back(replica);
     }

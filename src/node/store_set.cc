@@ -16,6 +16,7 @@ using Kind = DefectiveStore::Kind;
 constexpr Duration kMountPollInterval = 1s;
 // After this, the other copies may no longer be what the decision to format a store relied on.
 constexpr Duration kDiscardTimeout = 5s;
+constexpr Duration kRefreshInterval = 1s;
 
 template <class Message, class Predicate>
 void erase_messages(google::protobuf::RepeatedPtrField<Message>& messages, Predicate predicate) {
@@ -28,23 +29,25 @@ auto* find_slot(Slots& slots, const std::string& path) {
   return slot == slots.end() ? nullptr : &*slot;
 }
 
-StoreId get_store_id(const StoreBoot& boot) { return boot.get_store()->get_watermark().store_id; }
+StoreId get_store_id(const StoreBoot& boot) {
+  return boot.get_store()->get_summary().watermark.store_id;
+}
 
-std::vector<ReplicaInfo> list_replicas(Store& store) {
+std::vector<ReplicaInfo> list_replicas(const StoreHandle& store) {
   std::vector<ReplicaInfo> replicas;
-  for (const Replica* replica : store.get_replicas()) replicas.push_back(replica->get_info());
+  for (const auto& replica : store.get_summary().replicas) replicas.push_back(replica.info);
   return replicas;
 }
 
-proto::StoreReport make_open_report(const Store& store) {
-  const StoreUsage usage = store.get_usage();
+proto::StoreReport make_open_report(const StoreSummary& store) {
+  const StoreUsage usage = store.usage;
   proto::StoreReport report;
-  report.set_failure(std::string(store.get_health().message()));
+  report.set_failure(std::string(store.health.message()));
   report.set_capacity_bytes(usage.capacity_bytes);
   report.set_live_bytes(usage.live_bytes);
   report.set_available_bytes(usage.available_bytes);
-  report.set_is_file_system_full(store.get_usage().is_file_system_full);
-  report.set_is_unresponsive(store.get_activity().is_unresponsive);
+  report.set_is_file_system_full(usage.is_file_system_full);
+  report.set_is_unresponsive(store.is_unresponsive);
   report.set_is_copy_blocked(!usage.has_space_for_copies());
   return report;
 }
@@ -82,6 +85,7 @@ StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::
 
 void StoreSet::start(bool has_guests, StatusCallback done) {
   has_guests_ = has_guests;
+  schedule_refresh();
   on_started_ = std::move(done);
   writer_.count_boot([this](absl::StatusOr<metadata::Versioned<proto::HostWatermark>> previous) {
     previous.ok() ? open_stores(*std::move(previous)) : on_started_(previous.status());
@@ -137,7 +141,7 @@ void StoreSet::handle_boot_event(Slot& slot, DirectoryEvent event, absl::Status 
 }
 
 void StoreSet::record_store(const Slot& slot) {
-  const StoreWatermark stored = slot.boot.get_store()->get_watermark();
+  const StoreWatermark stored = slot.boot.get_store()->get_summary().watermark;
   const uint64_t id = stored.store_id.value();
   spdlog::info("{} has store {:016x}", slot.path, id);
   const bool is_new = metadata::find_store(watermark_, id) == nullptr;
@@ -194,6 +198,19 @@ void StoreSet::publish_stores(Callback<void()> done) {
   });
 }
 
+void StoreSet::refresh_summaries() const {
+  for (const auto& [id, store] : stores_) {
+    if (store != nullptr) store->refresh_summary();
+  }
+}
+
+void StoreSet::schedule_refresh() {
+  refresh_timer_.start(kRefreshInterval, [this] {
+    refresh_summaries();
+    schedule_refresh();
+  });
+}
+
 void StoreSet::save_watermark_revision(Revision revision) {
   for (Slot& slot : slots_) {
     if (slot.is_open()) slot.boot.save_watermark_revision(revision);
@@ -204,7 +221,7 @@ std::vector<DefectiveStore> StoreSet::list_defective_stores() const {
   std::vector<DefectiveStore> stores;
   if (has_slot(kClosed)) return stores;
   for (const Slot& slot : slots_) {
-    Store* store = slot.boot.get_store();
+    StoreHandle* store = slot.boot.get_store();
     if (slot.state == kDamaged) {
       stores.push_back({Kind::kDamaged, StoreId(), slot.path, std::nullopt,
                         slot.boot.check_volumes_are_listed()});
@@ -212,10 +229,10 @@ std::vector<DefectiveStore> StoreSet::list_defective_stores() const {
       stores.push_back({slot.boot.is_rolled_back() ? Kind::kRolledBack : Kind::kLost,
                         get_store_id(slot.boot), slot.path, list_replicas(*store),
                         slot.boot.check_volumes_are_listed()});
-    } else if (slot.is_open() && !store->get_health().ok()) {
-      stores.push_back({absl::IsDataLoss(store->get_health()) ? Kind::kCorrupt : Kind::kFailed,
-                        get_store_id(slot.boot), slot.path, list_replicas(*store),
-                        absl::OkStatus()});
+    } else if (slot.is_open() && !store->get_summary().health.ok()) {
+      stores.push_back(
+          {absl::IsDataLoss(store->get_summary().health) ? Kind::kCorrupt : Kind::kFailed,
+           get_store_id(slot.boot), slot.path, list_replicas(*store), absl::OkStatus()});
     }
   }
   for (const proto::StoreWatermark& store : watermark_.stores()) {
@@ -270,7 +287,7 @@ void StoreSet::set_retention_reason(const std::string& path, std::string reason)
 
 void StoreSet::close_stores(Callback<void()> done) {
   watermark_ = make_watermark();
-  std::vector<Store*> open_stores;
+  std::vector<StoreHandle*> open_stores;
   for (Slot& slot : slots_) {
     if (slot.is_open()) open_stores.push_back(slot.boot.get_store());
     change_state(slot, kHostStopping, absl::UnavailableError("the host is stopping"));
@@ -278,12 +295,13 @@ void StoreSet::close_stores(Callback<void()> done) {
   for (auto& [id, store] : stores_) store = nullptr;
   on_change_();
   run_in_parallel(
-      open_stores, [](Store* store, const auto& finish) { store->close(finish); }, std::move(done));
+      open_stores, [](StoreHandle* store, const auto& finish) { store->close_store(finish); },
+      std::move(done));
 }
 
-absl::StatusOr<std::vector<Store*>> StoreSet::list_unchecked_stores() const {
+absl::StatusOr<std::vector<StoreHandle*>> StoreSet::list_unchecked_stores() const {
   if (has_slot(kClosed)) return absl::UnavailableError("the host is stopping");
-  std::vector<Store*> stores;
+  std::vector<StoreHandle*> stores;
   for (const Slot& slot : slots_) {
     const bool is_awaited = slot.state == kOpening || slot.state == kUnmounted;
     if (!is_awaited && !slot.is_open() && slot.state != kOutdated) continue;
@@ -316,7 +334,7 @@ std::vector<proto::StoreReport> StoreSet::make_reports() const {
     const bool is_awaited = slot != nullptr && (!slot->is_open() || slot == find_open_slot(id));
     reports.push_back(
         store != nullptr
-            ? make_open_report(*store)
+            ? make_open_report(store->get_summary())
             : make_missing_report(is_awaited ? slot->describe_failure()
                                              : "no directory in data_directory has the store"));
     reports.back().set_id(id.value());
@@ -336,7 +354,7 @@ proto::HostWatermark StoreSet::make_watermark() const {
   proto::HostWatermark watermark = watermark_;
   for (proto::StoreWatermark& store : *watermark.mutable_stores()) {
     if (const Slot* slot = find_open_slot(StoreId(store.store_id()))) {
-      const StoreWatermark stored = slot->boot.get_store()->get_watermark();
+      const StoreWatermark stored = slot->boot.get_store()->get_summary().watermark;
       store.set_boot_count(stored.boot_count);
       store.set_log_position(stored.log_position);
     }

@@ -53,18 +53,21 @@ class StoreSet {
   // `on_change` runs inside the call, and never afterwards. `done` may run inside it too.
   void close_stores(Callback<void()> done);
 
+  size_t get_directory_count() const { return slots_.size(); }
   uint64_t get_boot_count() const { return watermark_.boot_count(); }
   // Changes only just before `on_change`. A store that is removed stays valid during that call.
   const HostStores& get_stores() const { return stores_; }
   std::vector<DefectiveStore> list_defective_stores() const;
   // For a recovery of the metadata: includes the stores that have not passed their check. Fails
   // with kUnavailable while one is being opened or waits for its mount, and after close_stores().
-  absl::StatusOr<std::vector<Store*>> list_unchecked_stores() const;
+  absl::StatusOr<std::vector<StoreHandle*>> list_unchecked_stores() const;
   // True if no directory is being opened, and get_stores() reflects all of them.
   bool is_settled() const;
   // Not OK if no store has opened and one was refused, which is an error of configuration.
   absl::Status check_configuration() const;
   std::vector<proto::StoreReport> make_reports() const;
+  // Reports and defects follow the summaries, which are also refreshed periodically.
+  void refresh_summaries() const;
   WatermarkWriter& get_writer() { return writer_; }
 
  private:
@@ -86,6 +89,7 @@ class StoreSet {
   void handle_boot_event(Slot& slot, DirectoryEvent event, absl::Status failure);
   void record_store(const Slot& slot);
   void remove_lost_stores();
+  void schedule_refresh();
   // Writes the watermark, and then makes get_stores() equal to it.
   void publish_stores(Callback<void()> done);
   void save_watermark_revision(Revision revision);
@@ -101,6 +105,7 @@ class StoreSet {
   HostStores stores_;
   int unpublished_count_ = 0;
   bool has_guests_ = false;
+  Timer refresh_timer_{context_.loop};
   WatermarkWriter writer_;
 };
 

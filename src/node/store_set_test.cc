@@ -16,6 +16,7 @@ class TestDirectory final : public DataDirectory {
   TestDirectory(sim::Process& process, std::string path)
       : path(std::move(path)), process_(process), disk_(process, 64 * kMinSegmentBytes) {}
 
+  EventLoop& get_loop() const override { return process_; }
   const std::string& get_path() const override { return path; }
   void inspect(ResultCallback<State> done) override {
     process_.defer([this, done = std::move(done)]() mutable {
@@ -107,7 +108,7 @@ TEST_F(StoreSetTest, OmittedDirectoryIsMissingAndRejoins) {
     EXPECT_THAT(list_defects(), ElementsAre(kMissing));
   }
   restart_host({&first, &second});
-  EXPECT_EQ(stores->get_stores().at(second_id), second.store.get());
+  EXPECT_EQ(stores->get_stores().at(second_id)->get_path(), second.path);
 }
 
 TEST_F(StoreSetTest, OmittedDirectoryMayHoldTheStoreOfAnotherPath) {
@@ -132,7 +133,7 @@ TEST_F(StoreSetTest, LostStoreServesOnlyOnceItIsReadmitted) {
   }
   stores->readmit_store(stores->list_defective_stores().at(0));
   EXPECT_THAT(list_defects(), ElementsAre());
-  EXPECT_EQ(stores->get_stores().at(second_id), second.store.get());
+  EXPECT_EQ(stores->get_stores().at(second_id)->get_path(), second.path);
 }
 
 TEST_F(StoreSetTest, StoreThatIsDiscardedWhileUnmountedStaysLost) {

@@ -27,11 +27,12 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   if (record.has_predecessor()) {
     queries.push_back({&record.predecessor().attachment(), result->mutable_source()});
   }
-  const auto count_connections = [context](const Query& query, const auto& finish) {
+  const auto count_connections = [context, &record](const Query& query, const auto& finish) {
     const std::string& host = query.attachment->host();
     query.entry->set_host(host);
     if (!context.monitor.is_registered(host)) return finish();
     proto::CountConnectionsRequest request;
+    request.set_volume_id(record.id());
     request.set_attachment_id(query.attachment->id());
     context.monitor.call_host(host, rpc::kCountConnections, request, kCountTimeout,
                               [entry = query.entry, finish](const auto& response) {

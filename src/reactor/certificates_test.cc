@@ -27,7 +27,7 @@ TEST_F(CertificatesTest, CertificateCarriesNameAndRole) {
                               PeerRole::kHost, PeerRole::kAdministrator}) {
     ASSERT_EQ(issue({"host0", role, {"127.0.0.1", "::1", "localhost"}}), absl::OkStatus());
     EXPECT_THAT(read_certificate_identity(certificate_path).value(),
-                testing::FieldsAre("host0", role));
+                testing::FieldsAre("host0", role, false));
     fs::remove(certificate_path);
     fs::remove(key_path);
   }

@@ -139,9 +139,14 @@ HandshakeThread::HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext co
   pthread_setname_np(thread_.native_handle(), "tls-handshake");
 }
 
-HandshakeThread::~HandshakeThread() {
+HandshakeThread::~HandshakeThread() { stop(); }
+
+void HandshakeThread::stop() {
+  if (!thread_.joinable()) return;
   reactor_->stop();
   thread_.join();
+  handshakes_.clear();
+  reactor_->drop_callbacks();
 }
 
 void HandshakeThread::connect(Reactor& caller, std::string address, std::string peer_name,

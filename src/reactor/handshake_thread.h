@@ -23,6 +23,9 @@ class HandshakeThread {
   HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context);
   ~HandshakeThread();
 
+  // Drops the pending handshakes. No caller is used afterwards.
+  void stop();
+
   void connect(Reactor& caller, std::string address, std::string peer_name,
                ResultCallback<Connection> done);
   void accept(Reactor& caller, FileDescriptor socket, ResultCallback<Connection> done);

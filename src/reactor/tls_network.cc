@@ -69,6 +69,10 @@ std::unique_ptr<Network> share_network(const Network& network, Reactor& reactor)
                                       dynamic_cast<const TlsNetwork&>(network).get_handshakes());
 }
 
+void stop_handshakes(const Network& network) {
+  dynamic_cast<const TlsNetwork&>(network).get_handshakes()->stop();
+}
+
 std::unique_ptr<Stream> connect_unix(Reactor& reactor, const std::string& path) {
   absl::StatusOr<FileDescriptor> socket = open_unix_connection(path);
   if (socket.ok())

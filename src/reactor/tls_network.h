@@ -14,9 +14,10 @@ namespace remora {
 absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const TlsFiles& files);
 
 // Returns a network for another reactor, with the certificate and the handshake thread of
-// `network`, which create_network() returned. All their reactors outlive the last of these
-// networks.
+// `network`, which create_network() returned.
 std::unique_ptr<Network> share_network(const Network& network, Reactor& reactor);
+// Ends that thread, which must precede the destruction of any of the reactors.
+void stop_handshakes(const Network& network);
 
 // Needs no certificate and does not initialize OpenSSL. A failure closes the stream.
 std::unique_ptr<Stream> connect_unix(Reactor& reactor, const std::string& path);

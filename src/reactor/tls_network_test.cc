@@ -97,8 +97,8 @@ TEST_F(NetworkTest, IdentifiesBothPeersAndSendsEarlyOutput) {
   ASSERT_TRUE(wait_for_input(server, "request"));
   server.write_text("response");
   ASSERT_TRUE(wait_for_input(client, "response"));
-  EXPECT_THAT(server.stream->get_peer(), FieldsAre("client", PeerRole::kHypervisor));
-  EXPECT_THAT(client.stream->get_peer(), FieldsAre("server", PeerRole::kHost));
+  EXPECT_THAT(server.stream->get_peer(), FieldsAre("client", PeerRole::kHypervisor, false));
+  EXPECT_THAT(client.stream->get_peer(), FieldsAre("server", PeerRole::kHost, false));
 }
 
 TEST_F(NetworkTest, KeepsWorkingAcrossKeyUpdates) {

@@ -184,7 +184,7 @@ void Server::dispatch_request(const Frame& request, const PeerIdentity& peer, Re
     return;
   }
   auto& [method, handler] = entry->second;
-  if ((method.roles & make_role_set({peer.role})) == 0) {
+  if (!peer.is_authorized && (method.roles & make_role_set({peer.role})) == 0) {
     responder.reject(absl::PermissionDeniedError(
         fmt::format("certificate \"{}\" has role {}, which may not call \"{}\"", peer.name,
                     get_role_name(peer.role), method.name)));

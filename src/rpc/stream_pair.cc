@@ -207,4 +207,14 @@ std::pair<std::unique_ptr<Stream>, std::unique_ptr<Stream>> create_stream_pair(
           std::make_unique<PipeStream>(loop, second, first, peer)};
 }
 
+std::unique_ptr<Stream> connect_to_loop(EventLoop& loop, EventLoop& peer_loop,
+                                        const PeerIdentity& peer, Network::AcceptCallback accept) {
+  auto [near_end, far_end] = create_stream_pair(loop, peer);
+  far_end->detach();
+  peer_loop.post([accept = std::move(accept), stream = std::move(far_end)]() mutable {
+    accept(std::move(stream));
+  });
+  return std::move(near_end);
+}
+
 }  // namespace remora::rpc

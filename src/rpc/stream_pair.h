@@ -16,6 +16,10 @@ namespace remora::rpc {
 std::pair<std::unique_ptr<Stream>, std::unique_ptr<Stream>> create_stream_pair(
     EventLoop& loop, const PeerIdentity& peer);
 
+// Returns one end of a pair, and passes the other, detached, to `accept` on `peer_loop`.
+std::unique_ptr<Stream> connect_to_loop(EventLoop& loop, EventLoop& peer_loop,
+                                        const PeerIdentity& peer, Network::AcceptCallback accept);
+
 inline constexpr size_t kPipeSegmentBytes = 256 * kKiB;
 
 }  // namespace remora::rpc

@@ -6,11 +6,12 @@
 namespace remora::sim {
 
 Device::Device(Environment& environment, VolumeMonitor& monitor, const Parameters& parameters,
-               Process& process, size_t index)
+               Process& process, EventLoop& loop, size_t index)
     : environment_(environment),
       monitor_(monitor),
       parameters_(parameters),
       process_(process),
+      loop_(loop),
       path_(fmt::format("/device{}", index)),
       disk_(process, parameters.disk_bytes) {}
 

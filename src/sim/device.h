@@ -21,8 +21,9 @@ struct StorageSnapshot {
 class Device final : public DataDirectory {
  public:
   Device(Environment& environment, VolumeMonitor& monitor, const Parameters& parameters,
-         Process& process, size_t index);
+         Process& process, EventLoop& loop, size_t index);
 
+  EventLoop& get_loop() const override { return loop_; }
   const std::string& get_path() const override { return path_; }
   void inspect(ResultCallback<State> done) override;
   void open_store(OpenMode mode, ResultCallback<Store*> done) override;
@@ -70,6 +71,7 @@ class Device final : public DataDirectory {
   VolumeMonitor& monitor_;
   const Parameters& parameters_;
   Process& process_;
+  EventLoop& loop_;
   std::string path_;
   SimulatedDisk disk_;
   SimulatedMapState map_state_;

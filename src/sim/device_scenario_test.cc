@@ -184,9 +184,10 @@ TEST_P(DeviceScenarioTest, CommitsOfAGuestLimitTheCopyRateOfEveryStoreOnItsHost)
     parameters.workload.kinds = {RequestKind::kWrite};
     parameters.workload.max_sector_count = kSectorsPerBlock;
   }));
-  const auto list_copy_rates = [](const Host& host) {
+  const auto list_copy_rates = [this](const Host& host) {
     std::vector<uint64_t> rates;
-    for (const auto stores = host.get_statistics()->stores(); const auto& store : stores) {
+    const auto statistics = fetch_statistics(host);
+    for (const auto& store : statistics->stores()) {
       if (store.replica_count() == 0) rates.push_back(store.copy_limit_bytes_per_second());
     }
     return rates;

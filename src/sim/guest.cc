@@ -172,7 +172,8 @@ void Guest::finish_request(Tick start, IoError error, std::span<const Allocation
   if (environment_.get_random().draw_boolean(0.2) && pending_requests_.empty()) schedule_burst(0s);
 }
 
-absl::StatusOr<std::unique_ptr<Export>> GuestExporter::create_export(const std::string& volume_name,
+absl::StatusOr<std::unique_ptr<Export>> GuestExporter::create_export(EventLoop& /*loop*/,
+                                                                     const std::string& volume_name,
                                                                      AttachmentId attachment_id,
                                                                      BlockDevice& device) {
   return std::make_unique<Guest>(*this, monitor_.get_volume(volume_name), attachment_id, device);

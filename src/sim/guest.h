@@ -76,7 +76,8 @@ class GuestExporter final : public Exporter {
                 const Workload& workload)
       : environment_(environment), process_(process), monitor_(monitor), workload_(workload) {}
 
-  absl::StatusOr<std::unique_ptr<Export>> create_export(const std::string& volume_name,
+  absl::StatusOr<std::unique_ptr<Export>> create_export(EventLoop& loop,
+                                                        const std::string& volume_name,
                                                         AttachmentId attachment_id,
                                                         BlockDevice& device) override;
   const std::map<AttachmentId, Guest*>& get_guests() const { return guests_; }

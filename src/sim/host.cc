@@ -12,7 +12,8 @@ ProcessOptions draw_process_options(Random& random, const Parameters& parameters
   return {.clock_offset = random.draw_log_uniform(1s, 1000h),
           .clock_rate_permille =
               parameters.has_clock_drift ? random.draw_element<int64_t>({953, 1000, 1047}) : 1000,
-          .max_iteration_duration = parameters.max_iteration_duration};
+          .max_iteration_duration = parameters.max_iteration_duration,
+          .message_latency = {1us, 5us + 5 * parameters.max_iteration_duration}};
 }
 
 }  // namespace
@@ -30,8 +31,12 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
       exporter_(environment, process_, monitor, parameters.workload) {
   const size_t device_count = environment.get_random().draw_integer(parameters.min_device_count,
                                                                     parameters.max_device_count);
+  for (size_t count = environment.get_random().draw_integer(1, 4); count > 0; --count)
+    io_loops_.emplace_back(process_);
   for (size_t i = 0; i < device_count; ++i) {
-    devices_.push_back(std::make_unique<Device>(environment, monitor, parameters, process_, i));
+    devices_.push_back(
+        std::make_unique<Device>(environment, monitor, parameters, process_,
+                                 io_loops_[get_store_thread_index(i, io_loops_.size())], i));
   }
   process_.add_crash_handler([this](CrashKind /*kind*/) { stop_daemon(); });
 }
@@ -55,7 +60,9 @@ void Host::start_daemon() {
   options.host_name = get_name();
   options.domain = domain_;
   options.listen_address = address_;
-  node_ = std::make_unique<Node>(process_, network_, key_values_, directories, exporter_,
+  NodeThreads threads{.control = {process_, network_}, .bulk = {bulk_loop_, network_}};
+  for (ThreadLoop& loop : io_loops_) threads.io.push_back({loop, network_});
+  node_ = std::make_unique<Node>(std::move(threads), key_values_, directories, exporter_,
                                  std::move(options));
   node_->start(std::exchange(next_start_kind_, Node::StartKind::kBoot),
                [this](absl::Status status) {
@@ -94,8 +101,10 @@ void Host::stop_daemon() {
 bool Host::is_in_service() const {
   return is_ready_ && !exporter_.is_shutting_down() &&
          node_->get_stores().size() == devices_.size() &&
-         std::ranges::all_of(node_->get_stores(), [](const auto& entry) {
-           return entry.second != nullptr && entry.second->get_health().ok();
+         std::ranges::all_of(node_->get_stores(),
+                             [](const auto& entry) { return entry.second != nullptr; }) &&
+         std::ranges::all_of(devices_, [](const auto& device) {
+           return device->get_store() != nullptr && device->get_store()->get_health().ok();
          });
 }
 

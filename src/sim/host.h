@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "node/node.h"
 #include "sim/device.h"
 #include "sim/guest.h"
+#include "sim_io/thread_loop.h"
 
 namespace remora::sim {
 
@@ -31,7 +33,9 @@ class Host {
   // Returns the report of a store whose failure contains `text`.
   std::optional<proto::StoreReport> find_store_failure(const std::string& text) const;
   // The daemon runs.
-  absl::StatusOr<proto::HostStatistics> get_statistics() const { return node_->get_statistics(); }
+  void collect_statistics(ResultCallback<proto::HostStatistics> done) const {
+    node_->collect_statistics(std::move(done));
+  }
   // Null unless that store is open.
   Device* find_device(StoreId store_id);
 
@@ -57,6 +61,8 @@ class Host {
   std::string domain_;
   std::string address_;
   Process process_;
+  ThreadLoop bulk_loop_{process_};
+  std::deque<ThreadLoop> io_loops_;
   std::vector<std::unique_ptr<Device>> devices_;
   SimulatedNetwork network_;
   SimulatedKeyValueStore key_values_;

@@ -26,7 +26,7 @@ TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
   // The placement service has not yet noticed the restart, so it asks for a local copy.
   simulation->get_operator().send_command(Command::kPrepareMigration, *volume, host.get_name());
   EXPECT_FALSE(cluster->run_until([&] { return get_role(host) != proto::ROLE_UNSPECIFIED; }, 1s));
-  if (!host.get_statistics()->stores(0).is_failed()) {
+  if (!fetch_statistics(host)->stores(0).is_failed()) {
     cluster->environment.report_violation("store serves that the watermark lacks");
   }
   stop_placement();  // It would remove a member on a store that the host's record lacks.

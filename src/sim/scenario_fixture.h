@@ -38,6 +38,13 @@ class ScenarioFixture : public ::testing::TestWithParam<uint64_t> {
     return cluster->run_until([&, count = get_write_count()] { return get_write_count() > count; },
                               timeout);
   }
+  absl::StatusOr<proto::HostStatistics> fetch_statistics(const Host& host) {
+    std::optional<absl::StatusOr<proto::HostStatistics>> statistics;
+    host.collect_statistics([&](auto result) { statistics = std::move(result); });
+    EXPECT_TRUE(cluster->run_until([&] { return statistics.has_value(); }, 2s));
+    return statistics.value_or(absl::DeadlineExceededError(""));
+  }
+
   Host& get_owner() { return cluster->get_host(volume->record.attachment().host()); }
   proto::Role get_role(const Host& host) const {
     const auto& members = volume->record.members();

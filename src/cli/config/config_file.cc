@@ -208,12 +208,14 @@ void ConfigFile::read_optional_paths(const std::string& key, std::vector<std::st
   });
 }
 
-void ConfigFile::read_count(const std::string& key, int& value) {
+void ConfigFile::read_count(const std::string& key, Presence presence, int& value, int max_count) {
   using Result = absl::StatusOr<int>;
-  document_->read_value(key, Presence::kRequired, value, [](const toml::node& node) -> Result {
+  document_->read_value(key, presence, value, [max_count](const toml::node& node) -> Result {
     if (!node.is_integer()) return make_type_error(node, "a whole number");
     const int count = node.value_or(0);
     if (count <= 0) return absl::InvalidArgumentError("expected a positive 32-bit number");
+    if (count > max_count)
+      return absl::InvalidArgumentError(fmt::format("expected at most {}", max_count));
     return count;
   });
 }

@@ -41,7 +41,7 @@ class ConfigFile {
   void read_sizes(const std::string& key, size_t count, std::vector<uint64_t>& value,
                   const SizeValidator& validate);
   // A required, positive integer.
-  void read_count(const std::string& key, int& value);
+  void read_count(const std::string& key, Presence presence, int& value, int max_count = INT32_MAX);
   // A positive integer of bytes, or a string for parse_size().
   void read_size(const std::string& key, Presence presence, uint64_t& value,
                  const SizeValidator& validate = {});

@@ -52,6 +52,10 @@ void ConfigWriter::add_seconds(std::string_view key, Duration value) {
   text_ += fmt::format("{} = {}\n", key, convert_to_seconds(value));
 }
 
+void ConfigWriter::add_count(std::string_view key, int count) {
+  text_ += fmt::format("{} = {}\n", key, count);
+}
+
 void ConfigWriter::add_boolean(std::string_view key, bool value) {
   text_ += fmt::format("{} = {}\n", key, value);
 }

@@ -26,6 +26,7 @@ class ConfigWriter {
   void add_paths(std::string_view key, const std::vector<std::filesystem::path>& values);
   void add_size(std::string_view key, uint64_t size_bytes);
   void add_seconds(std::string_view key, Duration value);
+  void add_count(std::string_view key, int count);
   void add_boolean(std::string_view key, bool value);
 
   const std::string& get_text() const { return text_; }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/un.h>
 
 #include "base/status_macros.h"
@@ -62,6 +63,13 @@ void read_daemon_config(ConfigFile& file, const std::string& listen_address, Dae
 
 }  // namespace
 
+int choose_io_thread_count(int device_count, int share_count) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::clamp(CPU_COUNT(&cores) / share_count, 1,
+                    std::min(device_count + 4, kMaxIoThreadCount));
+}
+
 absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   NodeConfig config;
   ConfigFile file(path);
@@ -79,6 +87,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
   file.read_size("copy_rate_min", kOptional, config.node.copy_rates.min_bytes_per_second);
   file.read_size("copy_rate_max", kOptional, config.node.copy_rates.max_bytes_per_second);
+  config.io_thread_count = choose_io_thread_count(static_cast<int>(directories.size()), 4);
+  file.read_count("io_thread_count", kOptional, config.io_thread_count, kMaxIoThreadCount);
   file.read_size("map_cache", kOptional, config.store.map_cache_bytes);
   file.read_seconds("scrub_period_seconds", config.store.scrub_period);
   read_daemon_config(file, config.node.listen_address, config.daemon);

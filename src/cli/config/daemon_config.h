@@ -37,7 +37,12 @@ struct NodeConfig {
   StoreOptions store;
   std::vector<DeviceConfig> devices;
   std::string socket_directory;
+  int io_thread_count = 0;
 };
+
+inline constexpr int kMaxIoThreadCount = 64;
+// Returns a thread for each device and four for volumes, within 1 / `share_count` of the cores.
+int choose_io_thread_count(int device_count, int share_count);
 
 struct PlacementConfig {
   DaemonConfig daemon;

@@ -5,12 +5,14 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/parallel.h"
 #include "base/status_macros.h"
 #include "cli/config/daemon_config.h"
 #include "cli/daemon/command_relay.h"
 #include "cli/daemon/config_check.h"
 #include "cli/daemon/daemon_monitoring.h"
 #include "cli/daemon/file_data_directory.h"
+#include "cli/daemon/reactor_threads.h"
 #include "cli/daemon/supervision.h"
 #include "etcd/etcd_store.h"
 #include "frontend/exporter/socket_exporter.h"
@@ -62,7 +64,7 @@ class Daemon {
  public:
   static absl::StatusOr<std::unique_ptr<Daemon>> create(const std::string& name,
                                                         const DaemonConfig& config,
-                                                        const ReactorOptions& reactor_options) {
+                                                        const std::string& thread_name) {
     reserve_descriptor_table();
     avoid_disk_completion_core();
     // Both conditions are handled as errors of the write that caused them.
@@ -72,7 +74,8 @@ class Daemon {
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
     spdlog::info("starting remora {} with pid {}", REMORA_VERSION, getpid());
 
-    REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(reactor_options));
+    REMORA_ASSIGN_OR_RETURN(auto reactor,
+                            Reactor::create({.poll_duration = {}, .name = thread_name}));
     auto daemon = std::make_unique<Daemon>(std::move(reactor));
     REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls));
     daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls);
@@ -177,30 +180,42 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   // A second daemon would otherwise count a boot, and take the attachments of the first.
   if (!inherited.is_open()) REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
   REMORA_ASSIGN_OR_RETURN(const auto daemon,
-                          Daemon::create(config.node.host_name, config.daemon, {.name = "main"}));
+                          Daemon::create(config.node.host_name, config.daemon, "control"));
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
-  SocketExporter exporter(reactor, config.socket_directory, receive_connections(inherited));
+  REMORA_ASSIGN_OR_RETURN(const auto threads, ReactorThreads::create(reactor, daemon->get_network(),
+                                                                     config.io_thread_count));
+  const std::vector<Reactor*> io_reactors = threads->get_io_reactors();
+  SocketExporter exporter(config.socket_directory, receive_connections(inherited));
   std::vector<std::unique_ptr<DataDirectory>> directories;
   std::vector<DataDirectory*> directory_pointers;
   for (const DeviceConfig& device : config.devices) {
-    directories.push_back(create_file_data_directory(reactor, device, config.store));
+    Reactor& store_reactor =
+        *io_reactors[get_store_thread_index(directories.size(), io_reactors.size())];
+    directories.push_back(create_file_data_directory(store_reactor, device, config.store));
     directory_pointers.push_back(directories.back().get());
   }
-  Node node(reactor, daemon->get_network(), daemon->get_etcd(), directory_pointers, exporter,
+  Node node(threads->get_node_threads(), daemon->get_etcd(), directory_pointers, exporter,
             config.node);
+  threads->start_threads([&](size_t index) { node.destroy_thread_state(index); });
   using enum Node::StartKind;
   node.start(inherited.is_open() ? kPlannedRestart : kBoot, [&](const absl::Status& status) {
     exporter.take_suspended();  // Closes the connections of attachments that have ended.
     daemon->finish_start(status);
   });
-  const auto monitoring_server =
-      start_monitoring(reactor, config.daemon,
-                       monitoring::create_host_content([&] { return node.get_statistics(); }));
-  REMORA_RETURN_IF_ERROR(run_until_stop_or_reload(*daemon, config, config_path));
-
-  exporter.prepare_restart([&] { node.stop([&] { reactor.stop(); }); });
-  reactor.run();  // Another termination signal ends this too.
+  const auto monitoring_server = start_monitoring(
+      reactor, config.daemon,
+      monitoring::create_host_content(std::bind_front(&Node::collect_statistics, &node)));
+  const absl::Status status = run_until_stop_or_reload(*daemon, config, config_path);
+  if (status.ok()) {
+    const auto prepare_restart = [&](Reactor* io_reactor, const auto& finish) {
+      exporter.prepare_restart(*io_reactor, bind_to_loop(reactor, finish));
+    };
+    run_in_parallel(io_reactors, prepare_restart, [&] { node.stop([&] { reactor.stop(); }); });
+    reactor.run();  // Another termination signal ends this too.
+  }
+  threads->stop_threads();
+  REMORA_RETURN_IF_ERROR(status);
   const SharedDescriptor connections = pass_connections(exporter.take_suspended());
   spdlog::info("stopped");
   if (SignalHandler::is_termination_requested()) return absl::OkStatus();
@@ -210,9 +225,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
 
 absl::Status run_placement(const std::filesystem::path& config_path) {
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
-  REMORA_ASSIGN_OR_RETURN(const auto daemon,
-                          Daemon::create(kPlacementName, config.daemon,
-                                         {.poll_duration = Duration::zero(), .name = "main"}));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon, "main"));
   PlacementService service(daemon->get_reactor(), daemon->get_network(), daemon->get_etcd(),
                            config.placement);
   const auto monitoring_server = start_monitoring(

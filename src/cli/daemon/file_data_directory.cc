@@ -49,6 +49,7 @@ class FileDataDirectory final : public DataDirectory {
         size_bytes_(get_log_bytes(device)),
         options_(std::move(options)) {}
 
+  EventLoop& get_loop() const override { return reactor_; }
   const std::string& get_path() const override { return path_; }
 
   void inspect(ResultCallback<State> done) override {

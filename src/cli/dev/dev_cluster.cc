@@ -32,7 +32,7 @@ absl::StatusOr<DevCluster> DevCluster::open(const std::filesystem::path& directo
   int node_count = 0;
   std::string external_socket_directory;
   ConfigFile file(directory / kManifestName);
-  file.read_count("node_count", node_count);
+  file.read_count("node_count", ConfigFile::Presence::kRequired, node_count);
   file.read_string("external_socket_directory", ConfigFile::Presence::kOptional,
                    external_socket_directory, validate_external_socket_directory);
   REMORA_RETURN_IF_ERROR(file.finish());

@@ -48,6 +48,11 @@ absl::Status validate_options(const DevOptions& options) {
   if (options.copy_bytes_per_second == 0) {
     return absl::InvalidArgumentError("--copy-rate must be above zero");
   }
+  if (const int count = options.io_thread_count.value_or(1);
+      count < 1 || count > kMaxIoThreadCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("--io-threads must be from 1 to {}, got {}", kMaxIoThreadCount, count));
+  }
   if (const int count = options.device_count.value_or(1); count < 1 || count > kMaxDeviceCount) {
     return absl::InvalidArgumentError(
         fmt::format("--devices {}: expected 1 to {}", count, kMaxDeviceCount));
@@ -184,6 +189,9 @@ absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& 
     const uint64_t default_rate = NodeOptions().copy_rates.min_bytes_per_second;
     writer.add_size("copy_rate_min", default_rate * kMaxFullRateHostCount / host_count);
   }
+  writer.add_count("io_thread_count", options.io_thread_count.value_or(choose_io_thread_count(
+                                          options.device_count.value_or(1),
+                                          static_cast<int>(cluster.get_host_names().size()))));
   if (options.scrub_period) writer.add_seconds("scrub_period_seconds", *options.scrub_period);
   return writer.create_file();
 }
@@ -259,6 +267,7 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
     REMORA_ASSIGN_OR_RETURN(const NodeConfig host, load_node_config(cluster.get_config_path(name)));
     compare_option("--capacity", options.capacity_bytes, host.devices.front().capacity_bytes, name);
     compare_option("--devices", options.device_count, std::ssize(host.devices), name);
+    compare_option("--io-threads", options.io_thread_count, host.io_thread_count, name);
     compare_option("--preallocate", options.is_preallocated ? std::optional(false) : std::nullopt,
                    host.store.is_thin, name);
     compare_option("--copy-rate", options.copy_bytes_per_second,

@@ -24,12 +24,13 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
       record_(std::move(record)),
       directory_(io.key_values, [] {}),
       channels_(io.loop, io.network, [](const std::string& /*host*/) { return std::string(); }),
-      context_{.loop = io.loop,
-               .key_values = io.key_values,
-               .channels = channels_,
-               .directory = directory_,
-               .host_name = record_.name(),
-               .stores = stores_} {
+      context_{
+          .loop = io.loop,
+          .key_values = io.key_values,
+          .channels = channels_,
+          .directory = directory_,
+          .host_name = record_.name(),
+      } {
   const std::string& name = record_.name();
   add_handlers();
   listener_ =

@@ -81,7 +81,6 @@ class SimulatedHost {
   metadata::HostDirectory directory_;
   // These two are unused, but part of a HostContext.
   rpc::HostChannels channels_;
-  HostStores stores_;
   HostContext context_;
   rpc::Server server_;
   std::unique_ptr<Listener> listener_;

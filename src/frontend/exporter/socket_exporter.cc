@@ -9,37 +9,40 @@ namespace {
 // Leaves time for the rest of a stop within systemd's default of 90 s.
 constexpr Duration kPageTableTimeout = 60s;
 
+// One slice per iteration.
+void release_page_tables(Reactor& reactor, Instant deadline, Callback<void()> done) {
+  reactor.post([&reactor, deadline, done = std::move(done)]() mutable {
+    if (reactor.get_time() >= deadline || !vhost::SharedMemory::release_next_slice()) return done();
+    release_page_tables(reactor, deadline, std::move(done));
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
-    const std::string& volume_name, AttachmentId attachment_id, BlockDevice& device) {
+    EventLoop& loop, const std::string& volume_name, AttachmentId attachment_id,
+    BlockDevice& device) {
   auto result = std::make_unique<SocketExport>(
-      reactor_, volume_name, device, [this, attachment_id](SocketExport& destroyed) {
+      dynamic_cast<Reactor&>(loop), volume_name, device,
+      [this, attachment_id](SocketExport& destroyed) {
         if (keeps_connections_ && destroyed.get_connection_count() > 0) {
-          suspended_[attachment_id] = destroyed.suspend_connections();
+          SuspendedExport suspended = destroyed.suspend_connections();
+          const std::scoped_lock lock(mutex_);
+          suspended_[attachment_id] = std::move(suspended);
         }
       });
   REMORA_RETURN_IF_ERROR(
       result->listen(fmt::format("{}/{:016x}", socket_directory_, attachment_id)));
-  if (auto entry = suspended_.extract(attachment_id))
-    result->resume_connections(std::move(entry.mapped()));
+  std::unique_lock lock(mutex_);
+  auto entry = suspended_.extract(attachment_id);
+  lock.unlock();
+  if (entry) result->resume_connections(std::move(entry.mapped()));
   return result;
 }
 
-void SocketExporter::prepare_restart(Callback<void()> done) {
+void SocketExporter::prepare_restart(Reactor& reactor, Callback<void()> done) {
   keeps_connections_ = true;
-  release_page_tables(reactor_.get_time() + kPageTableTimeout, std::move(done));
-}
-
-// One slice per iteration.
-void SocketExporter::release_page_tables(Instant deadline, Callback<void()> done) {
-  reactor_.schedule_flush(
-      Reactor::FlushPhase::kBulkOutput,
-      lifetime_.guard([this, deadline, done = std::move(done)]() mutable {
-        if (reactor_.get_time() >= deadline || !vhost::SharedMemory::release_next_slice())
-          return done();
-        release_page_tables(deadline, std::move(done));
-      }));
+  release_page_tables(reactor, reactor.get_time() + kPageTableTimeout, std::move(done));
 }
 
 }  // namespace remora

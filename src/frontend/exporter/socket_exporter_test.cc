@@ -18,11 +18,11 @@ class SocketExporterTest : public testing::Test {
   SocketExporterTest() { start_daemon({}); }
 
   void start_daemon(SuspendedExports suspended, AttachmentId id = AttachmentId(1)) {
-    exporter.emplace(*reactor, directory.get_path("sockets"), std::move(suspended));
-    volume = exporter->create_export("db", id, device).value();
+    exporter.emplace(directory.get_path("sockets"), std::move(suspended));
+    volume = exporter->create_export(*reactor, "db", id, device).value();
   }
   SharedDescriptor stop_daemon() {
-    exporter->prepare_restart([this] { reactor->stop(); });
+    exporter->prepare_restart(*reactor, [this] { reactor->stop(); });
     reactor->run();
     volume.reset();
     return pack_exports(exporter->take_suspended()).value();

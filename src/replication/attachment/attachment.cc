@@ -83,6 +83,8 @@ void Attachment::set_state(State state) {
   reads_.set_reader(nullptr);
   writes_.set_owner(nullptr);
   forwarding_reader_.reset();
+  source_channel_.reset();
+  if (state != State::kPrepared) member_channels_.clear();
   if (owner_) known_revision_ = std::max(known_revision_, owner_->get_record_revision());
   owner_.reset();
 }
@@ -176,14 +178,14 @@ void Attachment::send_preparation(const proto::VolumeRecord& record,
   request.mutable_successor()->set_boot_count(host_.boot_count);
   successor_ = request.successor();
   is_handover_requested_ |= successor_.is_abort();
-  host_.channels.get_channel(successor_.source().host())
-      .call(rpc::kPrepareHandover, request, kPrepareTimeout,
-            state_lifetime_.guard([this, is_renewal = request.is_renewal()](const auto& response) {
-              handle_preparation(is_renewal, response);
-            }));
-  // Keeps the TLS handshakes out of the pause.
+  request.set_volume_id(volume_id_.value());
+  host_.call_through_control(
+      successor_.source().host(), rpc::kPrepareHandover, request, kPrepareTimeout,
+      state_lifetime_.guard([this, is_renewal = request.is_renewal()](const auto& response) {
+        handle_preparation(is_renewal, response);
+      }));
   for (const proto::Member& member : record.members()) {
-    host_.channels.get_channel(member.host()).connect();
+    member_channels_.emplace_back(host_.share_channel(member))->connect();
   }
 }
 
@@ -200,7 +202,10 @@ void Attachment::handle_preparation(
   known_revision_ = std::max(known_revision_, response->record_revision());
   request_record_();  // Changes of the record were ignored while preparing.
   if (is_handover_requested_) return send_release_request();
-  forwarding_reader_.emplace(host_, successor_, [this] {
+  source_channel_ =
+      host_.channels.share_channel(successor_.source().host(), rpc::Route::to_volume(volume_id_));
+  source_channel_->connect();
+  forwarding_reader_.emplace(host_.loop, *source_channel_, volume_id_, successor_, [this] {
     retry_timer_.start(Duration::zero(), [this] { handle_source_failure(absl::AbortedError("")); });
   });
   reads_.set_reader(&*forwarding_reader_);
@@ -214,24 +219,29 @@ void Attachment::request_handover() {
 }
 
 void Attachment::send_release_request() {
+  const std::shared_ptr<rpc::Channel> channel = source_channel_;
   set_state(State::kCommitting);
   proto::ReleaseRequest request;
+  request.set_volume_id(volume_id_.value());
   request.set_source_id(successor_.source().id());
   request.set_successor_id(identity_.id());
   request.set_boot_count(host_.boot_count);
-  host_.channels.get_channel(successor_.source().host())
-      .call(rpc::kRelease, request, kReleaseTimeout,
-            state_lifetime_.guard([this](absl::StatusOr<proto::ReleaseResponse> response) {
-              if (!response.ok()) return handle_source_failure(response.status());
-              set_state(State::kOwning);
-              may_claim_ = true;  // If this epoch is fenced, it is never opened again.
-              released_to_ = {};
-              owner_ = std::make_unique<Owner>(
-                  host_, identity_,
-                  metadata::VersionedVolume{response->record(), response->record_revision()},
-                  static_cast<Owner::Listener&>(*this));
-              owner_->start_after_handover(*response);
-            }));
+  auto handle_release =
+      state_lifetime_.guard([this](absl::StatusOr<proto::ReleaseResponse> response) {
+        if (!response.ok()) return handle_source_failure(response.status());
+        set_state(State::kOwning);
+        may_claim_ = true;  // If this epoch is fenced, it is never opened again.
+        released_to_ = {};
+        owner_ = std::make_unique<Owner>(
+            host_, identity_,
+            metadata::VersionedVolume{response->record(), response->record_revision()},
+            static_cast<Owner::Listener&>(*this));
+        owner_->start_after_handover(*response);
+      });
+  if (channel)
+    return channel->call(rpc::kRelease, request, kReleaseTimeout, std::move(handle_release));
+  host_.call_through_control(successor_.source().host(), rpc::kRelease, request, kReleaseTimeout,
+                             std::move(handle_release));
 }
 
 void Attachment::handle_source_failure(const absl::Status& status) {

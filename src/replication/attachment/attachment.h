@@ -102,6 +102,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   proto::Successor successor_;
   bool is_handover_requested_ = false;
   bool may_claim_ = false;  // The handover cannot finish as planned, so a takeover must.
+  // Connected in advance, which keeps the TLS handshakes out of the pause.
+  std::vector<std::shared_ptr<rpc::Channel>> member_channels_;
+  std::shared_ptr<rpc::Channel> source_channel_;
   std::optional<ForwardingReader> forwarding_reader_;
 
   // As an owner, and as a former one.

@@ -2,11 +2,10 @@
 
 namespace remora {
 
-ForwardingReader::ForwardingReader(HostContext& host, const proto::Successor& successor,
-                                   Callback<void()> on_released)
-    : loop_(host.loop),
-      channel_(host.channels.get_channel(successor.source().host())),
-      on_released_(std::move(on_released)) {
+ForwardingReader::ForwardingReader(EventLoop& loop, rpc::Channel& channel, VolumeId volume_id,
+                                   const proto::Successor& successor, Callback<void()> on_released)
+    : loop_(loop), channel_(channel), on_released_(std::move(on_released)) {
+  request_.set_volume_id(volume_id.value());
   request_.set_source_id(successor.source().id());
   request_.set_successor_id(successor.attachment().id());
 }

@@ -11,8 +11,8 @@ namespace remora {
 class ForwardingReader final : public BlockReader {
  public:
   // `on_released` runs whenever the source says that it has released the volume to this successor.
-  ForwardingReader(HostContext& host, const proto::Successor& successor,
-                   Callback<void()> on_released);
+  ForwardingReader(EventLoop& loop, rpc::Channel& channel, VolumeId volume_id,
+                   const proto::Successor& successor, Callback<void()> on_released);
 
   void read(const ReadQuery& query, Completion done) override;
 

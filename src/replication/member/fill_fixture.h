@@ -95,12 +95,12 @@ class FillFixture : public testing::TestWithParam<uint64_t>, protected store::Te
   rpc::Server server;
   rpc::HostChannels channels{
       process, [this](const std::string&, rpc::TrafficClass) { return open_stream(); }};
-  HostStores stores;
-  HostContext host{.loop = process,
-                   .key_values = key_values,
-                   .channels = channels,
-                   .directory = directory,
-                   .stores = stores};
+  HostContext host{
+      .loop = process,
+      .key_values = key_values,
+      .channels = channels,
+      .directory = directory,
+  };
   CopyRateController controller{process, {kGiB, kGiB}};
   CopyThrottle send_throttle{process, controller};
   CopyThrottle receive_throttle{process, controller};

@@ -159,8 +159,8 @@ void FillTarget::request_slice(PassIterator pass) {
   *request.mutable_known_versions() =
       encode_intervals(replica_.get_coverage().get_run(chunks.get_begin()).sequences);
   *request.mutable_damaged_blocks() = encode_intervals(find_damaged_blocks(*pass));
-  host_.channels.get_channel(pass->source.host(), rpc::TrafficClass::kCopy)
-      .call_with_data(
+  host_.share_channel(pass->source, rpc::TrafficClass::kCopy)
+      ->call_with_data(
           rpc::kFill, request, kSliceTimeout,
           lifetime_.guard([this, pass](absl::StatusOr<proto::FillResponse> response, Bytes data) {
             if (data.size() < kSliceBytes) throttle_.refund(kSliceBytes - data.size());

@@ -67,14 +67,14 @@ void OrphanCollector::collect_proofs(ReplicaId id, const proto::VolumeRecord& re
   for (const proto::Member& member : record.members()) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
-    host_.channels.get_channel(member.host(), rpc::TrafficClass::kCopy)
-        .call(rpc::kProbeReplica, request, kProbeTimeout,
-              lifetime_.guard([=, this, host = member.host()](const auto& response) {
-                if (state->proof(response)) state->hosts.insert(host);
-                if (state->hosts.size() < host_count || candidates_.erase(id) == 0) return;
-                spdlog::warn("no volume lists replica {:016x}", id);
-                delete_replica_(id, revision);
-              }));
+    host_.share_channel(member, rpc::TrafficClass::kCopy)
+        ->call(rpc::kProbeReplica, request, kProbeTimeout,
+               lifetime_.guard([=, this, host = member.host()](const auto& response) {
+                 if (state->proof(response)) state->hosts.insert(host);
+                 if (state->hosts.size() < host_count || candidates_.erase(id) == 0) return;
+                 spdlog::warn("no volume lists replica {:016x}", id);
+                 delete_replica_(id, revision);
+               }));
   }
 }
 

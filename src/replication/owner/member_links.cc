@@ -24,7 +24,7 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revis
     links_.emplace_back(new MemberLink{
         .member = member,
         .address = decode_address(metadata::make_replica_address(VolumeId(record.id()), member)),
-        .channel = host_.channels.get_channel(member.host()),
+        .channel = host_.share_channel(member),
         .bit = static_cast<MemberMask>(1U << std::countr_one(used)),
         .is_local = member.host() == host_.host_name,
         .listing_revision = listing_revision});

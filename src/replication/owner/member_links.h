@@ -52,7 +52,7 @@ struct MemberLink {
 
   proto::Member member;
   ReplicaAddress address;
-  rpc::Channel& channel;
+  std::shared_ptr<rpc::Channel> channel;
   MemberMask bit = 0;
   bool is_local = false;
   bool is_suspended = false;  // A swap that removes or excludes the member may be applied.

@@ -40,19 +40,19 @@ void MemberSync::request_sync(MemberLink& link) {
   link.session.is_sync_requested = link.session.is_sync_running;
   if (std::exchange(link.session.is_sync_running, true)) return;
   const proto::SyncRequest request = make_request(link);
-  link.channel.call(rpc::kSync, request, kSyncTimeout,
-                    link.session_lifetime.guard(
-                        [this, &link, request, round = round_, send_time = loop_.get_time()](
-                            absl::StatusOr<proto::ReplicaReport> message) {
-                          if (!message.ok())
-                            return listener_.handle_link_failure(link, message.status());
-                          auto report = ReplicaReport::decode(*message);
-                          if (!report.ok())
-                            return listener_.handle_link_failure(link, report.status());
-                          link.lease_start = send_time;
-                          link.session.report_round = round;
-                          handle_reply(link, request, *std::move(report));
-                        }));
+  link.channel->call(rpc::kSync, request, kSyncTimeout,
+                     link.session_lifetime.guard(
+                         [this, &link, request, round = round_, send_time = loop_.get_time()](
+                             absl::StatusOr<proto::ReplicaReport> message) {
+                           if (!message.ok())
+                             return listener_.handle_link_failure(link, message.status());
+                           auto report = ReplicaReport::decode(*message);
+                           if (!report.ok())
+                             return listener_.handle_link_failure(link, report.status());
+                           link.lease_start = send_time;
+                           link.session.report_round = round;
+                           handle_reply(link, request, *std::move(report));
+                         }));
 }
 
 proto::SyncRequest MemberSync::make_request(const MemberLink& link) const {

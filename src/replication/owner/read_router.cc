@@ -114,11 +114,11 @@ void ReadRouter::send_read(ReadId id, Instant now) {
     hedge_timer_.start(hedge_policy_.get_delay(), [this] { hedge_late_reads(); });
   }
   const ReadRequest request{stream_.make_header(*link), read.query};
-  link->channel.call_raw(rpc::kRead, {view_struct(request)}, rpc::kNoTimeout,
-                         lifetime_.guard([this, slot = attempts_.insert(attempt)](
-                                             const absl::Status& status, rpc::Payload reply) {
-                           handle_reply(attempts_.remove(slot), status, reply);
-                         }));
+  link->channel->call_raw(rpc::kRead, {view_struct(request)}, rpc::kNoTimeout,
+                          lifetime_.guard([this, slot = attempts_.insert(attempt)](
+                                              const absl::Status& status, rpc::Payload reply) {
+                            handle_reply(attempts_.remove(slot), status, reply);
+                          }));
 }
 
 void ReadRouter::handle_reply(const Attempt& attempt, const absl::Status& status,

@@ -33,9 +33,8 @@ bool Takeover::is_store_lost(const MemberLink& link) const {
   // The host's record alone cannot show a loss within the boot in which the member was chosen.
   if (link.is_reported_lost) return true;
   const proto::Member& member = link.member;
-  const proto::HostRecord* host = host_.directory.find_host(member.host());
-  return host != nullptr && host->boot_count() > member.boot_count() &&
-         !metadata::has_store(*host, member.store_id());
+  const proto::HostRecord host = host_.directory.get_host(member.host());
+  return host.boot_count() > member.boot_count() && !metadata::has_store(host, member.store_id());
 }
 
 bool Takeover::is_missing(const MemberLink& link) const {
@@ -111,7 +110,7 @@ void Takeover::fetch_record(size_t index) {
   request.set_sender_epoch(stream_.get_epoch().value());
   request.set_epoch(record.epoch.value());
   request.set_sequence(record.sequence.value());
-  holder.channel.call_with_data(
+  holder.channel->call_with_data(
       rpc::kReadTail, request, kFetchTimeout,
       fetch_lifetime_.guard([this, index, holder_id = holder.address.replica_id](
                                 absl::StatusOr<proto::ReadTailResponse> response, Bytes data) {

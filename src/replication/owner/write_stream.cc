@@ -108,7 +108,7 @@ void WriteStream::send_records(MemberLink& link) {
     ++session.unanswered_count;
     session.unanswered_bytes += entry.data.size();
     const AppendRequest request{make_header(link), entry.record};
-    link.channel.call_raw(
+    link.channel->call_raw(
         rpc::kAppend, {request.encode(), entry.data.bytes(), &entry.data}, rpc::kNoTimeout,
         link.session_lifetime.guard([this, &link, sequence, size_bytes = entry.data.size()](
                                         const absl::Status& status, rpc::Payload reply) {

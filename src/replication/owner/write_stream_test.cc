@@ -87,8 +87,7 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
   sim::SimulatedKeyValueStore key_values{etcd, process};
   metadata::HostDirectory directory{key_values, [] {}};
   rpc::HostChannels channels{process, network, [](const std::string& host) { return host + ":1"; }};
-  HostStores stores;
-  HostContext host{process, key_values, channels, directory, "owner", stores, 1};
+  HostContext host{process, key_values, channels, directory, "owner", 1};
   std::deque<ScriptedMember> members;
   proto::VolumeRecord record;
   MemberLinks links{host};

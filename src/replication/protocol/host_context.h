@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "io/event_loop.h"
+#include "io/cross_thread.h"
 #include "io/key_value_store.h"
 #include "metadata/host_directory.h"
 #include "rpc/host_channels.h"
@@ -11,20 +11,46 @@
 
 namespace remora {
 
-// A host's stores that are not lost. One that is missing, closed or still being opened is null.
-using HostStores = std::map<StoreId, Store*>;
+struct StoreCondition {
+  bool is_open = false;  // Otherwise missing, closed or still being opened.
+  bool is_healthy = false;
+  uint64_t available_bytes = 0;
+};
+// A host's stores that are not lost.
+using StoreConditions = std::map<StoreId, StoreCondition>;
 
-// What the replication state machines use of their host. It outlives all of them.
+// What the replication state machines of one thread use of their host. It outlives all of them.
 struct HostContext {
+  // Returns this thread's channel to the thread of the member's store.
+  std::shared_ptr<rpc::Channel> share_channel(
+      const proto::Member& member,
+      rpc::TrafficClass traffic_class = rpc::TrafficClass::kForeground) const {
+    return channels.share_channel(member.host(),
+                                  rpc::Route::to_store(StoreId(member.store_id()), traffic_class));
+  }
+
+  // As rpc::Channel::call(), over the connection that the control thread keeps to every host. It
+  // passes two more threads, but needs no handshake.
+  template <class Request, class Response, class Function>
+  void call_through_control(const std::string& host, const rpc::Method<Request, Response>& method,
+                            const Request& request, Duration timeout, Function done) const {
+    control_loop.post(
+        [=, &channels = control_channels, done = bind_to_loop(loop, std::move(done))]() mutable {
+          channels.get_channel(host).call(method, request, timeout, std::move(done));
+        });
+  }
+
   EventLoop& loop;
   KeyValueStore& key_values;
   rpc::HostChannels& channels;
   const metadata::HostDirectory& directory;
   std::string host_name;
-  const HostStores& stores;
   uint64_t boot_count = 0;
-  // Freezes the metadata, because a result that is being handled is outdated.
-  Callback<void(const std::string& cause)> report_metadata_loss{};
+  EventLoop& control_loop = loop;
+  rpc::HostChannels& control_channels = channels;  // Only `control_loop` may use it.
+  StoreConditions stores{};                        // As of the last command.
+  // Freezes the metadata, because the record that has `revision` is outdated.
+  Callback<void(Revision revision, const std::string& cause)> report_metadata_loss{};
   // Owners call this when a guest's record that was issued at the given time has been committed.
   Callback<void(Instant)> record_commit = [](Instant) {};
 };

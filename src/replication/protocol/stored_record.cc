@@ -18,9 +18,9 @@ Epoch get_last_writable_epoch(const proto::VolumeRecord& record) {
   return Epoch(std::max(record.opened_epoch(), record.successor().reserved_epoch()));
 }
 
-proto::VersionedRecord load_record(const Replica& replica) {
+proto::VersionedRecord decode_label(const std::string& label) {
   proto::VersionedRecord copy;
-  if (!copy.ParseFromString(replica.get_label())) copy.Clear();
+  if (!copy.ParseFromString(label)) copy.Clear();
   return copy;
 }
 

@@ -14,7 +14,10 @@ bool is_newer_record(const proto::VersionedRecord& first, const proto::Versioned
 Epoch get_last_writable_epoch(const proto::VolumeRecord& record);
 
 // Has revision zero if the replica has no copy.
-proto::VersionedRecord load_record(const Replica& replica);
+proto::VersionedRecord decode_label(const std::string& label);
+inline proto::VersionedRecord load_record(const Replica& replica) {
+  return decode_label(replica.get_label());
+}
 // Replaces an older copy, and grows the replica to the record's size.
 void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
 

@@ -51,6 +51,12 @@ ReplicaAddress decode_address(const proto::ReplicaAddress& message) {
           StoreId(message.store_id())};
 }
 
+absl::StatusOr<RequestHeader> consume_request_header(Bytes& body) {
+  const auto header = consume_struct<RequestHeader>(body);
+  if (header && header->commit_point <= kMaxSequence) return *header;
+  return absl::InvalidArgumentError("request header is truncated or malformed");
+}
+
 RecordDescriptor RecordDescriptor::copy_from(const RecordView& record) {
   RecordDescriptor descriptor{record.header};
   std::ranges::copy(record.checksums, descriptor.checksums.begin());

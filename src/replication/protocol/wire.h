@@ -32,6 +32,8 @@ struct RequestHeader {
 };
 static_assert(sizeof(RequestHeader) == 40 && PackedStruct<RequestHeader>);
 
+absl::StatusOr<RequestHeader> consume_request_header(Bytes& body);
+
 // A record without its data. Only the checksums of its data blocks are sent.
 struct RecordDescriptor {
   RecordHeader header;

@@ -1,0 +1,95 @@
+#include "node/host_reporter.h"
+
+#include "metadata/host_stores.h"
+#include "metadata/report_digest.h"
+
+namespace remora {
+
+HostReporter::HostReporter(const HostContext& host, const StoreSet& stores, WorkerSet& workers,
+                           rpc::Server& server)
+    : host_(host), stores_(stores), workers_(workers), last_parts_(workers.get_count()) {
+  server.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
+    send_report(request.known_digest(), std::move(responder));
+  });
+  server.add_handler(rpc::kGetVolumeActivity,
+                     [this](const auto& request, rpc::Responder responder) {
+                       send_activity(request.volume(), std::move(responder));
+                     });
+}
+
+// A thread answers in order, so its stores' summaries are new when its part arrives.
+void HostReporter::send_report(uint64_t known_digest, rpc::Responder responder) {
+  stores_.refresh_summaries();
+  workers_.query_workers(
+      [](IoWorker& worker) { return worker.make_report(); },
+      [this, known_digest, responder = std::move(responder)](auto parts) mutable {
+        proto::HostReport report = join_reports(std::move(parts));
+        metadata::abbreviate_report(report, known_digest);
+        responder.reply(report);
+      });
+}
+
+// A thread that has not answered keeps its replicas, but its stores and volumes serve nothing.
+proto::HostReport HostReporter::join_reports(std::vector<std::optional<proto::HostReport>> parts) {
+  proto::HostReport report;
+  report.mutable_time()->set_boot_count(host_.boot_count);
+  report.mutable_time()->set_clock_ns(host_.loop.get_time().time_since_epoch().count());
+  std::vector<proto::StoreReport> stores = stores_.make_reports();
+  for (proto::StoreReport& store : stores) {
+    const auto index = workers_.find_worker(rpc::Route::to_store(StoreId(store.id())));
+    if (index && !parts[*index]) store.set_is_unresponsive(true);
+  }
+  metadata::set_store_reports(report, stores);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    proto::HostReport& part = last_parts_[index];
+    if (auto& answer = parts[index]) {
+      part = *std::move(answer);
+    } else {
+      for (auto& volume : *part.mutable_owned_volumes()) volume.set_is_stalled(true);
+    }
+    report.MergeFrom(part);
+  }
+  return report;
+}
+
+void HostReporter::send_activity(const std::string& volume_name, rpc::Responder responder) {
+  workers_.query_workers(
+      [volume_name](IoWorker& worker) {
+        return worker.get_attachments().get_activity(volume_name);
+      },
+      [responder = std::move(responder)](const auto& parts) mutable {
+        absl::Status status = absl::UnavailableError("no I/O thread answered");
+        for (const auto& part : parts) {
+          if (part && part->ok()) return responder.reply(**part);
+          if (part) status = part->status();
+        }
+        responder.fail(status);
+      });
+}
+
+void HostReporter::collect_statistics(ResultCallback<proto::HostStatistics> done) {
+  auto join_statistics = [this, done = std::move(done)](
+                             std::vector<std::optional<IoWorker::Statistics>> parts) mutable {
+    IoWorker::Statistics total;
+    proto::HostStatistics statistics;
+    statistics.set_name(host_.host_name);
+    for (auto& part : parts) {
+      if (!part) return done(absl::UnavailableError("an I/O thread did not answer in time"));
+      total.guests.add_counters(part->guests);
+      total.stores.merge(part->stores);
+      statistics.mutable_attachments()->Add(part->attachments.begin(), part->attachments.end());
+    }
+    *statistics.mutable_guests() = total.guests.make_statistics(GuestCounters::Buckets::kIncluded);
+    for (const proto::StoreReport& report : stores_.make_reports()) {
+      proto::StoreStatistics& store = *statistics.add_stores() = total.stores[StoreId(report.id())];
+      store.set_path(report.path());
+      store.set_is_failed(!report.failure().empty());
+    }
+    done(std::move(statistics));
+  };
+  stores_.refresh_summaries();
+  workers_.query_workers([](IoWorker& worker) { return worker.make_statistics(); },
+                         std::move(join_statistics));
+}
+
+}  // namespace remora

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "node/store_set.h"
+#include "node/worker_set.h"
+
+namespace remora {
+
+// Joins what a host's threads know into its report for the placement service, and its statistics.
+// Thread ownership: the control thread.
+class HostReporter {
+ public:
+  // Answers kGetHostReport and kGetVolumeActivity on `server`. The arguments outlive this object.
+  HostReporter(const HostContext& host, const StoreSet& stores, WorkerSet& workers,
+               rpc::Server& server);
+
+  // Fails if a thread does not answer, because the counters would then seem to have been reset.
+  void collect_statistics(ResultCallback<proto::HostStatistics> done);
+
+ private:
+  void send_report(uint64_t known_digest, rpc::Responder responder);
+  proto::HostReport join_reports(std::vector<std::optional<proto::HostReport>> parts);
+  void send_activity(const std::string& volume_name, rpc::Responder responder);
+
+  const HostContext& host_;
+  const StoreSet& stores_;
+  WorkerSet& workers_;
+  std::vector<proto::HostReport> last_parts_;  // By worker.
+};
+
+}  // namespace remora

@@ -1,0 +1,101 @@
+#include "node/io_worker.h"
+
+#include "node/handover_service.h"
+#include "node/statistics.h"
+#include "rpc/stream_pair.h"
+
+namespace remora {
+namespace {
+
+constexpr Duration kLatencyBatchDuration = 5ms;
+constexpr size_t kMaxLatencyBatchSize = 128;
+
+}  // namespace
+
+IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events events)
+    : context_(context),
+      network_(thread.network),
+      on_commit_latencies_(std::move(events.on_commit_latencies)),
+      latency_timer_(thread.loop),
+      key_values_(thread.loop, context.control.loop, context.control.key_values),
+      channels_(thread.loop, std::bind_front(&IoWorker::connect_to_host, this)),
+      host_{.loop = thread.loop,
+            .key_values = key_values_,
+            .channels = channels_,
+            .directory = context.control.directory,
+            .host_name = context.control.host_name,
+            .boot_count = context.control.boot_count,
+            .control_loop = context.control.loop,
+            .control_channels = context.control.channels,
+            .report_metadata_loss =
+                [this](Revision revision, const std::string& cause) {
+                  host_.control_loop.post(
+                      [=, &guard = context_.guard] { guard.report_loss(revision, cause); });
+                },
+            .record_commit = std::bind_front(&IoWorker::record_commit, this)},
+      attachments_(host_, context.exporter, std::move(events.on_attachments_loaded)),
+      commands_(host_, attachments_, volume_server_) {
+  add_handover_handlers(host_, attachments_, volume_server_);
+}
+
+std::unique_ptr<Stream> IoWorker::connect_to_host(const std::string& name,
+                                                  rpc::TrafficClass traffic_class) {
+  if (name == host_.host_name) {
+    return rpc::connect_to_loop(
+        host_.loop, host_.control_loop, {name, PeerRole::kHost},
+        [&server = context_.server, &loop = host_.control_loop](std::unique_ptr<Stream> stream) {
+          server.adopt(loop, std::move(stream));
+        });
+  }
+  const std::string address = host_.directory.get_address(name);
+  if (address.empty()) return nullptr;
+  return traffic_class == rpc::TrafficClass::kCopy
+             ? context_.bulk_relay.connect(host_.loop, address, name)
+             : network_.connect(address, name);
+}
+
+void IoWorker::add_store(Store& store) {
+  members_.try_emplace(store.get_watermark().store_id, host_, store, context_.copy_rates);
+}
+
+void IoWorker::adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream) {
+  rpc::Server& server = route.target == rpc::Route::Target::kStore
+                            ? get_members(StoreId(route.id)).get_server()
+                            : volume_server_;
+  server.adopt(host_.loop, std::move(stream));
+}
+
+void IoWorker::record_commit(Instant issue_time) {
+  if (commit_latencies_.size() == kMaxLatencyBatchSize) return;
+  if (commit_latencies_.empty()) {
+    commit_latencies_.reserve(kMaxLatencyBatchSize);
+    latency_timer_.start(kLatencyBatchDuration,
+                         [this] { on_commit_latencies_(std::exchange(commit_latencies_, {})); });
+  }
+  commit_latencies_.push_back(host_.loop.get_time() - issue_time);
+}
+
+void IoWorker::record_commit_latencies(std::span<const Duration> latencies) {
+  const Instant now = host_.loop.get_time();
+  for (auto& [id, members] : members_) {
+    for (const Duration latency : latencies)
+      members.get_context().copy_rate.record_guest_commit(now - latency);
+  }
+}
+
+proto::HostReport IoWorker::make_report() const {
+  proto::HostReport report;
+  for (const auto& [id, members] : members_) members.fill_report(report);
+  attachments_.fill_report(report);
+  return report;
+}
+
+IoWorker::Statistics IoWorker::make_statistics() const {
+  Statistics statistics{.guests = attachments_.sum_counters(),
+                        .attachments = attachments_.describe_owners()};
+  for (const auto& [id, members] : members_)
+    statistics.stores[id] = describe_store(members.get_context());
+  return statistics;
+}
+
+}  // namespace remora

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "metadata/cross_thread_store.h"
+#include "metadata/generation_guard.h"
+#include "node/bulk_relay.h"
+#include "node/volume_commands.h"
+#include "replication/member/member_service.h"
+
+namespace remora {
+
+// What a host's I/O threads share. They use the control thread's objects only by posting to it.
+struct WorkerContext {
+  const HostContext& control;
+  metadata::GenerationGuard& guard;
+  rpc::Server& server;  // The control thread's, which routes every new connection.
+  BulkRelay& bulk_relay;
+  Exporter& exporter;
+  CopyRates copy_rates;
+};
+
+// Everything on one I/O thread: some of the host's attachments, and the members of some of its
+// stores. Thread ownership: that thread, also for construction and destruction.
+class IoWorker {
+ public:
+  struct Events {
+    Callback<void()> on_attachments_loaded;
+    // Some of the commit latencies of this thread's guests, for the copy rate of every store.
+    Callback<void(std::vector<Duration>)> on_commit_latencies;
+  };
+
+  IoWorker(const WorkerContext& context, NodeThread thread, Events events);
+
+  AttachmentTable& get_attachments() { return attachments_; }
+  void set_store_conditions(StoreConditions stores) { host_.stores = std::move(stores); }
+  // `store` belongs to this thread, and stays valid until remove_store().
+  void add_store(Store& store);
+  void remove_store(StoreId id) { members_.erase(id); }
+  MemberService& get_members(StoreId id) { return members_.at(id); }
+  // Continues a detached connection to a volume of this thread, or to one of its stores.
+  void adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream);
+  void record_commit_latencies(std::span<const Duration> latencies);
+
+  // These two return this thread's part.
+  proto::HostReport make_report() const;
+  struct Statistics {
+    GuestCounters guests;
+    std::vector<proto::AttachmentStatistics> attachments;
+    std::map<StoreId, proto::StoreStatistics> stores;
+  };
+  Statistics make_statistics() const;
+
+ private:
+  std::unique_ptr<Stream> connect_to_host(const std::string& name, rpc::TrafficClass traffic_class);
+  void record_commit(Instant issue_time);
+
+  const WorkerContext context_;
+  Network& network_;
+  Callback<void(std::vector<Duration>)> on_commit_latencies_;
+  std::vector<Duration> commit_latencies_;
+  Timer latency_timer_;
+  metadata::CrossThreadStore key_values_;
+  rpc::HostChannels channels_;
+  HostContext host_;
+  std::map<StoreId, MemberService> members_;
+  rpc::Server volume_server_;
+  AttachmentTable attachments_;
+  VolumeCommands commands_;
+};
+
+}  // namespace remora

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "node/data_directory.h"
+
+namespace remora {
+
+// A copy of what the control thread needs of a store.
+struct StoreSummary {
+  struct ReplicaEntry {
+    ReplicaInfo info;
+    Epoch promised_epoch;
+    std::string label;
+  };
+
+  StoreWatermark watermark;
+  StoreUsage usage;
+  absl::Status health;
+  bool is_unresponsive = false;
+  std::vector<ReplicaEntry> replicas;
+  size_t deleted_count = 0;
+  std::optional<DeletedReplica> newest_deletion;
+};
+
+// The control thread's access to a data directory and its store, which belong to an I/O thread.
+// Calls take effect in order, also with other callbacks that are posted to that thread. Nothing
+// waits for it, so a device that hangs delays only its own completions.
+class StoreHandle {
+ public:
+  // Runs on the store's thread, where it calls `finish` once.
+  using Task = Callback<void(Store&, StatusCallback finish)>;
+
+  // `directory` exists for as long as its thread runs.
+  StoreHandle(EventLoop& loop, DataDirectory& directory) : loop_(loop), directory_(directory) {}
+
+  EventLoop& get_store_loop() const { return directory_.get_loop(); }
+  // These four are those of DataDirectory.
+  const std::string& get_path() const { return directory_.get_path(); }
+  void inspect(ResultCallback<DataDirectory::State> done);
+  void open_store(DataDirectory::OpenMode mode, StatusCallback done);
+  void write_watermark_revision(Revision revision, StatusCallback done);
+
+  // As of the last open_store() or task that has completed.
+  const StoreSummary& get_summary() const { return summary_; }
+  // Does nothing unless the last open_store() has succeeded.
+  void run_task(Task task, StatusCallback done = [](const absl::Status&) {});
+  void refresh_summary();
+  // The store is open. No task runs afterwards.
+  void close_store(Callback<void()> done);
+
+ private:
+  EventLoop& loop_;
+  DataDirectory& directory_;
+  Store* store_ = nullptr;  // Only its own thread may use it.
+  StoreSummary summary_;
+  bool is_refreshing_ = false;
+  Lifetime lifetime_;  // Reset when the store is replaced.
+};
+
+// A host's stores that are not lost. One that is missing, closed or still being opened is null.
+using HostStores = std::map<StoreId, StoreHandle*>;
+
+}  // namespace remora

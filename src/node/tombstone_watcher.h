@@ -1,0 +1,27 @@
+#pragma once
+
+#include "node/worker_set.h"
+
+namespace remora {
+
+// Deletes a replica from the host's stores when its tombstone appears, and then the tombstone.
+// Thread ownership: the control thread.
+class TombstoneWatcher {
+ public:
+  TombstoneWatcher(const HostContext& host, WorkerSet& workers,
+                   Callback<void(ReplicaId)> delete_tombstone);
+
+  // Call after WorkerSet::update_stores().
+  void retry_deletions();
+
+ private:
+  void delete_replica(ReplicaId id, Revision revision);
+
+  WorkerSet& workers_;
+  Callback<void(ReplicaId)> delete_tombstone_;
+  std::map<ReplicaId, Revision> tombstones_;  // Whose replicas may still exist.
+  Lifetime lifetime_;
+  std::unique_ptr<KeyValueStore::Watch> watch_;
+};
+
+}  // namespace remora

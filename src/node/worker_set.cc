@@ -1,0 +1,125 @@
+#include "node/worker_set.h"
+
+#include "base/parallel.h"
+#include "metadata/keys.h"
+
+namespace remora {
+
+WorkerSet::WorkerSet(const WorkerContext& context, std::span<const NodeThread> threads,
+                     size_t directory_count, Callback<void()> on_loaded)
+    : loop_(context.control.loop), store_worker_count_(std::min(directory_count, threads.size())) {
+  for (const NodeThread& thread : threads) workers_.push_back({thread.loop});
+  const auto start_worker = [&](const NodeThread& thread, const auto& finish) {
+    IoWorker::Events events{bind_to_loop(loop_, finish),
+                            std::bind_front(&WorkerSet::share_commit_latencies, this)};
+    thread.loop.post([&worker = workers_[&thread - threads.data()], context, thread,
+                      events = std::move(events)]() mutable {
+      worker.state = std::make_unique<IoWorker>(context, thread, std::move(events));
+    });
+  };
+  run_in_parallel(threads, start_worker, std::move(on_loaded));
+  attachment_watch_ =
+      context.control.key_values.watch(metadata::get_attachment_prefix(context.control.host_name),
+                                       std::bind_front(&WorkerSet::handle_attachment_update, this));
+}
+
+void WorkerSet::update_stores(const HostStores& stores) {
+  const auto is_open = [](const HostStores& set, StoreId id) {
+    return set.contains(id) && set.at(id) != nullptr;
+  };
+  for (const auto& [id, store] : stores_) {
+    if (const auto index = find_worker(rpc::Route::to_store(id)); index && !is_open(stores, id)) {
+      post_task(*index, [id](IoWorker& worker) { worker.remove_store(id); });
+    }
+  }
+  const HostStores previous = std::exchange(stores_, stores);
+  for (const auto& [id, store] : stores_) {
+    if (const auto index = find_worker(rpc::Route::to_store(id)); index && !is_open(previous, id)) {
+      store->run_task([&worker = workers_[*index]](Store& opened, StatusCallback /*finish*/) {
+        worker.state->add_store(opened);
+      });
+    }
+  }
+}
+
+void WorkerSet::run_on_members(StoreId id,
+                               Callback<void(MemberService&, StatusCallback finish)> task,
+                               StatusCallback done) {
+  const std::optional<size_t> index = find_worker(rpc::Route::to_store(id));
+  if (!index) return;
+  stores_.at(id)->run_task(
+      [&worker = workers_[*index], id, task = std::move(task)](Store&,
+                                                               StatusCallback finish) mutable {
+        task(worker.state->get_members(id), std::move(finish));
+      },
+      std::move(done));
+}
+
+void WorkerSet::send_store_conditions(size_t index) {
+  StoreConditions conditions;
+  for (const auto& [id, store] : stores_) {
+    StoreCondition& condition = conditions[id];
+    if (store == nullptr) continue;
+    const StoreSummary& summary = store->get_summary();
+    condition = {true, summary.health.ok(), summary.usage.available_bytes};
+  }
+  post_task(index, [conditions = std::move(conditions)](IoWorker& worker) mutable {
+    worker.set_store_conditions(std::move(conditions));
+  });
+}
+
+std::optional<size_t> WorkerSet::find_worker(const rpc::Route& route) const {
+  if (route.target == rpc::Route::Target::kVolume && assignments_.contains(VolumeId(route.id))) {
+    return assignments_.at(VolumeId(route.id)).index;
+  }
+  const auto store = stores_.find(StoreId(route.id));
+  if (route.target != rpc::Route::Target::kStore || store == stores_.end() ||
+      store->second == nullptr)
+    return std::nullopt;
+  return std::ranges::find(workers_, &store->second->get_store_loop(),
+                           [](const Worker& worker) { return &worker.loop; }) -
+         workers_.begin();
+}
+
+// Volumes avoid the stores' threads, unless that leaves them fewer than half of all. A local append
+// then runs beside the round trip to the other members. See journal/io-threads.md.
+size_t WorkerSet::assign_volume(VolumeId id) {
+  const auto [entry, is_new] = assignments_.try_emplace(id);
+  Assignment& assignment = entry->second;
+  if (is_new) {
+    const auto first =
+        workers_.begin() + static_cast<ptrdiff_t>(std::min(store_worker_count_, get_count() / 2));
+    assignment.index = std::ranges::min_element(first, workers_.end(), {}, &Worker::volume_count) -
+                       workers_.begin();
+  }
+  if (!std::exchange(assignment.is_counted, true)) ++workers_[assignment.index].volume_count;
+  return assignment.index;
+}
+
+void WorkerSet::handle_attachment_update(const WatchUpdate& update) {
+  std::vector<WatchUpdate> updates(get_count(), {.is_snapshot = update.is_snapshot});
+  for (const KeyValue& change : update.changes) {
+    const auto id = metadata::parse_trailing_id(change.key);
+    if (!id) continue;
+    const size_t index = assign_volume(VolumeId(*id));
+    updates[index].changes.push_back(change);
+    if (change.revision != 0) continue;
+    assignments_.at(VolumeId(*id)).is_counted = false;
+    --workers_[index].volume_count;
+  }
+  for (size_t index = 0; index < get_count(); ++index) {
+    if (!update.is_snapshot && updates[index].changes.empty()) continue;
+    post_task(index, [part = std::move(updates[index])](IoWorker& worker) {
+      worker.get_attachments().handle_watch_update(part);
+    });
+  }
+}
+
+// Runs on any I/O thread.
+void WorkerSet::share_commit_latencies(const std::vector<Duration>& latencies) {
+  for (size_t index = 0; index < store_worker_count_; ++index) {
+    post_task(index, [latencies](IoWorker& worker) { worker.record_commit_latencies(latencies); });
+  }
+}
+
+}  // namespace remora
