@@ -184,6 +184,8 @@ void RingDisk::handle_result(uint32_t slot_index, int result) {
   }
   // Transferring nothing means that the file was truncated.
   if (result == 0 && operation.buffer.size() > 0) result = -ENODATA;
+  // A block device has nothing to reserve, and some file systems cannot reserve.
+  if (result == -EOPNOTSUPP && operation.type == OperationType::kAllocate) result = 0;
   const IoError error = result < 0 ? report_failure(operation, -result) : IoError::kNone;
   Operation finished = std::move(operation);
   free_slot_indexes_.push_back(slot_index);
