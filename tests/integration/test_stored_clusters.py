@@ -1,5 +1,6 @@
 """Each archive in tests/stored_clusters is a crashed cluster of an earlier release."""
 
+import json
 import re
 import shutil
 import tempfile
@@ -7,13 +8,15 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import MIB, REPOSITORY_DIRECTORY, Cluster, CommandError
-from tests.support.guest import Guest, run_tool
+from tests.stored_clusters.create_fragmented import make_block
+from tests.support.cluster import CHUNK_BYTES, MIB, REPOSITORY_DIRECTORY, Cluster, CommandError
+from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, run_tool
 from tests.support.volume import Volume
 
 pytestmark = pytest.mark.sanitized
 
 ARCHIVES = sorted(REPOSITORY_DIRECTORY.glob("tests/stored_clusters/*.tar.xz"))
+FRAGMENTED_ARCHIVES = sorted(REPOSITORY_DIRECTORY.glob("tests/stored_clusters/fragmented/*.tar.xz"))
 
 
 class StoredVolume(Volume):
@@ -31,7 +34,9 @@ def extract_cluster(archive, directory):
     shutil.copytree(template.directory / "certificates", cluster.directory / "certificates")
     run_tool("tar", "--extract", "--no-same-owner", "--file", archive, "-C", cluster.directory)
     for path in [*cluster.directory.glob("**/*.toml"), cluster.directory / "config/etcd.yaml"]:
-        path.write_text(re.sub(r"127(\.\d+){3}", address.split(":")[0], path.read_text()))
+        text = re.sub(r"127(\.\d+){3}", address.split(":")[0], path.read_text())
+        # A low rate only served to interrupt a copy.
+        path.write_text(re.sub(r"(?m)^copy_rate_.*", "", text))
     return cluster
 
 
@@ -58,6 +63,7 @@ def open_guests(cluster):
 
 def test_the_first_release_is_stored():
     assert "0.1.0.tar.xz" in [path.name for path in ARCHIVES]
+    assert FRAGMENTED_ARCHIVES
 
 
 def test_stored_cluster_opens_whole_and_stays_usable(stored_cluster):
@@ -96,3 +102,23 @@ def test_upgraded_cluster_survives_the_loss_of_etcd(stored_cluster):
         guest.check_content()
         guest.volume.run("resize", "--size 1TiB")
         guest.volume.wait_until_converged()
+
+
+@pytest.mark.parametrize("stored_cluster", FRAGMENTED_ARCHIVES, indirect=True,
+                         ids=lambda path: path.name)
+def test_fragmented_copy_resumes(stored_cluster):
+    expected = json.loads((stored_cluster.directory / "expected").read_text())
+    volume, host = StoredVolume(stored_cluster, "large"), expected["host"]
+
+    def check_content(stride):
+        handle = connect_nbd(volume.attach(host))
+        for chunk, generation in list(expected["generations"].items())[::stride]:
+            assert handle.pread(2 * BLOCK_BYTES, int(chunk) * CHUNK_BYTES) == (
+                make_block(int(chunk), generation) + bytes(BLOCK_BYTES)), f"chunk={chunk}"
+
+    check_content(stride=32)
+    volume.wait_until_converged()
+    check_content(stride=1)
+    # The chunks that were complete before the crash are not copied again.
+    data_bytes = len(expected["generations"]) * BLOCK_BYTES
+    assert 0 < volume.get_member(host)["filled_bytes"] < data_bytes * (1 - expected["completeness"])

@@ -80,11 +80,21 @@ def write_logged_state(cluster: Cluster, guests: dict[str, PatternGuest]) -> Non
     guests["degraded"].write_all_shapes(64 * KIB)
 
 
-def main() -> None:
+def archive_cluster(cluster: Cluster, archive: Path) -> None:
+    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file",
+                    archive, "--directory", cluster.directory, "client.toml", "clients", "config",
+                    "data", "dev.toml", "expected"], check=True)
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description="Stores a small cluster of a release.")
     parser.add_argument("program", type=Path, help="The release's remora binary")
     parser.add_argument("archive", type=Path)
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
     with tempfile.TemporaryDirectory(prefix="remora-") as directory:
         cluster = Cluster(Path(directory), arguments.program.resolve())
         cluster.start("--nodes 4 --capacity 128MiB --replacement-delay 3600")
@@ -97,9 +107,7 @@ def main() -> None:
         (cluster.directory / "expected").mkdir()
         for name, guest in guests.items():
             (cluster.directory / "expected" / name).write_bytes(guest.expected)
-        subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file",
-                        arguments.archive, "--directory", directory, "client.toml", "clients",
-                        "config", "data", "dev.toml", "expected"], check=True)
+        archive_cluster(cluster, arguments.archive)
 
 
 if __name__ == "__main__":
