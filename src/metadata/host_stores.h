@@ -11,9 +11,6 @@ namespace remora::metadata {
 // False if the members on that store are lost.
 bool has_store(const proto::HostRecord& host, uint64_t store_id);
 
-// Sets `report.stores`, and the single-store fields that version 0.1.0 reads.
 void set_store_reports(proto::HostReport& report, const std::vector<proto::StoreReport>& stores);
-// Fills `report.stores` if version 0.1.0 sent the report.
-void upgrade_host_report(proto::HostReport& report);
 
 }  // namespace remora::metadata

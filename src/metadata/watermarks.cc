@@ -20,11 +20,7 @@ absl::StatusOr<proto::HostWatermark> decode_watermark(const KeyValue& entry) {
   return watermark;
 }
 
-std::string encode_watermark(proto::HostWatermark watermark) {
-  if (!watermark.stores().empty()) {
-    watermark.set_store_id(watermark.stores(0).store_id());
-    watermark.set_log_position(watermark.stores(0).log_position());
-  }
+std::string encode_watermark(const proto::HostWatermark& watermark) {
   return encode_value(watermark);
 }
 

@@ -6,9 +6,9 @@
 
 namespace remora::metadata {
 
-// These two convert from and to the single-store fields of version 0.1.0.
+// Converts the single-store fields that version 0.1.0 stored.
 absl::StatusOr<proto::HostWatermark> decode_watermark(const KeyValue& entry);
-std::string encode_watermark(proto::HostWatermark watermark);
+std::string encode_watermark(const proto::HostWatermark& watermark);
 
 // Returns null if that store is lost, or has never served.
 const proto::StoreWatermark* find_store(const proto::HostWatermark& watermark, uint64_t store_id);

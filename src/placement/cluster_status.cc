@@ -5,6 +5,14 @@
 namespace remora::placement {
 namespace {
 
+const char* describe_down_host(const HostView& host) {
+  if (host.is_incompatible) {
+    return "it runs an incompatible version of remora; run `remora-activate` on every machine";
+  }
+  return host.has_grant() ? "it has been down for longer than its maintenance allows"
+                          : "it does not answer the placement service";
+}
+
 // A small store refuses writes long before kAdmissionPercent.
 constexpr uint64_t kLowSpaceBytes = 32 * kMiB;
 
@@ -82,10 +90,7 @@ void add_host(Context context, const Reconciler& reconciler, const HostView& hos
     const auto age_ms = static_cast<uint32_t>((context.loop.get_time() - host.report_time) / 1ms);
     status.set_report_age_ms(std::max(status.report_age_ms(), age_ms));
   } else if (!is_drained && (!host.has_grant() || host.is_absent)) {
-    add_condition(status, kHostDown,
-                  host.has_grant() ? "it has been down for longer than its maintenance allows"
-                                   : "it does not answer the placement service")
-        .set_host(host.name);
+    add_condition(status, kHostDown, describe_down_host(host)).set_host(host.name);
   }
   for (const auto& store : context.monitor.get_reported_state(host.name).get_stores()) {
     add_store_conditions(host, store, status);

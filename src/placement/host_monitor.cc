@@ -1,9 +1,9 @@
 #include "placement/host_monitor.h"
 
-#include "metadata/host_stores.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
 #include "placement/continuation.h"
+#include "rpc/version_mismatch.h"
 
 namespace remora::placement {
 namespace {
@@ -252,7 +252,6 @@ absl::Status HostMonitor::parse_report(const std::string& name, Bytes encoding) 
   if (!parsed_report_.ParseFromArray(encoding.data(), static_cast<int>(encoding.size()))) {
     return absl::InternalError("its report is malformed");
   }
-  metadata::upgrade_host_report(parsed_report_);
   return table_.get_host(name).matches_report(parsed_report_)
              ? absl::OkStatus()
              : absl::FailedPreconditionError("its stores are not those in its record");
@@ -278,6 +277,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
   host.state.apply_report(parsed_report_, events_.on_volume_report);
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;
+    view.is_incompatible = rpc::is_version_mismatch(status.message());
     view.is_awaiting_poll = false;
     view.is_absent =
         !is_up && view.is_overdue(*host.down_since, loop_.get_time(), replacement_delay_);

@@ -71,6 +71,7 @@ struct HostView {
   bool is_absent = false;  // It has been down for its replacement delay.
   // It was up, and has rewritten its record in the same boot. `is_up` is false until the next poll.
   bool is_awaiting_poll = false;
+  bool is_incompatible = false;  // It answered the last poll in another wire format.
   bool is_draining = false;
   bool is_retiring = false;
   proto::MaintenanceState maintenance = proto::MAINTENANCE_STATE_NONE;

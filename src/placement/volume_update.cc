@@ -13,18 +13,6 @@ constexpr Duration kOwnerTimeout = 15s;
 // A migration or an internal attachment can change the owner between the read and the request.
 constexpr int kMaxAttemptCount = 8;
 
-// Version 0.1.0 would copy the old chunks of a resized volume and consider itself complete. Any
-// host may become a member.
-absl::Status check_hosts_can_grow(Context context) {
-  for (const std::string& name : context.monitor.list_hosts()) {
-    if (context.monitor.get_record(name).protocol_version() < metadata::kGrowthProtocolVersion) {
-      return absl::FailedPreconditionError(fmt::format(
-          "host '{}' runs version 0.1.0; upgrade or remove it before resizing a volume", name));
-    }
-  }
-  return absl::OkStatus();
-}
-
 absl::Status make_conflict_error() { return absl::AbortedError("its record keeps changing"); }
 
 // Reads the record and sends the update until the record shows it, so that an attempt with an
@@ -53,7 +41,6 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (attempt_count_ == 0) initial_limits_version_ = next.limits_version();
     if (next.limits_version() != initial_limits_version_) needs_new_limits_version_ = false;
     if (status.ok()) status = metadata::apply_update(next, update_);
-    if (next.size_bytes() != volume.record.size_bytes()) status = check_hosts_can_grow(context_);
     if (!status.ok()) return done_(status);
     if (!needs_new_limits_version_ &&
         next.SerializeAsString() == volume.record.SerializeAsString()) {
@@ -90,7 +77,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   }
 
   void handle_attempt(const absl::Status& status) {
-    if (status.ok()) needs_new_limits_version_ = false;  // An owner before 0.3.0 keeps the version.
+    if (status.ok()) needs_new_limits_version_ = false;
     last_failure_ = status.ok() ? make_conflict_error() : status;
     read_record();
   }

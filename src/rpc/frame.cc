@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "rpc/version_mismatch.h"
 
 namespace remora::rpc {
 namespace {
@@ -47,9 +48,9 @@ absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {
   const std::optional<FrameHeader> header = consume_struct<FrameHeader>(remaining);
   if (!header) return std::nullopt;
   if (header->version != kFormatVersion) {
-    return absl::UnimplementedError(fmt::format(
-        "frame has format_version={}, expected {}: the peer runs an incompatible version of remora",
-        header->version, kFormatVersion));
+    return absl::UnimplementedError(fmt::format("frame has format_version={}, expected {}: {}",
+                                                header->version, kFormatVersion,
+                                                kVersionMismatchText));
   }
   if (absl::Status status = check_sizes(header->body_bytes, header->data_bytes); !status.ok()) {
     return status;

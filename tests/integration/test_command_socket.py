@@ -2,8 +2,10 @@
 
 import os
 import shutil
+import socketserver
 import stat
 import subprocess
+import threading
 
 import pytest
 
@@ -73,3 +75,21 @@ def test_groups_of_setgid_directories_separate_commands_from_guests(deployment):
     read = ["qemu-io", "--format=raw", "--cmd=read 0 4k", uri]
     assert run_in_group("guests", *read).returncode == 0
     assert "Permission denied" in run_in_group("commands", *read).stderr
+
+
+@pytest.mark.cluster(nodes=3)
+def test_daemon_with_another_wire_format_is_named_with_the_remedy(cluster):
+    class FormatOneHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            self.request.sendall(b"\x01" + self.request.recv(4096)[1:])
+
+    cluster.stop()
+    path = cluster.directory / "sockets/clients/administrator.sock"
+    path.unlink(missing_ok=True)
+    with socketserver.UnixStreamServer(str(path), FormatOneHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            with pytest.raises(CommandError, match="(?s)format_version=1.*remora-activate"):
+                cluster.run("volume list")
+        finally:
+            server.shutdown()

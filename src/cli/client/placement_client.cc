@@ -9,6 +9,7 @@
 
 #include "base/status_macros.h"
 #include "reactor/tls_network.h"
+#include "rpc/version_mismatch.h"
 
 namespace remora::cli {
 namespace {
@@ -35,11 +36,13 @@ std::string describe_cause(const absl::Status& status, const std::string& addres
 }
 
 absl::Status make_unreachable_error(const std::vector<std::string>& causes) {
-  return absl::UnavailableError(
-      fmt::format("cannot reach the placement service:\n  {}\n"
-                  "If it is stopped, run `systemctl start remora-placement` on its machines, or "
-                  "`remora dev up` for a dev cluster",
-                  absl::StrJoin(causes, "\n  ")));
+  const char* remedy =
+      std::ranges::any_of(causes, rpc::is_version_mismatch)
+          ? "Install the same version on every machine, and run `remora-activate` on each"
+          : "If it is stopped, run `systemctl start remora-placement` on its machines, or "
+            "`remora dev up` for a dev cluster";
+  return absl::UnavailableError(fmt::format("cannot reach the placement service:\n  {}\n{}",
+                                            absl::StrJoin(causes, "\n  "), remedy));
 }
 
 // A user of the socket need not be able to read the key, so the command then waits for the socket.
