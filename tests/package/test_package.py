@@ -4,23 +4,13 @@ import json
 import re
 import subprocess
 import tomllib
-from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import REPOSITORY_DIRECTORY, Cluster
+from tests.support.cluster import Cluster
 from tests.support.guest import run_tool
 
 pytestmark = pytest.mark.timeout(3600)  # Includes building remora.
-
-
-@pytest.fixture(scope="module")
-def package(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("output directory")
-    output = subprocess.check_output([REPOSITORY_DIRECTORY / "scripts/package.sh", "."],
-                                     cwd=directory, text=True)
-    assert list(directory.iterdir()) == [Path(output.strip())]
-    return Path(output.strip())
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +22,14 @@ def root(package, tmp_path_factory):
 
 def test_lintian_reports_nothing(package):
     run_tool("lintian", "--fail-on=error,warning", package)
+
+
+def test_every_link_in_the_docs_has_a_target(root):
+    links = [(page, target) for page in root.glob("usr/share/doc/remora/**/*.md")
+             for target in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())]
+    assert links
+    assert [(page.name, target) for page, target in links
+            if not (page.parent / target).exists()] == []
 
 
 def test_systemd_accepts_the_units(root, tmp_path):

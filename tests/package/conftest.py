@@ -1,0 +1,15 @@
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import REPOSITORY_DIRECTORY
+
+
+@pytest.fixture(scope="session")
+def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("output directory")
+    output = subprocess.check_output([REPOSITORY_DIRECTORY / "scripts/package.sh", "."],
+                                     cwd=directory, text=True)
+    assert list(directory.iterdir()) == [Path(output.strip())]
+    return Path(output.strip())
