@@ -43,6 +43,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Operator& cluster_operator)
     host->get_process().add_crash_handler(
         lifetime_.guard([this, &host = *host](CrashKind kind) { handle_host_crash(host, kind); }));
   }
+  apply_background_faults(false);
   cluster.monitor.set_change_callback(
       lifetime_.guard([this](const MonitoredVolume& volume) { schedule_targeted_fault(volume); }));
 }

@@ -29,8 +29,7 @@ class LatencyScenarioTest : public ScenarioFixture {
   void start_idle_volumes(const DiskOptions& disk, size_t host_count = kCopyCount) {
     ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [&](Parameters& parameters) {
       parameters.volume_count = 2;
-      parameters.network = {
-          .latency = {20us, 40us}, .window_bytes = 4 * kMiB, .split_probability = 0};
+      parameters.network = {};
       parameters.key_values = {};
       parameters.disk = {};
       parameters.max_iteration_duration = 0us;
@@ -69,7 +68,8 @@ class LatencyScenarioTest : public ScenarioFixture {
   static SimulatedDisk& get_disk(Host& host) { return host.get_device().get_disk(); }
 
   // Requires 88% of a saturating volume's throughput, and `max_factor` times a quiet one's p99.
-  // The limits lie just outside the spread between seeds in journal/sharing-a-host.md.
+  // The limits lie just outside the spread between seeds in journal/sharing-a-host.md. They detect
+  // a regression; they are not the targets.
   void check_sharing(RequestKind kind, double max_factor) {
     const Load busy{.volume = volume, .kind = kind, .queue_depth = 256};
     const Load quiet{.volume = neighbour, .kind = kind, .mean_interval = 2ms};

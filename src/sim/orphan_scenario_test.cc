@@ -1,5 +1,6 @@
 // Replicas that no volume lists and that have no tombstone.
 #include "metadata/keys.h"
+#include "sim/bit_rot.h"
 #include "sim/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -55,7 +56,8 @@ TEST_P(OrphanScenarioTest, OrphanIsKeptWhileTheListedCopiesAreDamaged) {
   for (Host* host : {owner, second_peer, spare}) {
     Device& device = host->get_device();
     device.mark_damaged();
-    device.get_disk().get_options().read_failure_probability = 1;
+    DiskImage& image = device.get_disk().get_image();
+    for (const uint64_t offset : list_attested_offsets(image)) image.flip_bit(offset, 0);
   }
   for (Host* host : {owner, second_peer, spare}) {
     Replica& replica = *host->get_device().get_store()->get_replicas().at(0);
