@@ -39,7 +39,15 @@ A failed abort therefore took the volume from the destination 20 s later, and a 
 The owner now cancels a preparation that is recorded after its deadline. Ending the resends would not do,
 because the owner must learn whether its swap was applied.
 
-Reading found no fault in exclusion, the seal's count, announcements, deletion markers, the erase check,
+The model found that a seal passed without any reply if the record counted only two members. With a current
+record that is safe, but a former owner opened an epoch on a restored one. A seal now needs one counted reply.
+
+A seed found that a rebuilt record can list a replica whose removal no member had stored. It used up one of the
+seal's two hosts, so a takeover waited for ever. Inventories now list deletion markers. The rebuild removes such a
+member only if it is the only one: a current record lacks at most one removal, and removing several from an
+outdated record would let a stale member decide a takeover.
+
+Reading found no other fault in exclusion, announcements, deletion markers, the erase check,
 coverage, fills of several chunks, zero runs, cleaning without page reads or hedged reads. Wrong guesses:
 
 - A concurrent resize could undo an exclusion in the owner's memory. Only the owner changes the settings of an attached volume.

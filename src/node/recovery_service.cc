@@ -32,6 +32,9 @@ proto::Inventory::Replica describe_replica(const Replica& replica) {
 void seal_store(Store& store, Epoch promised_epoch, proto::Inventory& inventory,
                 StatusCallback done) {
   if (store.get_health().ok()) inventory.add_store_ids(store.get_watermark().store_id.value());
+  for (const DeletedReplica& marker : store.get_deleted_replicas()) {
+    inventory.add_deleted_replica_ids(marker.id.value());
+  }
   const auto seal_replica = [&](Replica* replica, const auto& finish) {
     replica->raise_promised_epoch(promised_epoch);
     *inventory.add_replicas() = describe_replica(*replica);

@@ -118,6 +118,8 @@ class Rebuild {
     // It may lack a store that is newer than the backup, which the next boot would erase.
     result_.obsolete_keys.insert(metadata::get_watermark_key(host));
     store_ids_.insert(inventory.store_ids().begin(), inventory.store_ids().end());
+    deleted_replica_ids_.insert(inventory.deleted_replica_ids().begin(),
+                                inventory.deleted_replica_ids().end());
     for (const proto::Inventory::Replica& replica : inventory.replicas()) {
       note_generation(metadata::get_generation(Epoch(replica.promised_epoch())));
       if (has_tombstone(host, replica.id())) continue;
@@ -166,12 +168,24 @@ class Rebuild {
     add_keys(record, volume);
   }
 
+  // A removal waits until three hosts have stored the record before it, so the newest record lacks
+  // at most one. With more deletions it is outdated, and a takeover must not trust its other
+  // members.
+  void apply_last_removal(proto::VolumeRecord& record) const {
+    std::vector<ReplicaId> ids;
+    for (const proto::Member& member : record.members()) {
+      if (deleted_replica_ids_.contains(member.replica_id())) ids.emplace_back(member.replica_id());
+    }
+    if (ids.size() == 1 && record.members_size() > kCopyCount) remove_member(record, ids.front());
+  }
+
   void update_members(proto::VolumeRecord& record, const Remains& volume) const {
     for (const auto members = record.members(); const proto::Member& member : members) {
       if (has_tombstone(member.host(), member.replica_id())) {
         remove_member(record, ReplicaId(member.replica_id()));
       }
     }
+    apply_last_removal(record);
     for (proto::Member& member : *record.mutable_members()) {
       // A host that has booted without its current watermark may repeat a boot count.
       member.set_boot_count(0);
@@ -230,6 +244,7 @@ class Rebuild {
   const Inventories& inventories_;
   uint64_t last_generation_ = 0;
   std::set<uint64_t> store_ids_;  // Of the inventories.
+  std::set<uint64_t> deleted_replica_ids_;
   std::map<VolumeId, Remains> volumes_;
   RebuiltMetadata result_;
 };

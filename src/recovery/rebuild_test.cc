@@ -94,6 +94,23 @@ TEST_F(RebuildTest, TakesTheNewestRecordAndDeletesOnlyTheReplicasThatItOmits) {
   EXPECT_FALSE(has_tombstone(1, 1));
 }
 
+TEST_F(RebuildTest, RemovesASingleDeletedMemberIfThreeOthersRemain) {
+  const auto delete_replica = [&](uint64_t volume_id, int host_index) {
+    inventories[get_host_name(host_index)].add_deleted_replica_ids(
+        get_replica_id(volume_id, host_index));
+  };
+  add_replica(0, make_record(1, 10, {0, 1, 2, 3}));
+  add_replica(0, make_record(2, 10, {0, 1, 2}));
+  add_replica(0, make_record(3, 10, {0, 1, 2, 3, 4}));
+  for (const uint64_t volume_id : {1, 2, 3}) delete_replica(volume_id, 1);
+  delete_replica(3, 2);
+  rebuild();
+  EXPECT_EQ(get_record(1).members_size(), 3);
+  EXPECT_EQ(get_record(1).members(1).host(), "host2");
+  EXPECT_EQ(get_record(2).members_size(), 3);
+  EXPECT_EQ(get_record(3).members_size(), 5);
+}
+
 TEST_F(RebuildTest, IgnoresAClaimOfAnOutdatedRecordWhateverItsRevision) {
   proto::VersionedRecord claim = make_record(1, 1'000'000);
   claim.mutable_record()->set_epoch(2);

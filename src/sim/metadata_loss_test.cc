@@ -153,6 +153,49 @@ TEST_P(MetadataLossTest, RunningHostsDoNotRecreateTheirDeletedReplicas) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(MetadataLossTest, SealOfAnOutdatedRecordWithTwoCountedMembersNeedsAReply) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  stop_placement();
+  restart_from_snapshot(*first_peer, {});
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return std::ranges::any_of(volume->record.members(), &proto::Member::is_excluded); },
+      10s));
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(30s));
+  ASSERT_TRUE(run_command(Command::kMigrate, *second_peer));
+  ASSERT_TRUE(write_block(*second_peer));
+
+  for (const auto& host : cluster->hosts) host->get_process().crash();
+  stop_placement();
+  restore_backup(backup);
+  restart_from_snapshot(*owner, {});
+  ASSERT_TRUE(simulation->run_for(10s));
+
+  restart_cluster();
+  recover_metadata();
+  EXPECT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(&get_owner(), second_peer);
+}
+
+TEST_P(MetadataLossTest, RebuiltRecordOmitsAMemberWhoseRemovalNoReplicaStored) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  simulation->get_operator().set_draining(first_peer->get_name(), true);
+  ASSERT_TRUE(
+      cluster->run_until([&] { return get_role(*first_peer) == proto::ROLE_UNSPECIFIED; }, 30s));
+  owner->lose_host();
+  ASSERT_TRUE(simulation->run_for(2s));
+  restore_backup({});
+  second_peer->get_process().crash();  // Its reply to the seal is then unconfirmed.
+  second_peer->start_daemon();
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(20s));
+  if (!run_command(Command::kForcedAttach, *second_peer)) {
+    cluster->environment.report_violation("takeover waits for a deleted replica");
+  }
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   // The first peer has the write, and then a sync that does not finish. A third host is missing.

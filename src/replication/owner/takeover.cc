@@ -48,16 +48,20 @@ bool Takeover::has_enough_replies() const {
   std::set<std::string_view> missing_hosts;
   int unconfirmed_count = 0;
   bool can_missing_member_reply = false;
+  bool has_counted_reply = false;
   for (const auto& link : links_) {
     const ReplicaId id = link->address.replica_id;
     if (is_missing(*link)) {
       missing_hosts.insert(link->member.host());
       can_missing_member_reply |= !is_store_lost(*link) && !ignored_members_.contains(id) &&
                                   !abandoned_members_.contains(id);
-    } else if (!link->member.is_excluded() && link->session.report->is_unconfirmed) {
-      ++unconfirmed_count;
+    } else if (!link->member.is_excluded()) {
+      has_counted_reply = true;
+      if (link->session.report->is_unconfirmed) ++unconfirmed_count;
     }
   }
+  // Only a member can show that a record with fewer than three counted members is outdated.
+  if (!has_counted_reply) return false;
   // With a recorded end, the replies only have to show that etcd is not outdated.
   if (is_opened_epoch_closed(record_)) unconfirmed_count = std::min(unconfirmed_count, 1);
   return std::ssize(missing_hosts) + (can_missing_member_reply ? unconfirmed_count : 0) <
