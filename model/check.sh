@@ -21,7 +21,7 @@ for model_path in "$model_directory"/*.pml; do
   search_states -O2 "$@"
   if ! grep -q 'errors: 0$' report.txt || grep -qE 'not completed|too small|MEMLIM' report.txt; then
     cat report.txt
-    spin "$@" -t -p "$model_path"
+    spin "$@" -k "$(basename "$model_path").trail" -p "$model_path"
     exit 1
   fi
   echo "all rules: no violation in $(awk '/states, stored/ { print $1 }' report.txt) states"

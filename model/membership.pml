@@ -1,8 +1,8 @@
 /* Which replies let a takeover find every committed write, while members are replaced, excluded,
  * wiped and rolled back, and etcd is restored from a snapshot.
  *
- * There is one write, and a host has one replica. The execution ends with one takeover, which any
- * subset of the hosts answers. A restore restarts every daemon. Members are bit masks of hosts.
+ * There is one write, and a host has one replica. In each state, a takeover is tried with every
+ * subset of the hosts as its replies. A restore restarts every daemon. Members are bit masks of hosts.
  *
  * -DDISABLED_RULE=NAME removes one of the rules below. check.sh requires a violation for each. */
 
@@ -12,6 +12,7 @@
 #define EXCLUDED_IS_NOT_COUNTED 4
 #define SEAL_MISSES_AT_MOST_TWO 5
 #define EACH_UNCONFIRMED_IS_MISSING 6
+#define SEAL_NEEDS_A_REPLY 7            /* A trusted one, also if fewer than three count. */
 
 #ifndef DISABLED_RULE
 #define DISABLED_RULE 0
@@ -45,22 +46,22 @@ bit has_snapshot;
 #define COUNTED \
   (record.members & ~lost & ~(RULE(EXCLUDED_IS_NOT_COUNTED) -> record.excluded : 0))
 
+/* Tries every subset of the members as the replies. */
 inline take_over() {
-  select (chosen : 1 .. 127);
-  chosen = chosen & record.members & ~lost;
-  missing = record.members & ~record.excluded & ~chosen;
-  suspect_count = ((missing & ~lost) != 0 -> COUNT(chosen & unconfirmed & ~record.excluded) : 0);
-  if
-  :: !RULE(EACH_UNCONFIRMED_IS_MISSING) && suspect_count > 1 -> suspect_count = 1
-  :: else
-  fi;
-  if
-  :: (chosen & witnesses) == 0 &&
-     COUNT(missing) + suspect_count < (RULE(SEAL_MISSES_AT_MOST_TWO) -> 3 : 4) ->
-     assert(!is_committed || record.shows_write || (chosen & holders) != 0)
-  :: else
-  fi;
-  chosen = 0;
+  chosen = record.members & ~lost & ~witnesses;
+  do
+  :: missing = record.members & ~record.excluded & ~chosen;
+     suspect_count = ((missing & ~lost) != 0 -> COUNT(chosen & unconfirmed & ~record.excluded) : 0);
+     suspect_count = (RULE(EACH_UNCONFIRMED_IS_MISSING) -> suspect_count : suspect_count > 0);
+     assert(COUNT(missing) + suspect_count >= (RULE(SEAL_MISSES_AT_MOST_TWO) -> 3 : 4) ||
+            (RULE(SEAL_NEEDS_A_REPLY) &&
+             COUNT(missing) + suspect_count >= COUNT(record.members & ~record.excluded)) ||
+            !is_committed || record.shows_write || (chosen & holders) != 0);
+     if
+     :: chosen == 0 -> break
+     :: else -> chosen = (chosen - 1) & record.members & ~lost & ~witnesses
+     fi
+  od;
   missing = 0;
   suspect_count = 0
 }
@@ -70,9 +71,13 @@ init {
   byte witnesses; /* The hosts that find the record outdated. */
   do
   :: atomic { !is_committed ->
-       select (chosen : 1 .. 127);
+       select (host : 0 .. LAST_HOST);
+       chosen = COUNTED & ~BIT(host);
+       select (host : 0 .. LAST_HOST);
+       chosen = chosen & ~BIT(host);
+       host = 0;
        if
-       :: (chosen & ~COUNTED) == 0 && COUNT(chosen) == 3 ->
+       :: COUNT(chosen) == 3 ->
           holders = chosen;
           is_committed = true
        :: else
@@ -111,7 +116,7 @@ init {
           fi
        fi;
        host = 0 }
-  :: atomic { take_over(); break }
+  :: d_step { take_over() }
   :: atomic { has_snapshot ->
        /* A member that counts has stored the current record. */
        witnesses = (RULE(DELETION_LEAVES_MARKER) -> deleted : 0) |
@@ -122,7 +127,7 @@ init {
        record.excluded = snapshot.excluded;
        record.shows_write = snapshot.shows_write;
        unconfirmed = 127;
-       take_over();
+       d_step { take_over() };
        break }
   od
 }
