@@ -23,24 +23,25 @@ uint32_t compute_frame_checksum(FrameHeader header, Bytes body) {
 }  // namespace
 
 absl::Status check_frame_size(Payload payload) {
-  return check_sizes(payload.body.size(), payload.data.size());
+  return check_sizes(payload.body.size(), payload.count_data_bytes());
 }
 
 void write_frame(Stream& stream, const Frame& frame) {
-  const auto& [body, data, data_buffer] = frame.payload;
-  REMORA_CHECK(check_frame_size(frame.payload).ok());
+  const auto& [body, data, data_buffers] = frame.payload;
+  const size_t data_bytes = frame.payload.count_data_bytes();
+  REMORA_CHECK(check_sizes(body.size(), data_bytes).ok());
   FrameHeader header{.version = kFormatVersion,
                      .kind = frame.kind,
                      .code = frame.code,
                      .request_id = frame.request_id.value(),
                      .body_bytes = static_cast<uint32_t>(body.size()),
-                     .data_bytes = static_cast<uint32_t>(data.size())};
+                     .data_bytes = static_cast<uint32_t>(data_bytes)};
   header.checksum = compute_frame_checksum(header, body);
-  stream.reserve_output(sizeof header + body.size() + data.size());
+  stream.reserve_output(sizeof header + body.size() + data_bytes);
   stream.write(view_struct(header));
   if (!body.empty()) stream.write(body);
-  if (!data.empty())
-    data_buffer != nullptr ? stream.write_buffer(*data_buffer) : stream.write(data);
+  if (!data.empty()) stream.write(data);
+  for (const Buffer& buffer : data_buffers) stream.write_buffer(buffer);
 }
 
 absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {

@@ -26,8 +26,14 @@ using RequestId = StrongInteger<struct RequestIdTag>;
 struct Payload {
   Bytes body;
   Bytes data{};  // Has its own per-block checksums, so the frame's checksum omits it.
-  // A sender may name the buffer that is `data`, if it never changes again, to save a copy.
-  const Buffer* data_buffer = nullptr;
+  // A sender may give the data as buffers that never change again instead, to save a copy.
+  std::span<const Buffer> data_buffers{};
+
+  size_t count_data_bytes() const {
+    size_t size_bytes = data.size();
+    for (const Buffer& buffer : data_buffers) size_bytes += buffer.size();
+    return size_bytes;
+  }
 };
 
 enum class FrameKind : uint8_t {

@@ -42,25 +42,35 @@ absl::Status Member::admit_sender(Epoch sender_epoch) {
 
 void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
                            rpc::Responder responder) {
-  const auto record = RecordDescriptor::decode(payload.body, payload.data, get_info().chunk_count);
-  if (!record.ok()) return responder.fail(record.status());
-  if (record->header.epoch > header.sender_epoch) {
-    return responder.fail(absl::InvalidArgumentError(fmt::format(
-        "record epoch={} is above sender_epoch={}", record->header.epoch, header.sender_epoch)));
-  }
-  // The commit point becomes durable with the record, which bounds the tail that a takeover reads.
+  // The commit point becomes durable with the records, which bounds the tail that a takeover reads.
   replica_.commit(header.sender_epoch, header.commit_point);
   const auto slot = pending_appends_.insert(std::move(responder));
-  const IoError error = replica_.append(
-      record->make_view(payload.data),
-      lifetime_.guard([this, slot, start_time = context_.host.loop.get_time()](IoError error) {
-        context_.copy_rate.record_guest_request(start_time);
-        finish_append(slot, error);
-      }));
-  if (error != IoError::kNone) return finish_append(slot, error);
-  // A slow member receives records that the others have already committed.
-  if (record->header.sequence <= header.commit_point) {
-    replica_.commit(header.sender_epoch, header.commit_point);
+  for (bool is_last = false; !is_last;) {
+    const Bytes data = payload.data;
+    const auto record =
+        RecordDescriptor::consume(payload.body, payload.data, get_info().chunk_count);
+    if (!record.ok()) return pending_appends_.remove(slot).fail(record.status());
+    if (record->header.epoch > header.sender_epoch) {
+      return pending_appends_.remove(slot).fail(absl::InvalidArgumentError(fmt::format(
+          "record epoch={} is above sender_epoch={}", record->header.epoch, header.sender_epoch)));
+    }
+    is_last = payload.body.empty();
+    // A replica's appends become durable in order.
+    Replica::Completion done = [](IoError) {};
+    if (is_last) {
+      done =
+          lifetime_.guard([this, slot, start_time = context_.host.loop.get_time()](IoError error) {
+            context_.copy_rate.record_guest_request(start_time);
+            finish_append(slot, error);
+          });
+    }
+    const IoError error = replica_.append(
+        record->make_view(data.first(data.size() - payload.data.size())), std::move(done));
+    if (error != IoError::kNone) return finish_append(slot, error);
+    // A slow member receives records that the others have already committed.
+    if (record->header.sequence <= header.commit_point) {
+      replica_.commit(header.sender_epoch, header.commit_point);
+    }
   }
 }
 

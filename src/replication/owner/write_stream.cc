@@ -18,6 +18,16 @@ constexpr int kHedgeDelayFactor = 3;  // Of the mean commit latency.
 constexpr Duration kMinHedgeDelay = 500us;
 constexpr Duration kMaxHedgeDelay = 5ms;
 
+// Small enough that a member works on one frame while the next is in transit.
+constexpr uint64_t kMaxBatchBytes = 64 * kKiB;
+
+// A record without data costs a store about as much for each of its chunks as a block does.
+uint32_t get_cost_bytes(const RecordHeader& header) {
+  return kBlockBytes * (header.kind == RecordKind::kData
+                            ? header.block_count
+                            : 1 + (header.block_count / kBlocksPerChunk));
+}
+
 }  // namespace
 
 void WriteStream::start(Epoch epoch, Sequence commit_point) {
@@ -54,12 +64,17 @@ Sequence WriteStream::append_new(RecordHeader header, Buffer data) {
 
 void WriteStream::append(const RecordDescriptor& record, Buffer data) {
   REMORA_CHECK_EQ(record.header.sequence, get_last_sequence() + 1);
-  share_.record_start(FairShare::Direction::kWrite, uncommitted_bytes_, data.size());
+  const uint32_t cost_bytes = get_cost_bytes(record.header);
+  share_.record_start(FairShare::Direction::kWrite, uncommitted_bytes_, cost_bytes);
   entry_bytes_ += data.size();
-  uncommitted_bytes_ += data.size();
+  uncommitted_bytes_ += cost_bytes;
   entries_.push_back({record, std::move(data), loop_.get_time()});
-  for (const auto& link : links_) send_records(*link);
   if (!hedge_timer_.is_running()) schedule_hedge_check();
+  if (std::exchange(is_send_scheduled_, true)) return;
+  loop_.defer(lifetime_.guard([this] {
+    is_send_scheduled_ = false;
+    for (const auto& link : links_) send_records(*link);
+  }));
 }
 
 std::optional<Buffer> WriteStream::find_uncommitted_block(BlockIndex block) const {
@@ -103,24 +118,41 @@ void WriteStream::send_records(MemberLink& link) {
   while (session.next_sequence <= get_last_sequence() &&
          session.unanswered_count < kMaxUnansweredCount &&
          session.unanswered_bytes < kMaxUnansweredBytes) {
-    const Sequence sequence = std::exchange(session.next_sequence, session.next_sequence + 1);
-    const Entry& entry = get_entry(sequence);
-    ++session.unanswered_count;
-    session.unanswered_bytes += entry.data.size();
-    const AppendRequest request{make_header(link), entry.record};
-    link.channel->call_raw(
-        rpc::kAppend, {request.encode(), entry.data.bytes(), &entry.data}, rpc::kNoTimeout,
-        link.session_lifetime.guard([this, &link, sequence, size_bytes = entry.data.size()](
-                                        const absl::Status& status, rpc::Payload reply) {
-          --link.session.unanswered_count;
-          link.session.unanswered_bytes -= size_bytes;
-          handle_reply(link, sequence, status, reply.body);
-        }));
+    send_batch(link);
   }
 }
 
-void WriteStream::handle_reply(MemberLink& link, Sequence sequence, const absl::Status& status,
+void WriteStream::send_batch(MemberLink& link) {
+  const auto append_to_body = [this](Bytes bytes) {
+    batch_body_.insert(batch_body_.end(), bytes.begin(), bytes.end());
+  };
+  append_to_body(view_struct(make_header(link)));
+  MemberLink::Session& session = link.session;
+  Batch batch{session.next_sequence};
+  for (; session.next_sequence <= get_last_sequence() && batch.cost_bytes < kMaxBatchBytes;
+       ++session.next_sequence) {
+    const Entry& entry = get_entry(session.next_sequence);
+    append_to_body(entry.record.encode());
+    if (entry.data.size() > 0) batch_data_.push_back(entry.data);
+    ++batch.record_count;
+    batch.cost_bytes += get_cost_bytes(entry.record.header);
+  }
+  session.unanswered_count += batch.record_count;
+  session.unanswered_bytes += batch.cost_bytes;
+  link.channel->call_raw(rpc::kAppend, {.body = batch_body_, .data_buffers = batch_data_},
+                         rpc::kNoTimeout,
+                         link.session_lifetime.guard(
+                             [this, &link, batch](const absl::Status& status, rpc::Payload reply) {
+                               handle_reply(link, batch, status, reply.body);
+                             }));
+  batch_body_.clear();
+  batch_data_.clear();
+}
+
+void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status& status,
                                Bytes body) {
+  link.session.unanswered_count -= batch.record_count;
+  link.session.unanswered_bytes -= batch.cost_bytes;
   if (!status.ok()) return listener_.handle_link_failure(link, status);
   const auto reply = consume_struct<AppendReply>(body);
   if (!reply) {
@@ -128,8 +160,12 @@ void WriteStream::handle_reply(MemberLink& link, Sequence sequence, const absl::
   }
   link.is_nearly_full = reply->is_nearly_full != 0;
   if (reply->is_shared != 0) share_.record_sharing();
-  link.session.acknowledged_sequence = std::max(link.session.acknowledged_sequence, sequence);
-  if (sequence > commit_point_) get_entry(sequence).acknowledged |= link.bit;
+  const Sequence last = batch.first_sequence + (batch.record_count - 1);
+  link.session.acknowledged_sequence = std::max(link.session.acknowledged_sequence, last);
+  for (Sequence sequence = std::max(batch.first_sequence, commit_point_ + 1); sequence <= last;
+       ++sequence) {
+    get_entry(sequence).acknowledged |= link.bit;
+  }
   send_records(link);
   advance_commit_point();
 }
@@ -140,7 +176,7 @@ void WriteStream::advance_commit_point() {
          links_.has_quorum(static_cast<MemberMask>(get_entry(commit_point_ + 1).acknowledged &
                                                    ~links_.get_unannounced_members()))) {
     const Entry& entry = get_entry(++commit_point_);
-    uncommitted_bytes_ -= entry.data.size();
+    uncommitted_bytes_ -= get_cost_bytes(entry.record.header);
     issue_time = entry.issue_time;
   }
   discard_entries();

@@ -38,7 +38,7 @@ class WriteStream {
   // False while the uncommitted records are at their limit. Call it only while a write waits.
   // append() does not enforce it.
   bool has_capacity();
-  // Appends a record whose sequence follows the last one.
+  // Appends a record whose sequence follows the last one. An iteration's records are sent together.
   void append(const RecordDescriptor& record, Buffer data);
   // Appends a record of this epoch, and returns its sequence.
   Sequence append_new(RecordHeader header, Buffer data);
@@ -60,10 +60,18 @@ class WriteStream {
     MemberMask acknowledged = 0;
   };
 
+  // The records of one frame.
+  struct Batch {
+    Sequence first_sequence;
+    uint32_t record_count = 0;
+    uint32_t cost_bytes = 0;
+  };
+
   Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
   bool is_receiving(const MemberLink& link) const;
   void send_records(MemberLink& link);
-  void handle_reply(MemberLink& link, Sequence sequence, const absl::Status& status, Bytes body);
+  void send_batch(MemberLink& link);
+  void handle_reply(MemberLink& link, Batch batch, const absl::Status& status, Bytes body);
   void advance_commit_point();
   void discard_entries();
   void schedule_hedge_check();
@@ -90,6 +98,11 @@ class WriteStream {
   Sequence hedge_check_sequence_;  // Members that have not acknowledged it at the check are late.
   Duration mean_commit_latency_ = 1ms;
   Timer hedge_timer_;
+
+  bool is_send_scheduled_ = false;
+  std::vector<std::byte> batch_body_;  // These two are members only to keep their capacity.
+  std::vector<Buffer> batch_data_;
+  Lifetime lifetime_;
 };
 
 // Returns what a record writes to `block`: empty for zeros, and nothing if it writes elsewhere.

@@ -25,7 +25,10 @@ class ScriptedMember {
         })) {
     server_.add_raw_handler(rpc::kAppend, [this](rpc::Payload request, rpc::Responder responder) {
       (void)consume_struct<RequestHeader>(request.body);
-      sequences_.push_back(consume_struct<RecordHeader>(request.body)->sequence.value());
+      ++frame_count_;
+      while (const auto record = consume_struct<RecordHeader>(request.body)) {
+        sequences_.push_back(record->sequence.value());
+      }
       held_responders_.push_back(std::move(responder));
       set_stalled(is_stalled_);
     });
@@ -39,6 +42,7 @@ class ScriptedMember {
     }
   }
   const std::vector<uint64_t>& get_sequences() const { return sequences_; }
+  int get_frame_count() const { return frame_count_; }
 
  private:
   sim::Process process_;
@@ -46,6 +50,7 @@ class ScriptedMember {
   rpc::Server server_;
   std::unique_ptr<Listener> listener_;
   bool is_stalled_ = false;
+  int frame_count_ = 0;
   std::vector<uint64_t> sequences_;
   std::vector<rpc::Responder> held_responders_;
 };
@@ -164,6 +169,12 @@ TEST_F(WriteStreamTest, DoesNotCountAMemberThatIsBeingRemoved) {
   links.find_link(ReplicaId(1))->is_suspended = true;
   members[3].set_stalled(true);
   EXPECT_EQ(append_records(1, 1s), 0);
+}
+
+TEST_F(WriteStreamTest, SendsTheRecordsOfOneIterationInFramesOfSixteenBlocks) {
+  start_stream();
+  EXPECT_EQ(append_records(40), 40);
+  EXPECT_EQ(members[0].get_frame_count(), 3);
 }
 
 TEST_F(WriteStreamTest, LeavesOneGapToAMemberThatFallsTooFarBehind) {

@@ -65,18 +65,28 @@ RecordDescriptor RecordDescriptor::copy_from(const RecordView& record) {
 
 absl::StatusOr<RecordDescriptor> RecordDescriptor::decode(Bytes encoded, Bytes data,
                                                           uint64_t chunk_count) {
+  absl::StatusOr<RecordDescriptor> descriptor = consume(encoded, data, chunk_count);
+  if (!descriptor.ok() || (encoded.empty() && data.empty())) return descriptor;
+  return absl::InvalidArgumentError(fmt::format(
+      "record is followed by {} checksum bytes and {} data bytes", encoded.size(), data.size()));
+}
+
+absl::StatusOr<RecordDescriptor> RecordDescriptor::consume(Bytes& encoded, Bytes& data,
+                                                           uint64_t chunk_count) {
   const auto header = consume_struct<RecordHeader>(encoded);
   if (!header) return absl::InvalidArgumentError("record header is truncated");
   if (absl::Status status = check_record_header(*header, chunk_count); !status.ok()) return status;
   const uint64_t block_count = header->get_data_block_count();
-  if (encoded.size() != block_count * sizeof(uint32_t) ||
-      data.size() != block_count * kBlockBytes) {
+  if (encoded.size() < block_count * sizeof(uint32_t) || data.size() < block_count * kBlockBytes) {
     return absl::InvalidArgumentError(
         fmt::format("record has {} checksum bytes and {} data bytes for {} data blocks",
                     encoded.size(), data.size(), block_count));
   }
   RecordDescriptor descriptor{*header};
-  std::ranges::copy(encoded, std::as_writable_bytes(std::span(descriptor.checksums)).begin());
+  std::ranges::copy(encoded.first(block_count * sizeof(uint32_t)),
+                    std::as_writable_bytes(std::span(descriptor.checksums)).begin());
+  encoded = encoded.subspan(block_count * sizeof(uint32_t));
+  data = data.subspan(block_count * kBlockBytes);
   return descriptor;
 }
 

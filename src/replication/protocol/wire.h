@@ -43,17 +43,14 @@ struct RecordDescriptor {
   // Verifies the sizes, kind and range of what a peer sent. The store verifies the checksums.
   static absl::StatusOr<RecordDescriptor> decode(Bytes encoded, Bytes data, uint64_t chunk_count);
 
+  // As decode() for the first of several records, which it removes from `encoded` and `data`.
+  static absl::StatusOr<RecordDescriptor> consume(Bytes& encoded, Bytes& data,
+                                                  uint64_t chunk_count);
   Bytes encode() const;
   RecordView make_view(Bytes data) const;
 };
 
-struct AppendRequest {
-  RequestHeader header;
-  RecordDescriptor record;
-
-  Bytes encode() const { return view_struct(*this).first(sizeof header + record.encode().size()); }
-};
-
+// An append has a RequestHeader, and consecutive records. It is answered when all are durable.
 struct AppendReply {
   uint8_t is_nearly_full = 0;
   uint8_t is_shared = 0;  // Another volume is active on the member's store.
