@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kWatchRetryDelay = 100ms;
 
+// Never exists. Its deletion changes nothing, but takes a transaction through etcd's Raft log.
+std::string get_barrier_key() { return fmt::format("{}-barrier", kGenerationKey); }
+
 Revision untag_revision(uint64_t generation, Revision revision) {
   if (revision <= 0) return revision;
   return get_generation(revision) == generation ? revision % (Revision{1} << kRevisionBitCount)
@@ -184,6 +187,10 @@ void GenerationGuard::handle_result(Request request, TransactionResult result) {
     entry.revision = tag_revision(generation.record.number(), entry.revision);
   }
   const std::string loss = generation.record.is_frozen() ? "" : describe_loss(request, result);
+  if (!loss.empty() && is_read_only(request.transaction)) {
+    request.transaction.deletes.push_back(get_barrier_key());
+    return send_request(std::move(request));
+  }
   if (!loss.empty()) freeze_generation(generation, loss);
   if (generation.record.is_frozen()) {
     suspend_use(generation.record.cause());

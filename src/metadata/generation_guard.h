@@ -18,9 +18,11 @@ Versioned<proto::Generation> decode_generation(const KeyValue& entry);
 //
 // Each read and commit also checks the generation key, atomically, and revisions include the
 // generation. etcd has lost data if its revision is below that of an earlier result, or if a
-// condition finds a key older than expected. The guard then freezes the generation, which also
-// stops the daemons that cannot tell. Until a recovery opens the next one, requests fail with
-// kUnavailable and watches are silent; afterwards each watch starts with a snapshot.
+// condition finds a key older than expected. etcd can return a stale read, so a read that shows a
+// loss is repeated through its Raft log. If that confirms the loss, the guard freezes the
+// generation, which also stops the daemons that cannot tell. Until a recovery opens the next one,
+// requests fail with kUnavailable and watches are silent; afterwards each watch starts with a
+// snapshot.
 class GenerationGuard final : public KeyValueStore {
  public:
   // `on_disruption` runs regularly while get_status() is an error, and when the generation changes.

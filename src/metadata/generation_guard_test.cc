@@ -79,6 +79,19 @@ TEST_F(GenerationGuardTest, HidesAnEmptyEtcdFromWatchesUntilTheNextGeneration) {
   EXPECT_TRUE(swap("a", updates[1].changes.at(0).revision)->is_applied);
 }
 
+TEST_F(GenerationGuardTest, RepeatsAStaleReadThroughRaftInsteadOfFreezing) {
+  put("a", "old");
+  sim::KeyValueService stale_member(scheduler);
+  stale_member.restore_backup(etcd.take_backup());
+  const Revision revision = put("a", "new");
+  ASSERT_TRUE(read("a").ok());
+  store.set_stale_source(&stale_member);
+  EXPECT_EQ(read("a").value_or(KeyValue()).value, "new");
+  EXPECT_TRUE(require_revision(revision).ok());
+  EXPECT_FALSE(is_frozen());
+  EXPECT_EQ(etcd.get_revision(), revision);
+}
+
 TEST_F(GenerationGuardTest, NeverAppliesASwapOfAnEarlierGeneration) {
   const Revision revision = put("a");
   open_generation(1);

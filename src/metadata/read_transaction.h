@@ -18,6 +18,11 @@ inline Transaction make_read_transaction(const std::vector<std::string>& keys) {
   return transaction;
 }
 
+// etcd answers such a transaction without appending it to its Raft log.
+inline bool is_read_only(const Transaction& transaction) {
+  return transaction.puts.empty() && transaction.deletes.empty();
+}
+
 // Returns a callback for a read transaction, which passes its first key to `done`.
 inline ResultCallback<TransactionResult> adapt_read_callback(ResultCallback<KeyValue> done) {
   return [done = std::move(done)](absl::StatusOr<TransactionResult> result) mutable {

@@ -119,8 +119,10 @@ void SimulatedKeyValueStore::read_page(const std::string& prefix, const std::str
 
 void SimulatedKeyValueStore::commit(Transaction transaction,
                                     ResultCallback<TransactionResult> done) {
-  send_request([transaction = std::move(transaction)](
-                   KeyValueService& service) { return service.commit(transaction); },
+  const bool is_read_only = transaction.puts.empty() && transaction.deletes.empty();
+  KeyValueService* source = is_read_only && stale_source_ != nullptr ? stale_source_ : &service_;
+  send_request([source, transaction = std::move(transaction)](
+                   KeyValueService&) { return source->commit(transaction); },
                std::move(done));
 }
 

@@ -38,6 +38,9 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   KeyValueOptions& get_options() { return options_; }
   // An outage for this client alone. Its leases expire.
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
+  // Transactions that write nothing are answered from `source`, as by a stale etcd member. Null
+  // ends that.
+  void set_stale_source(KeyValueService* source) { stale_source_ = source; }
   // Reads, transactions and lease calls since construction.
   uint64_t get_request_count() const { return request_count_; }
 
@@ -52,6 +55,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   Process& process_;
   KeyValueOptions options_;
   bool is_reachable_ = true;
+  KeyValueService* stale_source_ = nullptr;
   uint64_t request_count_ = 0;
   Lifetime lifetime_;
 };
