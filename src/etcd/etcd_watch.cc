@@ -10,7 +10,6 @@
 namespace remora {
 namespace {
 
-constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kSuspensionCheckInterval = 20s;
 // About 6 MB of volume records.
 constexpr int kMaxPageKeyCount = 16000;
@@ -107,6 +106,7 @@ void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
         fmt::format("etcd is at the earlier revision {}", response.header().revision())));
     return;
   }
+  backoff_.reset();
   if (std::exchange(is_interrupted_, false)) spdlog::info("watch of {} has resumed", prefix_);
 
   WatchUpdate update;
@@ -127,7 +127,7 @@ void EtcdWatch::schedule_retry(const absl::Status& cause) {
   }
   attempt_lifetime_.reset();
   client_->cancel_call(stream_id_);
-  retry_timer_.start(kRetryDelay, [this] { resume_watch(); });
+  retry_timer_.start(backoff_.draw_delay(loop_), [this] { resume_watch(); });
 }
 
 // etcd before 3.4.31 and 3.5.13 can skip the compacted events of a stream that is not being read,

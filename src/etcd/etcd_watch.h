@@ -3,6 +3,7 @@
 #include "etcd/etcd_client.h"
 #include "etcd_api/rpc.pb.h"
 #include "io/key_value_store.h"
+#include "metadata/backoff.h"
 
 namespace remora {
 
@@ -34,6 +35,7 @@ class EtcdWatch final : public KeyValueStore::Watch {
   Revision delivered_revision_ = 0;  // Every change up to it was delivered. Zero needs a snapshot.
   EtcdClient::CallId stream_id_ = 0;
   bool is_interrupted_ = false;  // An interruption is logged once.
+  metadata::Backoff backoff_;
   Timer retry_timer_;
   Timer suspension_timer_;
   Lifetime attempt_lifetime_;

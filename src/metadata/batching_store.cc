@@ -1,8 +1,11 @@
 #include "metadata/batching_store.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <set>
 
+#include "metadata/keys.h"
 #include "metadata/read_transaction.h"
 
 namespace remora::metadata {
@@ -19,7 +22,11 @@ class CombinedTransaction {
     std::vector<std::string> new_keys = next.deletes;
     for (const Transaction::Put& put : next.puts) new_keys.push_back(put.key);
     const auto is_written = [this](const std::string& key) { return written_keys_.contains(key); };
-    const size_t operation_count = std::max(combined_.conditions.size() + next.conditions.size(),
+    // Each request of a GenerationGuard has the same condition on the generation.
+    std::vector<Transaction::Condition> new_conditions = next.conditions;
+    std::erase_if(new_conditions,
+                  [this](const auto& condition) { return has_condition(condition); });
+    const size_t operation_count = std::max(combined_.conditions.size() + new_conditions.size(),
                                             written_keys_.size() + new_keys.size());
     if (!is_empty_ &&
         (operation_count > kMaxOperationCount || std::ranges::any_of(new_keys, is_written) ||
@@ -28,7 +35,7 @@ class CombinedTransaction {
     }
     is_empty_ = false;
     written_keys_.insert(new_keys.begin(), new_keys.end());
-    std::ranges::copy(next.conditions, std::back_inserter(combined_.conditions));
+    std::ranges::move(new_conditions, std::back_inserter(combined_.conditions));
     std::ranges::copy(next.puts, std::back_inserter(combined_.puts));
     std::ranges::copy(next.deletes, std::back_inserter(combined_.deletes));
     return true;
@@ -37,6 +44,12 @@ class CombinedTransaction {
   Transaction take_transaction() && { return std::move(combined_); }
 
  private:
+  bool has_condition(const Transaction::Condition& condition) const {
+    return std::ranges::any_of(combined_.conditions, [&](const Transaction::Condition& other) {
+      return other.revision == condition.revision && other.key == condition.key;
+    });
+  }
+
   bool is_empty_ = true;
   Transaction combined_;
   std::set<std::string> written_keys_;
@@ -45,11 +58,21 @@ class CombinedTransaction {
 }  // namespace
 
 void BatchingStore::read(const std::string& key, ResultCallback<KeyValue> done) {
-  reads_.submit_request({make_read_transaction({key}), adapt_read_callback(std::move(done))});
+  commit(make_read_transaction({key}), adapt_read_callback(std::move(done)));
 }
 
-void BatchingStore::RequestQueue::submit_request(Request request) {
-  requests_.push_back(std::move(request));
+void BatchingStore::commit(Transaction transaction, ResultCallback<TransactionResult> done) {
+  const bool is_read = is_read_only(transaction);
+  const bool has_volume_condition = std::ranges::any_of(
+      transaction.conditions,
+      [](const auto& condition) { return condition.key.starts_with(kVolumePrefix); });
+  RequestQueue& writes = has_volume_condition ? volume_swaps_ : other_writes_;
+  (is_read ? reads_ : writes).submit_request(std::move(transaction), std::move(done));
+}
+
+void BatchingStore::RequestQueue::submit_request(Transaction transaction,
+                                                 ResultCallback<TransactionResult> done) {
+  requests_.push_back({std::move(transaction), std::move(done), loop_.get_time() + kQueueTimeout});
   if (!timer_.is_running()) schedule_batch(Duration::zero());
 }
 
@@ -57,7 +80,19 @@ void BatchingStore::RequestQueue::schedule_batch(Duration delay) {
   timer_.start(delay, [this] { send_batch(); });
 }
 
+void BatchingStore::RequestQueue::drop_expired_requests() {
+  while (!requests_.empty() && requests_.front().deadline <= loop_.get_time()) {
+    loop_.defer(lifetime_.guard([done = std::move(requests_.front().done)]() mutable {
+      done(absl::DeadlineExceededError(
+          fmt::format("etcd has not answered earlier requests within {} s", kQueueTimeout / 1s)));
+    }));
+    requests_.pop_front();
+  }
+}
+
 void BatchingStore::RequestQueue::send_batch() {
+  drop_expired_requests();
+  if (in_flight_count_ == kMaxBatchesInFlight || backoff_timer_.is_running()) return;
   CombinedTransaction combined;
   std::vector<Request> batch;
   while (!requests_.empty() && combined.add_transaction(requests_.front().transaction)) {
@@ -65,7 +100,9 @@ void BatchingStore::RequestQueue::send_batch() {
     requests_.pop_front();
   }
   if (batch.empty()) return;
-  schedule_batch(requests_.empty() ? kMaxBatchDelay : Duration::zero());
+  schedule_batch(requests_.empty() ? kMaxBatchDelay * (1 << (2 * in_flight_count_))
+                                   : Duration::zero());
+  ++in_flight_count_;
   store_.commit(std::move(combined).take_transaction(),
                 lifetime_.guard([this, batch = std::move(batch)](const auto& result) mutable {
                   finish_batch(std::move(batch), result);
@@ -74,6 +111,13 @@ void BatchingStore::RequestQueue::send_batch() {
 
 void BatchingStore::RequestQueue::finish_batch(std::vector<Request> batch,
                                                const absl::StatusOr<TransactionResult>& result) {
+  --in_flight_count_;
+  if (result.ok()) {
+    backoff_.reset();
+    backoff_timer_.cancel();
+  } else if (!backoff_timer_.is_running()) {
+    backoff_timer_.start(backoff_.draw_delay(loop_), [this] { send_batch(); });
+  }
   schedule_batch(Duration::zero());
   // A callback may destroy this object, which drops the remaining callbacks.
   auto finish_request = lifetime_.guard([this](Request& request, auto own_result) {
@@ -88,13 +132,13 @@ void BatchingStore::RequestQueue::finish_batch(std::vector<Request> batch,
     for (Request& request : batch) finish_request(request, result);
     return;
   }
-  auto next_entry = result->current.begin();
   for (Request& request : batch) {
-    const auto first_entry = next_entry;
-    next_entry += std::ssize(request.transaction.conditions);
-    finish_request(request,
-                   absl::StatusOr<TransactionResult>(TransactionResult{
-                       .revision = result->revision, .current = {first_entry, next_entry}}));
+    TransactionResult own_result{.revision = result->revision};
+    for (const Transaction::Condition& condition : request.transaction.conditions) {
+      own_result.current.push_back(
+          *std::ranges::find(result->current, condition.key, &KeyValue::key));
+    }
+    finish_request(request, absl::StatusOr<TransactionResult>(std::move(own_result)));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "metadata/generation_guard.h"
+#include "metadata/keys.h"
 #include "sim_io/simulated_key_value_store.h"
 
 namespace remora::metadata {
@@ -96,7 +97,7 @@ TEST_F(BatchingStoreTest, SeparatesATransactionFromOneThatWritesItsCondition) {
 
 TEST_F(BatchingStoreTest, SplitsABatchAtTheOperationLimit) {
   for (int index = 0; index < 200; ++index) {
-    start_read("a");
+    start_read(fmt::format("read{}", index));
     start_swap(fmt::format("key{}", index), 0);
   }
   scheduler.run_for(1s);
@@ -117,6 +118,60 @@ TEST_F(BatchingStoreTest, DoesNotWaitForTheTimeoutOfALostBatch) {
   scheduler.run_for(3s);
   EXPECT_TRUE(absl::IsDeadlineExceeded(first_lost.status()));
   EXPECT_TRUE(absl::IsDeadlineExceeded(second_lost.status()));
+}
+
+TEST_F(BatchingStoreTest, BoundsTheRequestsToASlowEtcd) {
+  client.get_options().latency = {500ms, 500ms};
+  for (int index = 0; index < 1000; ++index) {
+    start_read(fmt::format("key{}", index));
+    scheduler.run_for(10ms);
+  }
+  scheduler.run_for(2s);
+  EXPECT_LE(count_requests(), 12 * BatchingStore::kMaxBatchesInFlight);
+  for (const auto& result : read_results) EXPECT_TRUE(result.ok());
+}
+
+TEST_F(BatchingStoreTest, NeverSendsACallThatExpiredInTheQueue) {
+  etcd.set_available(false);
+  // They write the same key, so each needs a batch of its own.
+  for (int index = 0; index < 100; ++index) start_swap("a", 0);
+  scheduler.run_for(10s);
+  EXPECT_LE(count_requests(), 2 * BatchingStore::kMaxBatchesInFlight);
+  for (const auto& result : swap_results) EXPECT_TRUE(absl::IsDeadlineExceeded(result.status()));
+}
+
+TEST_F(BatchingStoreTest, BacksOffWhileRequestsFail) {
+  for (int index = 0; index < 1000; ++index) {
+    store->commit({.puts = {{std::to_string(index), "", /*lease=*/1}}},
+                  [](const auto& result) { EXPECT_FALSE(result.ok()); });
+    scheduler.run_for(10ms);
+  }
+  EXPECT_LE(count_requests(), 25);
+}
+
+TEST_F(BatchingStoreTest, SwapOfAVolumeRecordOvertakesOtherWrites) {
+  client.get_options().latency = {100ms, 100ms};
+  for (int index = 0; index < 100; ++index) start_swap("a", 0);
+  const auto& swap = start_swap(get_volume_key(VolumeId(1)), 0);
+  scheduler.run_for(250ms);
+  EXPECT_TRUE(swap.ok());
+}
+
+TEST_F(BatchingStoreTest, CombinesTheRevisionChecksOfAGuardAboveIt) {
+  BatchingStore batching_store(process, client);
+  GenerationGuard outer_guard(process, batching_store, "host0", [] {});
+  const Revision revision = put_value("shared", "");
+  scheduler.run_for(1s);
+  initial_request_count = client.get_request_count();
+  int passed_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    outer_guard.require_revision(
+        {std::to_string(index), "shared"}, revision, "the test",
+        [&](const absl::Status& status) { passed_count += status.ok() ? 1 : 0; });
+  }
+  scheduler.run_for(1s);
+  EXPECT_EQ(passed_count, 200);
+  EXPECT_EQ(count_requests(), 2);
 }
 
 TEST_F(BatchingStoreTest, DropsTheRemainingCallbacksWhenOneDestroysIt) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
-#include "metadata/batching_store.h"
 #include "metadata/volume_settings.h"
 #include "node/host_reporter.h"
 #include "node/peer_connector.h"
@@ -29,16 +28,11 @@ constexpr Duration kLeaseReleaseTimeout = 500ms;
 // Everything that needs the boot count. Later members use earlier ones.
 struct Node::Services {
   explicit Services(Node& node)
-      : key_values(node.loop_, node.key_values_),
-        channels(node.loop_, node.network_,
+      : channels(node.loop_, node.network_,
                  [&node](const std::string& name) { return node.hosts_.get_address(name); }),
         connector(node.loop_, node.hosts_, channels),
-        host{node.loop_,
-             key_values,
-             channels,
-             node.hosts_,
-             node.options_.host_name,
-             node.stores_.get_boot_count()},
+        host{node.loop_,  node.key_values_,        channels,
+             node.hosts_, node.options_.host_name, node.stores_.get_boot_count()},
         store_replacer(host, node.stores_, server),
         bulk_relay(node.threads_.bulk),
         workers(
@@ -56,7 +50,6 @@ struct Node::Services {
     node.recovery_.add_handler(server);
   }
 
-  metadata::BatchingStore key_values;
   rpc::Server server;
   rpc::HostChannels channels;
   PeerConnector connector;
@@ -74,7 +67,8 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
     : threads_(std::move(threads)),
       exporter_(exporter),
       options_(std::move(options)),
-      key_values_(loop_, key_values, "host " + options_.host_name,
+      batching_store_(loop_, key_values),
+      key_values_(loop_, batching_store_, "host " + options_.host_name,
                   [this] { handle_metadata_disruption(); }),
       hosts_(key_values_, [this] { notify_if_ready(); }),
       stores_(loop_, key_values_, options_.host_name, directories,

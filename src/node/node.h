@@ -5,6 +5,7 @@
 
 #include "io/block_device.h"
 #include "io/key_value_store.h"
+#include "metadata/batching_store.h"
 #include "node/node_threads.h"
 #include "node/recovery_service.h"
 #include "proto/statistics.pb.h"
@@ -74,6 +75,7 @@ class Node {
   Network& network_ = threads_.control.network;
   Exporter& exporter_;
   const NodeOptions options_;
+  metadata::BatchingStore batching_store_;
   metadata::GenerationGuard key_values_;
   metadata::HostDirectory hosts_;
   StatusCallback on_ready_;
