@@ -1,11 +1,14 @@
 #include "etcd/etcd_client.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <pthread.h>
 
 #include <algorithm>
 
 #include "etcd/etcd_channels.h"
+#include "etcd_api/rpc.grpc.pb.h"
 
 namespace remora {
 namespace {
@@ -13,6 +16,7 @@ namespace {
 // gRPC cannot cancel a wait for a state change, so a call polls, less often the longer it waits.
 constexpr Duration kMinConnectPollInterval = 2ms;
 constexpr Duration kMaxConnectPollInterval = 50ms;
+constexpr Duration kVersionRetryDelay = 5s;
 
 gpr_timespec make_deadline(Duration delay) {
   return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
@@ -26,7 +30,9 @@ EtcdClient::EtcdClient(Reactor& reactor, std::vector<std::string> endpoints, con
       endpoints_(std::move(endpoints)),
       channels_(create_etcd_channels(endpoints_, files)),
       current_endpoint_index_(reactor.draw_random() % std::max<size_t>(endpoints_.size(), 1)),
-      thread_([this] { run_queue(); }) {}
+      thread_([this] { run_queue(); }) {
+  for (size_t index = 0; index < endpoints_.size(); ++index) request_version(index);
+}
 
 EtcdClient::~EtcdClient() {
   for (auto& [id, pending] : pending_calls_) pending.context.TryCancel();
@@ -36,6 +42,32 @@ EtcdClient::~EtcdClient() {
     wake_queue_thread();
   }
   thread_.join();
+}
+
+// Recent releases deny this call to users other than root, and are all supported.
+void EtcdClient::request_version(size_t endpoint_index) {
+  using Stub = etcdserverpb::Maintenance::Stub;
+  using etcdserverpb::StatusRequest, etcdserverpb::StatusResponse;
+  auto handle_response = [this, endpoint_index](const absl::StatusOr<StatusResponse>& response) {
+    absl::Status& status = version_statuses_[endpoint_index];
+    if (response.ok()) status = check_etcd_version(response->version());
+    if (status.ok() && !is_transient_etcd_error(response.status())) return;
+    reactor_.start_timer(
+        reactor_.get_time() + kVersionRetryDelay,
+        lifetime_.guard([this, endpoint_index] { request_version(endpoint_index); }));
+  };
+  submit_call(std::make_unique<UnaryCall<Stub, StatusRequest, StatusResponse>>(
+                  &Stub::PrepareAsyncStatus, StatusRequest(), handle_response),
+              kCallTimeout, endpoint_index);
+}
+
+absl::Status EtcdClient::get_version_status() const {
+  for (const auto& [index, status] : version_statuses_) {
+    if (status.ok()) continue;
+    return {status.code(),
+            fmt::format("etcd at {}: {}", endpoints_[index], std::string(status.message()))};
+  }
+  return absl::OkStatus();
 }
 
 void EtcdClient::cancel_call(CallId id) {
@@ -52,11 +84,14 @@ void EtcdClient::set_cancellation_flag(PendingCall& pending, bool PendingCall::*
   if (pending.is_cancel_requested && pending.has_sent_headers) pending.context.TryCancel();
 }
 
-EtcdClient::CallId EtcdClient::submit_call(std::unique_ptr<GrpcCall> call, Duration timeout) {
+EtcdClient::CallId EtcdClient::submit_call(std::unique_ptr<GrpcCall> call, Duration timeout,
+                                           std::optional<size_t> required_endpoint_index) {
   const CallId id = ++last_call_id_;
   PendingCall& pending = pending_calls_[id];
   pending.id = id;
   pending.timeout = timeout;
+  pending.required_endpoint_index = required_endpoint_index;
+  if (!required_endpoint_index) pending.version_status = get_version_status();
   pending.submission_time = std::chrono::steady_clock::now();
   pending.call = std::move(call);
   const std::scoped_lock lock(mutex_);
@@ -104,30 +139,34 @@ void EtcdClient::start_when_connected(PendingCall& pending) {
     finish_call(pending.id, channels_.status());
     return;
   }
+  if (!pending.version_status.ok()) return finish_call(pending.id, pending.version_status);
   // After the timeout the call starts regardless, so that gRPC reports why it cannot connect.
   const Duration waited = std::chrono::steady_clock::now() - pending.submission_time;
-  if (!select_connected_endpoint() && waited < kConnectTimeout) {
+  select_connected_endpoint();
+  const size_t index = pending.required_endpoint_index.value_or(current_endpoint_index_);
+  const auto& channel = (*channels_)[index];
+  if (channel->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_READY &&
+      waited < kConnectTimeout) {
     const Duration delay = std::clamp(waited / 2, kMinConnectPollInterval, kMaxConnectPollInterval);
     pending.connect_alarm.Set(&queue_, make_deadline(delay), &pending);
     return;
   }
-  pending.endpoint_index = current_endpoint_index_;
+  pending.endpoint_index = index;
   pending.context.AddMetadata("hasleader", "true");
   if (pending.timeout > 0s) pending.context.set_deadline(make_deadline(pending.timeout));
-  pending.call->start((*channels_)[current_endpoint_index_], queue_, pending.context, &pending);
+  pending.call->start(channel, queue_, pending.context, &pending);
 }
 
-bool EtcdClient::select_connected_endpoint() {
+void EtcdClient::select_connected_endpoint() {
   // Every endpoint stays connected, so that the next one is ready when the current one fails.
   for (const auto& channel : *channels_) channel->GetState(/*try_to_connect=*/true);
   for (size_t distance = 0; distance < endpoints_.size(); ++distance) {
     const size_t index = (current_endpoint_index_ + distance) % endpoints_.size();
     if ((*channels_)[index]->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY) {
       current_endpoint_index_ = index;
-      return true;
+      return;
     }
   }
-  return false;
 }
 
 void EtcdClient::advance_call(PendingCall& pending, bool is_ok) {
@@ -153,6 +192,20 @@ void EtcdClient::finish_call(CallId id, absl::Status status) {
     const auto node = pending_calls_.extract(id);
     node.mapped().call->deliver_result(status);
   }));
+}
+
+absl::Status check_etcd_version(const std::string& version) {
+  std::vector<int> numbers;
+  for (const auto part : absl::StrSplit(version, absl::ByAnyChar(".-+"))) {
+    if (!absl::SimpleAtoi(part, &numbers.emplace_back())) break;
+  }
+  if (numbers >= std::vector{3, 5, 6} ||
+      (numbers >= std::vector{3, 4, 22} && numbers < std::vector{3, 5})) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "version '{}' can lose acknowledged transactions; upgrade to at least 3.4.22 or 3.5.6",
+      version));
 }
 
 bool is_transient_etcd_error(const absl::Status& status) {

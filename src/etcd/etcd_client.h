@@ -17,8 +17,9 @@
 namespace remora {
 
 // Sends gRPC calls to one of an etcd cluster's endpoints. A call first waits for a connection to
-// any endpoint, and is then sent once. Calls fail while their endpoint has no leader.
-// Thread ownership: the reactor's thread. gRPC's work runs on a thread that the client owns.
+// any endpoint, and is then sent once. Calls fail while their endpoint has no leader. All calls
+// fail while an endpoint reports a version that check_etcd_version() refuses. Thread ownership: the
+// reactor's thread. gRPC's work runs on a thread that the client owns.
 class EtcdClient {
  public:
   using CallId = uint64_t;
@@ -64,7 +65,9 @@ class EtcdClient {
     CallId id = 0;
     Duration timeout{};
     Instant submission_time;
+    absl::Status version_status;
     grpc::Alarm connect_alarm;
+    std::optional<size_t> required_endpoint_index;
     std::optional<size_t> endpoint_index;  // Set when the call starts.
     grpc::ClientContext context;
     std::unique_ptr<GrpcCall> call;
@@ -73,7 +76,10 @@ class EtcdClient {
     bool has_sent_headers = false;
   };
 
-  CallId submit_call(std::unique_ptr<GrpcCall> call, Duration timeout);
+  CallId submit_call(std::unique_ptr<GrpcCall> call, Duration timeout,
+                     std::optional<size_t> required_endpoint_index = {});
+  void request_version(size_t endpoint_index);
+  absl::Status get_version_status() const;
   void set_cancellation_flag(PendingCall& pending, bool PendingCall::* flag);
   void wake_queue_thread();  // Requires mutex_.
 
@@ -82,7 +88,7 @@ class EtcdClient {
   // Returns false if the client is being destroyed.
   bool start_submitted_calls();
   void start_when_connected(PendingCall& pending);
-  bool select_connected_endpoint();
+  void select_connected_endpoint();
   void advance_call(PendingCall& pending, bool is_ok);
   void finish_call(CallId id, absl::Status status);
 
@@ -92,6 +98,7 @@ class EtcdClient {
   grpc::CompletionQueue queue_;
   std::map<CallId, PendingCall> pending_calls_;
   CallId last_call_id_ = 0;
+  std::map<size_t, absl::Status> version_statuses_;  // By endpoint index.
   Lifetime lifetime_;
 
   std::mutex mutex_;  // Guards the next four members.
@@ -104,6 +111,9 @@ class EtcdClient {
   size_t current_endpoint_index_;
   std::thread thread_;
 };
+
+// Fails for a release that can lose acknowledged transactions. `version` is as in "3.4.23".
+absl::Status check_etcd_version(const std::string& version);
 
 // Returns whether a call failed for lack of a connection, a leader or a timely reply.
 bool is_transient_etcd_error(const absl::Status& status);

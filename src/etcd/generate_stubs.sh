@@ -13,11 +13,11 @@ dpkg-deb --fsys-tarfile golang-etcd-server-dev_*.deb |
     '*/etcdserverpb/rpc.proto' '*/mvccpb/kv.proto' '*/authpb/auth.proto'
 rm golang-etcd-server-dev_*.deb
 
-# The Go and HTTP options would need further imports, and remora calls neither removed service.
+# The Go and HTTP options would need further imports, and remora does not call the removed service.
 sed -i -E \
   -e '/gogoproto|google\/api/d' \
   -e '/option \(google\.api\.http\)/,/};/d' \
-  -e '/^service (Cluster|Maintenance) /,/^}/d' \
+  -e '/^service Cluster /,/^}/d' \
   -e 's|^import ".*/|import "|' \
   rpc.proto kv.proto auth.proto
 protoc --cpp_out=. rpc.proto kv.proto auth.proto
