@@ -8,18 +8,22 @@ Moving VMs and rebooting hosts is left to a hook, which is run as
 
 and must exit with 0 on success. After a failure, the rest of the batch finishes and no other batch
 starts. The failed host keeps its drain or maintenance, which may make others of the batch wait
-until it is ended. The command can be repeated with the hosts that remain. See docs/maintenance.md.
+until it is ended. The command can be repeated with the hosts that remain: a state file holds the
+drains to end and the VMs to move back. See docs/maintenance.md.
 """
 
 import argparse
 import dataclasses
+import hashlib
 import json
+import os
 import shlex
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from pathlib import Path
 from typing import Any
 
 # A command that fails during an election of the placement leader succeeds when it is repeated.
@@ -36,8 +40,39 @@ class Batch:
     return_moves: Moves  # Follow the maintenance.
 
 
+@dataclasses.dataclass
+class PendingWork:
+    """What follows the maintenance of the hosts whose batch has started and not finished."""
+    drained_hosts: list[str] = dataclasses.field(default_factory=list)
+    return_hosts: dict[str, str] = dataclasses.field(default_factory=dict)  # By volume.
+
+
 class PatchError(Exception):
     """A command failed, or a VM has no destination."""
+
+
+def get_default_state_path(cluster: str | None) -> Path:
+    cluster_path = Path(cluster or os.environ.get("REMORA_CLUSTER") or "/etc/remora").resolve()
+    directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
+    return directory / f"remora/patch-{hashlib.sha256(bytes(cluster_path)).hexdigest()[:16]}.json"
+
+
+def load_pending_work(path: Path) -> PendingWork:
+    try:
+        return PendingWork(**json.loads(path.read_text())) if path.exists() else PendingWork()
+    except (TypeError, ValueError) as error:
+        raise PatchError(f"state file {path} is malformed: {error}") from error
+
+
+def save_pending_work(path: Path, work: PendingWork) -> None:
+    if work == PendingWork():
+        path.unlink(missing_ok=True)
+        return
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with open(f"{path}.new", "w") as file:
+        print(json.dumps(dataclasses.asdict(work)), file=file, flush=True)
+        os.fsync(file)
+    os.replace(file.name, path)
 
 
 def run_program(command: Sequence[str]) -> str:
@@ -76,13 +111,14 @@ class Orchestrator:
     method: str
     batch_size: int
     timeout_s: int
+    state_path: Path
 
-    def patch_hosts(self, hosts: list[str]) -> dict[str, int]:
-        """Patches `hosts`, or all hosts if it is empty. Returns the counts of what was done."""
+    def patch_hosts(self, hosts: list[str] | None) -> dict[str, int]:
+        """Patches `hosts`, or all hosts if it is None. Returns the counts of what was done."""
         known_hosts = [host["name"] for host in self._list_hosts()]
-        if unknown_hosts := sorted(set(hosts) - set(known_hosts)):
+        remaining_hosts = set(known_hosts if hosts is None else hosts)
+        if unknown_hosts := sorted(remaining_hosts - set(known_hosts)):
             raise PatchError(f"unknown hosts: {' '.join(unknown_hosts)}")
-        remaining_hosts = set(hosts or known_hosts)
         counts = {"host_count": len(remaining_hosts), "batch_count": 0, "move_count": 0}
         while remaining_hosts:
             try:
@@ -128,11 +164,41 @@ class Orchestrator:
         return batch
 
     def _patch_batch(self, batch: Batch) -> None:
+        work = self._record_pending_work(batch)
         if self.method == "drain":
             # All at once, so that no copy moves from one host of the batch to another.
             run_concurrently(lambda host: self._query("host", "drain", host), batch.hosts)
         run_concurrently(lambda host: self._patch_host(host, batch.moves), batch.hosts)
-        run_concurrently(lambda host: self._migrate(host, batch.return_moves), batch.return_moves)
+        self._finish_pending_work(batch, work)
+
+    def _record_pending_work(self, batch: Batch) -> PendingWork:
+        """A repeated run could not tell who drained a host, or which VMs have left it."""
+        work = load_pending_work(self.state_path)
+        if self.method == "drain":
+            work.drained_hosts += [host["name"] for host in self._list_hosts()
+                                   if host["name"] in batch.hosts and not host["is_draining"]]
+        for destinations in batch.return_moves.values():
+            work.return_hosts = destinations | work.return_hosts
+        save_pending_work(self.state_path, work)
+        return work
+
+    def _finish_pending_work(self, batch: Batch, work: PendingWork) -> None:
+        # `host undrain` would cancel a retirement.
+        run_concurrently(lambda host: self._query("host", "undrain", host),
+                         {host["name"] for host in self._list_hosts() if not host["is_retiring"]}
+                         .intersection(batch.hosts, work.drained_hosts))
+        listed_hosts = self._list_hosts()
+        destinations = {host["name"] for host in listed_hosts
+                        if host["name"] in batch.hosts and not host["is_draining"]}
+        moves = group_moves([
+            {"volume": volume, "source": host["name"], "destination": work.return_hosts[volume]}
+            for host in listed_hosts for volume in host["attached_volumes"]
+            if work.return_hosts.get(volume) in destinations - {host["name"]}])
+        run_concurrently(lambda host: self._migrate(host, moves), moves)
+        save_pending_work(self.state_path, PendingWork(
+            [host for host in work.drained_hosts if host not in batch.hosts],
+            {volume: host for volume, host in work.return_hosts.items()
+             if host not in batch.hosts}))
 
     def _migrate(self, source: str, moves: Moves) -> None:
         if source in moves:
@@ -145,8 +211,6 @@ class Orchestrator:
         self._wait("host", "maintenance", host)
         run_program([*self.hook, "patch", host])
         self._wait("host", "maintenance", host, "--end", "--wait")
-        if self.method == "drain":
-            self._query("host", "undrain", host)
 
     def _list_hosts(self) -> Any:
         return self._query("host", "list")["hosts"]
@@ -177,7 +241,8 @@ def parse_positive_integer(text: str) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("hosts", nargs="*", metavar="HOST", help="default: every host")
+    parser.add_argument("hosts", nargs="*", metavar="HOST")
+    parser.add_argument("--all", action="store_true", help="patch every host")
     parser.add_argument("--hook", required=True, type=shlex.split, help="a command line")
     parser.add_argument("--method", choices=["drain", "maintenance", "plan"], default="plan",
                         help="default: %(default)s")
@@ -187,12 +252,17 @@ def main() -> int:
                         metavar="SECONDS", help="for each drain, grant and catch-up")
     parser.add_argument("--remora", default="remora", metavar="PATH")
     parser.add_argument("--cluster", metavar="DIR")
+    parser.add_argument("--state", type=Path, metavar="FILE",
+                        help="default: one file per cluster in $XDG_STATE_HOME/remora")
     options = parser.parse_args()
+    if options.all == bool(options.hosts):
+        parser.error("expected either at least one HOST or --all")
     orchestrator = Orchestrator(options.remora, options.cluster, options.hook, options.method,
-                                options.batch_size, options.timeout)
+                                options.batch_size, options.timeout,
+                                options.state or get_default_state_path(options.cluster))
     start_time = time.monotonic()
     try:
-        counts = orchestrator.patch_hosts(options.hosts)
+        counts = orchestrator.patch_hosts(None if options.all else options.hosts)
     except (PatchError, OSError) as error:
         print(f"patch_cluster: {error}", file=sys.stderr)
         return 1

@@ -53,6 +53,7 @@ absl::StatusOr<Json> run_orchestrator(const Cluster& cluster, const Orchestrator
                     std::to_string(options.batch_size), "--hook", make_hook_command(server),
                     "--timeout", fmt::format("{:.0f}", std::ceil(timeout.count()))});
     command.insert(command.end(), options.hosts.begin(), options.hosts.end());
+    if (options.hosts.empty()) command.emplace_back("--all");
     output = run_subprocess(command, timeout);
   }
   REMORA_RETURN_IF_ERROR(hook_status);

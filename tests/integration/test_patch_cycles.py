@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
+from tests.support.waiting import wait_until
 
 SMALL_FLEET = "--hosts 20 --domains 5 --volumes-per-host 16 --batch-size 4 --timeout 240"
 
@@ -17,7 +18,8 @@ def run_program(path, arguments, *suffix):
 
 def run_orchestrator(cluster, arguments, hook):
     return run_program(REPOSITORY_DIRECTORY / "examples/patch_cluster.py", arguments, "--hook",
-                       hook, "--remora", BUILD_DIRECTORY / "remora", "--cluster", cluster.directory)
+                       hook, "--remora", BUILD_DIRECTORY / "remora", "--cluster", cluster.directory,
+                       "--state", cluster.directory / "patch.json")
 
 
 def run_fleet(arguments):
@@ -59,6 +61,43 @@ def test_failed_hook_stops_the_cycle_and_names_the_remaining_hosts(cluster):
 
     result = run_orchestrator(cluster, "--batch-size 1 host1 host9", "false")
     assert result.returncode == 1 and "unknown hosts: host9" in result.stderr
+
+
+def test_empty_host_list_patches_nothing(cluster):
+    result = run_orchestrator(cluster, "--batch-size 1", "false")
+    assert result.returncode == 2 and "at least one HOST or --all" in result.stderr
+    assert cluster.get_host("host0")["maintenance"] is None
+
+
+def test_cycle_ends_only_its_own_drains(cluster):
+    cluster.run("host drain host1")
+    arguments = "--method drain --batch-size 1 host1 host2"
+    assert run_orchestrator(cluster, arguments, "sh -c 'test $1 != host2'").returncode == 1
+    assert run_orchestrator(cluster, arguments, "true").returncode == 0
+    assert cluster.get_host("host1")["is_draining"]
+    assert not cluster.get_host("host2")["is_draining"]
+
+
+def test_cycle_keeps_a_retirement(cluster):
+    cluster.run("host remove host1")
+    cluster.run("dev restart host1")
+    wait_until(lambda: len(cluster.run("host list")["hosts"]) == 5)
+    result = run_orchestrator(cluster, "--method drain --batch-size 1 host1", "true")
+    assert result.returncode == 0, result.stderr
+    assert cluster.get_host("host1")["is_retiring"]
+
+
+def test_repeated_run_moves_the_vms_back(cluster):
+    cluster.run("volume create db --size 4MiB --host host1")
+    cluster.run("volume attach db --host host1")
+    migrate = (f"{BUILD_DIRECTORY / 'remora'} volume migrate db --to ${{2#*=}} "
+               f"--cluster {cluster.directory}")
+    for patch_status, expected_volumes in [(1, []), (0, ["db"])]:
+        result = run_orchestrator(cluster, "--batch-size 1 host1",
+                                  f"sh -c 'test $0 = migrate || exit {patch_status}; {migrate}'")
+        assert result.returncode == patch_status, result.stderr
+        assert cluster.get_host("host1")["attached_volumes"] == expected_volumes
+    assert not (cluster.directory / "patch.json").exists()
 
 
 def test_plan_copies_less_than_maintenance_on_a_simulated_fleet():
