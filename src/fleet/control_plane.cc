@@ -14,7 +14,6 @@ constexpr size_t kEtcdMemberCount = 3;
 constexpr size_t kInstanceCount = 2;
 constexpr int kFirstPlacementPort = 7399;
 constexpr Duration kCommandTimeout = 150s;
-constexpr Duration kMinStepInterval = 1ms;
 
 cli::ConfigWriter start_config(const std::filesystem::path& path, const TlsFiles& files) {
   cli::ConfigWriter writer(path, path.parent_path());
@@ -63,7 +62,6 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
     writer.add_strings("etcd_endpoints", etcd_.get_endpoints());
     writer.add_seconds("replacement_delay_seconds",
                        std::chrono::round<Duration>(options_.get_replacement_delay()));
-    if (options_.accelerates_steps) writer.add_seconds("step_interval_seconds", kMinStepInterval);
     REMORA_RETURN_IF_ERROR(writer.create_file());
   }
   const std::string relayed_config_path =

@@ -102,7 +102,6 @@ int run_main(int argument_count, char** arguments) {
   add_options(app, options);
   app.add_option("steps", step_names, "Run in this order")->check(CLI::IsMember(make_steps()));
   CLI11_PARSE(app, argument_count, arguments);
-  options.accelerates_steps = std::ranges::count(step_names, "drain-latency") == 0;
 
   spdlog::set_default_logger(spdlog::stderr_logger_mt("fleet"));
   std::signal(SIGPIPE, SIG_IGN);

@@ -30,8 +30,7 @@ struct FleetOptions {
   int host_count = 600;
   int domain_count = 15;
   int volumes_per_host = 48;
-  double acceleration = 100;      // Modelled seconds per second.
-  bool accelerates_steps = true;  // Sets `step_interval_seconds` to its minimum.
+  double acceleration = 100;  // Modelled seconds per second.
   double min_replacement_delay_s = 0;
   // With a deployment's 5 minutes, an accelerated run keeps the writes of many modelled hours.
   int compaction_interval_s = 10;

@@ -17,7 +17,9 @@ struct PlacementOptions {
   // Members are replaced once their host has not answered, or not accepted writes, for this long.
   Duration host_replacement_delay = 10min;
   // The minimum time between two steps, other than those for repairs and stalled writes.
-  Duration step_interval = 10ms;
+  // Zero, because a fixed rate limits many drains. Set it if etcd has other users whose latency
+  // matters more. See journal/step-pacing.md.
+  Duration step_interval{};
 };
 
 // Thread ownership: the event loop's thread. The constructor's references must outlive the object.

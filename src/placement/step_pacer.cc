@@ -20,7 +20,7 @@ StepPacer::StepId StepPacer::start_step() {
   const StepId step = ++last_step_;
   Timer& timer = slot_timers_.try_emplace(step, loop_).first->second;
   timer.start(kSlotTimeout, [this, step] { finish_step(step); });
-  if (!interval_timer_.is_running()) {
+  if (step_interval_ > 0s && !interval_timer_.is_running()) {
     interval_timer_.start(step_interval_, [this] { notify_if_slot_is_free(); });
   }
   return step;
