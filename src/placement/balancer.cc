@@ -155,10 +155,11 @@ void Balancer::move_copy_from(const HostView& source) {
   uint64_t leaving_bytes = 0;
   std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
   const double usage = get_usage(&source) - get_share(source, leaving_bytes);
-  // The best move takes the source to the mean.
+  // The best move takes the source to the mean, and separates no volumes of one VM.
   std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
-    return std::pair(std::abs(usage - get_share(source, candidate.bytes) - mean_usage_),
-                     candidate.volume);
+    return std::tuple(candidate.has_sibling,
+                      std::abs(usage - get_share(source, candidate.bytes) - mean_usage_),
+                      candidate.volume);
   });
   for (const Candidate& candidate : candidates) {
     const bool keeps_source_in_band = usage - get_share(source, candidate.bytes) >= min_usage_;
@@ -183,7 +184,8 @@ std::vector<Balancer::Candidate> Balancer::list_candidates(const HostView& sourc
     leaving_bytes -= member->live_bytes;
     if (member->is_full() && member->live_bytes != 0) {
       candidates.push_back({volume, record, member->id, member->live_bytes, layout.get_copy_bytes(),
-                            source.find_store(*member->entry), member->is_local});
+                            source.find_store(*member->entry), member->is_local,
+                            context_.catalog.list_sibling_hosts(*record).contains(source.name)});
     }
   }
   return candidates;

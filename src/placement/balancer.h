@@ -30,6 +30,7 @@ class Balancer {
     uint64_t copy_bytes;  // On a target.
     const StoreView* store;
     bool is_local;
+    bool has_sibling;  // The source holds a copy of another volume of the same VM.
   };
 
   // A search that found no move. It is repeated after a delay, or once the store has grown.

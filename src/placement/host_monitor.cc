@@ -184,6 +184,11 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
   Host& host = hosts_.try_emplace(name, loop_).first->second;
   set_silent(host, false);
   host.applied_poll_id = poll_count_;  // Pending polls may have gone to the previous boot.
+  const HostView& previous = table_.get_host(name);
+  if (previous.boot_count != 0 && record->boot_count() > previous.boot_count &&
+      !previous.has_grant()) {
+    restarts_.record_restart(name, loop_.get_time());
+  }
   update_view(name, [&](HostView& view) { view.apply_record(*record); });
   poll_host(name, kPollTimeout, [] {});
 }

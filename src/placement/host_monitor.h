@@ -12,6 +12,7 @@
 #include "placement/command_deadline.h"
 #include "placement/host_table.h"
 #include "placement/reported_state.h"
+#include "placement/restart_tracker.h"
 #include "placement/silence_tracker.h"
 #include "proto/host_control.pb.h"
 #include "rpc/host_channels.h"
@@ -79,6 +80,7 @@ class HostMonitor {
                 done(std::move(response));
               });
   }
+  const RestartTracker& get_restarts() const { return restarts_; }
 
  private:
   struct Host {
@@ -127,6 +129,7 @@ class HostMonitor {
   uint64_t poll_count_ = 0;
   Duration poll_interval_;
   SilenceTracker silence_;
+  RestartTracker restarts_;
   std::list<SnapshotRead> snapshot_reads_;
   metadata::RecordCache<proto::HostRecord> records_;
   metadata::RecordCache<proto::HostPolicy> policies_;

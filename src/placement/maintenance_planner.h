@@ -23,17 +23,27 @@ class MaintenancePlanner {
   void add_volume(const VolumeLayout& layout);
   // No two hosts of a batch have members of the same volume.
   std::vector<Batch> form_batches() const;
-  // Gives each guest of the batch's hosts the least busy host that holds a copy, or else one that
-  // has space for it. A guest returns if its source keeps its copy.
+  // Gives each guest of the batch's hosts the least busy host that holds a copy of all its volumes,
+  // or else the one with space that lacks the fewest bytes. A guest returns if its source keeps its
+  // copies.
   proto::MaintenancePlan::Batch plan_moves(const Batch& batch);
 
  private:
-  struct Guest {
+  struct Disk {
     std::string volume;
     uint64_t copy_bytes;
     std::vector<HostIndex> copy_hosts;
 
     bool has_copy_on(HostIndex host) const { return std::ranges::count(copy_hosts, host) != 0; }
+  };
+
+  // The volumes of one VM, which move together. A volume without a recorded VM is its own guest.
+  struct Guest {
+    std::string vm_uuid;
+    std::vector<Disk> disks;
+
+    bool has_copies_on(HostIndex host) const;
+    uint64_t count_missing_bytes(HostIndex host) const;
   };
 
   struct Host {
@@ -45,24 +55,27 @@ class MaintenancePlanner {
     uint64_t free_bytes;
     std::vector<bool> peers;  // By host: whether the two have members of the same volume.
     std::vector<Guest> guests;
-    size_t visitor_count = 0;  // Guests that return to their source after the current batch.
+    size_t volume_count = 0;   // Of `guests`.
+    size_t visitor_count = 0;  // Volumes that return to their source after the current batch.
 
-    size_t count_guests() const { return guests.size() + visitor_count; }
+    size_t count_volumes() const { return volume_count + visitor_count; }
   };
 
   std::optional<HostIndex> find_host(const std::string& name) const;
   size_t get_max_batch_size() const;
-  size_t get_max_guest_count(const std::vector<HostIndex>& destinations) const;
+  size_t get_max_volume_count(const std::vector<HostIndex>& destinations) const;
   std::optional<HostIndex> choose_destination(const Guest& guest,
                                               const std::vector<HostIndex>& destinations,
-                                              size_t max_guest_count) const;
-  proto::MaintenancePlan::Move describe_move(const Guest& guest, HostIndex source,
+                                              size_t max_volume_count) const;
+  void move_guest(Guest guest, HostIndex source, HostIndex destination,
+                  proto::MaintenancePlan::Batch& result);
+  proto::MaintenancePlan::Move describe_move(const Disk& disk, HostIndex source,
                                              std::optional<HostIndex> destination) const;
 
   proto::PlanMaintenanceRequest request_;
   std::vector<Host> hosts_;  // By domain, then by name.
   std::map<std::string, HostIndex> index_by_name_;
-  size_t guest_count_ = 0;
+  size_t volume_count_ = 0;
 };
 
 }  // namespace remora::placement

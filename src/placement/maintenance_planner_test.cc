@@ -111,6 +111,26 @@ TEST_F(MaintenancePlannerTest, CopiesInsteadOfExceedingTheGuestLimit) {
   RecordProperty("copied_volume_count", std::to_string(copy_bytes / kVolumeBytes));
 }
 
+TEST_F(MaintenancePlannerTest, MovesTheDisksOfAVmToOneHostThatHasACopy) {
+  add_fleet(40, 10, 2);
+  MaintenancePlanner planner(views, {});
+  for (auto& [name, record] : records) {
+    record.mutable_attachment()->mutable_vm()->set_uuid(record.attachment().host());
+    planner.add_volume({record, hosts, nullptr});
+  }
+  const auto batch = planner.plan_moves(planner.form_batches().front());
+  std::map<std::string, std::set<std::string>> destinations_by_vm;
+  for (const auto& move : batch.moves()) {
+    destinations_by_vm[move.source()].insert(move.destination());
+    run_move(move);
+  }
+  ASSERT_EQ(destinations_by_vm.size(), 4);
+  for (const auto& [vm, destinations] : destinations_by_vm) {
+    EXPECT_THAT(destinations, ::testing::ElementsAre(::testing::StartsWith("host")));
+  }
+  EXPECT_LE(copy_bytes, 4 * kVolumeBytes);
+}
+
 TEST_F(MaintenancePlannerTest, GroupsHostsWithoutDomainsThatShareNoVolume) {
   add_fleet(60, 60, 1);
   run_plan({});

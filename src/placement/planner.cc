@@ -158,16 +158,21 @@ class Planner {
     return nullptr;
   }
 
-  // Prefers the spare, which has the newest writes and an unused domain. For a repair, a third
-  // copy in a used domain is better than none.
+  // Prefers a host with another volume of the VM, so that the VM can move there without a copy.
+  // Next is the spare, which has the newest writes and an unused domain. For a repair, a third copy
+  // in a used domain is better than none.
   const HostView* find_far_target(HostPredicate predicate) const {
     const auto is_target = [&](const HostView& host) {
       return predicate(host) && can_receive_copy(host);
     };
+    const DomainSet domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    for (const std::string& name : layout_.get_history().sibling_hosts) {
+      const HostView& host = hosts_.get_host(name);
+      if (host.is_eligible() && !domains.contains(host.domain) && is_target(host)) return &host;
+    }
     for (const MemberView& member : members_) {
       if (member.is_kept_spare() && is_target(*member.host)) return member.host;
     }
-    const DomainSet domains = layout_.collect_domains(&MemberView::is_kept_copy);
     if (const HostView* host = hosts_.find_least_loaded(domains, is_target)) return host;
     const bool has_busy_target =
         hosts_.find_least_loaded(domains, std::bind_front(&Planner::can_receive_copy, this));

@@ -312,5 +312,12 @@ TEST(PlannerTest, InitialMembersAreEligibleAndInDistinctDomains) {
               HasSubstr("found 2"));
 }
 
+TEST(PlannerVmTest, CopyGoesToAnEligibleHostWithAnotherVolumeOfTheVm) {
+  Inputs inputs({.hosts = "A B C:draining D E=B F:full G", .members = "A B C D?", .guest = "A"});
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "+D");
+  inputs.history.sibling_hosts = {"A", "E", "F", "G"};
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "+G");
+}
+
 }  // namespace
 }  // namespace remora::placement

@@ -47,6 +47,19 @@ const VolumeCatalog::VolumeIndex& VolumeCatalog::get_volumes_on(const std::strin
   return found == volumes_by_host_.end() ? kNoVolumes : found->second;
 }
 
+std::set<std::string> VolumeCatalog::list_sibling_hosts(const proto::VolumeRecord& record) const {
+  const std::string& vm_uuid = record.attachment().vm().uuid();
+  if (vm_uuid.empty()) return {};
+  std::set<std::string> hosts;
+  for (const auto& [id, other] : get_volumes_on(record.attachment().host())) {
+    if (other->id() == record.id() || other->attachment().vm().uuid() != vm_uuid) continue;
+    for (const proto::Member& member : other->members()) {
+      if (member.role() != proto::ROLE_SPARE) hosts.insert(member.host());
+    }
+  }
+  return hosts;
+}
+
 void VolumeCatalog::read_volume(VolumeId volume, ResultCallback<VersionedVolume> done) {
   records_.read(metadata::get_volume_key(volume), [done = std::move(done)](auto result) mutable {
     if (absl::IsNotFound(result.status())) result = absl::NotFoundError("the volume was deleted");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "metadata/record_cache.h"
@@ -23,12 +24,14 @@ class VolumeCatalog {
 
   bool is_loaded() const { return records_.is_loaded(); }
 
-  // These four use only the cache. Results are valid until control returns to the event loop.
+  // These five use only the cache. Results are valid until control returns to the event loop.
   const VersionedVolume* find_volume(VolumeId volume) const;
   const VersionedVolume* find_volume(const std::string& name) const;
   const std::map<std::string, VolumeId>& get_volumes_by_name() const { return volume_by_name_; }
   // Returns the volumes that have a member, their attachment or their successor on `host`.
   const VolumeIndex& get_volumes_on(const std::string& host) const;
+  // Returns the hosts that hold a copy of another volume of the same VM.
+  std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
 
   // Linearizable reads that also update the cache. They fail with kNotFound for a deleted volume.
   void read_volume(VolumeId volume, ResultCallback<VersionedVolume> done);

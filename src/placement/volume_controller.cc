@@ -11,6 +11,7 @@ constexpr Duration kCallTimeout = 10s;
 // Free space changes, and a replica is created, without an event.
 constexpr Duration kSpaceRetryDelay = 5s;
 constexpr Duration kReplicaRetryDelay = 1s;
+constexpr Duration kRestartRetryDelay = 2s;
 constexpr Duration kReadRetryDelay = 500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 6;
@@ -61,6 +62,21 @@ const char* describe_removal(const MemberView& member) {
 
 bool lacks_replica(const MemberView& member) {
   return member.is_full() && member.host->is_replica_missing(*member.entry);
+}
+
+// True if the owner and another member's host are in a mass restart, and a member is not back yet.
+bool is_awaiting_restarts(const Context& context, const VolumeLayout& layout) {
+  const auto has_restarted = [&](const std::string& host) {
+    return context.monitor.get_restarts().is_in_grace_period(host, context.loop.get_time());
+  };
+  const auto is_back = [](const MemberView& member) {
+    return member.is_accepting && member.is_reachable;
+  };
+  const std::string& owner = layout.get_record().attachment().host();
+  return has_restarted(owner) && !std::ranges::all_of(layout.get_members(), is_back) &&
+         std::ranges::any_of(layout.get_members(), [&](const MemberView& member) {
+           return member.host->name != owner && has_restarted(member.host->name);
+         });
 }
 
 }  // namespace
@@ -120,6 +136,11 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   }
   if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();
   if (!member_call_.is_ready(volume.revision)) return {};
+  if (is_awaiting_restarts(context_, layout)) {
+    wait_reason_ = "many hosts have just restarted";
+    recheck_timer_.start(kRestartRetryDelay, [this] { request_run_(); });
+    return {};
+  }
   if (report != nullptr && may_abandon_awaited_members(layout, *report)) {
     abandon_awaited_members(volume, *report);
     return {};
@@ -164,6 +185,7 @@ MemberHistory VolumeController::update_history(const proto::VolumeRecord& record
   if (result.next_change) {
     history_timer_.start(*result.next_change - now, [this] { request_run_(); });
   }
+  result.history.sibling_hosts = context_.catalog.list_sibling_hosts(record);
   return std::move(result.history);
 }
 

@@ -19,7 +19,8 @@ struct MemberHistory {
   std::set<std::string> failing_hosts;     // Were recently up, yet took no writes or fills for it.
   // The owner does not report them as complete, and is not so new that this is expected.
   std::set<ReplicaId> unverified_members;
-  std::set<ReplicaId> stuck_members;  // Incomplete, and no fill reaches their host.
+  std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
+  std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
 };
 
 struct MemberView {
