@@ -118,8 +118,15 @@ void GenerationGuard::require_revision(const std::vector<std::string>& keys, Rev
        .done = [done = std::move(done)](const auto& result) mutable { done(result.status()); }});
 }
 
-void GenerationGuard::report_loss(Revision revision, const std::string& cause) {
-  if (!status_.ok() || metadata::get_generation(revision) != get_generation()) return;
+void GenerationGuard::report_loss(const std::string& key, Revision revision,
+                                  const std::string& cause) {
+  commit({.conditions = {{key, revision}}, .deletes = {get_barrier_key()}},
+         [this, cause](const absl::StatusOr<TransactionResult>& result) {
+           if (result.ok() && result->is_applied) handle_confirmed_loss(cause);
+         });
+}
+
+void GenerationGuard::handle_confirmed_loss(const std::string& cause) {
   required_generation_ = get_generation() + 1;  // So that a freeze which fails is repeated.
   Versioned<proto::Generation> generation = generation_;
   freeze_generation(generation, cause);

@@ -42,8 +42,9 @@ class GenerationGuard final : public KeyValueStore {
   void require_revision(const std::vector<std::string>& keys, Revision revision, std::string source,
                         StatusCallback done);
 
-  // For a loss of data that the caller has found in a value that has `revision`.
-  void report_loss(Revision revision, const std::string& cause);
+  // For a loss of data that the caller has found in the value of `key` at `revision`. Does nothing
+  // if that value turns out to be stale.
+  void report_loss(const std::string& key, Revision revision, const std::string& cause);
 
   void read(const std::string& key, ResultCallback<KeyValue> done) override;
   void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
@@ -71,6 +72,7 @@ class GenerationGuard final : public KeyValueStore {
 
   void send_request(Request request);
   void handle_result(Request request, TransactionResult result);
+  void handle_confirmed_loss(const std::string& cause);
   std::string describe_loss(const Request& request, const TransactionResult& result) const;
   void freeze_generation(Versioned<proto::Generation>& generation, const std::string& cause);
   void suspend_use(const std::string& cause);

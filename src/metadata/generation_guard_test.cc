@@ -92,6 +92,15 @@ TEST_F(GenerationGuardTest, RepeatsAStaleReadThroughRaftInsteadOfFreezing) {
   EXPECT_EQ(etcd.get_revision(), revision);
 }
 
+TEST_F(GenerationGuardTest, FreezesForAReportedLossOnlyIfTheValueIsCurrent) {
+  const Revision stale_revision = put("a");
+  for (const Revision revision : {stale_revision, put("a")}) {
+    guard.report_loss("a", revision, "the test");
+    scheduler.run_for(1s);
+    EXPECT_EQ(is_frozen(), revision != stale_revision);
+  }
+}
+
 TEST_F(GenerationGuardTest, NeverAppliesASwapOfAnEarlierGeneration) {
   const Revision revision = put("a");
   open_generation(1);

@@ -1,5 +1,6 @@
 #include "node/io_worker.h"
 
+#include "metadata/keys.h"
 #include "node/handover_service.h"
 #include "node/statistics.h"
 #include "rpc/stream_pair.h"
@@ -28,9 +29,10 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
             .control_loop = context.control.loop,
             .control_channels = context.control.channels,
             .report_metadata_loss =
-                [this](Revision revision, const std::string& cause) {
-                  host_.control_loop.post(
-                      [=, &guard = context_.guard] { guard.report_loss(revision, cause); });
+                [this](VolumeId volume, Revision revision, const std::string& cause) {
+                  host_.control_loop.post([=, &guard = context_.guard] {
+                    guard.report_loss(metadata::get_volume_key(volume), revision, cause);
+                  });
                 },
             .record_commit = std::bind_front(&IoWorker::record_commit, this)},
       attachments_(host_, context.exporter, std::move(events.on_attachments_loaded)),

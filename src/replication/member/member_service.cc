@@ -147,7 +147,7 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
         fmt::format("volume '{}' lists replica {:016x}, which was deleted", record.name(), id);
     // A rebuilt record may lack the last removal.
     if (metadata::get_generation(marker->revision) >= metadata::get_generation(volume.revision)) {
-      host_.report_metadata_loss(volume.revision, cause);
+      host_.report_metadata_loss(address.volume_id, volume.revision, cause);
       return absl::UnavailableError(cause);
     }
     return absl::FailedPreconditionError(cause);

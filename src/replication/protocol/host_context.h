@@ -50,7 +50,8 @@ struct HostContext {
   rpc::HostChannels& control_channels = channels;  // Only `control_loop` may use it.
   StoreConditions stores{};                        // As of the last command.
   // Freezes the metadata, because the record that has `revision` is outdated.
-  Callback<void(Revision revision, const std::string& cause)> report_metadata_loss{};
+  Callback<void(VolumeId volume, Revision revision, const std::string& cause)>
+      report_metadata_loss{};
   // Owners call this when a guest's record that was issued at the given time has been committed.
   Callback<void(Instant)> record_commit = [](Instant) {};
 };
