@@ -1,5 +1,7 @@
 #include "replication/member/member.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -9,6 +11,8 @@
 namespace remora {
 namespace {
 
+// One such sync is normal: a booting store reads the record while a seal is in flight.
+constexpr int kOutdatedSyncWarningCount = 10;
 void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool is_hole) {
   if (block_count == 0) return;
   if (extents.empty() || (extents.back().is_hole != 0) != is_hole) extents.push_back({0, is_hole});
@@ -158,10 +162,16 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
   if (request.has_record()) {
     const proto::VolumeRecord& record = request.record().record();
     if (get_last_writable_epoch(record) < Epoch(load_record(replica_).record().opened_epoch())) {
-      return responder.fail(absl::UnavailableError(
-          "the sender's record is older than an opened epoch; if this persists, etcd has lost "
-          "data, so run `remora metadata recover`"));
+      if (++outdated_sync_count_ == kOutdatedSyncWarningCount) {
+        spdlog::warn(
+            "volume {}: its owner keeps sending an outdated record; if etcd has lost data, run "
+            "`remora metadata recover`",
+            record.name());
+      }
+      return responder.fail(
+          absl::UnavailableError("the sender's record is older than an opened epoch"));
     }
+    outdated_sync_count_ = 0;
     store_record(replica_, record, request.record().revision());
   }
   close_epochs(request);

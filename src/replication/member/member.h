@@ -59,6 +59,7 @@ class Member {
   // The store may have been rolled back unnoticed, so a takeover does not trust this replica alone.
   bool is_unconfirmed_;
   Sequence trimmed_through_;
+  int outdated_sync_count_ = 0;  // Consecutive ones.
   SlotPool<rpc::Responder> pending_appends_;
   FillSource fill_source_;
   FillTarget fill_target_;
