@@ -15,6 +15,9 @@ OpenSslPointer<SSL_CTX> create_openssl_context() {
   REMORA_CHECK(context != nullptr);
   REMORA_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   REMORA_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  // P-256 is as strong as the certificates and the cipher. Some systems prefer P-384, which makes a
+  // handshake several times as expensive.
+  REMORA_CHECK(SSL_CTX_set1_groups_list(context, "P-256:P-384") == 1);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
