@@ -75,6 +75,7 @@ absl::Status StoreBoot::check_mount_point() const {
 
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
   store_ = nullptr;
+  checked_replicas_.clear();
   directory_.open_store(mode, lifetime_.guard([this, mode](const absl::Status& status) {
     if (mode == kRecover && absl::IsDataLoss(status)) return report_damage(status);
     if (!status.ok()) return fail_boot(status);
@@ -157,6 +158,7 @@ void StoreBoot::check_metadata() {
   if (replicas.empty() && !marker && !is_watermark_outdated()) return check_watermark();
   if (!context_.key_values.get_status().ok()) {
     was_frozen_ = true;
+    checked_replicas_.clear();
     return timer_.start(kRetryDelay, [this] { check_metadata(); });
   }
   check_status_ = absl::OkStatus();
@@ -169,7 +171,9 @@ void StoreBoot::check_metadata() {
       timer_.start(kRetryDelay, [this] { check_metadata(); });
     });
   };
+  auto finish_submission = add_check();
   for (const auto& replica : replicas) {
+    if (checked_replicas_.contains(replica.info.id)) continue;
     const VolumeId volume = replica.info.volume_id;
     const proto::VersionedRecord copy = decode_label(replica.label);
     const uint64_t generation = metadata::get_generation(replica.promised_epoch);
@@ -178,10 +182,15 @@ void StoreBoot::check_metadata() {
         std::max(copy.revision(), metadata::tag_revision(generation, 1)),
         fmt::format("volume '{}' ({:016x}), which the store in {} has", copy.record().name(),
                     volume, directory_.get_path()),
-        add_check());
+        lifetime_.guard(
+            [this, id = replica.info.id, finish = add_check()](const absl::Status& status) mutable {
+              if (status.ok()) checked_replicas_.insert(id);
+              finish(status);
+            }));
   }
   if (marker) check_deletion(*marker, add_check());
   if (is_watermark_outdated()) require_recovery(add_check());
+  finish_submission(absl::OkStatus());
 }
 
 // A tombstone is written together with the record or its deletion, except by a recovery, which

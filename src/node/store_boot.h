@@ -90,6 +90,7 @@ class StoreBoot {
   bool has_saved_revision_ = false;  // In this boot.
   // The generation, and the numbers of replicas and deleted ones, at the last saved revision.
   std::optional<std::array<uint64_t, 3>> saved_counts_;
+  std::set<ReplicaId> checked_replicas_;  // A repeated check_metadata() skips these.
   size_t unchecked_count_ = 0;
   absl::Status check_status_;
   size_t unraised_count_ = 0;
