@@ -34,7 +34,8 @@ TEST_F(MassRestartTest, KeepsTheCopyOfAHostThatReturnsWithinTheGracePeriod) {
 
 TEST_F(MassRestartTest, ReplacesTheCopyOfAHostThatStaysDown) {
   scheduler.run_for(60s);
-  EXPECT_THAT(list_hosts("db"), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(late_host))));
+  EXPECT_THAT(list_hosts("db"),
+              testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(late_host))));
 }
 
 TEST(RestartTrackerTest, IgnoresRestartsThatAreSpreadOverTime) {
