@@ -74,3 +74,11 @@ Three of 80 were no longer detected, because a new mechanism hid each from its s
 
 The orphan collector had no test of its own, and no mutation covered the refusal to recreate a deleted replica.
 The latter needs hosts that keep running, because a boot notices the rollback first.
+
+After the node was split into threads, three of 87 were not detected:
+
+| Rule | Cause | Now |
+|---|---|---|
+| `hand_over_own_record` | etcd's reply reaches the volume's thread one iteration later | The scenario runs that iteration first. |
+| `store_identity` | Its rewritten edits failed none of 2,000 seeds | A scenario checks the new store. |
+| `tombstone_waits_for_missing_store` | My rewritten edit did not remove the rule | It counts only open stores. |

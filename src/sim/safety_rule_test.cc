@@ -307,6 +307,19 @@ TEST_P(SafetyRuleTest, OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, NewStoreDoesNotServeTheMemberOfALostOne) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  stop_placement();  // It would add a member on the new store.
+  restart_from_snapshot(*first_peer, {});
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_TRUE(first_peer->is_in_service());
+  if (!first_peer->get_device().get_store()->get_replicas().empty()) {
+    cluster->environment.report_violation("lost replica created in another store");
+  }
+  start_placement();
+  check_recovery_after_healing();
+}
+
 TEST_P(SafetyRuleTest, SourceDoesNotSendATakeoversRecordToItsSuccessor) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   Operator& client = simulation->get_operator();
@@ -331,6 +344,13 @@ TEST_P(SafetyRuleTest, SourceDoesNotSendATakeoversRecordToItsSuccessor) {
   ASSERT_TRUE(simulation->run_for(20ms));
   owner->get_process().pause();
   ASSERT_TRUE(simulation->run_for(200ms));
+  // In one iteration, the control thread posts the result to the volume's thread.
+  bool has_run_iteration = false;
+  owner->get_process().post(0s, [&] { has_run_iteration = true; });
+  ASSERT_TRUE(simulation->run_for(1ms));
+  owner->get_process().resume();
+  ASSERT_TRUE(cluster->run_until([&] { return has_run_iteration; }, 1ms));
+  owner->get_process().pause();
   second_peer->get_process().resume();
   ASSERT_TRUE(simulation->run_for(20ms));
   key_values.get_options() = {};
