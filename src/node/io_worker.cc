@@ -61,10 +61,12 @@ void IoWorker::add_store(Store& store) {
 }
 
 void IoWorker::adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream) {
-  rpc::Server& server = route.target == rpc::Route::Target::kStore
-                            ? get_members(StoreId(route.id)).get_server()
-                            : volume_server_;
-  server.adopt(host_.loop, std::move(stream));
+  if (route.target != rpc::Route::Target::kStore)
+    return volume_server_.adopt(host_.loop, std::move(stream));
+  const auto members = members_.find(StoreId(route.id));
+  // The store can close while a copy's connection passes through the bulk thread.
+  if (members == members_.end()) return;
+  members->second.get_server().adopt(host_.loop, std::move(stream));
 }
 
 void IoWorker::record_commit(Instant issue_time) {

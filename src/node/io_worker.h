@@ -36,7 +36,8 @@ class IoWorker {
   void add_store(Store& store);
   void remove_store(StoreId id) { members_.erase(id); }
   MemberService& get_members(StoreId id) { return members_.at(id); }
-  // Continues a detached connection to a volume of this thread, or to one of its stores.
+  // Continues a detached connection to a volume of this thread, or to one of its stores. Closes
+  // it if that store has been removed.
   void adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream);
   void record_commit_latencies(std::span<const Duration> latencies);
 
