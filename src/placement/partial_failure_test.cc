@@ -32,6 +32,14 @@ TEST_F(PartialFailureTest, ThreeCopiesAreShownOnlyOnceAnOfflineMemberIsExcluded)
   EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->min_durable_copies(), 3);
 }
 
+TEST_F(PartialFailureTest, ThreeCopiesAreNotShownBeforeAStoppedHostIsKnownToBeDown) {
+  add_hosts(4);
+  add_guest("db", "host0");
+  scheduler.run_for(1s);
+  stop_host("host3");
+  EXPECT_LT(call_on_volume(rpc::kShowVolume, "db")->min_durable_copies(), 3);
+}
+
 TEST_F(PartialFailureTest, DrainIsIncompleteWhileAGuestWithoutAReplicaIsAttached) {
   add_hosts(5);
   add_guest("db", "host0");

@@ -169,13 +169,15 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     send_status(std::move(status));
   }
 
-  // Returns the hosts that seem to serve a member for which there is no answer.
+  // True if the member's host seems to serve it, but there is no answer.
+  bool is_silent(const proto::Member& member) const {
+    return is_reachable(member) && !inspections_.contains(ReplicaId(member.replica_id()));
+  }
+
   std::vector<std::string> list_silent_hosts() const {
     std::vector<std::string> hosts;
     for (const proto::Member& member : record_.members()) {
-      if (is_reachable(member) && !inspections_.contains(ReplicaId(member.replica_id()))) {
-        hosts.push_back(member.host());
-      }
+      if (is_silent(member)) hosts.push_back(member.host());
     }
     return hosts;
   }
@@ -183,7 +185,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   // Clears the figures that the silent hosts may explain. Returns true if there are any.
   bool clear_uncertain_figures(proto::VolumeStatus& status) const {
     const std::vector<std::string> hosts = list_silent_hosts();
-    const bool lacks_copies = !hosts.empty() && status.min_durable_copies() < kCopyCount;
+    const bool lacks_copies = !hosts.empty() && (status.min_durable_copies() < kCopyCount ||
+                                                 lists_needed_silent_member());
     const bool lacks_owner = std::ranges::count(hosts, status.owner()) != 0;
     if (lacks_owner) status.clear_locality();
     if (lacks_copies) {
@@ -201,6 +204,14 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
       return !member.entry->is_excluded() && !inspections_.contains(member.id) &&
              (record_.has_attachment() ? !member.is_reachable : member.is_dead);
     }) != 0;
+  }
+
+  // Such a member may have just gone offline.
+  bool lists_needed_silent_member() const {
+    return record_.has_attachment() &&
+           std::ranges::any_of(record_.members(), [this](const proto::Member& member) {
+             return !member.is_excluded() && is_silent(member);
+           });
   }
 
   void send_status(proto::VolumeStatus status) {
