@@ -153,11 +153,10 @@ def test_full_cluster_reads_and_frees_space_while_writes_wait(cluster, action):
 @pytest.mark.cluster(nodes=6, capacity="128MiB")
 def test_owner_with_a_full_disk_keeps_serving_from_other_members(cluster):
     other_guest = create_filled_guest(cluster, 72 * MIB, "other")
+    # Placement then prefers the three empty hosts.
     for host in other_guest.volume.get_remote_hosts():
-        cluster.run(f"host drain {host}")
+        wait_until(lambda: cluster.get_host(host), lambda status: status["live_bytes"] >= 72 * MIB)
     guest = Guest(Volume(cluster, "db", 72 * MIB))
-    for host in other_guest.volume.get_remote_hosts():
-        cluster.run(f"host undrain {host}")
     guest.fill()
     assert guest.volume.get_status()["min_durable_copies"] >= 3
     guest.check_content()
