@@ -45,27 +45,28 @@ bool Takeover::is_missing(const MemberLink& link) const {
 // three are missing. An unconfirmed reply may come from a store that was rolled back, so its host
 // counts as missing too, for as long as waiting can bring another reply.
 bool Takeover::has_enough_replies() const {
+  std::set<std::string_view> counted_hosts;
   std::set<std::string_view> missing_hosts;
   int unconfirmed_count = 0;
   bool can_missing_member_reply = false;
-  bool has_counted_reply = false;
   for (const auto& link : links_) {
     const ReplicaId id = link->address.replica_id;
+    if (link->member.is_excluded()) continue;
+    counted_hosts.insert(link->member.host());
     if (is_missing(*link)) {
       missing_hosts.insert(link->member.host());
       can_missing_member_reply |= !is_store_lost(*link) && !ignored_members_.contains(id) &&
                                   !abandoned_members_.contains(id);
-    } else if (!link->member.is_excluded()) {
-      has_counted_reply = true;
-      if (link->session.report->is_unconfirmed) ++unconfirmed_count;
+    } else if (link->session.report->is_unconfirmed) {
+      ++unconfirmed_count;
     }
   }
-  // Only a member can show that a record with fewer than three counted members is outdated.
-  if (!has_counted_reply) return false;
+  // Only a trusted reply can show that a record with fewer than three counted members is outdated.
+  const auto missing_limit = std::min<ptrdiff_t>(kCopyCount, std::ssize(counted_hosts));
   // With a recorded end, the replies only have to show that etcd is not outdated.
   if (is_opened_epoch_closed(record_)) unconfirmed_count = std::min(unconfirmed_count, 1);
   return std::ssize(missing_hosts) + (can_missing_member_reply ? unconfirmed_count : 0) <
-         kCopyCount;
+         missing_limit;
 }
 
 void Takeover::abandon_member(ReplicaId id) {
