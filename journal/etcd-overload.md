@@ -17,13 +17,17 @@ had left with surplus members. They show causes, and are no benchmark.
 | One timeout repeated all of a store's checks after 100 ms. | Only the failed checks repeat. Queues and watches back off with jitter. |
 | A queue sent a batch every 5 ms, however many were in flight. | At most four, after 5, 20 and 80 ms. A call expires after 3 s in the queue. |
 | The machine's OpenSSL configuration prefers P-384, whose key exchange is 17 times slower than P-256's. Handshakes had 59% of the CPU samples, timed out and were repeated. | remora prefers P-256. Handshakes then had 29%. |
-| Members that were still connecting looked failed, so placement added spares and copies, and later deleted replicas. | A grace period of 30 s after a mass restart. |
+| Members that were still connecting looked failed, so placement added spares and copies, and later deleted replicas. | A grace period of 60 s after a mass restart. |
 | A booting store read the opened epoch from etcd before the seal arrived, and blamed etcd for the seal's older record. | Only ten such syncs in a row suggest a recovery. |
 
 With the first and third change alone, and one reactor thread per daemon, all volumes served after 22 s.
 With five I/O threads a daemon has 750 sockets instead of 500, and they served after 81 s, or 60 s with
 P-256. The machine was then saturated, etcd got about one core, and one store waited 44 s for it. That
-outlasts the grace period, so those runs still replaced members.
+outlasted the first grace period, of 30 s, so those runs still replaced members.
+
+With etcd and placement on four cores that no host used, all volumes served after 42 and 38 s. A daemon had
+51 MiB, 37 threads and 750 sockets. In the last run the kill itself took 10 s, twice the replacement delay, so
+placement added members for the survivors and later deleted the surplus. No run has shown zero deletions.
 
 ## Options not taken
 
@@ -36,7 +40,8 @@ outlasts the grace period, so those runs still replaced members.
 ## The step interval
 
 Draining 12 of the 200 hosts takes about 5,300 steps, so one step per 10 ms meant 53 s. Without the interval
-it took 8.4 s, with one reactor thread per daemon, and the slowest of 576 migrations took 124 ms. The
+it took 8.4 s, with one reactor thread per daemon, and the slowest of 576 migrations took 124 ms. With five
+I/O threads and a load average of 150, it took 25 s. The
 interval of [step-pacing.md](step-pacing.md) is now off by default.
 
 ## Stale reads

@@ -13,7 +13,7 @@ namespace remora::placement {
 class RestartTracker {
  public:
   static constexpr size_t kMinHostCount = 16;
-  static constexpr Duration kGracePeriod = 30s;
+  static constexpr Duration kGracePeriod = 60s;
 
   void record_restart(const std::string& host, Instant now) {
     std::erase_if(restarts_, [now](const auto& entry) { return entry.second.deadline <= now; });

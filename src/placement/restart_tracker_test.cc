@@ -41,7 +41,7 @@ TEST_F(MassRestartTest, ReplacesTheCopyOfAHostThatStaysDown) {
 TEST(RestartTrackerTest, IgnoresRestartsThatAreSpreadOverTime) {
   RestartTracker tracker;
   for (int index = 0; index < 100; ++index) {
-    const Instant now = Instant() + index * 3s;
+    const Instant now = Instant() + index * RestartTracker::kGracePeriod / 10;
     tracker.record_restart(std::to_string(index), now);
     EXPECT_FALSE(tracker.is_in_grace_period(std::to_string(index), now));
   }
