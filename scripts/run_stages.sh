@@ -76,11 +76,13 @@ run_asan_stage() {
 }
 
 run_tsan_stage() {
-  # The other directories contain only single-threaded code.
+  # The other tests are single-threaded. The daemon's threads run in the integration tests.
   local threaded_tests=(base_test reactor_test os_test etcd_test store_test bench_test
     monitoring_test)
-  build_preset tsan "${threaded_tests[@]}"
+  build_preset tsan "${threaded_tests[@]}" remora
+  export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer_suppressions.txt'"
   run_ctest tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))$"
+  run_pytest tsan -m sanitized tests/integration/test_{devices,migration,takeover}.py
 }
 
 run_fuzz_stage() {

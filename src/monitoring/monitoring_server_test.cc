@@ -7,12 +7,6 @@
 #include <future>
 #include <thread>
 
-#if __has_feature(thread_sanitizer)
-// cpp-httplib is not instrumented, so ThreadSanitizer misses the guards of its static variables.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" const char* __tsan_default_suppressions() { return "called_from_lib:libcpp-httplib.so"; }
-#endif
-
 namespace remora::monitoring {
 namespace {
 

@@ -9,10 +9,6 @@
 #include "reactor/test_support.h"
 #include "store/test_store.h"
 
-// RocksDB is not instrumented, so ThreadSanitizer does not see its atomic operations.
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
-
 namespace remora::store {
 namespace {
 
