@@ -3,6 +3,25 @@
 Each release was audited by a model that wrote none of its code. The result for operators is
 [docs/guarantees.md](../docs/guarantees.md).
 
+## Release 0.4.0
+
+On 9bfa45a, recorded histories on separate machines had 5.7 million successful requests and no violation.
+`remora-bench`, with 256 requests in flight, found **one violation of promise 3**.
+
+### A planned restart repeats writes
+
+The takeover after the owner's planned restart adopts the unanswered writes, and the new daemon repeats them.
+Concurrent reads of a sector then return A, B and A. With SIGHUP to the owner, this failed 10 of 32 times,
+on both frontends:
+
+```sh
+remora-bench load --volume db --prefill --length 1MiB --depth 256 --write-rate 3000 --read-rate 1000 --duration 2.5
+```
+
+Histories with 200 requests in flight had 9 cases in 836,121 requests and 120 reloads. Each involved a write that
+was unanswered across the restart. No read returned a value that an acknowledged later write had replaced.
+A wrong guess: 5 requests in flight on one sector would reproduce it. 120 reloads did not, and the fault harness has 4.
+
 ## Release 0.3.0
 
 The last commit checked is **73835c8**. Recorded histories of 38 runs on separate machines had 3.0 million
