@@ -63,7 +63,7 @@ FileDescriptor connect_unix_socket(const std::string& path) {
 
 class NetworkTest : public testing::Test {
  protected:
-  explicit NetworkTest(ReactorOptions options = {}) : reactor(*Reactor::create(options)) {}
+  explicit NetworkTest(const ReactorOptions& options = {}) : reactor(*Reactor::create(options)) {}
 
   Network::AcceptCallback make_acceptor() {
     return [this](std::unique_ptr<Stream> stream) { server.attach_stream(std::move(stream)); };
