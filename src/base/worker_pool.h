@@ -1,6 +1,7 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -14,20 +15,22 @@ namespace remora {
 // Destruction waits for the running tasks and drops the others. Thread-safe.
 class WorkerPool {
  public:
-  WorkerPool(const char* name, size_t max_thread_count)
-      : name_(name), max_thread_count_(max_thread_count) {}
+  WorkerPool(const char* name, size_t max_thread_count);
+  ~WorkerPool();
 
   void submit_task(Callback<void()> task);
 
  private:
-  Callback<void()> wait_for_task(const std::stop_token& stop);
+  Callback<void()> wait_for_task();
 
   const char* name_;
   const size_t max_thread_count_;
   std::mutex mutex_;
-  std::condition_variable_any has_task_;
+  // Not a condition variable: glibc's can block a notifier until an earlier waiter has woken.
+  sem_t wakeups_{};
   std::deque<Callback<void()>> tasks_;
-  size_t idle_count_ = 0;
+  size_t idle_count_ = 0;  // Threads that wait, and for which no wake-up is pending.
+  bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };
 
