@@ -78,6 +78,10 @@ class Device {
   // May fail with kNoSpace.
   void allocate(Address address, uint64_t block_count, Disk::Completion done);
   void deallocate(Address address, uint64_t block_count, Disk::Completion done);
+  // Returns false if `job` must be repeated with read_map().
+  bool read_map_from_memory(MapDatabase::ReadJob& job) {
+    return !is_failed() && database_.read_from_memory(job).ok();
+  }
   // A job that fails takes the device out of service.
   void read_map(MapDatabase::ReadJob job, Disk::Completion done);
   void update_map(MapDatabase::UpdateJob job, Disk::Completion done);

@@ -61,6 +61,8 @@ class MapDatabase {
   // `job` sees every update that completed before this call, and may see later ones. It does not
   // wait for updates. `done` receives its result.
   virtual void read(ReadJob job, StatusCallback done) = 0;
+  // Runs `job` now. Its lookups fail instead of waiting for a device, and so does every scan.
+  virtual absl::Status read_from_memory(ReadJob& job) = 0;
   // Writes the batch that `job` fills, unless it fails. The batch is atomic across a power loss,
   // and durable when `done` runs. At most one update is pending.
   virtual void update(UpdateJob job, StatusCallback done) = 0;

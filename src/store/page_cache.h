@@ -12,6 +12,9 @@ class PageCache : public PageLru {
   PageCache(Device& device, const Geometry& geometry, uint64_t capacity_bytes)
       : PageLru(capacity_bytes), device_(device), geometry_(geometry) {}
 
+  // Loads a few pages that the database holds in memory, which costs less than waking its thread.
+  // Returns false if load_pages() is needed.
+  bool load_pages_from_memory(std::span<const PageId> ids);
   // Loads nothing if invalidate_loads() was called meanwhile: `done` must check what is cached.
   void load_pages(std::vector<PageId> ids, Disk::Completion done);
   // Called when the database has changed, before cached pages are brought up to date.

@@ -47,7 +47,7 @@ class ReplicaTable {
     }
     ReplicaState* state = find_replica(key);
     std::vector<PageId> pages = state->get_map().find_pages_to_load(blocks);
-    if (pages.empty()) {
+    if (pages.empty() || context_.cache.load_pages_from_memory(pages)) {
       done(IoError::kNone, state);
       return;
     }

@@ -101,6 +101,7 @@ rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes) {
   options.info_log = std::make_shared<ErrorLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
+  options.avoid_unnecessary_blocking_io = true;  // The event loop also reads.
   options.avoid_flush_during_shutdown = true;
   return options;
 }

@@ -75,6 +75,33 @@ absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& di
   return database;
 }
 
+// Finds only what the memtables and the block cache hold.
+class MemoryReader final : public MapReader {
+ public:
+  explicit MemoryReader(rocksdb::DB& database) : database_(database) {}
+
+  absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
+    rocksdb::ReadOptions options;
+    options.read_tier = rocksdb::kBlockCacheTier;
+    Rows rows;
+    for (const std::string& key : keys) {
+      std::string value;
+      const rocksdb::Status status = database_.Get(options, key, &value);
+      // RocksDB 7.8 can report an uncached row as an empty one.
+      if (!status.ok() || value.empty()) return absl::UnavailableError("");
+      rows.emplace_back(std::move(value));
+    }
+    return rows;
+  }
+
+  absl::Status scan_rows(std::string_view /*prefix*/, RowVisitor /*visit*/) override {
+    return absl::UnimplementedError("a scan can wait for the device");
+  }
+
+ private:
+  rocksdb::DB& database_;
+};
+
 // Has no write-ahead log: the store's log is one, and each batch is flushed to a table file.
 class RocksDbMapDatabase final : public MapDatabase, private MapReader {
  public:
@@ -92,6 +119,11 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
 
   void read(ReadJob job, StatusCallback done) override {
     submit_job(read_threads_, std::move(job), std::move(done));
+  }
+
+  absl::Status read_from_memory(ReadJob& job) override {
+    MemoryReader reader(*database_);
+    return job(reader);
   }
 
   void update(UpdateJob job, StatusCallback done) override {

@@ -13,6 +13,12 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
     run_job(state_.read_delay, std::move(job), std::move(done));
   }
 
+  // Every other attempt succeeds, unless the device is slow.
+  absl::Status read_from_memory(ReadJob& job) override {
+    const bool is_cached = ++memory_read_count_ % 2 == 0 && state_.read_delay == Duration::zero();
+    return is_cached ? job(*this) : absl::UnavailableError("the rows are not cached");
+  }
+
   void update(UpdateJob job, StatusCallback done) override {
     is_waiting_ = state_.is_full && may_wait_;
     if (is_waiting_) {
@@ -92,6 +98,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
 
   EventLoop& loop_;
   SimulatedMapState& state_;
+  uint64_t memory_read_count_ = 0;
   bool may_wait_ = true;
   bool is_waiting_ = false;
   Lifetime lifetime_;

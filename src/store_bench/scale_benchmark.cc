@@ -70,6 +70,7 @@ class ObservedDatabase final : public MapDatabase {
   void read(ReadJob job, StatusCallback done) override {
     database_->read(std::move(job), std::move(done));
   }
+  absl::Status read_from_memory(ReadJob& job) override { return database_->read_from_memory(job); }
   void update(UpdateJob job, StatusCallback done) override {
     updates_ = {.is_running = true, .count = updates_.count + 1};
     database_->update(std::move(job), [this, done = std::move(done)](absl::Status status) mutable {
