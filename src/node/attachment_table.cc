@@ -110,7 +110,9 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
                   [this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); })};
   entry.reporter = std::make_unique<OwnershipReporter>(*entry.attachment, events_, record);
   if (!identity.is_internal()) {
-    entry.device = std::make_unique<ThrottledDevice>(host_.loop, *entry.attachment);
+    entry.device = std::make_unique<ThrottledDevice>(
+        host_.loop, *entry.attachment,
+        std::bind_front(&Attachment::has_started, entry.attachment.get()));
     entry.device->set_limits(record.limits());
     entry.meter = std::make_unique<MeteredDevice>(host_.loop, *entry.device);
     auto guest_export = exporter_.create_export(host_.loop, record.name(), id, *entry.meter);

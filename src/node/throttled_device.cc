@@ -29,6 +29,7 @@ void ThrottledDevice::submit_request(uint64_t cost_bytes, Function start) {
 // Starts the timer if it returns false.
 bool ThrottledDevice::try_admit(uint64_t cost_bytes) {
   if (operations_.units_per_second == 0 && bytes_.units_per_second == 0) return true;
+  if (!has_started_()) return true;
   const Instant now = loop_.get_time();
   const Instant ready_time = std::max(operations_.ready_time, bytes_.ready_time);
   if (ready_time > now) {

@@ -15,9 +15,10 @@ class ThrottledDevice final : public BlockDevice {
  public:
   static constexpr Duration kBurstDuration = 100ms;
 
-  // `device` outlives this object.
-  ThrottledDevice(EventLoop& loop, BlockDevice& device)
-      : loop_(loop), device_(device), timer_(loop) {}
+  // `device` outlives this object. Requests pass without a charge until has_started() returns true,
+  // so that an attachment gets all the writes that are repeated after a restart before it serves.
+  ThrottledDevice(EventLoop& loop, BlockDevice& device, Callback<bool()> has_started)
+      : loop_(loop), device_(device), has_started_(std::move(has_started)), timer_(loop) {}
 
   // Also applies to the requests that wait.
   void set_limits(const proto::IoLimits& limits);
@@ -53,6 +54,7 @@ class ThrottledDevice final : public BlockDevice {
 
   EventLoop& loop_;
   BlockDevice& device_;
+  Callback<bool()> has_started_;
   Bucket operations_;
   Bucket bytes_;
   std::deque<Request> waiting_requests_;

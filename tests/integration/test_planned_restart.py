@@ -107,3 +107,25 @@ def test_full_ring_completes_each_request_once_across_restarts(cluster, tmp_path
             restart_host(cluster, "host0")
     assert report["passed"] and report["reconnect_count"] == 0
     guest.verify()
+
+
+@pytest.mark.parametrize("limit", ["", "--iops 100"])
+def test_reads_never_see_a_repeated_write_take_effect_twice(cluster, limit):
+    guest = create_filled_guest(cluster)
+    if limit:
+        guest.volume.run("limit", limit)
+    other_hosts = cluster.get_host_names()[1:]
+    cluster.run(f"dev pause {' '.join(other_hosts)}")
+    handle = guest.handle
+    # Only the owner's replica stores them, and its takeover adopts them all.
+    cookies = [handle.aio_pwrite(bytes([value]) * (MIB // 8), 0) for value in range(32)]
+    while handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+        handle.poll(-1)
+    cluster.reload("host0")
+    buffers = [bytearray(MIB) for _ in range(24)]
+    cookies += [handle.aio_pread(buffer, 0) for buffer in buffers]
+    cluster.run(f"dev resume {' '.join(other_hosts)}")
+    for cookie in cookies:
+        while not handle.aio_command_completed(cookie):
+            assert handle.poll(TIMEOUT_S * 1000)
+    assert len({buffer[0] for buffer in buffers}) == 1

@@ -28,16 +28,33 @@ void Attachment::read(uint64_t offset_bytes, Buffer destination, BlockDevice::Co
 }
 
 void Attachment::write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) {
-  writes_.write(offset_bytes, data.size(), data, std::move(done));
+  writes_.write(offset_bytes, data.size(), data, track_initial_write(std::move(done)));
   request_handover();
   fail_requests_if_ended();
 }
 
 void Attachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
                               BlockDevice::Completion done) {
-  writes_.write(offset_bytes, size_bytes, {}, std::move(done));
+  writes_.write(offset_bytes, size_bytes, {}, track_initial_write(std::move(done)));
   request_handover();
   fail_requests_if_ended();
+}
+
+// After a restart of the daemon, frontends repeat the unanswered writes, which the takeover may
+// also have adopted. Reads wait for them, so that none sees a write take effect twice.
+BlockDevice::Completion Attachment::track_initial_write(BlockDevice::Completion done) {
+  if (has_started_) return done;
+  ++initial_write_count_;
+  return [this, done = std::move(done)](IoError error) mutable {
+    if (--initial_write_count_ == 0 && reader_ != nullptr) reads_.set_reader(reader_);
+    done(error);
+  };
+}
+
+void Attachment::set_reader(Owner* owner) {
+  reader_ = owner;
+  has_started_ |= owner != nullptr;
+  reads_.set_reader(initial_write_count_ == 0 ? owner : nullptr);
 }
 
 void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) {
@@ -80,7 +97,7 @@ void Attachment::set_state(State state) {
   state_ = state;
   state_lifetime_.reset();
   retry_timer_.cancel();
-  reads_.set_reader(nullptr);
+  set_reader(nullptr);
   writes_.set_owner(nullptr);
   forwarding_reader_.reset();
   source_channel_.reset();
@@ -208,6 +225,7 @@ void Attachment::handle_preparation(
   forwarding_reader_.emplace(host_.loop, *source_channel_, volume_id_, successor_, [this] {
     retry_timer_.start(Duration::zero(), [this] { handle_source_failure(absl::AbortedError("")); });
   });
+  has_started_ = true;
   reads_.set_reader(&*forwarding_reader_);
   notify_waiters(preparation_waiters_, absl::OkStatus());
 }
@@ -258,7 +276,7 @@ void Attachment::handle_source_failure(const absl::Status& status) {
 
 void Attachment::handle_serving_change() {
   Owner* owner = owner_->is_serving() ? owner_.get() : nullptr;
-  reads_.set_reader(owner);
+  set_reader(owner);
   writes_.set_owner(owner);
   if (owner == nullptr) return;
   last_failure_ = absl::OkStatus();

@@ -56,6 +56,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
   // Null unless an epoch is being claimed or is open.
   Owner* get_owner() { return owner_.get(); }
+  // False until it can first serve a request.
+  bool has_started() const { return has_started_; }
   // Fails with kAborted if the volume was released to `successor_id`.
   absl::StatusOr<Owner*> get_serving_owner(AttachmentId successor_id);
 
@@ -82,6 +84,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void handle_preparation(bool is_renewal,
                           const absl::StatusOr<proto::PrepareHandoverResponse>& response);
   void send_release_request();
+  BlockDevice::Completion track_initial_write(BlockDevice::Completion done);
+  void set_reader(Owner* owner);
   void handle_source_failure(const absl::Status& status);
   void notify_waiters(std::vector<StatusCallback>& waiters, const absl::Status& status);
 
@@ -114,6 +118,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool was_paused_as_owner_ = false;
   bool is_return_requested_ = false;  // The guest has resumed, so a release must be aborted.
 
+  bool has_started_ = false;
+  size_t initial_write_count_ = 0;  // Pending writes that arrived before the start.
+  Owner* reader_ = nullptr;         // For `reads_`, once those have completed.
   ReadPath reads_;
   WritePath writes_;
   std::vector<StatusCallback> preparation_waiters_;
