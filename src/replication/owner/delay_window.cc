@@ -6,6 +6,9 @@ namespace remora {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
+// A database's rate and a margin. Below it, holding requests back only turns the queue that others
+// cause into a longer one in the guest.
+constexpr double kGuaranteedBytesPerSecond = 96 * kMiB;
 constexpr int kProbeSampleCount = 6;
 // Limits the probes' share of the rounds on a slow device.
 constexpr uint64_t kMinRoundCountBetweenProbes = 32;
@@ -51,7 +54,10 @@ void DelayWindow::finish_round(const Round& round) {
     const double factor = std::clamp(latency_factor_ * base_latency_ / latency, 0.5, 1.5);
     target_bytes = static_cast<uint64_t>(factor * static_cast<double>(window_bytes_));
   }
-  window_bytes_ = std::clamp((3 * window_bytes_ + target_bytes) / 4, kMinBytes, kMaxBytes);
+  const auto guaranteed_bytes =
+      static_cast<uint64_t>(kGuaranteedBytesPerSecond * convert_to_seconds(latency));
+  window_bytes_ = std::clamp((3 * window_bytes_ + std::max(target_bytes, guaranteed_bytes)) / 4,
+                             kMinBytes, kMaxBytes);
 }
 
 void DelayWindow::schedule_probe(const Round& round) {

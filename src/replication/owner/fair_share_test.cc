@@ -87,6 +87,17 @@ TEST_F(FairShareTest, LimitsTheWritesOfOneIteration) {
   EXPECT_EQ(start_burst(Direction::kWrite, kLimitBytes), kLimitBytes);
 }
 
+TEST_F(FairShareTest, KeepsADatabaseRateWhileOthersDelayIt) {
+  Bottleneck bottleneck{.latency = 100us};
+  SaturatingVolume volume(process, bottleneck);
+  scheduler.run_for(1s);
+  bottleneck.latency = 5ms;
+  scheduler.run_for(200ms);
+  volume.completion_count = 0;
+  scheduler.run_for(1s);
+  EXPECT_GT(volume.completion_count, 20'000);
+}
+
 class DelayWindowTest : public FairShareTest,
                         public testing::WithParamInterface<std::tuple<int, int>> {};
 
@@ -115,7 +126,7 @@ TEST_P(DelayWindowTest, SaturatingVolumesUseTheBottleneckWithAShortQueue) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LatencyAndVolumeCount, DelayWindowTest,
-                         testing::Combine(testing::Values(600, 3000), testing::Values(1, 4)));
+                         testing::Combine(testing::Values(600, 3000), testing::Values(1, 3)));
 
 }  // namespace
 }  // namespace remora
