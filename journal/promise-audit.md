@@ -5,13 +5,39 @@ Each release was audited by a model that wrote none of its code. The result for 
 
 ## Release 0.4.0
 
-On 9bfa45a, recorded histories on separate machines had 5.7 million successful requests and no violation.
-`remora-bench`, with 256 requests in flight, found **one violation of promise 3**.
+The last commit checked is **d140bf5**. Recorded histories on separate machines had 8.5 million successful
+requests and no violation, 2.8 million of them on that commit. On 9bfa45a, `remora-bench` with 256 requests in flight
+found **one violation of [promise 3](#the-promises)**, linearizable reads, which d140bf5 fixes.
+
+Seven hosts had three I/O threads and two stores of 1.5 GiB each. The fault harness's clients reached both frontends
+through a relay, and its hypervisor moved the volumes during random drains. Each volume had 500 GiB, with data in
+24,000 chunks (3,000 in the scripted cases); the counts include that prefill and two final scans. In the first run of
+each row with three, `remora-bench` loaded every host so that stores cleaned, one of its volumes in all 128,000 chunks.
+
+| Commit | Concurrent runs | On all of them | Successful requests |
+|---|---|---|---|
+| 9bfa45a | Mixed; two hosts wiped, twice | | 1,024,267 |
+| 9bfa45a | Mixed; planned; two hosts wiped | Power loss of one host 3, of two 1, of all 4, once with etcd | 1,504,115 |
+| 9bfa45a | Planned; etcd snapshots; two hosts damaged | 4 partitions; 7 slow disks | 1,518,430 |
+| 9bfa45a | No fault; mixed; two hosts wiped | A replacement delay of 600 s instead of 8 s | 1,497,807 |
+| 9bfa45a | Scripted cases | | 161,498 |
+| **d140bf5** | Mixed; etcd snapshots; two hosts wiped | Power loss of one host 1, of two 1, of all 2; 2 partitions, 1 one-way; 1 slow disk | 1,341,500 |
+| **d140bf5** | Planned; no fault; two hosts damaged | | 1,271,769 |
+| **d140bf5** | Scripted cases | | 160,319 |
+
+| Check | Result on both commits |
+|---|---|
+| Migrate, wipe or damage two hosts within 0.5 s, `attach --force`, wait for `min_durable_copies` 3 | All 308 rounds recovered, 66 on d140bf5. Both hosts were members in 154. |
+| Scripted: an etcd snapshot from before a drain; `map/` moved away on three hosts; a command that failed in a paused placement service; restarts of a prepared migration's source; omitted directories | No data was lost, and the owner wrote afterwards. |
+| Samples of `min_durable_copies` below 3, with migrations and drains only | 0 of 959 |
+| The end of each run | Three equal copies. No daemon had exited by itself. |
+
+Not covered: QEMU, the 50 ms pause, the trace of syncs, rolled-back disks, bit rot, upgrades, and an etcd of several members.
 
 ### A planned restart repeats writes
 
 The takeover after the owner's planned restart adopts the unanswered writes, and the new daemon repeats them.
-Concurrent reads of a sector then return A, B and A. With SIGHUP to the owner, this failed 10 of 32 times,
+On 9bfa45a, reads of a sector then returned A, B and A. With SIGHUP to the owner, this failed 10 of 32 times,
 on both frontends:
 
 ```sh
@@ -21,6 +47,9 @@ remora-bench load --volume db --prefill --length 1MiB --depth 256 --write-rate 3
 Histories with 200 requests in flight had 9 cases in 836,121 requests and 120 reloads. Each involved a write that
 was unanswered across the restart. No read returned a value that an acknowledged later write had replaced.
 A wrong guess: 5 requests in flight on one sector would reproduce it. 120 reloads did not, and the fault harness has 4.
+
+Since d140bf5, reads wait for the repeated writes. The load then failed 0 of 122 times, with requests of up to 1 MiB,
+and the histories had no case in 887,360 requests and 120 reloads.
 
 ## Release 0.3.0
 
