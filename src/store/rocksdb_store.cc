@@ -75,6 +75,13 @@ absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& di
   return database;
 }
 
+// Under a sanitizer, the first call initializes glibc's malloc, which is not thread-safe.
+void trim_heaps() {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  malloc_trim(0);
+}
+
 // Finds only what the memtables and the block cache hold.
 class MemoryReader final : public MapReader {
  public:
@@ -145,7 +152,7 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
     update_thread_.submit_task([this, done = lifetime_.guard(std::move(done))]() mutable {
       database_.reset();
       options_ = {};  // They share the block cache.
-      malloc_trim(0);
+      trim_heaps();
       post_(std::move(done));
     });
   }
