@@ -49,3 +49,4 @@ The disk's noise exceeds any difference, so the value that the delay window need
   the controller's reference. In memory they stay near `copy_rate_min`, although the p99 is far below 1 ms.
 - In `host`, a database shares its thread and its store's queue with requests of 1 MiB, and nothing lets it pass them.
 - The first use of a buffer's page costs about 22 µs on this VM, so a burst of large requests can stall a thread for 18 ms.
+- During a prefill, `retire_deltas` sometimes takes 9 ms of CPU time in one slice. The cause is unknown.

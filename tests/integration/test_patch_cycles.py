@@ -96,7 +96,8 @@ def test_repeated_run_moves_the_vms_back(cluster):
         result = run_orchestrator(cluster, "--batch-size 1 host1",
                                   f"sh -c 'test $0 = migrate || exit {patch_status}; {migrate}'")
         assert result.returncode == patch_status, result.stderr
-        assert cluster.get_host("host1")["attached_volumes"] == expected_volumes
+        # The destination updates the record after the switchover.
+        wait_until(lambda: cluster.get_host("host1")["attached_volumes"] == expected_volumes)
     assert not (cluster.directory / "patch.json").exists()
 
 
