@@ -79,7 +79,7 @@ run_tsan_stage() {
   # The other tests are single-threaded. The daemon's threads run in the integration tests.
   local threaded_tests=(base_test reactor_test os_test etcd_test store_test bench_test
     monitoring_test)
-  build_preset tsan "${threaded_tests[@]}" remora
+  build_preset tsan "${threaded_tests[@]}" remora remora-bench
   export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer_suppressions.txt'"
   run_ctest tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))$"
   run_pytest tsan -m sanitized tests/integration/test_{devices,migration,takeover}.py
