@@ -29,14 +29,12 @@ add_subdirectory(src/node)
 add_subdirectory(src/placement)
 add_subdirectory(src/recovery)
 
-# The simulated world.
-add_subdirectory(src/sim_io)
-add_subdirectory(src/sim)
-add_subdirectory(src/fleet/hosts)
-
 # The real world: system calls, threads and clocks.
 add_subdirectory(src/os)
 add_subdirectory(src/reactor)
+add_subdirectory(src/disk)
+add_subdirectory(src/tls)
+add_subdirectory(src/network)
 add_subdirectory(src/frontend/vhost_user_blk)
 add_subdirectory(src/frontend/exporter)
 add_subdirectory(src/etcd)
@@ -54,6 +52,13 @@ add_subdirectory(src/cli/dev)
 add_subdirectory(src/cli)
 
 # Benchmarks.
-add_subdirectory(src/bench)
-add_subdirectory(src/fleet)
-add_subdirectory(src/store_bench)
+add_subdirectory(bench/load)
+add_subdirectory(bench/store)
+
+# Simulators, and the tests that run the product in them.
+add_subdirectory(simulation/io)
+add_subdirectory(simulation/checkers)
+add_subdirectory(simulation/cluster)
+add_subdirectory(simulation/hosts)
+add_subdirectory(simulation/placement)
+add_subdirectory(simulation/fleet)

@@ -39,7 +39,8 @@ endfunction()
 # Makes the current directory's headers visible to `target` and its dependents only. src/ is on no
 # include path, so including a header of a library that is not a dependency fails to compile.
 function(remora_export_headers target)
-  file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
+  file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REGEX REPLACE "^src/" "" directory ${directory})
   set(include_root ${PROJECT_BINARY_DIR}/include/${target})
   cmake_path(GET directory PARENT_PATH parent_directory)
   file(MAKE_DIRECTORY ${include_root}/${parent_directory})

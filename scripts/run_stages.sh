@@ -77,8 +77,8 @@ run_asan_stage() {
 
 run_tsan_stage() {
   # The other tests are single-threaded. The daemon's threads run in the integration tests.
-  local threaded_tests=(base_test reactor_test os_test etcd_test store_test bench_test
-    monitoring_test)
+  local threaded_tests=(base_test os_test reactor_test disk_test tls_test network_test etcd_test
+    store_test bench_test monitoring_test)
   build_preset tsan "${threaded_tests[@]}" remora remora-bench
   export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer_suppressions.txt'"
   run_ctest tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))$"
@@ -91,7 +91,7 @@ run_fuzz_stage() {
 }
 
 run_tidy_stage() {
-  list_files 'src/*.cc' |
+  list_files '*.cc' |
     nice -n 19 xargs -P "$core_count" -n 1 clang-tidy-19 -p build/release --quiet 2>&1 |
     sed -E '/^[0-9]+ warnings? generated\.$/d'
 }

@@ -7,9 +7,9 @@
 #include "cli/config/daemon_config.h"
 #include "etcd/etcd_store.h"
 #include "metadata/keys.h"
+#include "network/tls_network.h"
 #include "os/files.h"
 #include "os/partial_file.h"
-#include "reactor/tls_network.h"
 #include "recovery/metadata_recovery.h"
 
 namespace remora::cli {

@@ -15,7 +15,7 @@ if(REMORA_LINKS_STATICALLY)
                                         "-l:lib\\1.a")
 endif()
 
-remora_library(etcd DEPENDS remora_metadata remora_reactor protobuf::libprotobuf ${grpc_LIBRARIES})
+remora_library(etcd DEPENDS remora_metadata remora_network protobuf::libprotobuf ${grpc_LIBRARIES})
 target_sources(remora_etcd PRIVATE ${stub_files})
 target_link_options(remora_etcd INTERFACE
                     LINKER:--wrap=gpr_cpu_num_cores,--wrap=gpr_cpu_current_cpu)

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "reactor/certificates.h"
+#include "tls/certificates.h"
 
 namespace remora {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "reactor/certificates.h"
+#include "tls/certificates.h"
 
 namespace remora {
 

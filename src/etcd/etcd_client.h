@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "etcd/grpc_call.h"
-#include "reactor/certificates.h"
 #include "reactor/reactor.h"
+#include "tls/certificates.h"
 
 namespace remora {
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "io/key_value_store.h"
-#include "reactor/certificates.h"
 #include "reactor/reactor.h"
+#include "tls/certificates.h"
 
 namespace remora {
 

@@ -8,9 +8,12 @@
 #include <csignal>
 #include <optional>
 
+#include "base/check.h"
 #include "etcd/etcd_store.h"
-#include "reactor/sockets.h"
+#include "network/sockets.h"
+#include "os/temporary_directory.h"
 #include "reactor/test_support.h"
+#include "tls/test_authority.h"
 
 namespace remora {
 

@@ -7,7 +7,7 @@
 
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/simulated_key_value_store.h"
 
 namespace remora::metadata {
 namespace {

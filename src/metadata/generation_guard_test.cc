@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/keys.h"
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/simulated_key_value_store.h"
 
 namespace remora::metadata {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "proto/records.pb.h"
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/simulated_key_value_store.h"
 
 namespace remora::metadata {
 namespace {

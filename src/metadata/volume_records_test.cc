@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/keys.h"
-#include "sim_io/key_value_service.h"
+#include "simulation/io/key_value_service.h"
 
 namespace remora::metadata {
 namespace {

@@ -1,4 +1,4 @@
-remora_library(monitoring DEPENDS remora_http remora_placement remora_reactor
+remora_library(monitoring DEPENDS remora_http remora_placement remora_reactor remora_tls
                TEST_DEPENDS PkgConfig::http_libraries)
 target_compile_definitions(remora_monitoring PRIVATE REMORA_VERSION="${PROJECT_VERSION}")
 

@@ -1,7 +1,7 @@
 #include "monitoring/cluster_metrics.h"
 
-#include "placement/conditions.h"
-#include "placement/copy_admission.h"
+#include "placement/control/conditions.h"
+#include "placement/planning/copy_admission.h"
 
 namespace remora::monitoring {
 namespace {

@@ -7,8 +7,8 @@
 #include "base/status_macros.h"
 #include "http/module_loader.h"
 #include "os/background_log.h"
-#include "reactor/certificates.h"
 #include "reactor/stall_detector.h"
+#include "tls/certificates.h"
 
 namespace remora::monitoring {
 namespace {

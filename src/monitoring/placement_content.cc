@@ -7,7 +7,7 @@
 #include "monitoring/cluster_client.h"
 #include "monitoring/cluster_metrics.h"
 #include "monitoring/page_files.h"
-#include "placement/etcd_probe.h"
+#include "placement/state/etcd_probe.h"
 #include "proto/admin.pb.h"
 #include "proto/events.pb.h"
 #include "proto/volumes.pb.h"

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "io/key_value_store.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

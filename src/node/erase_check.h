@@ -7,7 +7,7 @@
 #include "io/key_value_store.h"
 #include "proto/records.pb.h"
 #include "rpc/host_channels.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

@@ -6,8 +6,8 @@
 
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
-#include "sim_io/process.h"
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/process.h"
+#include "simulation/io/simulated_key_value_store.h"
 
 namespace remora {
 namespace {

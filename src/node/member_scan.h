@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "io/key_value_store.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

@@ -5,7 +5,7 @@
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "proto/records.pb.h"
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/simulated_key_value_store.h"
 
 namespace remora {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sim_io/process.h"
+#include "simulation/io/process.h"
 
 namespace remora {
 namespace {

@@ -3,7 +3,7 @@
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "rpc/testing/rpc_fixture.h"
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/simulated_key_value_store.h"
 
 namespace remora {
 namespace {

@@ -8,9 +8,9 @@
 #include "node/node.h"
 #include "replication/protocol/wire.h"
 #include "rpc/channel.h"
-#include "sim_io/simulated_disk.h"
-#include "sim_io/simulated_key_value_store.h"
-#include "sim_io/simulated_network.h"
+#include "simulation/io/simulated_disk.h"
+#include "simulation/io/simulated_key_value_store.h"
+#include "simulation/io/simulated_network.h"
 #include "store/log_store.h"
 #include "store/simulated_map_database.h"
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/simulated_key_value_store.h"
 #include "store/test_store.h"
 
 namespace remora {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim_io/process.h"
+#include "simulation/io/process.h"
 
 namespace remora {
 namespace {

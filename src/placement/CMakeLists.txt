@@ -1,2 +1,8 @@
-remora_library(placement DEPENDS absl::btree absl::flat_hash_map absl::function_ref remora_metadata remora_rpc remora_store
-               TEST_DEPENDS remora_fleet_hosts remora_sim_io)
+add_subdirectory(state)
+add_subdirectory(planning)
+add_subdirectory(control)
+add_subdirectory(health)
+add_subdirectory(events)
+add_subdirectory(commands)
+
+remora_library(placement DEPENDS remora_placement_commands remora_placement_events)

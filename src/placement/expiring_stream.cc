@@ -1,7 +1,7 @@
 #include "placement/expiring_stream.h"
 
 #include "metadata/names.h"
-#include "placement/command_deadline.h"
+#include "placement/state/command_deadline.h"
 
 namespace remora::placement {
 namespace {

@@ -3,13 +3,13 @@
 #include <tuple>
 
 #include "metadata/batching_store.h"
-#include "placement/attachment_commands.h"
-#include "placement/balancer.h"
-#include "placement/host_commands.h"
-#include "placement/host_event_reporter.h"
-#include "placement/maintenance_commands.h"
-#include "placement/reconciler.h"
-#include "placement/volume_commands.h"
+#include "placement/commands/attachment_commands.h"
+#include "placement/commands/host_commands.h"
+#include "placement/commands/maintenance_commands.h"
+#include "placement/commands/volume_commands.h"
+#include "placement/control/balancer.h"
+#include "placement/control/reconciler.h"
+#include "placement/events/host_event_reporter.h"
 
 namespace remora::placement {
 

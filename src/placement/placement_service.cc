@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "metadata/generation_guard.h"
-#include "placement/command_event.h"
-#include "placement/event_log.h"
+#include "placement/events/command_event.h"
+#include "placement/events/event_log.h"
 #include "placement/expiring_stream.h"
 #include "placement/leader.h"
 #include "placement/leader_election.h"

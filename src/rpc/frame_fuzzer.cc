@@ -11,7 +11,7 @@
 #include "rpc/server.h"
 #include "rpc/stream_pair.h"
 #include "rpc/testing/raw_peer.h"
-#include "sim_io/process.h"
+#include "simulation/io/process.h"
 
 namespace remora::rpc {
 namespace {

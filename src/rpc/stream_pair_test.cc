@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/testing/raw_peer.h"
-#include "sim_io/process.h"
+#include "simulation/io/process.h"
 
 namespace remora::rpc {
 namespace {

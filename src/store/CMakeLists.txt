@@ -1,9 +1,12 @@
-set(rocksdb_libraries rocksdb z zstd)
-# See cmake/static_libraries.cmake. RocksDB's .pc file does not list its dependencies.
-if(REMORA_LINKS_STATICALLY)
-  list(APPEND rocksdb_libraries bz2 gflags lz4 snappy)
-  list(TRANSFORM rocksdb_libraries REPLACE "(.+)" "-l:lib\\1.a")
-endif()
+add_subdirectory(contract)
+add_subdirectory(format)
+add_subdirectory(device)
+add_subdirectory(space)
+add_subdirectory(log)
+add_subdirectory(map)
+add_subdirectory(replica)
+add_subdirectory(background)
+add_subdirectory(rocksdb)
 
-remora_library(store DEPENDS remora_io remora_proto ${rocksdb_libraries}
-               TEST_DEPENDS remora_reactor remora_sim_io)
+remora_library(store DEPENDS remora_store_background remora_store_rocksdb
+               TEST_DEPENDS remora_disk remora_sim_io)

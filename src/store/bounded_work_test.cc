@@ -1,5 +1,5 @@
 // The work of requests, checkpoints and single events, counted on large and fragmented replicas.
-#include "store/map_rows.h"
+#include "store/format/map_rows.h"
 #include "store/test_store_fixture.h"
 
 namespace remora::store {

@@ -1,5 +1,5 @@
 // Space: the file's footprint, and the behaviour of a full store.
-#include "store/map_rows.h"
+#include "store/format/map_rows.h"
 #include "store/test_store_fixture.h"
 
 namespace remora::store {

@@ -1,7 +1,7 @@
 #include "store/log_store.h"
 
 #include "base/check.h"
-#include "store/log_replica.h"
+#include "store/replica/log_replica.h"
 #include "store/store_components.h"
 #include "store/store_recovery.h"
 

@@ -5,9 +5,9 @@
 
 #include "io/disk.h"
 #include "io/event_loop.h"
-#include "store/map_database.h"
-#include "store/store.h"
-#include "store/store_options.h"
+#include "store/contract/store.h"
+#include "store/format/map_database.h"
+#include "store/format/store_options.h"
 
 namespace remora {
 

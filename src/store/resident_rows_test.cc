@@ -1,10 +1,10 @@
-#include "store/resident_rows.h"
+#include "store/format/resident_rows.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "sim_io/process.h"
+#include "simulation/io/process.h"
 #include "store/simulated_map_database.h"
 
 namespace remora::store {

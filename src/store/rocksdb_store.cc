@@ -10,8 +10,8 @@
 
 #include "base/status_macros.h"
 #include "base/worker_pool.h"
-#include "store/rocksdb_environment.h"
-#include "store/rocksdb_options.h"
+#include "store/rocksdb/rocksdb_environment.h"
+#include "store/rocksdb/rocksdb_options.h"
 
 namespace remora {
 namespace {

@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "disk/test_disk.h"
+#include "os/temporary_directory.h"
 #include "reactor/test_support.h"
 #include "store/test_store.h"
 

@@ -10,8 +10,9 @@
 
 #include "base/check.h"
 #include "os/file_descriptor.h"
+#include "os/temporary_directory.h"
 #include "reactor/test_support.h"
-#include "store/rocksdb_options.h"
+#include "store/rocksdb/rocksdb_options.h"
 #include "store/rocksdb_store.h"
 
 namespace remora::store {

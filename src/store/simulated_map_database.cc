@@ -1,6 +1,6 @@
 #include "store/simulated_map_database.h"
 
-#include "store/map_rows.h"
+#include "store/format/map_rows.h"
 
 namespace remora {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "io/event_loop.h"
-#include "store/map_database.h"
+#include "store/format/map_database.h"
 
 namespace remora {
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "store/block_lister.h"
-#include "store/block_reader.h"
-#include "store/checkpointer.h"
-#include "store/cleaner.h"
-#include "store/log_attester.h"
-#include "store/mutation_log.h"
-#include "store/scrubber.h"
-#include "store/segment_pool.h"
+#include "store/background/checkpointer.h"
+#include "store/background/cleaner.h"
+#include "store/background/scrubber.h"
+#include "store/log/log_attester.h"
+#include "store/replica/block_lister.h"
+#include "store/replica/block_reader.h"
+#include "store/replica/mutation_log.h"
+#include "store/space/segment_pool.h"
 
 namespace remora::store {
 

@@ -1,11 +1,11 @@
 // Feeds arbitrary bytes to every parser of the data file and the map database. Most inputs get a
 // valid checksum first, so that they reach the code behind it.
-#include "sim_io/simulated_disk.h"
-#include "store/segment_summary.h"
+#include "simulation/io/simulated_disk.h"
+#include "store/format/segment_summary.h"
+#include "store/format/superblock.h"
 #include "store/simulated_map_database.h"
 #include "store/store_components.h"
 #include "store/store_recovery.h"
-#include "store/superblock.h"
 
 namespace remora::store {
 namespace {

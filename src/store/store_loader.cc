@@ -1,6 +1,6 @@
 #include "store/store_loader.h"
 
-#include "store/superblock.h"
+#include "store/format/superblock.h"
 
 namespace remora::store {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/log_scanner.h"
-#include "store/resident_rows.h"
+#include "store/format/resident_rows.h"
+#include "store/log/log_scanner.h"
 
 namespace remora::store {
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "store/log_attester.h"
+#include "store/log/log_attester.h"
 #include "store/test_store_fixture.h"
 
 namespace remora::store {

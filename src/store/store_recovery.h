@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/replica_table.h"
+#include "store/replica/replica_table.h"
 #include "store/store_loader.h"
 
 namespace remora::store {

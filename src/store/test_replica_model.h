@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora::store {
 

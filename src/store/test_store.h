@@ -6,7 +6,7 @@
 
 #include <numeric>
 
-#include "sim_io/simulated_disk.h"
+#include "simulation/io/simulated_disk.h"
 #include "store/log_store.h"
 #include "store/simulated_map_database.h"
 

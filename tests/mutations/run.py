@@ -61,7 +61,7 @@ def check_documentation(names: Iterable[str]) -> None:
 
 
 def configure_copy(directory: Path) -> None:
-    for name in ("cmake", "src"):
+    for name in ("bench", "cmake", "simulation", "src"):
         shutil.copytree(REPOSITORY_DIRECTORY / name, directory / name)
     for name in ("CMakeLists.txt", "CMakePresets.json"):
         shutil.copy(REPOSITORY_DIRECTORY / name, directory)

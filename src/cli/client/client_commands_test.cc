@@ -9,9 +9,9 @@
 #include "cli/client/volume_commands.h"
 #include "cli/config/config.h"
 #include "cli/dev/dev_setup.h"
+#include "network/tls_network.h"
 #include "os/temporary_directory.h"
 #include "proto/host_control.pb.h"
-#include "reactor/tls_network.h"
 #include "rpc/server.h"
 
 namespace remora::cli {

@@ -6,9 +6,9 @@
 
 #include "base/status_macros.h"
 #include "frontend/nbd/protocol.h"
+#include "network/sockets.h"
 #include "os/interrupt.h"
 #include "os/system_error.h"
-#include "reactor/sockets.h"
 
 namespace remora::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/status_macros.h"
-#include "reactor/tls_network.h"
+#include "network/tls_network.h"
 #include "rpc/version_mismatch.h"
 
 namespace remora::cli {

@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/common/sizes.h"
-#include "placement/conditions.h"
+#include "placement/control/conditions.h"
 
 namespace remora::cli {
 

@@ -7,12 +7,12 @@
 #include "cli/client/progress_bar.h"
 #include "cli/client/volume_commands.h"
 #include "cli/common/sizes.h"
+#include "network/tls_network.h"
 #include "os/files.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "os/system_error.h"
 #include "proto/salvage.pb.h"
-#include "reactor/tls_network.h"
 #include "recovery/chunk_merger.h"
 #include "rpc/host_channels.h"
 

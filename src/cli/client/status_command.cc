@@ -6,8 +6,8 @@
 
 #include "cli/client/progress_output.h"
 #include "cli/common/sizes.h"
-#include "placement/conditions.h"
-#include "placement/copy_admission.h"
+#include "placement/control/conditions.h"
+#include "placement/planning/copy_admission.h"
 
 namespace remora::cli {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cli/config/config.h"
-#include "reactor/certificates.h"
+#include "tls/certificates.h"
 
 namespace remora::cli {
 

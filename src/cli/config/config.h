@@ -9,7 +9,7 @@
 
 #include "cli/config/config_file.h"
 #include "metadata/names.h"
-#include "reactor/certificates.h"
+#include "tls/certificates.h"
 
 namespace remora::cli {
 

@@ -10,7 +10,7 @@
 #include "cli/config/config.h"
 #include "node/node.h"
 #include "placement/placement_service.h"
-#include "store/store_options.h"
+#include "store/format/store_options.h"
 
 namespace remora::cli {
 

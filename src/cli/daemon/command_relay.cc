@@ -4,7 +4,7 @@
 
 #include "base/status_macros.h"
 #include "cli/config/config.h"
-#include "reactor/tls_network.h"
+#include "network/tls_network.h"
 
 namespace remora::cli {
 

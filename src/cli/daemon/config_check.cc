@@ -5,7 +5,7 @@
 #include "base/status_macros.h"
 #include "cli/common/addresses.h"
 #include "cli/daemon/file_data_directory.h"
-#include "reactor/tls_context.h"
+#include "tls/tls_context.h"
 
 namespace remora::cli {
 namespace {

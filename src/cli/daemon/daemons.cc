@@ -18,10 +18,10 @@
 #include "frontend/exporter/socket_exporter.h"
 #include "monitoring/host_content.h"
 #include "monitoring/placement_content.h"
+#include "network/tls_network.h"
 #include "os/background_log.h"
 #include "os/disk_completion_core.h"
 #include "os/process.h"
-#include "reactor/tls_network.h"
 
 namespace remora::cli {
 namespace {

@@ -6,13 +6,13 @@
 #include <thread>
 
 #include "base/status_macros.h"
+#include "disk/file_disk.h"
+#include "disk/ring_disk.h"
 #include "os/files.h"
 #include "os/mounts.h"
 #include "os/system_error.h"
-#include "reactor/file_disk.h"
-#include "reactor/ring_disk.h"
+#include "store/format/superblock.h"
 #include "store/rocksdb_store.h"
-#include "store/superblock.h"
 
 namespace remora::cli {
 namespace {

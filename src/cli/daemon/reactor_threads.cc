@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
-#include "reactor/tls_network.h"
+#include "network/tls_network.h"
 
 namespace remora::cli {
 

@@ -12,9 +12,9 @@
 
 #include "base/status_macros.h"
 #include "cli/config/daemon_config.h"
+#include "network/sockets.h"
 #include "os/files.h"
 #include "os/system_error.h"
-#include "reactor/sockets.h"
 
 namespace remora::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include "base/status_macros.h"
-#include "reactor/socket_stream.h"
-#include "reactor/sockets.h"
+#include "network/socket_stream.h"
+#include "network/sockets.h"
 
 namespace remora {
 

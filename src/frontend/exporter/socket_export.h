@@ -6,8 +6,8 @@
 #include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
 #include "frontend/vhost_user_blk/server.h"
-#include "reactor/socket_listener.h"
-#include "reactor/transfer_quota.h"
+#include "network/socket_listener.h"
+#include "network/transfer_quota.h"
 
 namespace remora {
 

@@ -5,7 +5,8 @@
 
 #include "frontend/common/testing/memory_device.h"
 #include "frontend/vhost_user_blk/testing/test_client.h"
-#include "reactor/sockets.h"
+#include "network/sockets.h"
+#include "os/temporary_directory.h"
 #include "reactor/test_support.h"
 
 namespace remora {

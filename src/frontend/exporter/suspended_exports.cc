@@ -4,9 +4,9 @@
 #include <sys/mman.h>
 
 #include "base/status_macros.h"
+#include "network/sockets.h"
 #include "os/system_error.h"
 #include "proto/restart.pb.h"
-#include "reactor/sockets.h"
 
 namespace remora {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "frontend/nbd/session.h"
 #include "frontend/vhost_user_blk/session.h"
-#include "reactor/socket_stream.h"
+#include "network/socket_stream.h"
 
 namespace remora {
 

@@ -1,1 +1,1 @@
-remora_library(vhost_user_blk DEPENDS remora_frontend remora_reactor)
+remora_library(vhost_user_blk DEPENDS remora_frontend remora_network)

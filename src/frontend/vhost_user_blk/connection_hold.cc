@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/status_macros.h"
-#include "reactor/sockets.h"
+#include "network/sockets.h"
 
 namespace remora::vhost {
 

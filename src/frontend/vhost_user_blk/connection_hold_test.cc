@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "reactor/sockets.h"
+#include "network/sockets.h"
 
 namespace remora::vhost {
 namespace {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/types.h"
-#include "sim_io/process.h"
+#include "simulation/io/process.h"
 
 namespace remora {
 namespace {

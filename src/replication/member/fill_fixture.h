@@ -5,7 +5,7 @@
 
 #include "replication/member/member.h"
 #include "rpc/stream_pair.h"
-#include "sim_io/simulated_key_value_store.h"
+#include "simulation/io/simulated_key_value_store.h"
 #include "store/test_store.h"
 
 namespace remora {

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/chunk_bitmap.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

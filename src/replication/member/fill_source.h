@@ -5,7 +5,7 @@
 #include "proto/peer.pb.h"
 #include "replication/member/copy_throttle.h"
 #include "rpc/server.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

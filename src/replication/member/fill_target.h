@@ -6,7 +6,7 @@
 #include "replication/member/copy_throttle.h"
 #include "replication/member/fill_queue.h"
 #include "replication/protocol/host_context.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

@@ -4,7 +4,7 @@
 #include <absl/status/status.h>
 
 #include "proto/records.pb.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

@@ -5,8 +5,8 @@
 #include <deque>
 
 #include "rpc/server.h"
-#include "sim_io/simulated_key_value_store.h"
-#include "sim_io/simulated_network.h"
+#include "simulation/io/simulated_key_value_store.h"
+#include "simulation/io/simulated_network.h"
 
 namespace remora {
 namespace {

@@ -7,7 +7,7 @@
 #include "io/key_value_store.h"
 #include "metadata/host_directory.h"
 #include "rpc/host_channels.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

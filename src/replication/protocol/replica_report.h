@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "proto/replica.pb.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "proto/records.pb.h"
-#include "store/store.h"
+#include "store/contract/store.h"
 
 namespace remora {
 

@@ -9,7 +9,7 @@
 #include "io/io_error.h"
 #include "proto/peer.pb.h"
 #include "rpc/frame.h"
-#include "store/record.h"
+#include "store/contract/record.h"
 
 namespace remora {
 

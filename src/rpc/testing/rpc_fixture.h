@@ -8,7 +8,7 @@
 
 #include "rpc/channel.h"
 #include "rpc/server.h"
-#include "sim_io/simulated_network.h"
+#include "simulation/io/simulated_network.h"
 
 namespace remora::rpc {
 

@@ -7,7 +7,7 @@
 #include "frontend/common/testing/memory_device.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/server.h"
-#include "sim_io/simulated_network.h"
+#include "simulation/io/simulated_network.h"
 
 namespace remora::nbd {
 

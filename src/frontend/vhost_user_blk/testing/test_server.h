@@ -2,7 +2,7 @@
 
 #include "frontend/common/testing/memory_device.h"
 #include "frontend/vhost_user_blk/server.h"
-#include "reactor/sockets.h"
+#include "network/sockets.h"
 
 namespace remora::vhost {
 

@@ -1,0 +1,317 @@
+#include "bench/load/drain_scenario.h"
+
+#include <algorithm>
+#include <future>
+#include <numeric>
+#include <span>
+
+#include "base/status_macros.h"
+#include "bench/load/parallel.h"
+#include "bench/load/store_aging.h"
+
+namespace remora::bench {
+namespace {
+
+// Three copies must fit on the hosts other than the source.
+constexpr size_t kMinHostCount = kCopyCount + 1;
+// Preallocation writes every store in full.
+constexpr Seconds kDevUpTimeout{1800};
+constexpr size_t kConcurrentSweepCount = 8;
+// Outside the drain, so that `volume show` hardly affects the phases that it is compared with.
+constexpr Seconds kIdlePollInterval{2};
+
+// Lowest for a host without any member of `volume`, then for one that holds only its spare.
+int rank_destination(const std::string& host, const VolumeStatus& volume) {
+  const MemberStatus* member = volume.find_member(host);
+  if (member == nullptr) return 0;
+  return member->role == "spare" ? 1 : 2;
+}
+
+double compute_mib_per_s(uint64_t size_bytes, Seconds duration) {
+  return round_to_thousandths(static_cast<double>(size_bytes) / kMiB / duration.count());
+}
+
+class DrainScenario {
+ public:
+  DrainScenario(Session& session, const DrainOptions& options)
+      : session_(session),
+        cluster_(session.get_cluster()),
+        options_(options),
+        result_(session.get_result()),
+        source_plans_(plan_source_instances(options.shape)) {}
+
+  absl::Status run() {
+    REMORA_RETURN_IF_ERROR(prepare_instances());
+    REMORA_ASSIGN_OR_RETURN(const std::vector<Move> moves, plan_moves());
+    session_.prefault_heaps();
+    for (const Instance& instance : instances_) {
+      REMORA_RETURN_IF_ERROR(instance.machine->start_workload(instance.workload));
+    }
+    VolumeWatcher& watcher = session_.watch_volume(get_database().volume_name);
+    const absl::Status status = run_phases(moves, watcher);
+    result_.update(watcher.summarize());
+    REMORA_RETURN_IF_ERROR(status);
+    REMORA_RETURN_IF_ERROR(session_.stop_workloads());
+    return run_in_parallel(instances_, kConcurrentSweepCount, [&](const Instance& instance) {
+      return session_.read_back(*instance.machine, instance.workload);
+    });
+  }
+
+ private:
+  const Instance& get_database() const { return instances_.front(); }
+
+  absl::Status prepare_instances() {
+    REMORA_ASSIGN_OR_RETURN(other_hosts_, cluster_.list_usable_hosts(kMinHostCount));
+    session_.get_monitor().start_unmeasured_phase("prefill");
+    std::vector<Instance> fillers;
+    if (options_.is_aging_stores) {
+      REMORA_ASSIGN_OR_RETURN(fillers, attach_fillers(session_, other_hosts_));
+    }
+    source_ = other_hosts_.front();
+    std::erase(other_hosts_, source_);
+    REMORA_RETURN_IF_ERROR(attach_instances());
+    REMORA_RETURN_IF_ERROR(
+        run_in_parallel(instances_, kConcurrentSweepCount, [&](const Instance& instance) {
+          return session_.prefill(*instance.machine, instance.workload);
+        }));
+    if (options_.is_aging_stores) {
+      session_.get_monitor().start_unmeasured_phase("aging");
+      REMORA_RETURN_IF_ERROR(age_stores(session_, fillers));
+    }
+    // A member may have fallen behind, and its catch-up would distort the phase `before`.
+    return run_in_parallel(instances_, kConcurrentSweepCount, [&](const Instance& instance) {
+      return session_.wait_for_copies(instance.volume_name);
+    });
+  }
+
+  absl::Status attach_instances() {
+    REMORA_RETURN_IF_ERROR(attach_first_database());
+    REMORA_RETURN_IF_ERROR(attach_to_host(source_, std::span(source_plans_).subspan(1)));
+    for (size_t index = 0; index < other_hosts_.size(); ++index) {
+      const std::string& host = other_hosts_[index];
+      if (!options_.shape.is_full_host && host != destination_) continue;
+      REMORA_RETURN_IF_ERROR(
+          attach_to_host(host, plan_destination_instances(options_.shape, index)));
+    }
+    return absl::OkStatus();
+  }
+
+  // A destination that the user chose is drained meanwhile, so that it gets no member.
+  absl::Status attach_first_database() {
+    destination_ = options_.destination;
+    if (!destination_.empty()) {
+      if (std::ranges::count(other_hosts_, destination_) == 0) {
+        return absl::InvalidArgumentError(fmt::format(
+            "destination={} is not a host in service other than {}", destination_, source_));
+      }
+      session_.add_cleanup_command({"host", "undrain", destination_});
+      REMORA_RETURN_IF_ERROR(cluster_.run_command({"host", "drain", destination_}));
+    }
+    REMORA_RETURN_IF_ERROR(attach_to_host(source_, std::span(source_plans_).first(1)));
+    if (!destination_.empty()) return cluster_.run_command({"host", "undrain", destination_});
+    REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
+                            cluster_.get_volume(get_database().volume_name));
+    destination_ = std::ranges::min(
+        other_hosts_, {}, [&](const std::string& host) { return rank_destination(host, status); });
+    return absl::OkStatus();
+  }
+
+  absl::Status attach_to_host(const std::string& host, std::span<const InstancePlan> plans) {
+    for (const InstancePlan& plan : plans) {
+      REMORA_ASSIGN_OR_RETURN(instances_.emplace_back(), session_.attach_instance(host, plan));
+    }
+    return absl::OkStatus();
+  }
+
+  // Each VM goes to the host that receives the least data, among those without a full copy of it.
+  absl::StatusOr<std::vector<Move>> plan_moves() {
+    std::vector<Move> moves;
+    std::map<std::string, uint64_t> incoming_bytes;
+    for (const InstancePlan& plan : source_plans_) {
+      Instance& instance = instances_[moves.size()];
+      REMORA_ASSIGN_OR_RETURN(const VolumeStatus status, cluster_.get_volume(instance.volume_name));
+      const auto get_cost = [&](const std::string& host) {
+        const int rank = rank_destination(host, status);
+        return std::tuple(rank > 1, incoming_bytes[host], rank);
+      };
+      moves.push_back(
+          {&instance, moves.empty() ? destination_ : std::ranges::min(other_hosts_, {}, get_cost)});
+      incoming_bytes[moves.back().destination] += estimate_data_bytes(plan);
+    }
+    return moves;
+  }
+
+  absl::Status run_phases(const std::vector<Move>& moves, VolumeWatcher& watcher) {
+    result_ = {{"source", source_},
+               {"destination", destination_},
+               {"mode", get_mode_name(options_.migration.mode)},
+               {"migration_count", source_plans_.size()}};
+    watcher.set_poll_interval(kIdlePollInterval);
+    REMORA_RETURN_IF_ERROR(session_.warm_up(options_.warm_up));
+    DaemonMeter meter(cluster_);
+    REMORA_RETURN_IF_ERROR(session_.run_phase("before", options_.duration));
+    meter.record_phase("before", result_["daemons"]);
+
+    watcher.set_poll_interval(kStatusPollInterval);
+    session_.get_monitor().start_measured_phase("during");
+    const absl::Status status = drain_source(moves, watcher);
+    meter.record_phase("during", result_["daemons"]);
+    if (!status.ok())
+      return {status.code(), "the drain did not finish: " + std::string(status.message())};
+
+    watcher.set_poll_interval(kIdlePollInterval);
+    REMORA_RETURN_IF_ERROR(session_.run_phase("after", options_.duration));
+    meter.record_phase("after", result_["daemons"]);
+    REMORA_ASSIGN_OR_RETURN(const Json fields, resume_reads_.get());
+    result_.update(fields);
+    return absl::OkStatus();
+  }
+
+  absl::Status drain_source(const std::vector<Move>& moves, const VolumeWatcher& watcher) {
+    drain_start_time_ = Clock::now();
+    session_.add_cleanup_command({"host", "undrain", source_});
+    REMORA_RETURN_IF_ERROR(cluster_.run_command({"host", "drain", source_}));
+    REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
+                            cluster_.get_volume(get_database().volume_name));
+    result_["destination_had_member"] = status.find_member(destination_) != nullptr;
+
+    const Clock::time_point migration_start_time = Clock::now();
+    REMORA_RETURN_IF_ERROR(migrate_instances(moves));
+    REMORA_RETURN_IF_ERROR(session_.wait_until(
+        source_ + " holds no replica", [&] { return is_source_empty(); }, drain_start_time_));
+    result_["drain_time_s"] = to_seconds(Clock::now() - drain_start_time_);
+    Clock::time_point locality_time;
+    const auto is_database_local = [&] {
+      locality_time = watcher.get_locality_time(destination_).value_or(Clock::time_point());
+      return locality_time != Clock::time_point();
+    };
+    REMORA_RETURN_IF_ERROR(session_.wait_until("locality is 1 on " + destination_,
+                                               is_database_local, drain_start_time_));
+    const Seconds copy_time = locality_time - migration_start_time;
+
+    REMORA_ASSIGN_OR_RETURN(const std::vector<uint64_t> sizes, wait_for_local_copies(moves));
+    const Seconds total_time = Clock::now() - migration_start_time;
+    const uint64_t total_bytes = std::reduce(sizes.begin(), sizes.end());
+    result_.update({{"time_to_locality_s", to_seconds(copy_time)},
+                    {"relocated_bytes", sizes.front()},
+                    {"relocation_mib_per_s", compute_mib_per_s(sizes.front(), copy_time)},
+                    {"total_time_to_locality_s", to_seconds(total_time)},
+                    {"total_relocated_bytes", total_bytes},
+                    {"total_relocation_mib_per_s", compute_mib_per_s(total_bytes, total_time)}});
+    return absl::OkStatus();
+  }
+
+  absl::Status migrate_instances(std::vector<Move> moves) {
+    moves.front().handle_resume = [&] {
+      resume_reads_ =
+          std::async(std::launch::async, &DrainScenario::sample_resume_reads, this, Clock::now());
+    };
+    Histogram pauses;
+    for (auto next = moves.begin(); next != moves.end();) {
+      if (Clock::now() - drain_start_time_ > session_.get_copy_timeout()) {
+        return absl::DeadlineExceededError(
+            fmt::format("copy_timeout={} s expired after {} of {} migrations",
+                        session_.get_copy_timeout().count(), pauses.get_count(), moves.size()));
+      }
+      const auto first = std::exchange(
+          next, std::ranges::next(next, options_.concurrent_migration_count, moves.end()));
+      REMORA_ASSIGN_OR_RETURN(const std::vector<Seconds> batch_pauses,
+                              migrate_together(session_, {first, next}, options_.migration));
+      for (const Seconds pause : batch_pauses) {
+        pauses.record(std::chrono::duration_cast<Clock::duration>(pause));
+        result_["pauses_ms"].push_back(to_milliseconds(pause));
+      }
+      result_.emplace("pause_ms", to_milliseconds(batch_pauses.front()));
+      result_.update(summarize_pauses(pauses));
+    }
+    return absl::OkStatus();
+  }
+
+  // The counts belong to the destination's epoch, so they start at the switchover.
+  absl::StatusOr<Json> sample_resume_reads(Clock::time_point resume_time) const {
+    const auto is_moved = [&](const VolumeStatus& status) { return status.owner == destination_; };
+    REMORA_ASSIGN_OR_RETURN(
+        const VolumeStatus first,
+        wait_for_status(get_database(), "is attached to " + destination_, is_moved));
+    REMORA_RETURN_IF_ERROR(session_.sleep_for(Seconds(1) - (Clock::now() - resume_time)));
+    REMORA_ASSIGN_OR_RETURN(
+        const VolumeStatus second,
+        wait_for_status(get_database(), "is attached to " + destination_, is_moved));
+    const auto [local_count, remote_count] = second.read_counts;
+    const auto read_count = static_cast<double>(local_count + remote_count);
+    return Json{
+        {"resume_local_read_count", first.read_counts.local},
+        {"resume_remote_read_count", first.read_counts.remote},
+        {"resume_locality", round_to_thousandths(first.locality)},
+        {"first_second_local_read_fraction",
+         read_count > 0 ? Json(round_to_thousandths(static_cast<double>(local_count) / read_count))
+                        : Json()}};
+  }
+
+  // Returns the bytes that were copied to the destination of each move.
+  absl::StatusOr<std::vector<uint64_t>> wait_for_local_copies(
+      const std::vector<Move>& moves) const {
+    std::vector<uint64_t> sizes;
+    for (const Move& move : moves) {
+      const auto is_local = [&](const VolumeStatus& status) {
+        return status.is_local_to(move.destination) &&
+               status.find_member(move.destination) != nullptr;
+      };
+      REMORA_ASSIGN_OR_RETURN(
+          const VolumeStatus status,
+          wait_for_status(*move.instance, "is local to " + move.destination, is_local));
+      sizes.push_back(status.find_member(move.destination)->filled_bytes);
+    }
+    return sizes;
+  }
+
+  absl::StatusOr<VolumeStatus> wait_for_status(
+      const Instance& instance, const std::string& description,
+      absl::FunctionRef<bool(const VolumeStatus&)> predicate) const {
+    VolumeStatus status;
+    const auto is_satisfied = [&]() -> absl::StatusOr<bool> {
+      REMORA_ASSIGN_OR_RETURN(status, cluster_.get_volume(instance.volume_name));
+      return predicate(status);
+    };
+    REMORA_RETURN_IF_ERROR(session_.wait_until(instance.volume_name + " " + description,
+                                               is_satisfied, drain_start_time_));
+    return status;
+  }
+
+  absl::StatusOr<bool> is_source_empty() const {
+    REMORA_ASSIGN_OR_RETURN(const std::vector<HostStatus> hosts, cluster_.list_hosts());
+    return std::ranges::any_of(hosts, [&](const HostStatus& host) {
+      return host.name == source_ && host.replica_count == 0;
+    });
+  }
+
+  Session& session_;
+  const Cluster& cluster_;
+  const DrainOptions& options_;
+  Json& result_;
+  const std::vector<InstancePlan> source_plans_;
+  std::string source_;
+  std::string destination_;  // Of the first database.
+  std::vector<std::string> other_hosts_;
+  std::vector<Instance> instances_;  // Those of source_plans_, then those of the destinations.
+  Clock::time_point drain_start_time_;
+  std::future<absl::StatusOr<Json>> resume_reads_;  // Last, because its thread uses the others.
+};
+
+}  // namespace
+
+absl::Status run_drain(Session& session, const DrainOptions& options) {
+  if (options.dev_cluster.provisioning == Provisioning::kExistingCluster) {
+    return DrainScenario(session, options).run();
+  }
+  const Cluster cluster = session.get_cluster().copy_with_timeout(kDevUpTimeout);
+  REMORA_RETURN_IF_ERROR(create_dev_cluster(cluster, options.shape, options.dev_cluster));
+  absl::Status status = cluster.run_command({"dev", "up"});
+  if (status.ok()) status = DrainScenario(session, options).run();
+  // An overloaded cluster would take a timeout for each volume's deletion.
+  session.clear_cleanup_commands();
+  session.add_cleanup_command({"dev", "down"});
+  return status;
+}
+
+}  // namespace remora::bench

@@ -1,0 +1,287 @@
+#include "bench/store/scale_benchmark.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <random>
+
+#include "base/check.h"
+#include "bench/store/discarding_disk.h"
+#include "os/process.h"
+#include "reactor/reactor.h"
+#include "store/rocksdb_store.h"
+
+namespace remora::store_bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Epoch kEpoch(1);
+// Per commit. With more, the loop would not finish a checkpoint's slices before the next is due.
+constexpr uint64_t kBatchBlocks = 16;
+
+double read_clock_seconds(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return convert_to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+// Totals since the process started. The disk makes no system calls, so these are the map's.
+struct Counters {
+  double written_bytes = read_process_counter(getpid(), "io", "wchar:");
+  double read_count = read_process_counter(getpid(), "io", "syscr:");
+  double loop_seconds = read_clock_seconds(CLOCK_THREAD_CPUTIME_ID);
+  double map_seconds = read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID) - loop_seconds;
+};
+
+// Measures the longest time for which the event loop could not have served a guest.
+class StallMeter {
+ public:
+  explicit StallMeter(EventLoop& loop) : loop_(loop), timer_(loop) { schedule_sample(); }
+
+  std::string format_maximum() const { return fmt::format("max_stall_ms={}", maximum_ / 1ms); }
+
+ private:
+  void schedule_sample() {
+    timer_.start(1ms, [this, deadline = loop_.get_time() + 1ms] {
+      maximum_ = std::max(maximum_, loop_.get_time() - deadline);
+      schedule_sample();
+    });
+  }
+
+  EventLoop& loop_;
+  Timer timer_;
+  Duration maximum_{};
+};
+
+struct UpdateState {
+  bool is_running = false;
+  uint64_t count = 0;
+  uint64_t block_count = 0;  // Appended since the last one began.
+};
+
+// Tells when a checkpoint is being merged.
+class ObservedDatabase final : public MapDatabase {
+ public:
+  ObservedDatabase(std::unique_ptr<MapDatabase> database, UpdateState& updates)
+      : database_(std::move(database)), updates_(updates) {}
+
+  void read(ReadJob job, StatusCallback done) override {
+    database_->read(std::move(job), std::move(done));
+  }
+  absl::Status read_from_memory(ReadJob& job) override { return database_->read_from_memory(job); }
+  void update(UpdateJob job, StatusCallback done) override {
+    updates_ = {.is_running = true, .count = updates_.count + 1};
+    database_->update(std::move(job), [this, done = std::move(done)](absl::Status status) mutable {
+      updates_.is_running = false;
+      done(std::move(status));
+    });
+  }
+  bool is_waiting_for_space() const override { return database_->is_waiting_for_space(); }
+  void stop_waiting_for_space() override { database_->stop_waiting_for_space(); }
+  void close(Callback<void()> done) override { database_->close(std::move(done)); }
+
+ private:
+  std::unique_ptr<MapDatabase> database_;
+  UpdateState& updates_;
+};
+
+class ScaleBenchmark {
+ public:
+  explicit ScaleBenchmark(const BenchmarkOptions& options)
+      : options_(options),
+        map_path_(options.directory + "/map"),
+        chunk_count_(get_chunk_count(options.data_bytes / options.replica_count)),
+        disk_(*reactor_, options.capacity_bytes, options.directory + "/blocks") {
+    checksums_.fill(compute_checksum(Bytes(zeros_).first(kBlockBytes)));
+  }
+
+  void run() {
+    if (options_.drops_page_cache) drop_page_cache();
+    open_store();
+    if (store_->get_replicas().size() < options_.replica_count) fill_replicas();
+    replicas_ = store_->get_replicas();
+    if (options_.write_seconds > 0) write_randomly();
+    // The log is longest when a checkpoint has begun.
+    is_crashing_ = options_.crashes;
+    while (is_crashing_ && !updates_.is_running) write_random_batch();
+    if (!options_.crashes) close_store();
+    disk_.save_blocks();
+    if (options_.crashes) std::quick_exit(0);
+  }
+
+ private:
+  StatusCallback stop_if_ok() {
+    return [this](const absl::Status& status) {
+      if (!status.ok()) fail_check(__FILE__, __LINE__, status.ToString());
+      reactor_->stop();
+    };
+  }
+
+  void drop_page_cache() const {
+    for (const fs::path& path : fs::directory_iterator(map_path_)) {
+      const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+
+  void open_store() {
+    const Instant start = reactor_->get_time();
+    const auto post = [this](Callback<void()> callback) { reactor_->post(std::move(callback)); };
+    auto database = std::make_unique<ObservedDatabase>(
+        open_rocksdb_map_database(map_path_, options_.capacity_bytes, post).value(), updates_);
+    const StallMeter stalls(*reactor_);
+    store_ =
+        remora::open_store(*reactor_, disk_, std::move(database), options_.store, stop_if_ok());
+    reactor_->run();
+    store_->set_boot_count(store_->get_watermark().boot_count + 1, stop_if_ok());
+    reactor_->run();
+    print_phase(
+        "open", start,
+        fmt::format("log_read_mib={} {}", disk_.get_read_bytes() / kMiB, stalls.format_maximum()));
+  }
+
+  void close_store() {
+    Instant start = reactor_->get_time();
+    store_->write_checkpoint(stop_if_ok());
+    reactor_->run();
+    print_phase("checkpoint", start, "");
+    start = reactor_->get_time();
+    const StallMeter stalls(*reactor_);
+    store_->close([this] { reactor_->stop(); });
+    reactor_->run();
+    fmt::print("close: seconds={:.2f} memory_mib={} {}\n",
+               convert_to_seconds(reactor_->get_time() - start),
+               read_process_counter(getpid(), "status", "VmRSS:") / kKiB, stalls.format_maximum());
+  }
+
+  void fill_replicas() {
+    const Instant start = reactor_->get_time();
+    for (uint64_t id = store_->get_replicas().size() + 1; id <= options_.replica_count; ++id) {
+      Replica& replica =
+          store_->create_replica({ReplicaId(id), VolumeId(id), chunk_count_}, kEpoch);
+      for (ChunkIndex chunk; chunk.value() < chunk_count_; ++chunk) {
+        for (uint64_t offset = 0; offset < options_.filled_chunk_blocks;
+             offset += kMaxTransferBlocks) {
+          append_blocks(replica, get_first_block(chunk) + offset,
+                        std::min(kMaxTransferBlocks, options_.filled_chunk_blocks - offset));
+          if (batch_blocks_ >= kBatchBlocks) finish_batch();
+        }
+      }
+    }
+    finish_batch();
+    print_phase("fill", start, "");
+  }
+
+  void write_randomly() {
+    const Instant start = reactor_->get_time();
+    const Counters before;
+    const uint64_t initial_disk_bytes = disk_.get_written_bytes();
+    updates_.count = 0;
+    double count = 0;
+    for (; convert_to_seconds(reactor_->get_time() - start) < options_.write_seconds;
+         count += kBatchBlocks) {
+      write_random_batch();
+      while (count > options_.write_rate * convert_to_seconds(reactor_->get_time() - start)) {
+        run_for(1ms);
+      }
+    }
+    const Counters after;
+    const double guest_bytes = count * kBlockBytes;
+    print_phase(
+        "write", start,
+        fmt::format(
+            "write_count={} checkpoint_count={} map_bytes_per_byte={:.3f} "
+            "disk_bytes_per_byte={:.2f} "
+            "map_reads_per_write={:.2f} map_cpu_us_per_write={:.1f} loop_cpu_us_per_write={:.1f}",
+            count, updates_.count, (after.written_bytes - before.written_bytes) / guest_bytes,
+            (disk_.get_written_bytes() - initial_disk_bytes) / guest_bytes,
+            (after.read_count - before.read_count) / count,
+            (after.map_seconds - before.map_seconds) * 1e6 / count,
+            (after.loop_seconds - before.loop_seconds) * 1e6 / count));
+  }
+
+  void write_random_batch() {
+    for (uint64_t count = 0; count < kBatchBlocks; ++count) {
+      const BlockIndex block = get_first_block(ChunkIndex(random_() % chunk_count_)) +
+                               (random_() % options_.filled_chunk_blocks);
+      append_blocks(*replicas_[random_() % replicas_.size()], block, 1);
+    }
+    finish_batch();
+  }
+
+  void append_blocks(Replica& replica, BlockIndex first_block, uint32_t block_count) {
+    const RecordView record{{.epoch = kEpoch,
+                             .sequence = replica.get_commit_point() + 1,
+                             .first_block = first_block,
+                             .block_count = block_count},
+                            std::span(checksums_).first(block_count),
+                            Bytes(zeros_).first(block_count * kBlockBytes)};
+    const auto count_completion = [this](IoError error) {
+      REMORA_CHECK(error == IoError::kNone);
+      if (--pending_count_ == 0) reactor_->stop();
+    };
+    while (replica.append(record, count_completion) != IoError::kNone) {
+      REMORA_CHECK(store_->get_health().ok());
+      run_for(1ms);
+    }
+    replica.commit(kEpoch, record.header.sequence);
+    ++pending_count_;
+    batch_blocks_ += block_count;
+  }
+
+  void finish_batch() {
+    while (pending_count_ > 0) reactor_->run();
+    updates_.block_count += std::exchange(batch_blocks_, 0);
+    // Without latency the disk would outrun the map, whose checkpoints would grow and get cheaper.
+    while ((updates_.is_running && !is_crashing_) ||
+           updates_.block_count * kBlockBytes > options_.store.checkpoint_interval_bytes) {
+      run_for(100us);
+    }
+  }
+
+  void run_for(Duration duration) {
+    Timer timer(*reactor_);
+    timer.start(duration, [this] { reactor_->stop(); });
+    reactor_->run();
+  }
+
+  void print_phase(const char* name, Instant start, const std::string& figures) {
+    const double seconds = convert_to_seconds(reactor_->get_time() - start);
+    uint64_t map_bytes = 0;
+    std::error_code deleted;  // A compaction may finish meanwhile.
+    for (const fs::path& path : fs::directory_iterator(map_path_)) {
+      const uint64_t size_bytes = fs::file_size(path, deleted);
+      if (!deleted) map_bytes += size_bytes;
+    }
+    fmt::print("{}: seconds={:.2f} live_gib={:.1f} map_mib={} peak_memory_mib={} {}\n", name,
+               seconds, 1.0 * store_->get_usage().live_bytes / kGiB, map_bytes / kMiB,
+               read_process_counter(getpid(), "status", "VmHWM:") / kKiB, figures);
+    std::fflush(stdout);
+  }
+
+  const BenchmarkOptions& options_;
+  const std::string map_path_;
+  const uint64_t chunk_count_;  // Of each replica.
+  const std::vector<std::byte> zeros_{kMaxTransferBlocks * kBlockBytes};
+  std::array<uint32_t, kMaxTransferBlocks> checksums_{};
+  std::unique_ptr<Reactor> reactor_ = Reactor::create({.poll_duration = 0s}).value();
+  std::mt19937_64 random_{reactor_->draw_random()};
+  DiscardingDisk disk_;
+  UpdateState updates_;
+  bool is_crashing_ = false;
+  std::unique_ptr<Store> store_;
+  std::vector<Replica*> replicas_;
+  uint64_t pending_count_ = 0;
+  uint64_t batch_blocks_ = 0;
+};
+
+}  // namespace
+
+void run_scale_benchmark(const BenchmarkOptions& options) {
+  fs::create_directories(options.directory);
+  ScaleBenchmark(options).run();
+}
+
+}  // namespace remora::store_bench

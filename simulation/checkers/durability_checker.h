@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/interval_set.h"
+#include "proto/records.pb.h"
+#include "simulation/checkers/environment.h"
+#include "simulation/checkers/guest_request.h"
+#include "store/contract/store.h"
+
+namespace remora::sim {
+
+// Checks one volume's invariant after every step that could break it: each committed sequence is
+// durable, for every chunk, on listed members on three hosts. A sequence is committed once
+// a guest's write is acknowledged by it, or a commit point or the record includes it.
+//
+// A replica gains a sequence when its store reports it durable, and loses it as soon as the store
+// is told to drop it. A replica that a fault destroyed keeps counting while it is listed.
+class DurabilityChecker {
+ public:
+  // What a replica holds.
+  struct Holdings {
+    // By chunk. The last entry also stands for every chunk that a resize may add.
+    std::vector<SequenceSet> coverage{SequenceSet()};
+    std::map<Epoch, SequenceSet> records;
+  };
+
+  // `record` is the volume's current record and outlives this object.
+  DurabilityChecker(Environment& environment, const proto::VolumeRecord& record);
+
+  static Holdings capture_holdings(const Replica& replica);
+
+  // A record that a recovery has rebuilt may lack an end that nobody had learned.
+  void handle_record_change(bool is_rebuilt);
+  // Called for each append. A sequence of an epoch always has the same record, and a new epoch
+  // starts above every committed sequence.
+  void observe_record(const RecordView& record);
+  // A replica on `host` stores a volume record that knows of `epoch`. Three hosts must, before a
+  // write of that epoch is acknowledged.
+  void observe_stored_record(const std::string& host, Epoch epoch) {
+    stored_epochs_[host] = std::max(stored_epochs_[host], epoch);
+  }
+  // Returns whether three hosts have stored such a record, including any that are lost.
+  bool is_epoch_stored(Epoch epoch) const;
+  void observe_commit_point(Sequence commit_point);
+  void acknowledge_write(const GuestRequest& request);
+
+  // Adds what the replica held when get_drop_count() returned `drop_count`, less the later drops.
+  uint64_t get_drop_count(ReplicaId replica) { return replicas_[replica].drops.size(); }
+  void add_holdings(ReplicaId replica, uint64_t drop_count, Holdings holdings);
+  void drop_through(ReplicaId replica, Sequence through);
+  // Called before `replica` drops the tail records of `epoch` above `end`.
+  void drop_tail(const Replica& replica, Epoch epoch, Sequence end);
+  // Checks that a recovered store has what it reported as durable. `recovered` may be null.
+  void check_recovery(ReplicaId id, const Replica* recovered);
+
+  Sequence get_commit_point() const { return commit_point_; }
+
+ private:
+  struct ReplicaState {
+    Holdings holdings;
+    std::vector<Sequence> drops;  // The `through` of each drop_through().
+  };
+  struct ObservedRecord {
+    Tick time = 0;  // Of its first append.
+    RecordHeader header;
+    std::vector<WriteId> write_ids;  // By sector.
+  };
+
+  SequenceSet get_held_sequences(const Holdings& holdings, uint64_t chunk) const;
+  bool is_durable(const RecordHeader& header, ChunkIndex chunk);
+  Sequence find_durable_record(const GuestRequest& request, uint64_t sector_index);
+  void check_copy_count(std::string_view cause);
+
+  Environment& environment_;
+  const proto::VolumeRecord& record_;
+  Sequence commit_point_;
+  Sequence observed_commit_point_;  // Ignores the record.
+  std::map<ReplicaId, ReplicaState> replicas_;
+  std::map<std::string, Epoch> stored_epochs_;  // By host.
+  std::map<Epoch, Sequence> first_sequences_;
+  std::map<std::pair<Epoch, Sequence>, uint32_t> record_checksums_;
+  std::vector<ObservedRecord> observed_records_;  // By time.
+};
+
+}  // namespace remora::sim

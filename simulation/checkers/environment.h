@@ -1,0 +1,48 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <string>
+
+#include "simulation/io/key_value_service.h"
+#include "simulation/io/scheduler.h"
+#include "simulation/io/simulated_network.h"
+
+namespace remora::sim {
+
+// How often each fault, command and outcome occurred, by name.
+using Counters = std::map<std::string, uint64_t>;
+
+// What every part of one simulation shares.
+struct Environment {
+  explicit Environment(uint64_t seed) : scheduler(seed) {}
+
+  Random& get_random() { return scheduler.get_random(); }
+
+  // Keeps the first violation, which ends the simulation.
+  template <class... Arguments>
+  void report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!violation.empty()) return;
+    violation = fmt::format(format, std::forward<Arguments>(arguments)...);
+    spdlog::critical("violation: {}", violation);
+  }
+
+  // Ends the simulation, because the seed has broken an assumption of docs/guarantees.md.
+  void stop_without_verdict(const std::string& cause) {
+    if (!violation.empty()) return;
+    ++counters["no verdict: " + cause];
+    violation = cause;
+    has_verdict = false;
+  }
+
+  Scheduler scheduler;
+  NetworkFabric fabric{scheduler};
+  KeyValueService etcd{scheduler};
+  uint64_t last_tick = 0;  // A logical clock for the checkers.
+  Counters counters;
+  std::string violation;
+  bool has_verdict = true;
+};
+
+}  // namespace remora::sim

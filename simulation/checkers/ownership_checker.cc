@@ -1,0 +1,133 @@
+#include "simulation/checkers/ownership_checker.h"
+
+namespace remora::sim {
+
+using enum OwnershipCommand;
+
+void OwnershipChecker::observe_command(OwnershipCommand command, const std::string& host) {
+  commands_.emplace(command, host);
+  // An abort returns the volume to an older attachment, whatever earlier commands returned.
+  if (command == kAbort) min_writer_rank_ = min_reader_rank_;
+}
+
+void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt) {
+  const auto add_attachment = [this](const proto::Attachment& attachment) -> AttachmentState& {
+    return attachments_
+        .try_emplace(AttachmentId(attachment.id()), AttachmentState{attachments_.size()})
+        .first->second;
+  };
+  if (record_.has_successor()) add_attachment(record_.successor().attachment());
+  // Nobody knows the URI of a new attachment before its first epoch opens.
+  if (record_.has_attachment() && record_.opened_epoch() == record_.epoch()) {
+    add_attachment(record_.attachment()).can_write = true;
+  }
+  if (!is_rebuilt && record_.is_forced() && record_.epoch() > previous.epoch()) {
+    forced_claims_.emplace(record_.epoch(), min_writer_rank_);
+  }
+  if (record_.attachment().id() == previous.attachment().id()) return;
+  if (is_rebuilt) {
+    restore_attachment(record_.attachment());
+  } else if (!is_change_allowed(previous)) {
+    environment_.report_violation(
+        "attachment changed without a command: volume={} from={:016x} to={:016x}", record_.name(),
+        previous.attachment().id(), record_.attachment().id());
+  }
+  const auto superseded = attachments_.find(AttachmentId(previous.attachment().id()));
+  if (superseded != attachments_.end()) superseded->second.was_superseded = true;
+}
+
+std::optional<Epoch> OwnershipChecker::find_unopened_forced_epoch() const {
+  const auto claim = forced_claims_.upper_bound(Epoch(record_.opened_epoch()));
+  return claim == forced_claims_.end() ? std::nullopt : std::optional(claim->first);
+}
+
+void OwnershipChecker::undo_forced_takeover() {
+  const auto claim = forced_claims_.upper_bound(Epoch(record_.opened_epoch()));
+  if (const size_t rank = std::max(min_reader_rank_, claim->second); rank < min_writer_rank_) {
+    ++environment_.counters["record: confirmed takeover undone by a recovery"];
+    min_writer_rank_ = rank;
+  }
+  forced_claims_.erase(claim, forced_claims_.end());
+  // The replicas' record may still name the former owner as the successor.
+  restore_attachment(record_.successor().attachment());
+}
+
+void OwnershipChecker::restore_attachment(const proto::Attachment& attachment) {
+  const auto entry = attachments_.find(AttachmentId(attachment.id()));
+  if (entry == attachments_.end() || !entry->second.was_superseded) return;
+  entry->second.has_failed = false;
+  entry->second.is_claim_undone = true;
+}
+
+bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) const {
+  const proto::Attachment& next = record_.attachment();
+  const bool is_free = !previous.has_attachment() || previous.attachment().is_internal();
+  if (next.id() == 0) return is_free || has_command(kDetach) || has_command(kForcedDetach);
+  if (next.is_internal()) return is_free || has_command(kForcedDetach);
+  if (next.id() == previous.successor().attachment().id()) {
+    if (previous.is_forced()) return false;
+    if (previous.successor().is_abort()) return has_command(kAbort);
+    return can_write(AttachmentId(next.id())) || has_command(kMigrate, next.host());
+  }
+  return has_command(kForcedAttach, next.host()) || (is_free && has_command(kAttach, next.host()));
+}
+
+void OwnershipChecker::observe_release(const RecordHeader& release) {
+  last_release_epoch_ = std::max(last_release_epoch_, release.epoch);
+}
+
+void OwnershipChecker::confirm_owner(AttachmentId id) {
+  const auto entry = attachments_.find(id);
+  if (entry == attachments_.end()) {
+    return environment_.report_violation(
+        "command returned an unrecorded attachment: volume={} attachment={:016x}", record_.name(),
+        id);
+  }
+  entry->second.can_write = true;
+  entry->second.is_running = true;
+  if (!has_command(kAbort)) min_writer_rank_ = std::max(min_writer_rank_, entry->second.rank);
+}
+
+void OwnershipChecker::confirm_detach(AttachmentId id) {
+  if (has_command(kAbort)) return;
+  min_writer_rank_ = std::max(min_writer_rank_, attachments_.at(id).rank + 1);
+}
+
+bool OwnershipChecker::is_fenced(AttachmentId id, bool is_write) const {
+  const AttachmentState& attachment = attachments_.at(id);
+  return attachment.rank < (is_write ? min_writer_rank_ : min_reader_rank_) ||
+         (attachment.has_failed && !has_command(kAbort));
+}
+
+void OwnershipChecker::handle_success(AttachmentId id, bool is_write, bool was_fenced) {
+  AttachmentState& attachment = attachments_.at(id);
+  // An abort that was issued after the request started may have revived its attachment.
+  if (was_fenced && is_fenced(id, is_write)) {
+    environment_.report_violation(
+        "ended attachment served a request: volume={} attachment={:016x} is_write={}",
+        record_.name(), id, is_write);
+  }
+  if (!is_write) return;
+  attachment.is_running = true;
+  min_reader_rank_ = std::max(min_reader_rank_, attachment.rank);
+  min_writer_rank_ = std::max(min_writer_rank_, attachment.rank);
+}
+
+void OwnershipChecker::handle_end(AttachmentId id) {
+  const auto entry = attachments_.find(id);
+  if (entry == attachments_.end()) return;
+  AttachmentState& attachment = entry->second;
+  if (attachment.is_claim_undone || (attachment.was_superseded && has_command(kAbort))) return;
+  const bool is_owner = id == AttachmentId(record_.attachment().id());
+  const bool is_released =
+      last_release_epoch_ >= Epoch(record_.opened_epoch()) && last_release_epoch_ != Epoch();
+  const bool is_unrecorded_owner = id == AttachmentId(record_.successor().attachment().id()) &&
+                                   attachment.is_running && !record_.is_forced();
+  if ((is_owner && !is_released) || is_unrecorded_owner) {
+    environment_.report_violation("guest failed while attached: volume={} attachment={:016x}",
+                                  record_.name(), id);
+  }
+  attachment.has_failed |= is_owner || attachment.was_superseded;
+}
+
+}  // namespace remora::sim

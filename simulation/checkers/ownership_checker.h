@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "io/io_error.h"
+#include "proto/records.pb.h"
+#include "simulation/checkers/environment.h"
+#include "store/contract/record.h"
+
+namespace remora::sim {
+
+// The commands that may change a volume's attachment.
+enum class OwnershipCommand : uint8_t {
+  kAttach,
+  kForcedAttach,
+  kDetach,
+  kForcedDetach,
+  kMigrate,
+  kAbort
+};
+
+// Checks for one volume that
+// - the recorded attachment changes only as an operator's command or a first write allows;
+// - a guest's request fails only if its attachment has ended;
+// - a request that starts after its attachment has ended never succeeds.
+// A command that timed out may take effect at any later time, so commands never expire.
+class OwnershipChecker {
+ public:
+  // `record` is the volume's current record and outlives this object.
+  OwnershipChecker(Environment& environment, const proto::VolumeRecord& record)
+      : environment_(environment), record_(record) {}
+
+  void observe_command(OwnershipCommand command, const std::string& host = "");
+  // A record that a recovery has rebuilt may lack a change whose command had not finished.
+  void handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt);
+  // Returns the first epoch above the record's opened one that a forced takeover has claimed.
+  std::optional<Epoch> find_unopened_forced_epoch() const;
+  // Lets the attachments that this takeover has ended serve again, unless a later one has written.
+  void undo_forced_takeover();
+  void observe_release(const RecordHeader& release);
+  Epoch get_last_release_epoch() const { return last_release_epoch_; }
+  // An attach or migrate command has returned `id` as the owner.
+  void confirm_owner(AttachmentId id);
+  // A detach command, issued while the record named `id`, has succeeded.
+  void confirm_detach(AttachmentId id);
+
+  // A guest reads once its attachment is the successor or has opened an epoch. It writes once that
+  // has opened an epoch or allow_writes() was called.
+  bool can_read(AttachmentId id) const { return attachments_.contains(id); }
+  bool can_write(AttachmentId id) const { return attachments_.at(id).can_write; }
+  void allow_writes(AttachmentId id) { attachments_.at(id).can_write = true; }
+
+  // Returns whether a request that starts now must not succeed.
+  bool is_fenced(AttachmentId id, bool is_write) const;
+  void handle_success(AttachmentId id, bool is_write, bool was_fenced);
+  // The export was closed, or a request failed with kNotOwner.
+  void handle_end(AttachmentId id);
+
+ private:
+  struct AttachmentState {
+    size_t rank = 0;  // Ascending in the order in which the record first named them.
+    bool can_write = false;
+    bool is_running = false;  // It has written, or a command returned it as the owner.
+    bool was_superseded = false;
+    bool has_failed = false;
+    bool is_claim_undone = false;  // The claim that superseded it is lost with etcd's data.
+  };
+
+  bool has_command(OwnershipCommand command, const std::string& host = "") const {
+    return commands_.contains({command, host});
+  }
+  void restore_attachment(const proto::Attachment& attachment);
+  bool is_change_allowed(const proto::VolumeRecord& previous) const;
+
+  Environment& environment_;
+  const proto::VolumeRecord& record_;
+  std::set<std::pair<OwnershipCommand, std::string>> commands_;
+  std::map<AttachmentId, AttachmentState> attachments_;
+  Epoch last_release_epoch_;
+  size_t min_reader_rank_ = 0;
+  size_t min_writer_rank_ = 0;
+  std::map<Epoch, size_t> forced_claims_;  // `min_writer_rank_` at each claim.
+};
+
+}  // namespace remora::sim

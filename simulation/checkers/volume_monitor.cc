@@ -1,0 +1,154 @@
+#include "simulation/checkers/volume_monitor.h"
+
+#include "metadata/encoding.h"
+#include "metadata/generation_guard.h"
+#include "metadata/keys.h"
+
+namespace remora::sim {
+namespace {
+
+std::string describe_record(const proto::VolumeRecord& record) {
+  std::string text = fmt::format("epoch={} opened_epoch={} last_end={} attachment={:016x}@{}",
+                                 record.epoch(), record.opened_epoch(), record.last_end(),
+                                 record.attachment().id(), record.attachment().host());
+  if (record.attachment().is_internal()) text += " internal";
+  if (record.is_forced()) text += " forced";
+  if (record.has_successor()) {
+    const proto::Successor& successor = record.successor();
+    text += fmt::format(" successor={:016x}@{} reserved_epoch={}{}", successor.attachment().id(),
+                        successor.attachment().host(), successor.reserved_epoch(),
+                        successor.is_abort() ? " abort" : "");
+  }
+  for (const proto::Member& member : record.members()) {
+    text += fmt::format(" {}={:016x}@{}", proto::Role_Name(member.role()), member.replica_id(),
+                        member.host());
+  }
+  return text;
+}
+
+// A forced claim, or a successor's, ends the owner's attachment at once.
+bool is_claim_by_owner(const proto::VolumeRecord& record) {
+  return record.opened_epoch() < record.epoch() && !record.is_forced() &&
+         record.attachment().id() != record.successor().attachment().id();
+}
+
+}  // namespace
+
+VolumeMonitor::VolumeMonitor(Environment& environment, EpochProbe is_epoch_available)
+    : environment_(environment),
+      is_epoch_available_(std::move(is_epoch_available)),
+      observer_id_(environment.etcd.add_observer([this](const std::vector<KeyValue>& changes) {
+        if (changes.empty()) handle_restore();
+        for (const KeyValue& change : changes) {
+          if (change.key.starts_with(metadata::kVolumePrefix)) handle_change(change);
+        }
+      })) {}
+
+std::vector<MonitoredVolume*> VolumeMonitor::list_live_volumes() {
+  std::vector<MonitoredVolume*> volumes;
+  for (const auto& [id, volume] : volumes_) {
+    if (!volume->is_deleted()) volumes.push_back(volume.get());
+  }
+  return volumes;
+}
+
+void VolumeMonitor::observe_release(MonitoredVolume& volume, const RecordHeader& release) {
+  volume.ownership.observe_release(release);
+  if (on_change_ && volume.record.has_successor()) on_change_(volume);
+}
+
+void VolumeMonitor::handle_restore() {
+  for (MonitoredVolume* volume : list_live_volumes()) {
+    volume->is_rolled_back = read_key(*volume).value != metadata::encode_value(volume->record);
+  }
+}
+
+void VolumeMonitor::handle_recovery() {
+  for (MonitoredVolume* volume : list_live_volumes()) {
+    if (read_key(*volume).revision != 0) continue;
+    if (volume->durability.get_commit_point() != Sequence()) {
+      environment_.report_violation("volume not recovered: volume={}", volume->record.name());
+    }
+    volume->record.clear_attachment();
+    volume->record.clear_members();
+  }
+}
+
+KeyValue VolumeMonitor::read_key(const MonitoredVolume& volume) const {
+  return environment_.etcd.read(metadata::get_volume_key(VolumeId(volume.record.id())));
+}
+
+void VolumeMonitor::handle_change(const KeyValue& change) {
+  // Only a recovery writes while the metadata is frozen.
+  const bool is_rebuilt =
+      metadata::decode_generation(environment_.etcd.read(metadata::kGenerationKey))
+          .record.is_frozen();
+  if (is_rebuilt && change.revision == 0) return;
+  std::unique_ptr<MonitoredVolume>& volume =
+      volumes_[VolumeId(*metadata::parse_trailing_id(change.key))];
+  proto::VolumeRecord next = change.revision != 0
+                                 ? *metadata::decode_value<proto::VolumeRecord>(change)
+                                 : make_deleted_record(*volume);
+  if (spdlog::should_log(spdlog::level::info)) {
+    spdlog::info("record of {}: {}", next.name(), describe_record(next));
+  }
+  if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
+  if (volume->is_rolled_back && !is_rebuilt) {
+    if (is_claim_by_owner(next)) return;  // It has no effect until members accept it.
+    return environment_.stop_without_verdict("an outdated record changed before the freeze");
+  }
+  if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
+  apply_record(*volume, std::move(next), is_rebuilt);
+}
+
+proto::VolumeRecord VolumeMonitor::make_deleted_record(const MonitoredVolume& volume) {
+  if (volume.has_guest()) {
+    environment_.report_violation("attached volume deleted: volume={}", volume.record.name());
+  }
+  proto::VolumeRecord record;
+  record.set_id(volume.record.id());
+  record.set_name(volume.record.name());
+  record.set_size_bytes(volume.record.size_bytes());
+  return record;
+}
+
+void VolumeMonitor::apply_record(MonitoredVolume& volume, proto::VolumeRecord next,
+                                 bool is_rebuilt) {
+  volume.is_rolled_back = false;
+  const proto::VolumeRecord previous = std::exchange(volume.record, std::move(next));
+  count_transition(previous, volume.record);
+  volume.data.grow(volume.record.size_bytes());
+  volume.ownership.handle_record_change(previous, is_rebuilt);
+  if (is_rebuilt && is_forced_takeover_lost(volume)) volume.ownership.undo_forced_takeover();
+  volume.durability.handle_record_change(is_rebuilt);
+  if (on_change_ && !volume.is_deleted()) on_change_(volume);
+}
+
+// The limit in docs/recovery.md: fewer than three hosts had stored the takeover's record, and
+// their copies are lost.
+bool VolumeMonitor::is_forced_takeover_lost(const MonitoredVolume& volume) {
+  const std::optional<Epoch> epoch = volume.ownership.find_unopened_forced_epoch();
+  return epoch && !volume.durability.is_epoch_stored(*epoch) &&
+         !is_epoch_available_(VolumeId(volume.record.id()), *epoch);
+}
+
+void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,
+                                     const proto::VolumeRecord& next) {
+  const auto count_if = [this](bool condition, const char* name) {
+    if (condition) ++environment_.counters[name];
+  };
+  const bool is_opened = next.opened_epoch() > previous.opened_epoch();
+  const bool is_handover = is_opened && next.epoch() > previous.epoch();
+  count_if(is_handover && !previous.successor().is_abort(), "record: handover");
+  count_if(is_handover && previous.successor().is_abort(), "record: handover by abort");
+  count_if(is_opened && !is_handover, "record: takeover");
+  count_if(is_opened && !is_handover && next.attachment().id() != previous.attachment().id(),
+           "record: takeover that obeyed a release");
+  count_if(next.epoch() > previous.epoch() && previous.opened_epoch() < previous.epoch(),
+           "record: claim over a running takeover");
+  count_if(next.size_bytes() > previous.size_bytes(), "record: resize");
+  count_if(next.members_size() > previous.members_size(), "record: member added");
+  count_if(next.members_size() < previous.members_size(), "record: member removed");
+}
+
+}  // namespace remora::sim

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "simulation/checkers/data_checker.h"
+#include "simulation/checkers/durability_checker.h"
+#include "simulation/checkers/ownership_checker.h"
+
+namespace remora::sim {
+
+// One volume's current record and its checkers.
+struct MonitoredVolume {
+  MonitoredVolume(Environment& environment, proto::VolumeRecord initial_record)
+      : record(std::move(initial_record)),
+        data(environment, record.name(), record.size_bytes()),
+        durability(environment, record),
+        ownership(environment, record) {}
+
+  bool is_deleted() const { return record.members().empty(); }
+  bool has_guest() const { return record.has_attachment() && !record.attachment().is_internal(); }
+
+  proto::VolumeRecord record;   // Keeps only its id, name and size after deletion.
+  bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
+  DataChecker data;
+  DurabilityChecker durability;
+  OwnershipChecker ownership;
+};
+
+// Follows every volume record in etcd, without lag. References stay valid after a deletion.
+class VolumeMonitor {
+ public:
+  using ChangeCallback = Callback<void(const MonitoredVolume&)>;
+  // Returns whether an open store has a record of the volume that opened the epoch or a later one.
+  using EpochProbe = Callback<bool(VolumeId, Epoch)>;
+
+  VolumeMonitor(Environment& environment, EpochProbe is_epoch_available);
+  VolumeMonitor(const VolumeMonitor&) = delete;
+  VolumeMonitor& operator=(const VolumeMonitor&) = delete;
+  ~VolumeMonitor() { environment_.etcd.remove_observer(observer_id_); }
+
+  // `on_change` runs inside each change of a record and each append of a release, so it may only
+  // schedule work.
+  void set_change_callback(ChangeCallback on_change) { on_change_ = std::move(on_change); }
+
+  void observe_release(MonitoredVolume& volume, const RecordHeader& release);
+
+  // A recovery has finished. A volume that it has not rebuilt must not have had data.
+  void handle_recovery();
+
+  // The volume must have existed.
+  MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }
+  // Returns the newest volume of that name.
+  MonitoredVolume& get_volume(const std::string& name) { return *volumes_by_name_.at(name); }
+  std::vector<MonitoredVolume*> list_live_volumes();
+
+ private:
+  void handle_restore();
+  KeyValue read_key(const MonitoredVolume& volume) const;
+  void handle_change(const KeyValue& change);
+  // Also checks that the volume had no guest.
+  proto::VolumeRecord make_deleted_record(const MonitoredVolume& volume);
+  void apply_record(MonitoredVolume& volume, proto::VolumeRecord next, bool is_rebuilt);
+  bool is_forced_takeover_lost(const MonitoredVolume& volume);
+  void count_transition(const proto::VolumeRecord& previous, const proto::VolumeRecord& next);
+
+  Environment& environment_;
+  EpochProbe is_epoch_available_;
+  uint64_t observer_id_;
+  std::map<VolumeId, std::unique_ptr<MonitoredVolume>> volumes_;
+  std::map<std::string, MonitoredVolume*> volumes_by_name_;
+  ChangeCallback on_change_;
+};
+
+}  // namespace remora::sim

@@ -1,0 +1,171 @@
+#include "simulation/cluster/convergence.h"
+
+#include <numeric>
+#include <set>
+
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "metadata/volume_records.h"
+
+namespace remora::sim {
+namespace {
+
+constexpr Duration kReadTimeout = 60s;
+
+Store* find_store(Cluster& cluster, const proto::Member& member) {
+  Device* device = cluster.get_host(member.host()).find_device(StoreId(member.store_id()));
+  return device == nullptr ? nullptr : device->get_store();
+}
+
+std::string describe_host_divergence(Cluster& cluster, Host& host) {
+  if (!host.is_in_service()) return "host or store is not in service";
+  for (const auto& [id, guest] : host.get_guests()) {
+    if (!guest->is_idle()) return fmt::format("guest request is pending: attachment={:016x}", id);
+  }
+  for (const auto& device : host.get_devices()) {
+    if (device->get_store() == nullptr) return "store is not open";
+    // A recovery drops the watermark, so a rollback may bring back a replica without a tombstone.
+    if (cluster.parameters.loses_metadata && host.is_storage_damaged()) continue;
+    for (const Replica* replica : device->get_store()->get_replicas()) {
+      const ReplicaInfo& info = replica->get_info();
+      if (metadata::find_member(cluster.monitor.get_volume(info.volume_id).record, info.id) ==
+          nullptr) {
+        return fmt::format("replica is leaked: replica={:016x}", info.id);
+      }
+    }
+  }
+  if (!cluster.environment.etcd.read_prefix(metadata::get_tombstone_prefix(host.get_name()))
+           .empty()) {
+    return "tombstone remains";
+  }
+  return "";
+}
+
+std::string describe_member_divergence(Cluster& cluster, const MonitoredVolume& volume,
+                                       const proto::Member& member) {
+  Store* store = find_store(cluster, member);
+  if (store == nullptr) return "lost member is listed";
+  if (is_draining(cluster, member.host()) && member.host() != volume.record.attachment().host()) {
+    return "member is on a draining host";
+  }
+  if (member.role() == proto::ROLE_INCOMING) return "member is incoming";
+  const Sequence commit_point = volume.durability.get_commit_point();
+  if (member.role() == proto::ROLE_SPARE || commit_point == Sequence()) return "";
+  const Replica* replica = store->find_replica(ReplicaId(member.replica_id()));
+  if (replica == nullptr) return "member has no replica";
+  if (!replica->get_damaged_blocks().empty()) return "member is damaged";
+  // A detached volume's release may stay in the tail.
+  const Sequence complete_through = replica->get_coverage().get_complete_through();
+  const bool lacks_only_release = !volume.has_guest() && complete_through + 1 == commit_point &&
+                                  replica->get_release().sequence == commit_point;
+  if (complete_through < commit_point && !lacks_only_release) return "member is incomplete";
+  return "";
+}
+
+std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  if (record.has_attachment() && record.opened_epoch() != record.epoch())
+    return "takeover is running";
+  if (record.attachment().is_internal()) return "internal attachment remains";
+  if (volume.has_guest() && cluster.find_guest(volume) == nullptr)
+    return "attachment has no export";
+  if (record.has_successor()) return "successor remains";
+  int full_count = 0;
+  std::set<std::string> hosts;
+  bool has_local_copy = false;
+  for (const proto::Member& member : record.members()) {
+    const std::string divergence = describe_member_divergence(cluster, volume, member);
+    if (!divergence.empty()) return fmt::format("{}: host={}", divergence, member.host());
+    if (!hosts.insert(member.host()).second) return "two members share a host";
+    if (member.role() != proto::ROLE_FULL) continue;
+    ++full_count;
+    has_local_copy |= member.host() == record.attachment().host();
+  }
+  if (full_count != kCopyCount || record.members_size() > kCopyCount + 1) {
+    return fmt::format("wrong member count: full_count={} member_count={}", full_count,
+                       record.members_size());
+  }
+  if (volume.has_guest() && !has_local_copy && !is_draining(cluster, record.attachment().host())) {
+    return "no copy is local";
+  }
+  return "";
+}
+
+// Reads whole blocks, so `sectors` may be unaligned.
+IoError check_stored_range(Cluster& cluster, MonitoredVolume& volume, Replica& replica,
+                           SectorRange sectors) {
+  std::vector<BlockIndex> blocks((sectors.end - 1) / kSectorsPerBlock -
+                                 sectors.begin / kSectorsPerBlock + 1);
+  std::iota(blocks.begin(), blocks.end(), BlockIndex(sectors.begin / kSectorsPerBlock));
+  const GuestRequest request = volume.data.start_request(RequestKind::kRead, sectors);
+  spdlog::debug("request={} reads replica={:016x}", request.start, replica.get_info().id);
+  auto result = std::make_shared<std::optional<IoError>>();
+  replica.read_blocks(blocks, Sequence(), ReadPriority::kBackground,
+                      [&volume, request, result](IoError error, const BlockData& blocks) {
+                        *result = error;
+                        if (error != IoError::kNone) return volume.data.abandon_request(request);
+                        volume.data.complete_read(
+                            request,
+                            blocks.data.subspan(request.sectors.get_offset_bytes() % kBlockBytes));
+                      });
+  std::ignore = cluster.run_until([&] { return result->has_value(); }, kReadTimeout);
+  return result->value_or(IoError::kDeviceFailed);
+}
+
+bool check_stored_member(Cluster& cluster, MonitoredVolume& volume, const proto::Member& member) {
+  constexpr uint64_t kTransferSectors = kMaxTransferBlocks * kSectorsPerBlock;
+  bool is_intact = true;
+  for (const SectorRange& window : volume.data.get_windows()) {
+    for (uint64_t begin = window.begin, end = 0; begin < window.end; begin = end) {
+      end = std::min(window.end, (begin / kTransferSectors + 1) * kTransferSectors);
+      Store* store = find_store(cluster, member);
+      Replica* replica =
+          store == nullptr ? nullptr : store->find_replica(ReplicaId(member.replica_id()));
+      is_intact &= replica != nullptr &&
+                   end * kSectorBytes <= replica->get_info().chunk_count * kChunkBytes &&
+                   check_stored_range(cluster, volume, *replica, {begin, end}) == IoError::kNone;
+    }
+  }
+  return is_intact;
+}
+
+}  // namespace
+
+std::string describe_divergence(Cluster& cluster) {
+  if (!read_maintenance_record(cluster).entries().empty()) return "maintenance remains";
+  for (const MonitoredVolume* volume : cluster.monitor.list_live_volumes()) {
+    const std::string divergence = describe_volume_divergence(cluster, *volume);
+    if (!divergence.empty()) return fmt::format("{}: volume={}", divergence, volume->record.name());
+  }
+  for (const auto& host : cluster.hosts) {
+    const std::string divergence = host->is_lost() ? "" : describe_host_divergence(cluster, *host);
+    if (!divergence.empty()) return fmt::format("{}: host={}", divergence, host->get_name());
+  }
+  return "";
+}
+
+bool check_stored_data(Cluster& cluster) {
+  bool is_intact = true;
+  for (MonitoredVolume* volume : cluster.monitor.list_live_volumes()) {
+    const proto::VolumeRecord record = volume->record;  // It may change during the reads.
+    if (record.opened_epoch() == 0) continue;  // The first attachment creates the replicas.
+    for (const proto::Member& member : record.members()) {
+      if (member.role() == proto::ROLE_FULL)
+        is_intact &= check_stored_member(cluster, *volume, member);
+    }
+  }
+  return is_intact;
+}
+
+proto::MaintenanceRecord read_maintenance_record(Cluster& cluster) {
+  const KeyValue entry = cluster.environment.etcd.read(metadata::kMaintenanceKey);
+  return metadata::decode_value<proto::MaintenanceRecord>(entry).value_or(
+      proto::MaintenanceRecord());
+}
+
+bool is_draining(Cluster& cluster, const std::string& host) {
+  const KeyValue entry = cluster.environment.etcd.read(metadata::get_host_policy_key(host));
+  return entry.revision != 0 && metadata::decode_value<proto::HostPolicy>(entry)->is_draining();
+}
+
+}  // namespace remora::sim

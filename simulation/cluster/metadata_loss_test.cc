@@ -1,0 +1,370 @@
+// Scripted losses of etcd's data. Random seeds cover them too, with other faults.
+#include <gmock/gmock.h>
+
+#include "metadata/generation_guard.h"
+#include "metadata/keys.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class MetadataLossTest : public IdleClusterFixture {
+ protected:
+  KeyValueService& get_etcd() { return cluster->environment.etcd; }
+  bool is_frozen() {
+    return metadata::decode_generation(get_etcd().read(metadata::kGenerationKey))
+        .record.is_frozen();
+  }
+  bool do_writes_progress() {
+    const uint64_t write_count = get_write_count();
+    return simulation->run_for(3s) && get_write_count() > write_count;
+  }
+  void force_attach(const Host& host) {
+    simulation->get_operator().send_command(Command::kForcedAttach, *volume, host.get_name());
+  }
+  // Forces the volume to `first_peer`, whose replica alone stores the opened record, and empties
+  // etcd.
+  void force_attach_that_one_host_stores() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+    const uint64_t epoch = volume->record.epoch();
+    force_attach(*first_peer);
+    ASSERT_TRUE(cluster->run_until([&] { return volume->record.opened_epoch() > epoch; }, 5s));
+    for (Host* host : {owner, second_peer, spare}) host->get_process().crash();
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_EQ(simulation->get_operator().get_pending_count(), 0);
+    ASSERT_EQ(simulation->get_operator().get_last_status(), absl::OkStatus());
+    first_peer->get_process().crash();
+    restore_backup({});
+    restart_cluster();
+  }
+  // Faultless etcd requests keep the scripts' timing.
+  void start_quiet_cluster(size_t host_count) {
+    start_cluster(host_count, [](Parameters& parameters) { parameters.key_values = {}; });
+  }
+};
+
+TEST_P(MetadataLossTest, GuestKeepsRunningOnAnEmptyEtcdAndThroughTheRecovery) {
+  start_quiet_cluster(5);
+  const uint64_t attachment_id = volume->record.attachment().id();
+  restore_backup({});
+  EXPECT_TRUE(do_writes_progress());
+  EXPECT_TRUE(is_frozen());
+  recover_metadata();
+  EXPECT_TRUE(do_writes_progress());
+  EXPECT_EQ(volume->record.attachment().id(), attachment_id);
+  EXPECT_EQ(cluster->environment.counters["guest: failed request"], 0);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, RestartedHostsNoticeARollbackFromTheirStores) {
+  start_quiet_cluster(6);
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  const Host& destination = start_migration();
+  ASSERT_TRUE(simulation->run_for(10s));
+  restart_cluster();
+  restore_backup(backup);
+  ASSERT_TRUE(simulation->run_for(5s));
+  if (!is_frozen()) cluster->environment.report_violation("rollback of etcd not noticed");
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(do_writes_progress());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, MembersRefuseAnOwnerThatWasDownDuringItsReplacement) {
+  start_quiet_cluster(5);
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  Host& former_owner = get_owner();
+  former_owner.get_process().crash();
+  const Host& owner = *list_hosts(proto::ROLE_FULL).at(0);
+  force_attach(owner);
+  ASSERT_TRUE(simulation->run_for(5s));
+
+  // Nobody who could notice the rollback reaches etcd.
+  stop_placement();
+  for (const auto& host : cluster->hosts) {
+    host->get_key_values().set_reachable(host.get() == &former_owner);
+  }
+  restore_backup(backup);
+  former_owner.start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_FALSE(is_frozen());
+
+  for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(true);
+  start_placement();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &owner);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, DrainedHostsDoNotRecreateTheirReplicas) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  const Host& destination = start_migration();
+  const auto former_members = {owner, first_peer, second_peer, spare};
+  for (Host* host : former_members) simulation->get_operator().set_draining(host->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(30s));
+  ASSERT_TRUE(write_block(destination));
+
+  for (const auto& host : cluster->hosts) host->get_process().crash();
+  stop_placement();
+  restore_backup(backup);
+  for (Host* host : former_members) host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  if (!is_frozen()) cluster->environment.report_violation("rollback of etcd not noticed");
+
+  restart_cluster();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, RunningHostsDoNotRecreateTheirDeletedReplicas) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  const KeyValueService::Backup old_backup = get_etcd().take_backup();
+  const Host& destination = start_migration();
+  const auto former_members = {owner, first_peer, second_peer, spare};
+  for (Host* host : former_members) simulation->get_operator().set_draining(host->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(30s));
+  ASSERT_TRUE(write_block(destination));
+  stop_placement();
+  for (const auto& host : cluster->hosts) {
+    if (get_role(*host) != proto::ROLE_UNSPECIFIED) host->get_process().crash();
+  }
+
+  // Only the volume's keys are rolled back, and the only host that boots is empty. So no check of a
+  // revision or watermark precedes the former owner's seal.
+  const auto is_volume_entry = [](const KeyValue& entry) {
+    return entry.key.starts_with(metadata::kVolumePrefix) ||
+           entry.key.starts_with(metadata::kOrderPrefix);
+  };
+  KeyValueService::Backup backup = get_etcd().take_backup();
+  std::erase_if(backup.entries, is_volume_entry);
+  std::ranges::copy_if(old_backup.entries, std::back_inserter(backup.entries), is_volume_entry);
+  restore_backup(backup);
+  restart_from_snapshot(*owner, {});
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_THAT(metadata::decode_generation(get_etcd().read(metadata::kGenerationKey)).record.cause(),
+              testing::HasSubstr("which was deleted"));
+
+  restart_cluster();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, SealOfAnOutdatedRecordWithTwoCountedMembersNeedsAReply) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  stop_placement();
+  restart_from_snapshot(*first_peer, {});
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return std::ranges::any_of(volume->record.members(), &proto::Member::is_excluded); },
+      10s));
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(30s));
+  ASSERT_TRUE(run_command(Command::kMigrate, *second_peer));
+  ASSERT_TRUE(write_block(*second_peer));
+
+  for (const auto& host : cluster->hosts) host->get_process().crash();
+  stop_placement();
+  restore_backup(backup);
+  restart_from_snapshot(*owner, {});
+  ASSERT_TRUE(simulation->run_for(10s));
+
+  restart_cluster();
+  recover_metadata();
+  EXPECT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(&get_owner(), second_peer);
+}
+
+TEST_P(MetadataLossTest, RebuiltRecordOmitsAMemberWhoseRemovalNoReplicaStored) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  simulation->get_operator().set_draining(first_peer->get_name(), true);
+  ASSERT_TRUE(
+      cluster->run_until([&] { return get_role(*first_peer) == proto::ROLE_UNSPECIFIED; }, 30s));
+  owner->lose_host();
+  ASSERT_TRUE(simulation->run_for(2s));
+  restore_backup({});
+  second_peer->get_process().crash();  // Its reply to the seal is then unconfirmed.
+  second_peer->start_daemon();
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(20s));
+  if (!run_command(Command::kForcedAttach, *second_peer)) {
+    cluster->environment.report_violation("takeover waits for a deleted replica");
+  }
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  // The first peer has the write, and then a sync that does not finish. A third host is missing.
+  partition_hosts({owner}, {second_peer, spare});
+  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 50ms));
+  first_peer->get_process().pause();
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *list_hosts(proto::ROLE_UNSPECIFIED).at(0)));
+  if (wait_for_write(500ms)) {
+    cluster->environment.report_violation("commit counted a member that a recovery could omit");
+  }
+  first_peer->get_process().resume();
+  EXPECT_TRUE(wait_for_write(1s));
+  check_recovery_after_healing();
+}
+
+TEST_P(MetadataLossTest, HandoverThatEtcdNeverRecordedSurvives) {
+  start_quiet_cluster(6);
+  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Operator& administrator = simulation->get_operator();
+  administrator.send_command(Command::kPrepareMigration, *volume, destination.get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 10s));
+  ASSERT_TRUE(simulation->run_for(100ms));
+  restore_backup({});
+  administrator.send_command(Command::kFirstWrite, *volume, "");
+  ASSERT_TRUE(simulation->run_for(2s));
+  EXPECT_TRUE(do_writes_progress());
+  restart_cluster();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), &destination);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, ReleaseDoesNotOvertakeTheRecordThatNamesItsSuccessor) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  // Each member has a sync running, behind a slow write, so the next one waits.
+  for (const auto& host : cluster->hosts) {
+    host->get_device().get_disk().get_options().latency = {500ms, 500ms};
+  }
+  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 300ms));
+  simulation->get_operator().send_command(Command::kMigrate, *volume, first_peer->get_name());
+  const Epoch epoch(volume->record.epoch());
+  ASSERT_TRUE(
+      cluster->run_until([&] { return volume->ownership.get_last_release_epoch() == epoch; }, 5s));
+  ASSERT_TRUE(simulation->run_for(1ms));
+  owner->get_process().crash();
+  restore_backup({});
+  for (const auto& host : cluster->hosts) host->get_device().get_disk().get_options() = {};
+  owner->start_daemon();
+  recover_metadata();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, TakeoverServesOnlyOnceItsMembersKnowOfIt) {
+  start_quiet_cluster(5);
+  Host& claimant = *list_hosts(proto::ROLE_FULL).at(0);
+  const uint64_t epoch = volume->record.epoch();
+  simulation->get_operator().send_command(Command::kDetach, *volume, "");
+  ASSERT_TRUE(simulation->run_for(5s));
+  const uint64_t read_count = cluster->environment.counters["guest: read"];
+  force_attach(claimant);
+  ASSERT_TRUE(cluster->run_until(
+      [&] {
+        return volume->has_guest() && volume->record.opened_epoch() == volume->record.epoch();
+      },
+      10s));
+  ASSERT_GT(volume->record.epoch(), epoch);
+  // The seal's lease would allow reads for another second.
+  for (const auto& host : cluster->hosts) {
+    if (host.get() != &claimant) host->get_process().pause();
+  }
+  cluster->schedule_bursts(500ms);
+  ASSERT_TRUE(simulation->run_for(900ms));
+  if (cluster->environment.counters["guest: read"] != read_count) {
+    cluster->environment.report_violation("an epoch served that no member knows of");
+  }
+}
+
+TEST_P(MetadataLossTest, OwnerThatMissesTheNewGenerationCommitsNothing) {
+  start_quiet_cluster(5);
+  get_owner().get_key_values().set_reachable(false);
+  restore_backup(get_etcd().take_backup());
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(1s));
+  if (do_writes_progress()) cluster->environment.report_violation("write committed after the seal");
+  get_owner().get_key_values().set_reachable(true);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, RecoveryWaitsForAnAbsentMount) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  first_peer->get_process().crash();
+  first_peer->get_device().set_mounted(false);
+  first_peer->start_daemon();
+  ASSERT_TRUE(simulation->run_for(3s));
+  restore_backup({});
+  MetadataLoss& metadata_loss = simulation->get_metadata_loss();
+  metadata_loss.start_recovery();
+  ASSERT_TRUE(simulation->run_for(30s));
+  if (!metadata_loss.is_pending()) {
+    cluster->environment.report_violation("metadata recovered without an unmounted store");
+  }
+  first_peer->get_device().set_mounted(true);
+  ASSERT_TRUE(cluster->run_until([&] { return !metadata_loss.is_pending(); }, 60s));
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+// Had the recovery missed every replica of the volume, the erase check would find it deleted.
+TEST_P(MetadataLossTest, StoreThatTheRecoveryDidNotSeeIsNotErased) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Device& device = first_peer->get_device();
+  first_peer->get_process().crash();
+  const StorageSnapshot hidden_store = device.take_snapshot();
+  restore_backup({});
+  restart_from_snapshot(*first_peer, {});  // The directory under an absent mount.
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(30s));
+
+  restart_from_snapshot(*first_peer, hidden_store);
+  ASSERT_TRUE(simulation->run_for(5s));
+  if (!first_peer->find_store_failure("has not seen it")) {
+    cluster->environment.report_violation("store erased that the recovery has not seen");
+  }
+  restart_from_snapshot(*first_peer, {});
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryIsReadmitted) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  restore_backup({});
+  first_peer->get_device().get_disk().get_options().read_failure_probability = 1;
+  restart_from_snapshot(*first_peer, first_peer->get_device().take_snapshot());
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(15s));
+  ASSERT_TRUE(write_block(*owner));
+
+  first_peer->get_process().crash();
+  first_peer->get_device().get_disk().get_options() = {};
+  check_recovery_after_healing();
+  EXPECT_EQ(cluster->environment.counters["host: store readmitted after a recovery"], 1);
+}
+
+TEST_P(MetadataLossTest, FormerOwnerReturnsWithItsDataIfTheOnlyRecordOfATakeoverIsLost) {
+  ASSERT_NO_FATAL_FAILURE(force_attach_that_one_host_stores());
+  first_peer->lose_host();
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), owner);
+  check_recovery_after_healing();
+}
+
+TEST_P(MetadataLossTest, OneRecordOfATakeoverKeepsTheFormerOwnerFenced) {
+  ASSERT_NO_FATAL_FAILURE(force_attach_that_one_host_stores());
+  recover_metadata();
+  EXPECT_EQ(&get_owner(), first_peer);
+  check_recovery_after_healing();
+}
+
+TEST_P(MetadataLossTest, SecondLossIsRecoveredWithTwoHostsLost) {
+  start_quiet_cluster(7);
+  restore_backup({});
+  recover_metadata();
+  EXPECT_TRUE(do_writes_progress());
+  for (Host* host : list_hosts(proto::ROLE_FULL)) host->lose_host();
+  restore_backup({});
+  recover_metadata();
+  EXPECT_EQ(metadata::get_generation(Epoch(volume->record.epoch())), 2);
+  EXPECT_TRUE(do_writes_progress());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MetadataLossTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim

@@ -1,0 +1,316 @@
+#include "simulation/cluster/operator.h"
+
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "proto/admin.pb.h"
+#include "proto/host_control.pb.h"
+#include "proto/volumes.pb.h"
+
+namespace remora::sim {
+namespace {
+
+constexpr Duration kCommandTimeout = 40s;
+constexpr size_t kMaxVolumeCount = 4;
+constexpr uint64_t kMaxAddedChunkCount = 2;
+
+template <class Request = proto::NamedVolumeRequest>
+Request make_request(const MonitoredVolume& volume) {
+  Request request;
+  request.set_name(volume.record.name());
+  return request;
+}
+
+bool is_applicable(Command command, const MonitoredVolume& volume) {
+  switch (command) {
+    case Command::kAttach:
+    case Command::kDelete:
+      return !volume.has_guest();
+    case Command::kDetach:
+    case Command::kForcedDetach:
+    case Command::kPrepareMigration:
+    case Command::kMigrate:
+      return volume.has_guest();
+    case Command::kFirstWrite:
+      return volume.record.has_successor();
+    case Command::kAbortMigration:
+      return volume.record.has_successor() || volume.record.has_predecessor();
+    default:
+      return true;
+  }
+}
+
+}  // namespace
+
+Operator::Operator(Cluster& cluster)
+    : cluster_(cluster),
+      environment_(cluster.environment),
+      process_(environment_.scheduler, "operator"),
+      network_(environment_.fabric, process_, PeerRole::kAdministrator) {}
+
+void Operator::start_random_commands() {
+  is_active_ = true;
+  schedule_random_command();
+}
+
+void Operator::schedule_failover(const std::string& host) {
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (volume->record.attachment().host() != host) continue;
+    schedule_command(500ms, Command::kForcedAttach, *volume,
+                     draw_host(Command::kForcedAttach, *volume));
+  }
+}
+
+void Operator::schedule_command(Duration max_delay, Command command, MonitoredVolume& volume,
+                                const std::string& host) {
+  process_.post(environment_.get_random().draw_log_uniform(10us, max_delay),
+                [this, command, &volume, host] {
+                  if (is_active_) send_command(command, volume, host);
+                });
+}
+
+void Operator::schedule_random_command() {
+  if (cluster_.parameters.commands.empty()) return;
+  Random& random = environment_.get_random();
+  // Some commands follow at once, and race with the previous one.
+  const Duration delay =
+      random.draw_boolean(0.2)
+          ? random.draw_log_uniform(10us, 50ms)
+          : random.draw_duration(0s, 2 * cluster_.parameters.mean_command_interval);
+  process_.post(delay, [this] {
+    if (!is_active_) return;
+    send_random_command();
+    schedule_random_command();
+  });
+}
+
+void Operator::send_random_command() {
+  Random& random = environment_.get_random();
+  const std::vector<MonitoredVolume*> volumes = cluster_.monitor.list_live_volumes();
+  if (volumes.empty()) return create_volume();
+  MonitoredVolume& volume = *random.draw_element(volumes);
+  Command command = random.draw_element(cluster_.parameters.commands);
+  for (int attempt = 0; attempt < 3 && !is_applicable(command, volume); ++attempt) {
+    command = random.draw_element(cluster_.parameters.commands);
+  }
+  if (!volume.has_guest() && random.draw_boolean(0.4)) command = Command::kAttach;
+  if (command == Command::kCreate && volumes.size() >= kMaxVolumeCount) return;
+  if (random.draw_boolean(0.7)) cluster_.schedule_bursts(20ms);
+  send_command(command, volume, draw_host(command, volume));
+}
+
+std::string Operator::draw_host(Command command, const MonitoredVolume& volume) {
+  Random& random = environment_.get_random();
+  if (command == Command::kMigrate && volume.record.has_successor() && random.draw_boolean(0.8)) {
+    return volume.record.successor().attachment().host();
+  }
+  return random.draw_element(cluster_.hosts)->get_name();
+}
+
+void Operator::send_command(Command command, MonitoredVolume& volume, const std::string& host) {
+  const auto ignore_response = [](const proto::Empty& /*response*/) {};
+  switch (command) {
+    case Command::kCreate:
+      return create_volume();
+    case Command::kDelete:
+      return call_leader(rpc::kDeleteVolume, make_request(volume), ignore_response);
+    case Command::kAttach:
+    case Command::kForcedAttach:
+      return attach_volume(volume, host, command == Command::kForcedAttach);
+    case Command::kDetach:
+    case Command::kForcedDetach:
+      return detach_volume(volume, command == Command::kForcedDetach);
+    case Command::kPrepareMigration:
+    case Command::kMigrate:
+      return migrate_volume(volume, host, command == Command::kPrepareMigration);
+    case Command::kFirstWrite:
+      return start_first_write(volume);
+    case Command::kAbortMigration:
+      volume.ownership.observe_command(OwnershipCommand::kAbort);
+      return call_leader(rpc::kAbortMigration, make_request(volume), ignore_response);
+    case Command::kDrain:
+    case Command::kUndrain:
+      return set_draining(host, command == Command::kDrain);
+    case Command::kStartMaintenance:
+      return start_maintenance(host);
+    case Command::kEndMaintenance:
+      return end_maintenance(host);
+    case Command::kShow:
+      return show_volume(volume);
+    case Command::kVerify:
+      return verify_volume(volume);
+    case Command::kResize:
+      return resize_volume(volume);
+    case Command::kLimit:
+      return limit_volume(volume, environment_.get_random().draw_element<uint64_t>({0, 100, 1000}));
+    case Command::kCount:
+      break;
+  }
+}
+
+rpc::Channel& Operator::get_leader_channel() {
+  const std::string address =
+      metadata::decode_value<proto::Leader>(environment_.etcd.read(metadata::kLeaderKey))
+          .value_or(proto::Leader())
+          .address();
+  auto connect = [this, address] { return network_.connect(address, "placement"); };
+  return channels_.try_emplace(address, process_, "placement", std::move(connect)).first->second;
+}
+
+template <class Request, class Response, class Function>
+void Operator::call_leader(const rpc::Method<Request, Response>& method, const Request& request,
+                           const Function& on_success) {
+  const std::string description =
+      spdlog::should_log(spdlog::level::info) ? request.ShortDebugString() : "";
+  spdlog::info("{} {}", method.name, description);
+  ++pending_count_;
+  get_leader_channel().call(
+      method, request, kCommandTimeout,
+      [this, name = method.name, description, on_success](absl::StatusOr<Response> response) {
+        spdlog::info("{} {} returned {}", name, description, response.status().ToString());
+        ++environment_.counters[fmt::format("command: {}{}", name, response.ok() ? "" : " failed")];
+        --pending_count_;
+        last_status_ = response.status();
+        if (response.ok()) on_success(*response);
+      });
+}
+
+void Operator::create_volume() {
+  Random& random = environment_.get_random();
+  proto::CreateVolumeRequest request;
+  request.set_name(fmt::format("volume{}", created_volume_count_++));
+  request.set_size_bytes(random.draw_integer(1, cluster_.parameters.max_initial_chunk_count) *
+                         kChunkBytes);
+  if (random.draw_boolean(0.3)) {
+    const uint64_t sector_count = random.draw_integer(1, kChunkBytes / kSectorBytes - 1);
+    request.set_size_bytes(request.size_bytes() - sector_count * kSectorBytes);
+  }
+  if (random.draw_boolean()) request.set_host(random.draw_element(cluster_.hosts)->get_name());
+  call_leader(rpc::kCreateVolume, request, [](const proto::VolumeStatus& /*status*/) {});
+}
+
+void Operator::attach_volume(MonitoredVolume& volume, const std::string& host, bool is_forced) {
+  auto request = make_request<proto::AttachVolumeRequest>(volume);
+  request.set_host(host);
+  request.set_is_forced(is_forced);
+  volume.ownership.observe_command(
+      is_forced ? OwnershipCommand::kForcedAttach : OwnershipCommand::kAttach, host);
+  call_leader(rpc::kAttachVolume, request, [&volume](const proto::AttachmentInfo& info) {
+    volume.ownership.confirm_owner(Guest::parse_uri(info.nbd_uri()));
+  });
+}
+
+void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
+  auto request = make_request<proto::DetachVolumeRequest>(volume);
+  request.set_is_forced(is_forced);
+  volume.ownership.observe_command(is_forced ? OwnershipCommand::kForcedDetach
+                                             : OwnershipCommand::kDetach);
+  const AttachmentId id(volume.record.attachment().id());
+  const bool is_open = volume.has_guest() && volume.ownership.can_read(id);
+  call_leader(rpc::kDetachVolume, request,
+              [&volume, id, is_open](const proto::Empty& /*response*/) {
+                if (is_open) volume.ownership.confirm_detach(id);
+              });
+}
+
+void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,
+                              bool is_preparation) {
+  auto request = make_request<proto::MigrateVolumeRequest>(volume);
+  request.set_host(host);
+  if (is_preparation) {
+    return call_leader(rpc::kPrepareMigration, request,
+                       [this, &volume, host](const proto::AttachmentInfo& /*info*/) {
+                         const Command next = environment_.get_random().draw_element(
+                             {Command::kFirstWrite, Command::kFirstWrite, Command::kMigrate,
+                              Command::kAbortMigration, Command::kShow});
+                         schedule_command(2s, next, volume, host);
+                       });
+  }
+  volume.ownership.observe_command(OwnershipCommand::kMigrate, host);
+  call_leader(rpc::kMigrateVolume, request, [this, &volume](const proto::AttachmentInfo& info) {
+    volume.ownership.confirm_owner(Guest::parse_uri(info.nbd_uri()));
+    // An abort succeeds only until the destination writes, so it has to follow at once.
+    Random& random = environment_.get_random();
+    if (is_active_ &&
+        std::ranges::count(cluster_.parameters.commands, Command::kAbortMigration) > 0 &&
+        random.draw_boolean()) {
+      schedule_command(10ms, Command::kAbortMigration, volume, "");
+    } else if (random.draw_boolean()) {
+      cluster_.schedule_bursts(5ms);
+    }
+  });
+}
+
+void Operator::resize_volume(const MonitoredVolume& volume) {
+  const uint64_t growth_bytes =
+      environment_.get_random().draw_integer(1, 2 * kChunkBytes / kSectorBytes) * kSectorBytes;
+  auto request = make_request<proto::VolumeUpdate>(volume);
+  request.set_size_bytes(
+      std::min(volume.record.size_bytes() + growth_bytes,
+               (cluster_.parameters.max_initial_chunk_count + kMaxAddedChunkCount) * kChunkBytes));
+  call_leader(rpc::kResizeVolume, request,
+              [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
+}
+
+void Operator::limit_volume(const MonitoredVolume& volume, uint64_t iops) {
+  auto request = make_request<proto::VolumeUpdate>(volume);
+  request.set_iops(iops);
+  call_leader(rpc::kLimitVolume, request, [](const proto::VolumeSummary& /*summary*/) {});
+}
+
+void Operator::start_first_write(MonitoredVolume& volume) {
+  if (!volume.record.has_successor() || volume.record.successor().is_abort()) return;
+  spdlog::info("the destination of {} starts writing", volume.record.name());
+  ++environment_.counters["command: first write"];
+  volume.ownership.allow_writes(AttachmentId(volume.record.successor().attachment().id()));
+  cluster_.schedule_bursts(1ms);
+}
+
+void Operator::set_draining(const std::string& host, bool is_draining) {
+  proto::SetHostDrainingRequest request;
+  request.set_host(host);
+  request.set_is_draining(is_draining);
+  call_leader(rpc::kSetHostDraining, request, [](const proto::Empty& /*response*/) {});
+}
+
+void Operator::send_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
+                                  const std::string& host, const std::string& path,
+                                  bool is_forced) {
+  proto::StoreRequest request;
+  request.set_host(host);
+  request.set_store(path);
+  request.set_is_forced(is_forced);
+  call_leader(method, request, [](const proto::Empty& /*response*/) {});
+}
+
+void Operator::start_maintenance(const std::string& host) {
+  proto::StartMaintenanceRequest request;
+  request.set_host(host);
+  request.set_allows_attached_volumes(environment_.get_random().draw_boolean());
+  call_leader(rpc::kStartMaintenance, request, [this](const proto::HostReadiness& readiness) {
+    if (readiness.is_ready()) ++environment_.counters["command: host maintenance granted"];
+  });
+}
+
+void Operator::end_maintenance(const std::string& host) {
+  proto::NamedHostRequest request;
+  request.set_host(host);
+  call_leader(rpc::kEndMaintenance, request, [](const proto::HostReadiness& /*readiness*/) {});
+}
+
+void Operator::show_volume(const MonitoredVolume& volume) {
+  call_leader(rpc::kShowVolume, make_request(volume), [this](const proto::VolumeStatus& status) {
+    if (status.min_durable_copies() >= kCopyCount) return;
+    last_status_ = absl::InternalError(
+        fmt::format("show reports min_durable_copies={}", status.min_durable_copies()));
+  });
+}
+
+void Operator::verify_volume(const MonitoredVolume& volume) {
+  call_leader(rpc::kVerifyVolume, make_request(volume),
+              [this](const proto::VerifyVolumeResponse& response) {
+                if (!response.problems().empty())
+                  last_status_ = absl::InternalError(response.problems(0));
+              });
+}
+
+}  // namespace remora::sim

@@ -1,0 +1,90 @@
+// Replicas that no volume lists and that have no tombstone.
+#include "metadata/keys.h"
+#include "simulation/cluster/bit_rot.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+// Longer than the collector's longest delay between two checks.
+constexpr Duration kCollectionTimeout = 70s;
+
+class OrphanScenarioTest : public IdleClusterFixture {
+ protected:
+  // Removes the member on `first_peer` while that host is down.
+  void remove_first_peer() {
+    first_peer->get_process().crash();
+    simulation->get_operator().set_draining(first_peer->get_name(), true);
+    ASSERT_TRUE(
+        cluster->run_until([&] { return get_role(*first_peer) == proto::ROLE_UNSPECIFIED; }, 60s));
+  }
+
+  void start_first_peer_without_tombstone() {
+    KeyValueService& etcd = cluster->environment.etcd;
+    const auto tombstones =
+        etcd.read_prefix(metadata::get_tombstone_prefix(first_peer->get_name()));
+    ASSERT_EQ(tombstones.size(), 1);
+    ASSERT_TRUE(etcd.commit({.deletes = {tombstones.front().key}}).ok());
+    first_peer->start_daemon();
+    ASSERT_TRUE(cluster->run_until([&] { return first_peer->is_in_service(); }, 5s));
+  }
+
+  bool has_orphan() { return !first_peer->get_device().get_store()->get_replicas().empty(); }
+  bool wait_for_collection() {
+    return cluster->run_until([&] { return !has_orphan(); }, kCollectionTimeout);
+  }
+  void expect_orphan_is_kept() {
+    if (wait_for_collection())
+      cluster->environment.report_violation("orphan deleted without proof");
+  }
+};
+
+TEST_P(OrphanScenarioTest, OrphanIsKeptUntilThreeListedCopiesAnswer) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(remove_first_peer());
+  partition_hosts({first_peer}, {second_peer});
+  ASSERT_NO_FATAL_FAILURE(start_first_peer_without_tombstone());
+  expect_orphan_is_kept();
+  reconnect_hosts(*first_peer, *second_peer);
+  EXPECT_TRUE(wait_for_collection());
+  check_recovery_after_healing();
+}
+
+TEST_P(OrphanScenarioTest, OrphanIsKeptWhileTheListedCopiesAreDamaged) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(remove_first_peer());
+  for (Host* host : {owner, second_peer, spare}) {
+    Device& device = host->get_device();
+    device.mark_damaged();
+    DiskImage& image = device.get_disk().get_image();
+    for (const uint64_t offset : list_attested_offsets(image)) image.flip_bit(offset, 0);
+  }
+  for (Host* host : {owner, second_peer, spare}) {
+    Replica& replica = *host->get_device().get_store()->get_replicas().at(0);
+    host->get_process().post(0s, [&replica] {
+      replica.read_blocks(std::array{BlockIndex(0)}, Sequence(), ReadPriority::kGuest,
+                          [](IoError, const BlockData&) {});
+    });
+    ASSERT_TRUE(cluster->run_until([&] { return !replica.get_damaged_blocks().empty(); }, 5s));
+  }
+  ASSERT_NO_FATAL_FAILURE(start_first_peer_without_tombstone());
+  expect_orphan_is_kept();
+}
+
+TEST_P(OrphanScenarioTest, ReplicaOfAnUnknownVolumeIsKeptUntilTwoHostsHaveDeletedTheirs) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  first_peer->get_process().crash();
+  for (Host* host : {second_peer, spare}) host->get_key_values().set_reachable(false);
+  ASSERT_TRUE(run_command(Command::kDelete, *owner));
+  ASSERT_NO_FATAL_FAILURE(start_first_peer_without_tombstone());
+  expect_orphan_is_kept();
+  second_peer->get_key_values().set_reachable(true);
+  EXPECT_TRUE(wait_for_collection());
+  check_recovery_after_healing();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, OrphanScenarioTest, ::testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim

@@ -1,0 +1,23 @@
+// How soon an owner uses a member again, in simulated time.
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+using ReconnectionTest = IdleClusterFixture;
+
+TEST_P(ReconnectionTest, WriteWithoutASpareResumesSoonAfterAShortRestart) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  spare->get_process().crash();
+  ASSERT_TRUE(simulation->run_for(1s));
+  first_peer->get_process().crash();
+  EXPECT_FALSE(run_request(*owner, RequestKind::kWrite, 20ms));
+  first_peer->start_daemon();
+  EXPECT_TRUE(wait_for_write(200ms));
+  check_recovery_after_healing();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ReconnectionTest, ::testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim

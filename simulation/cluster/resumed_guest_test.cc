@@ -1,0 +1,107 @@
+// A vhost-user guest that resumes on the source of its migration. The ownership checker reports a
+// return of the volume as a violation, unless the test has allowed it.
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+using enum GuestEvent;
+
+class ResumedGuestTest : public IdleClusterFixture {
+ protected:
+  // Leaves the guest running on `owner`, and its migration to `destination` prepared.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+    destination = list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+    send_event(*owner, kStarted);
+    ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));
+    volume->ownership.allow_writes(destination->get_guests().begin()->first);
+  }
+
+  void send_event(const Host& host, GuestEvent event) {
+    host.get_guests().begin()->second->schedule_event(event);
+    EXPECT_TRUE(simulation->run_for(10ms));
+  }
+  bool wait_for_owner(const Host& host) {
+    return cluster->run_until([&] { return &get_owner() == &host; }, 5s);
+  }
+  bool switch_over() {
+    send_event(*owner, kPaused);
+    send_event(*destination, kStarted);
+    return wait_for_owner(*destination);
+  }
+  void allow_return() { volume->ownership.observe_command(OwnershipCommand::kAbort); }
+
+  void expect_resume_to_return_volume() {
+    EXPECT_TRUE(write_block(*owner));
+    EXPECT_TRUE(wait_for_owner(*owner));
+    EXPECT_EQ(cluster->environment.counters["guest: failed request"], 0);
+    check_recovery_after_healing();
+  }
+  void expect_resume_to_fail() {
+    EXPECT_FALSE(write_block(*owner));
+    EXPECT_EQ(cluster->environment.counters["guest: failed request"], 1);
+    EXPECT_EQ(&get_owner(), destination);
+    EXPECT_TRUE(write_block(*destination));
+    check_recovery_after_healing();
+  }
+
+  Host* destination = nullptr;
+};
+
+TEST_P(ResumedGuestTest, VolumeReturnsOnceTheDestinationsGuestHasDisconnected) {
+  ASSERT_TRUE(switch_over());
+  send_event(*destination, kDisconnected);
+  allow_return();
+  send_event(*owner, kResumed);
+  expect_resume_to_return_volume();
+}
+
+TEST_P(ResumedGuestTest, VolumeReturnsIfTheGuestResumesDuringTheRelease) {
+  send_event(*owner, kPaused);
+  // With only two members running, the release cannot commit.
+  for (Host* host : {first_peer, second_peer, spare}) host->get_process().pause();
+  send_event(*destination, kStarted);
+  send_event(*destination, kDisconnected);
+  allow_return();
+  send_event(*owner, kResumed);
+  const uint64_t initial_epoch = volume->record.epoch();
+  for (Host* host : {first_peer, second_peer, spare}) host->get_process().resume();
+  expect_resume_to_return_volume();
+  EXPECT_GE(volume->record.epoch(), initial_epoch + 2);
+}
+
+TEST_P(ResumedGuestTest, VolumeStaysWithAConnectedGuestThatRanOnTheDestination) {
+  ASSERT_TRUE(switch_over());
+  send_event(*destination, kPaused);
+  send_event(*owner, kResumed);
+  expect_resume_to_fail();
+}
+
+TEST_P(ResumedGuestTest, VolumeStaysOnADestinationThatHasWritten) {
+  ASSERT_TRUE(switch_over());
+  ASSERT_TRUE(write_block(*destination));
+  send_event(*destination, kDisconnected);
+  send_event(*owner, kResumed);
+  expect_resume_to_fail();
+}
+
+TEST_P(ResumedGuestTest, VolumeDoesNotReturnToAGuestThatRanDuringTheSwitchover) {
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+  ASSERT_TRUE(wait_for_owner(*destination));
+  send_event(*owner, kPaused);
+  send_event(*owner, kResumed);
+  expect_resume_to_fail();
+}
+
+TEST_P(ResumedGuestTest, AbortCommandIgnoresAConnectedGuestOnTheDestination) {
+  ASSERT_TRUE(switch_over());
+  ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
+  send_event(*owner, kResumed);
+  expect_resume_to_return_volume();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ResumedGuestTest, ::testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace remora::sim

@@ -1,0 +1,230 @@
+#include "simulation/cluster/simulation.h"
+
+#include <set>
+
+#include "simulation/cluster/convergence.h"
+
+namespace remora::sim {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kConvergenceTimeout = 180s;
+constexpr Duration kHostReplacementDelay = 10s;
+constexpr int kMaxRepairRounds = 5;
+
+Parameters make_parameters(Random& random, Simulation::ParameterEditor edit_parameters) {
+  Parameters parameters = draw_parameters(random);
+  edit_parameters(parameters);
+  return parameters;
+}
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed, spdlog::level::level_enum log_level,
+                       ParameterEditor edit_parameters)
+    : environment_(seed),
+      logger_(environment_.scheduler, log_level),
+      cluster_(environment_, make_parameters(environment_.get_random(), edit_parameters)) {}
+
+bool Simulation::run_for(Duration duration) {
+  std::ignore = cluster_.run_until([] { return false; }, duration);
+  return environment_.violation.empty();
+}
+
+bool Simulation::poll_until_resolved(absl::FunctionRef<std::string()> step) {
+  const Duration deadline = environment_.scheduler.get_time() + kConvergenceTimeout;
+  for (std::string problem = step(); !problem.empty(); problem = step()) {
+    if (environment_.scheduler.get_time() > deadline) {
+      environment_.report_violation("no convergence: {}", problem);
+    }
+    if (!run_for(kPollInterval)) return false;
+  }
+  return environment_.violation.empty();
+}
+
+bool Simulation::start_cluster() {
+  for (const auto& host : cluster_.hosts) host->start_daemon();
+  for (const auto& placement : cluster_.placements) placement->start_service();
+  if (!poll_until_resolved([this] { return describe_divergence(cluster_); })) return false;
+  return poll_until_resolved([this] {
+    if (operator_.get_pending_count() > 0) return "a command is pending";
+    const size_t count = cluster_.monitor.list_live_volumes().size();
+    for (size_t i = count; i < cluster_.parameters.volume_count; ++i) operator_.create_volume();
+    return count < cluster_.parameters.volume_count ? "volumes are not created" : "";
+  });
+}
+
+void Simulation::attach_volumes() {
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    operator_.send_command(Command::kAttach, *volume, draw_live_host());
+  }
+}
+
+bool Simulation::run_faults() {
+  attach_volumes();
+  if (!run_for(environment_.get_random().draw_log_uniform(1ms, 1s))) return false;
+  faults_.start_faults();
+  operator_.start_random_commands();
+  if (cluster_.parameters.loses_metadata) {
+    metadata_loss_.schedule_loss(cluster_.parameters.fault_phase_duration);
+  }
+  if (!run_for(cluster_.parameters.fault_phase_duration)) return false;
+  operator_.stop_random_commands();
+  faults_.stop_faults();
+  return run_for(environment_.get_random().draw_log_uniform(1ms, 1s));
+}
+
+bool Simulation::check_recovery() {
+  cluster_.parameters.workload.is_running = false;
+  if (!converge_cluster() || !check_guest_reads() || !check_copies()) return false;
+  for (const auto& host : cluster_.hosts) {
+    for (const auto& device : host->get_devices()) device->check_store_id();
+  }
+  return environment_.violation.empty();
+}
+
+bool Simulation::converge_cluster() {
+  return poll_until_resolved([this]() -> std::string {
+    metadata_loss_.resolve_unseen_stores(operator_);
+    if (metadata_loss_.is_pending()) return "the metadata is not recovered";
+    replace_lost_hosts_if_blocked();
+    if (operator_.get_pending_count() == 0) send_recovery_commands();
+    const std::string divergence = describe_divergence(cluster_);
+    return divergence.empty() && operator_.get_pending_count() > 0 ? "a command is pending"
+                                                                   : divergence;
+  });
+}
+
+// What remora leaves to the operator: a VM on a lost host, an unfinished migration or
+// maintenance, and drains that leave too few hosts.
+void Simulation::send_recovery_commands() {
+  const proto::MaintenanceRecord maintenance = read_maintenance_record(cluster_);
+  for (const auto& entry : maintenance.entries()) operator_.end_maintenance(entry.host());
+  std::set<std::string> usable_domains;
+  for (const auto& host : cluster_.hosts) {
+    if (!host->is_lost() && !is_draining(cluster_, host->get_name()))
+      usable_domains.insert(host->get_domain());
+  }
+  for (const auto& host : cluster_.hosts) {
+    if (host->is_lost() || usable_domains.size() >= kCopyCount) continue;
+    if (usable_domains.insert(host->get_domain()).second)
+      operator_.set_draining(host->get_name(), false);
+  }
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    const proto::VolumeRecord& record = volume->record;
+    if (!volume->has_guest()) continue;
+    // A source that has released the volume to a lost destination cannot take it back.
+    const bool is_successor_lost =
+        record.has_successor() &&
+        cluster_.get_host(record.successor().attachment().host()).is_lost();
+    if (cluster_.get_host(record.attachment().host()).is_lost() ||
+        (is_successor_lost && environment_.get_random().draw_boolean(0.3))) {
+      operator_.send_command(Command::kForcedAttach, *volume, draw_live_host());
+    } else if (record.has_successor()) {
+      operator_.send_command(
+          environment_.get_random().draw_element({Command::kAbortMigration, Command::kMigrate}),
+          *volume, record.successor().attachment().host());
+    }
+  }
+}
+
+// With two members lost or damaged, a seal cannot tell a restarted third one from a rolled-back
+// one. It waits until the missing stores are known to be lost, which takes their hosts' return.
+void Simulation::replace_lost_hosts_if_blocked() {
+  const auto is_damaged = [this](const proto::Member& member) {
+    return cluster_.get_host(member.host()).is_storage_damaged();
+  };
+  const bool is_blocked =
+      std::ranges::any_of(cluster_.monitor.list_live_volumes(), [&](const MonitoredVolume* volume) {
+        return volume->record.opened_epoch() < volume->record.epoch() &&
+               std::ranges::count_if(volume->record.members(), is_damaged) >= kCopyCount - 1;
+      });
+  blocked_duration_ = is_blocked ? blocked_duration_ + kPollInterval : 0s;
+  if (blocked_duration_ < kHostReplacementDelay) return;
+  for (const auto& host : cluster_.hosts) {
+    if (!host->is_lost()) continue;
+    ++environment_.counters["host: replaced to unblock a takeover"];
+    host->replace_host();
+  }
+}
+
+bool Simulation::check_guest_reads() {
+  std::set<const MonitoredVolume*> checked_volumes;
+  return poll_until_resolved([&]() -> std::string {
+    replace_lost_hosts_if_blocked();
+    if (operator_.get_pending_count() > 0) return "a command is pending";
+    send_recovery_commands();
+    std::string problem;
+    for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+      if (checked_volumes.contains(volume)) continue;
+      problem = fmt::format("volume is not attached: volume={} status={}", volume->record.name(),
+                            operator_.get_last_status().ToString());
+      if (Guest* guest = cluster_.find_guest(*volume)) {
+        guest->schedule_full_check();
+        checked_volumes.insert(volume);
+      } else if (!volume->has_guest()) {
+        operator_.send_command(Command::kAttach, *volume, draw_live_host());
+      }
+    }
+    return problem;
+  });
+}
+
+bool Simulation::check_copies() {
+  for (int round = 0; converge_cluster(); ++round) {
+    if (check_stored_data(cluster_)) return check_reports();
+    if (round == kMaxRepairRounds) environment_.report_violation("stored data stays unreadable");
+  }
+  return false;
+}
+
+bool Simulation::check_reports() {
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    // Verification reads every block, which takes longer than the rest of most simulations.
+    const bool is_verified = environment_.get_random().draw_boolean(0.2);
+    if (!run_command(is_verified ? Command::kVerify : Command::kShow, *volume)) return false;
+  }
+  return true;
+}
+
+// Repeats `command` until it succeeds.
+bool Simulation::run_command(Command command, MonitoredVolume& volume) {
+  operator_.send_command(command, volume, "");
+  return poll_until_resolved([&]() -> std::string {
+    if (operator_.get_pending_count() > 0) return "a command is pending";
+    if (operator_.get_last_status().ok()) return "";
+    operator_.send_command(command, volume, "");
+    return operator_.get_last_status().ToString();
+  });
+}
+
+std::string Simulation::draw_live_host() {
+  while (true) {
+    const Host& host = *environment_.get_random().draw_element(cluster_.hosts);
+    if (!host.is_lost()) return host.get_name();
+  }
+}
+
+SimulationResult Simulation::get_result() const {
+  SimulationResult result{environment_.violation, environment_.scheduler.get_trace_hash(),
+                          environment_.counters};
+  result.counters["total: events"] = environment_.scheduler.get_event_count();
+  result.counters["total: simulated seconds"] = environment_.scheduler.get_time() / 1s;
+  result.counters["host: wrote more than its disk's size"] =
+      std::ranges::count_if(cluster_.hosts, [this](const auto& host) {
+        return host->get_device().get_disk().get_counters().written_bytes >
+               cluster_.parameters.disk_bytes;
+      });
+  return result;
+}
+
+SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
+  Simulation simulation(seed, log_level, [](Parameters& /*parameters*/) {});
+  std::ignore =
+      simulation.start_cluster() && simulation.run_faults() && simulation.check_recovery();
+  SimulationResult result = simulation.get_result();
+  if (!simulation.get_cluster().environment.has_verdict) result.violation.clear();
+  return result;
+}
+
+}  // namespace remora::sim

@@ -1,0 +1,67 @@
+// Runs a whole cluster from one seed. docs/testing.md describes the faults and the checks.
+#pragma once
+
+#include <string>
+
+#include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/metadata_loss.h"
+#include "simulation/cluster/operator.h"
+#include "simulation/cluster/trace_logger.h"
+
+namespace remora::sim {
+
+struct SimulationResult {
+  std::string violation;  // Empty if every check held.
+  uint64_t trace_hash = 0;
+  Counters counters;
+};
+
+// The phases of a simulation. Those that return a bool return false once there is a violation.
+class Simulation {
+ public:
+  using ParameterEditor = absl::FunctionRef<void(Parameters&)>;
+
+  // `edit_parameters` may override what the seed selects. `log_level` does not affect the result.
+  Simulation(uint64_t seed, spdlog::level::level_enum log_level, ParameterEditor edit_parameters);
+
+  // Starts every process and creates the volumes.
+  [[nodiscard]] bool start_cluster();
+  void attach_volumes();
+  // Attaches the volumes, runs the seed's random faults and commands, and ends the faults.
+  [[nodiscard]] bool run_faults();
+  // Stops the guests, waits for convergence, and reads every volume and every copy.
+  [[nodiscard]] bool check_recovery();
+
+  [[nodiscard]] bool run_for(Duration duration);
+  // Calls `step` periodically until it returns no remaining problem. A timeout is a violation.
+  [[nodiscard]] bool poll_until_resolved(absl::FunctionRef<std::string()> step);
+
+  Cluster& get_cluster() { return cluster_; }
+  Operator& get_operator() { return operator_; }
+  MetadataLoss& get_metadata_loss() { return metadata_loss_; }
+  SimulationResult get_result() const;
+
+ private:
+  bool converge_cluster();
+  void send_recovery_commands();
+  void replace_lost_hosts_if_blocked();
+  bool check_guest_reads();
+  bool check_copies();
+  bool check_reports();
+  bool run_command(Command command, MonitoredVolume& volume);
+  std::string draw_live_host();
+
+  Environment environment_;
+  TraceLogger logger_;
+  Cluster cluster_;
+  Operator operator_{cluster_};
+  FaultInjector faults_{cluster_, operator_};
+  MetadataLoss metadata_loss_{cluster_};
+  Duration blocked_duration_{};
+};
+
+// Runs all phases with the seed's own parameters.
+SimulationResult run_simulation(uint64_t seed,
+                                spdlog::level::level_enum log_level = spdlog::level::off);
+
+}  // namespace remora::sim

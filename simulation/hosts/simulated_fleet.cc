@@ -1,0 +1,37 @@
+#include "simulation/hosts/simulated_fleet.h"
+
+#include "simulation/hosts/invariants.h"
+
+namespace remora::fleet {
+
+SimulatedFleet::SimulatedFleet(EventLoop& loop, KeyValueStore& key_values, DataRates rates)
+    : data_(loop, key_values, rates,
+            {.on_record_change =
+                 [this](const proto::VolumeRecord* previous, const proto::VolumeRecord& current) {
+                   if (previous == nullptr) return;
+                   violation_.Update(check_record_change(data_, *previous, current));
+                 },
+             .on_member_progress = std::bind_front(&SimulatedFleet::advance_owner, this)}) {}
+
+void SimulatedFleet::start_host(const std::string& name, const std::string& listen_address,
+                                HostIo io) {
+  Host& host = hosts_[name];
+  proto::HostRecord record;
+  record.set_name(name);
+  record.set_address(listen_address);
+  record.set_boot_count(++host.boot_count);
+  host.process.emplace(io, data_, running_hosts_, std::move(record));
+}
+
+std::vector<std::string> SimulatedFleet::list_guests(const std::string& name) const {
+  return running_hosts_.at(name)->list_guests();
+}
+
+void SimulatedFleet::advance_owner(const proto::VolumeRecord& record) {
+  const auto host = running_hosts_.find(record.attachment().host());
+  if (host == running_hosts_.end()) return;
+  if (SimulatedOwner* owner = host->second->find_owner(VolumeId(record.id())))
+    owner->advance_record();
+}
+
+}  // namespace remora::fleet

@@ -1,0 +1,299 @@
+#include "simulation/hosts/simulated_host.h"
+
+#include "base/check.h"
+#include "metadata/keys.h"
+#include "metadata/report_digest.h"
+#include "metadata/volume_settings.h"
+#include "simulation/hosts/host_reports.h"
+
+namespace remora::fleet {
+namespace {
+
+absl::Status make_not_owned_error(const std::string& host, VolumeId volume) {
+  return absl::FailedPreconditionError(
+      fmt::format("host {} does not own volume {:016x}", host, volume));
+}
+
+}  // namespace
+
+SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
+                             proto::HostRecord record)
+    : io_(io),
+      data_(data),
+      peers_(peers),
+      record_(std::move(record)),
+      directory_(io.key_values, [] {}),
+      channels_(io.loop, io.network, [](const std::string& /*host*/) { return std::string(); }),
+      context_{
+          .loop = io.loop,
+          .key_values = io.key_values,
+          .channels = channels_,
+          .directory = directory_,
+          .host_name = record_.name(),
+      } {
+  const std::string& name = record_.name();
+  add_handlers();
+  listener_ =
+      io.network.listen(record_.address(), std::bind_front(&rpc::Server::accept, &server_)).value();
+  record_.set_address(listener_->get_address());
+  record_.set_protocol_version(metadata::kProtocolVersion);
+  record_.set_domain(data.get_hosts().at(name).domain);
+  for (const StoreId store : data.get_hosts().at(name).stores) record_.add_store_ids(store.value());
+  REMORA_CHECK(peers_.emplace(name, this).second);
+
+  attachment_watch_ =
+      io.key_values.watch(metadata::get_attachment_prefix(name), [this](const WatchUpdate& update) {
+        const bool is_boot = !std::exchange(has_loaded_attachments_, true);
+        for (const KeyValue& change : update.changes) {
+          refresh_volume(VolumeId(*metadata::parse_trailing_id(change.key)), is_boot);
+        }
+      });
+  registration_.emplace(io.loop, io.key_values, data, record_);
+}
+
+SimulatedHost::~SimulatedHost() { peers_.erase(record_.name()); }
+
+SimulatedOwner* SimulatedHost::find_owner(VolumeId volume) const {
+  const auto found = owners_.find(volume);
+  return found == owners_.end() ? nullptr : found->second.get();
+}
+
+std::vector<std::string> SimulatedHost::list_guests() const {
+  std::vector<std::string> names;
+  for (const auto& [volume, owner] : owners_) {
+    if (!owner->get_identity().is_internal()) names.push_back(owner->get_record().name());
+  }
+  return names;
+}
+
+void SimulatedHost::add_handlers() {
+  server_.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
+    responder.reply({.body = view_text(encode_report(request.known_digest()))});
+  });
+  server_.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
+    const auto response = inspect_replica(data_, ReplicaId(request.replica().replica_id()));
+    response.ok() ? responder.reply(*response) : responder.fail(response.status());
+  });
+  server_.add_handler(rpc::kChangeMembers, [this](const auto& request, rpc::Responder responder) {
+    const VolumeId volume(request.volume_id());
+    SimulatedOwner* owner = find_owner(volume);
+    if (owner == nullptr) return responder.fail(make_not_owned_error(record_.name(), volume));
+    owner->change_members(request, rpc::make_status_reply(std::move(responder)));
+  });
+  server_.add_handler(
+      rpc::kHostUpdateVolume, [this](const auto& request, rpc::Responder responder) {
+        const VolumeId volume(request.volume_id());
+        SimulatedOwner* owner = find_owner(volume);
+        if (owner == nullptr) return responder.fail(make_not_owned_error(record_.name(), volume));
+        owner->update_settings(request.update(), rpc::make_status_reply(std::move(responder)));
+      });
+  server_.add_handler(rpc::kGetInventory, [this](const auto&, rpc::Responder responder) {
+    responder.reply(make_inventory(data_, record_));
+  });
+  server_.add_handler(rpc::kAwaitSwitchover, [this](const auto& request, rpc::Responder responder) {
+    SimulatedOwner* owner = find_owner(VolumeId(request.volume_id()));
+    owner != nullptr ? owner->await_swaps(rpc::make_status_reply(std::move(responder)))
+                     : responder.reply();
+  });
+  add_volume_handler(rpc::kHostAttach, &SimulatedHost::attach_volume);
+  add_volume_handler(rpc::kHostDetach, &SimulatedHost::detach_volume);
+  add_volume_handler(rpc::kHostPrepareMigration, &SimulatedHost::prepare_migration);
+  add_volume_handler(rpc::kHostCommitMigration, &SimulatedHost::commit_migration);
+}
+
+template <class Request, class Response>
+void SimulatedHost::add_volume_handler(const rpc::Method<Request, Response>& method,
+                                       void (SimulatedHost::*handler)(const Request&,
+                                                                      const VersionedVolume&,
+                                                                      rpc::Responder)) {
+  server_.add_handler(method, [=, this](const Request& request, rpc::Responder responder) {
+    const VolumeId id(request.volume_id());
+    // As on a Node, a prepared migration's pause does not include etcd.
+    if (method.id == rpc::kHostCommitMigration.id && prepared_sources_.contains(id)) {
+      return commit_handover(id, prepared_sources_.extract(id).mapped(), std::move(responder));
+    }
+    metadata::read_volume(
+        io_.key_values, id,
+        lifetime_.guard([=, this, responder = std::move(responder)](const auto& volume) mutable {
+          if (!volume.ok()) return responder.fail(volume.status());
+          (this->*handler)(request, *volume, std::move(responder));
+        }));
+  });
+}
+
+void SimulatedHost::attach_volume(const proto::HostAttachRequest& request,
+                                  const VersionedVolume& volume, rpc::Responder responder) {
+  const VolumeId id(request.volume_id());
+  const SimulatedOwner* owner = find_owner(id);
+  if (owner != nullptr && owner->get_identity().id() == volume.record.attachment().id() &&
+      owner->get_identity().is_internal() == request.is_internal()) {
+    return reply_with_epoch(id, responder);
+  }
+  start_takeover(make_identity(request.is_internal()), volume,
+                 request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach,
+                 std::move(responder));
+}
+
+void SimulatedHost::detach_volume(const proto::HostDetachRequest& request,
+                                  const VersionedVolume& /*volume*/, rpc::Responder responder) {
+  const VolumeId id(request.volume_id());
+  SimulatedOwner* owner = find_owner(id);
+  if (owner == nullptr || owner->get_identity().id() != request.attachment_id()) {
+    return responder.fail(make_not_owned_error(record_.name(), id));
+  }
+  owner->detach([this, id, responder = std::move(responder)](const absl::Status& status) mutable {
+    close_owner(id);
+    responder.finish(status);
+  });
+}
+
+void SimulatedHost::prepare_migration(const proto::HostMigrationRequest& request,
+                                      const VersionedVolume& volume, rpc::Responder responder) {
+  prepare_handover(
+      request, volume.record,
+      [this, id = VolumeId(request.volume_id()), source_host = volume.record.attachment().host(),
+       responder = std::move(responder)](const absl::Status& status) mutable {
+        if (status.ok()) prepared_sources_[id] = source_host;
+        responder.finish(status);
+      });
+}
+
+void SimulatedHost::commit_migration(const proto::HostMigrationRequest& request,
+                                     const VersionedVolume& volume, rpc::Responder responder) {
+  const VolumeId id(request.volume_id());
+  if (find_owner(id) != nullptr) return reply_with_epoch(id, responder);
+  prepare_handover(request, volume.record,
+                   [this, id, source_host = volume.record.attachment().host(),
+                    responder = std::move(responder)](const absl::Status& status) mutable {
+                     if (!status.ok()) return responder.fail(status);
+                     commit_handover(id, source_host, std::move(responder));
+                   });
+}
+
+void SimulatedHost::prepare_handover(const proto::HostMigrationRequest& request,
+                                     const proto::VolumeRecord& record, StatusCallback done) {
+  const VolumeId id(record.id());
+  SimulatedOwner* source = find_remote_owner(record.attachment().host(), id);
+  if (source == nullptr) return done(make_not_owned_error(record.attachment().host(), id));
+  if (record.attachment().host() == record_.name() || request.is_abort()) {
+    return done(absl::FailedPreconditionError("the migration is an abort, or to the owner's host"));
+  }
+  proto::Successor successor;
+  *successor.mutable_attachment() = make_identity(false);
+  *successor.mutable_source() = record.attachment();
+  successor.set_boot_count(record_.boot_count());
+  proto::Member member;
+  member.set_replica_id(io_.loop.draw_random() | 1);
+  member.set_host(record_.name());
+  member.set_store_id(request.store_id());
+  member.set_role(proto::ROLE_INCOMING);
+  member.set_boot_count(record_.boot_count());
+  source->prepare_handover(successor, request.adds_replica() ? &member : nullptr,
+                           lifetime_.guard(std::move(done)));
+}
+
+void SimulatedHost::commit_handover(VolumeId volume, const std::string& source_host,
+                                    rpc::Responder responder) {
+  SimulatedOwner* source = find_remote_owner(source_host, volume);
+  if (source == nullptr || source->get_record().successor().attachment().host() != record_.name()) {
+    return responder.fail(absl::FailedPreconditionError("the migration is no longer prepared"));
+  }
+  source->release(lifetime_.guard([this, volume, source_host, responder = std::move(responder)](
+                                      const absl::StatusOr<VersionedVolume>& released) mutable {
+    if (!released.ok()) return responder.fail(released.status());
+    open_owner(released->record.successor().attachment(), *released).start_handover();
+    peers_.at(source_host)->close_owner(volume);
+    reply_with_epoch(volume, responder);
+  }));
+}
+
+void SimulatedHost::start_takeover(const proto::Attachment& identity, const VersionedVolume& volume,
+                                   ClaimKind kind, rpc::Responder responder) {
+  const VolumeId id(volume.record.id());
+  // A refused claim must not replace the attachment that this host has.
+  proto::VolumeRecord claimed = volume.record;
+  if (absl::Status status = claim_epoch(claimed, identity, kind); !status.ok()) {
+    return responder.fail(status);
+  }
+  open_owner(identity, volume)
+      .start_takeover(kind, [this, id, responder = std::move(responder)](auto status) mutable {
+        if (status.ok()) return reply_with_epoch(id, responder);
+        close_owner(id);
+        responder.fail(status);
+      });
+}
+
+SimulatedOwner& SimulatedHost::open_owner(const proto::Attachment& identity,
+                                          const VersionedVolume& volume) {
+  owner_version_.reset();
+  return *(owners_[VolumeId(volume.record.id())] = std::make_unique<SimulatedOwner>(
+               context_, data_, identity, volume, [this] { owner_version_.reset(); }));
+}
+
+void SimulatedHost::close_owner(VolumeId volume) {
+  owners_.erase(volume);
+  owner_version_.reset();
+}
+
+// Without the caches, a fleet's polls would occupy most of its thread.
+std::string SimulatedHost::encode_report(uint64_t known_digest) {
+  const ModelledHost& host = data_.get_hosts().at(record_.name());
+  if (std::exchange(storage_version_, host.storage_version) != host.storage_version) {
+    storage_encoding_ = make_host_report(data_, record_.name()).SerializeAsString();
+  }
+  if (std::exchange(owner_version_, host.owner_version) != host.owner_version) {
+    owner_report_.Clear();
+    for (const auto& [volume, owner] : owners_) {
+      if (owner->get_epoch() != Epoch()) *owner_report_.add_owned_volumes() = owner->make_report();
+    }
+    metadata::abbreviate_report(owner_report_, 0);
+  }
+  if (report_filter_) {
+    proto::HostReport report = owner_report_;
+    report.MergeFromString(storage_encoding_);
+    report_filter_(report);
+    metadata::abbreviate_report(report, known_digest);
+    return report.SerializeAsString();
+  }
+  proto::HostReport abbreviated;
+  abbreviated.set_owned_volumes_digest(owner_report_.owned_volumes_digest());
+  const bool is_known = known_digest == abbreviated.owned_volumes_digest();
+  return storage_encoding_ + (is_known ? abbreviated : owner_report_).SerializeAsString();
+}
+
+void SimulatedHost::reply_with_epoch(VolumeId volume, rpc::Responder& responder) const {
+  proto::AttachmentInfo info;
+  info.set_epoch(owners_.at(volume)->get_epoch().value());
+  responder.reply(info);
+}
+
+SimulatedOwner* SimulatedHost::find_remote_owner(const std::string& host, VolumeId volume) const {
+  return peers_.contains(host) ? peers_.at(host)->find_owner(volume) : nullptr;
+}
+
+proto::Attachment SimulatedHost::make_identity(bool is_internal) const {
+  proto::Attachment identity;
+  identity.set_id(io_.loop.draw_random() | 1);
+  identity.set_host(record_.name());
+  identity.set_is_internal(is_internal);
+  return identity;
+}
+
+// Recovers the attachments of the previous boot, and ends those that a later epoch has fenced.
+void SimulatedHost::refresh_volume(VolumeId id, bool is_boot) {
+  metadata::read_volume(io_.key_values, id,
+                        lifetime_.guard([=, this](const absl::StatusOr<VersionedVolume>& volume) {
+                          if (absl::IsNotFound(volume.status())) return close_owner(id);
+                          if (!volume.ok()) return refresh_volume(id, is_boot);
+                          const proto::Attachment& attachment = volume->record.attachment();
+                          const SimulatedOwner* owner = find_owner(id);
+                          if (owner == nullptr && is_boot && attachment.host() == record_.name()) {
+                            start_takeover(attachment, *volume, ClaimKind::kRecovery, {});
+                          } else if (owner != nullptr && owner->get_epoch() != Epoch() &&
+                                     owner->get_epoch() < Epoch(volume->record.epoch())) {
+                            close_owner(id);
+                          }
+                        }));
+}
+
+}  // namespace remora::fleet

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "rpc/server.h"
+#include "simulation/hosts/data_model.h"
+#include "simulation/hosts/simulated_owner.h"
+#include "simulation/hosts/simulated_registration.h"
+
+namespace remora::fleet {
+
+class SimulatedHost;
+
+// The running hosts, by name. They call each other directly instead of by RPC.
+using RunningHosts = std::map<std::string, SimulatedHost*>;
+
+using ReportFilter = std::function<void(proto::HostReport&)>;
+
+struct HostIo {
+  EventLoop& loop;
+  Network& network;
+  KeyValueStore& key_values;
+};
+
+// One boot of a host that stores no data. Toward the placement service and etcd it acts as a Node:
+// it registers, answers the host-control RPCs, keeps a Node's three watches, deletes tombstones and
+// writes watermarks. It cannot abort a migration or serve `volume verify`.
+// It is online from its registration, and destruction is a crash.
+// Thread ownership: the event loop's thread.
+class SimulatedHost {
+ public:
+  // `record` has the name, the address to listen on and the boot count. The rest is from `data`.
+  SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers, proto::HostRecord record);
+  ~SimulatedHost();
+
+  // Returns null unless the host has an attachment of `volume`.
+  SimulatedOwner* find_owner(VolumeId volume) const;
+  // Returns the names of the volumes that guests have attached here.
+  std::vector<std::string> list_guests() const;
+  // Lets `filter`, unless it is null, change each report: for states that the model lacks.
+  void set_report_filter(ReportFilter filter) { report_filter_ = std::move(filter); }
+
+ private:
+  using VersionedVolume = metadata::VersionedVolume;
+
+  void add_handlers();
+  template <class Request, class Response>
+  void add_volume_handler(const rpc::Method<Request, Response>& method,
+                          void (SimulatedHost::*handler)(const Request&, const VersionedVolume&,
+                                                         rpc::Responder));
+  void attach_volume(const proto::HostAttachRequest& request, const VersionedVolume& volume,
+                     rpc::Responder responder);
+  void detach_volume(const proto::HostDetachRequest& request, const VersionedVolume& volume,
+                     rpc::Responder responder);
+  void prepare_migration(const proto::HostMigrationRequest& request, const VersionedVolume& volume,
+                         rpc::Responder responder);
+  void commit_migration(const proto::HostMigrationRequest& request, const VersionedVolume& volume,
+                        rpc::Responder responder);
+  void prepare_handover(const proto::HostMigrationRequest& request,
+                        const proto::VolumeRecord& record, StatusCallback done);
+  void commit_handover(VolumeId volume, const std::string& source_host, rpc::Responder responder);
+  void start_takeover(const proto::Attachment& identity, const VersionedVolume& volume,
+                      ClaimKind kind, rpc::Responder responder);
+  SimulatedOwner& open_owner(const proto::Attachment& identity, const VersionedVolume& volume);
+  void close_owner(VolumeId volume);
+  std::string encode_report(uint64_t known_digest);
+  void reply_with_epoch(VolumeId volume, rpc::Responder& responder) const;
+  SimulatedOwner* find_remote_owner(const std::string& host, VolumeId volume) const;
+  proto::Attachment make_identity(bool is_internal) const;
+
+  void refresh_volume(VolumeId id, bool is_boot);
+
+  HostIo io_;
+  DataModel& data_;
+  RunningHosts& peers_;
+  proto::HostRecord record_;
+  metadata::HostDirectory directory_;
+  // These two are unused, but part of a HostContext.
+  rpc::HostChannels channels_;
+  HostContext context_;
+  rpc::Server server_;
+  std::unique_ptr<Listener> listener_;
+  std::map<VolumeId, std::unique_ptr<SimulatedOwner>> owners_;
+  std::map<VolumeId, std::string> prepared_sources_;
+  // The two parts of the report, each with the ModelledHost's version while it is valid.
+  std::string storage_encoding_;
+  std::optional<uint64_t> storage_version_;
+  proto::HostReport owner_report_;
+  std::optional<uint64_t> owner_version_;
+  ReportFilter report_filter_;
+  bool has_loaded_attachments_ = false;
+  Lifetime lifetime_;
+  std::unique_ptr<KeyValueStore::Watch> attachment_watch_;
+  std::optional<SimulatedRegistration> registration_;
+};
+
+}  // namespace remora::fleet

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "io/key_value_store.h"
+#include "simulation/io/scheduler.h"
+
+namespace remora::sim {
+
+// The state of one simulated etcd cluster. Its methods take effect at once, so a test can use them
+// to prepare and inspect keys. Code under test uses SimulatedKeyValueStore.
+class KeyValueService {
+ public:
+  // Receives one revision's changes. A deleted key has revision zero.
+  using Observer = Callback<void(const std::vector<KeyValue>&)>;
+
+  explicit KeyValueService(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  KeyValue read(const std::string& key) const;
+  std::vector<KeyValue> read_prefix(const std::string& prefix) const;  // By ascending key.
+  // Rejects what etcd rejects: a repeated key, more than 128 operations, or an expired lease.
+  absl::StatusOr<TransactionResult> commit(const Transaction& transaction);
+  Revision get_revision() const { return revision_; }
+
+  LeaseId grant_lease(Duration time_to_live);
+  absl::Status renew_lease(LeaseId lease);
+  // Deletes the lease and its keys, as its expiry does.
+  void revoke_lease(LeaseId lease);
+
+  // During an outage, requests time out, watches are silent and no lease expires. Its end renews
+  // every lease, as the election of an etcd leader does.
+  void set_available(bool is_available);
+  bool is_available() const { return is_available_; }
+
+  // Models the restore of a backup: keys and the revision return to an earlier state, leases end,
+  // and watches start again. A default Backup is a new etcd.
+  struct Backup {
+    Revision revision = 1;
+    std::vector<KeyValue> entries;
+  };
+  Backup take_backup() const;
+  void restore_backup(const Backup& backup);
+
+  // `observer` runs inside each later modification until it is removed, and must not modify keys.
+  // A restore calls it with no changes.
+  uint64_t add_observer(Observer observer);
+  void remove_observer(uint64_t id) { observers_.erase(id); }
+
+ private:
+  struct Entry {
+    std::string value;
+    Revision revision = 0;
+    LeaseId lease = 0;
+  };
+  struct Lease {
+    Duration time_to_live{};
+    Duration deadline{};
+  };
+
+  absl::Status validate_transaction(const Transaction& transaction) const;
+  void apply_mutations(const Transaction& transaction);
+  void extend_lease(LeaseId id, Lease& lease);
+
+  Scheduler& scheduler_;
+  Revision revision_ = 1;
+  std::map<std::string, Entry> entries_;
+  std::map<LeaseId, Lease> leases_;
+  LeaseId last_lease_id_ = 0;
+  std::map<uint64_t, Observer> observers_;
+  uint64_t last_observer_id_ = 0;
+  bool is_available_ = true;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::sim

@@ -1,0 +1,1 @@
+remora_library(placement_scenarios DEPENDS remora_fleet_hosts remora_placement remora_sim_io)

@@ -1,0 +1,101 @@
+#include "simulation/placement/service_fixture.h"
+
+namespace remora::placement {
+namespace {
+
+using ::testing::Contains;
+using ::testing::SizeIs;
+
+class BalancerTest : public ServiceFixture {
+ protected:
+  static constexpr int kVolumeCount = 48;
+  static constexpr uint64_t kCapacityBytes = 100 * kGiB;
+
+  // Fills six hosts to about half, with volumes of 1 to 3 GiB.
+  void start_cluster() {
+    add_hosts(6, kCapacityBytes);
+    for (int index = 0; index < kVolumeCount; ++index) {
+      add_guest(std::to_string(index), fmt::format("host{}", index % 6), (1 + index % 3) * kGiB);
+    }
+    scheduler.run_for(60s);
+  }
+
+  void expect_balance() {
+    const proto::ClusterStatus status = get_status();
+    double mean_bytes = 0;
+    for (const auto& host : status.hosts()) mean_bytes += static_cast<double>(host.live_bytes());
+    mean_bytes /= status.hosts_size();
+    for (const auto& host : status.hosts()) {
+      EXPECT_NEAR(host.live_bytes(), mean_bytes, mean_bytes / 10) << host.name();
+    }
+    expect_no_change();
+  }
+};
+
+TEST_F(BalancerTest, FillsAddedHostsWithFarCopiesAndStops) {
+  start_cluster();
+  add_hosts(2, kCapacityBytes);
+  scheduler.run_for(60s);
+  expect_balance();
+  for (int index = 0; index < kVolumeCount; ++index) {
+    EXPECT_THAT(list_hosts(std::to_string(index)),
+                ::testing::AllOf(SizeIs(3), Contains(fmt::format("host{}", index % 6))));
+  }
+}
+
+TEST_F(BalancerTest, RelievesHostThatFillsUp) {
+  start_cluster();
+  for (const char* name : {"a", "b", "c", "d"}) add_guest(name, "host0", 5 * kGiB);
+  scheduler.run_for(60s);
+  expect_balance();
+}
+
+TEST_F(BalancerTest, NewLeaderFinishesTheRunningMoves) {
+  start_cluster();
+  rates.copy_bytes_per_second = kMiB;
+  add_hosts(1, kCapacityBytes);
+  scheduler.run_for(30s);
+  EXPECT_EQ(get_status().copies(proto::COPY_PURPOSE_BALANCE).running_count(),
+            get_copy_limits(proto::COPY_PURPOSE_BALANCE).per_target_host);
+  const uint32_t replica_count = get_host_status("host6").replica_count();
+  start_instance("placement0");
+  scheduler.run_for(30s);
+  EXPECT_EQ(get_host_status("host6").replica_count(), replica_count);
+  expect_no_change();
+  rates.copy_bytes_per_second = 1024.0 * kGiB;
+  scheduler.run_for(60s);
+  expect_balance();
+}
+
+TEST_F(BalancerTest, MovesDetachedVolumes) {
+  start_cluster();
+  for (int index = 0; index < kVolumeCount; ++index) {
+    ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, std::to_string(index)).ok());
+  }
+  add_hosts(1, kCapacityBytes);
+  scheduler.run_for(90s);
+  expect_balance();
+}
+
+TEST_F(BalancerTest, SpreadsReplicasOverStoresAndReplacesOnlyAFailedOnes) {
+  add_hosts(3, kCapacityBytes, /*store_count=*/3);
+  for (int index = 0; index < 9; ++index) add_guest(std::to_string(index), "host0");
+  scheduler.run_for(1s);
+  const proto::HostStatus host = get_host_status("host1");
+  for (const proto::StoreReport& store : host.stores()) EXPECT_EQ(store.live_bytes(), 3 * kGiB);
+  fleet.get_data().fail_store(StoreId(host.stores(0).id()));
+  scheduler.run_for(5s);
+  EXPECT_EQ(get_copied_bytes(), 3 * kGiB);
+  EXPECT_EQ(get_status().degraded_volume_count(), 0);
+  expect_no_change();
+}
+
+TEST_F(BalancerTest, LeavesAnImbalanceThatOneVolumeCauses) {
+  add_hosts(6, kCapacityBytes);
+  add_guest("db", "host0", 50 * kGiB);
+  scheduler.run_for(60s);
+  EXPECT_EQ(get_copied_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace remora::placement

@@ -1,0 +1,153 @@
+#include "disk/file_disk.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <blkid.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "base/buffer.h"
+#include "base/status_macros.h"
+#include "base/types.h"
+#include "io/event_loop.h"
+#include "os/durable_file.h"
+#include "os/files.h"
+#include "os/system_error.h"
+
+namespace remora {
+namespace {
+
+// A killed process holds its lock until its last requests have completed.
+constexpr Duration kLockTimeout = 1s;
+constexpr Duration kLockRetryDelay = 10ms;
+
+// O_EXCL refuses a block device that is mounted, or part of another device. A file ignores it.
+absl::StatusOr<FileDescriptor> open_exclusively(const std::string& path) {
+  for (Duration waited = 0s;; waited += kLockRetryDelay) {
+    FileDescriptor file(open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC));
+    if (file.is_open() && flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
+    if (errno != EWOULDBLOCK && errno != EBUSY) return make_errno_status("cannot open {}", path);
+    if (waited >= kLockTimeout) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} is locked by another process, or is a device that is in use", path));
+    }
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+}
+
+absl::Status check_size(const FileDescriptor& file, const std::string& path, uint64_t size_bytes) {
+  struct stat attributes{};
+  const off_t actual_bytes = lseek(file.get(), 0, SEEK_END);
+  if (actual_bytes < 0 || fstat(file.get(), &attributes) != 0) {
+    return make_errno_status("cannot determine the size of {}", path);
+  }
+  if (S_ISBLK(attributes.st_mode) ? std::cmp_less(actual_bytes, size_bytes)
+                                  : std::cmp_not_equal(actual_bytes, size_bytes)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} has {} bytes, but the configured size is {} bytes", path, actual_bytes, size_bytes));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status enable_direct_io(const FileDescriptor& file, const std::string& path) {
+  // A tmpfs file has no cache to bypass, and rejects O_DIRECT before Linux 6.6.
+  if (is_tmpfs_file(file)) return absl::OkStatus();
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+    return make_errno_status("cannot enable O_DIRECT for {}", path);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status write_zeros(const FileDescriptor& file, const std::string& path, uint64_t size_bytes,
+                         const std::stop_token& stop) {
+  spdlog::info("preallocating {} bytes in {}", size_bytes, path);
+  const Buffer zeros(4 * kMiB);
+  std::memset(zeros.data(), 0, zeros.size());
+  for (uint64_t offset = 0; offset < size_bytes;) {
+    if (stop.stop_requested()) return absl::CancelledError("preallocation was stopped");
+    const ssize_t written_bytes =
+        pwrite(file.get(), zeros.data(), std::min(zeros.size(), size_bytes - offset),
+               static_cast<off_t>(offset));
+    if (written_bytes < 0) {
+      return make_errno_status("cannot preallocate {} bytes in {}", size_bytes, path);
+    }
+    offset += written_bytes;
+  }
+  return absl::OkStatus();
+}
+
+// The file gets its name last, so a crash cannot leave one that is only partly preallocated.
+absl::Status create_disk_file(const std::string& path, uint64_t size_bytes, Allocation allocation,
+                              const std::stop_token& stop) {
+  const std::string partial_path = path + kPartialFileSuffix;
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor file,
+                          open_file(partial_path, O_RDWR | O_CREAT | O_EXCL));
+  const absl::Cleanup remove_partial_file = [&] { unlink(partial_path.c_str()); };
+  if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
+    return make_errno_status("cannot create {} with {} bytes", path, size_bytes);
+  }
+  if (allocation == Allocation::kWritten) {
+    REMORA_RETURN_IF_ERROR(enable_direct_io(file, path));
+    REMORA_RETURN_IF_ERROR(write_zeros(file, path, size_bytes, stop));
+  }
+  if (fsync(file.get()) != 0 || link(partial_path.c_str(), path.c_str()) != 0) {
+    return make_errno_status("cannot create {}", path);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
+                                              Allocation allocation, const std::stop_token& stop) {
+  if (size_bytes == 0 || size_bytes % kBlockBytes != 0) {
+    return absl::InvalidArgumentError(fmt::format(
+        "size_bytes={} of {} is not a positive multiple of {}", size_bytes, path, kBlockBytes));
+  }
+  struct stat attributes{};
+  // A release before 0.3.0 left an empty file when its preallocation failed.
+  if (lstat(path.c_str(), &attributes) != 0 ||
+      (S_ISREG(attributes.st_mode) && attributes.st_size == 0 && unlink(path.c_str()) == 0)) {
+    REMORA_RETURN_IF_ERROR(create_disk_file(path, size_bytes, allocation, stop));
+  }
+  REMORA_ASSIGN_OR_RETURN(FileDescriptor file, open_exclusively(path));
+  REMORA_RETURN_IF_ERROR(check_size(file, path, size_bytes));
+  REMORA_RETURN_IF_ERROR(enable_direct_io(file, path));
+  // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
+  REMORA_RETURN_IF_ERROR(sync_file_and_directory(file, path));
+  return file;
+}
+
+absl::Status check_disk_size(const std::string& path, uint64_t size_bytes) {
+  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
+  std::error_code error;
+  // Any other error takes only that device out of service, and an empty file is created again.
+  if (!file.ok() || std::filesystem::is_directory(path, error) ||
+      lseek(file->get(), 0, SEEK_END) <= 0) {
+    return absl::OkStatus();
+  }
+  return check_size(*file, path, size_bytes);
+}
+
+absl::Status check_no_foreign_signature(const std::string& path) {
+  blkid_probe probe = blkid_new_probe_from_filename(path.c_str());
+  if (probe == nullptr) return make_errno_status("cannot probe {} for signatures", path);
+  const absl::Cleanup free_probe = [probe] { blkid_free_probe(probe); };
+  blkid_probe_enable_partitions(probe, 1);
+  const int result = blkid_do_fullprobe(probe);
+  if (result < 0)
+    return absl::UnavailableError(fmt::format("cannot probe {} for signatures", path));
+  for (const char* name : {"TYPE", "PTTYPE"}) {
+    const char* type = nullptr;
+    if (blkid_probe_lookup_value(probe, name, &type, nullptr) != 0) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "{0} has a signature of type {1}. If its content is obsolete, run `wipefs --all {0}`", path,
+        type));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace remora

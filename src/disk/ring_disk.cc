@@ -1,0 +1,209 @@
+#include "disk/ring_disk.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+#include <numeric>
+#include <system_error>
+
+#include "base/check.h"
+#include "base/types.h"
+#include "os/durable_file.h"
+
+namespace remora {
+namespace {
+
+constexpr Duration kSubmitRetryDelay = 1ms;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Disk>> RingDisk::create(Reactor& reactor, FileDescriptor file,
+                                                       std::string path, uint64_t size_bytes) {
+  io_uring ring{};
+  // The reactor makes a system call in every iteration, so completions need not interrupt it.
+  const int result = io_uring_queue_init(kMaxOperationsInFlight, &ring,
+                                         IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL);
+  if (result < 0) return absl::ErrnoToStatus(-result, "cannot create an io_uring for " + path);
+  return std::unique_ptr<Disk>(
+      new RingDisk(reactor, std::move(file), std::move(path), size_bytes, ring));
+}
+
+RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint64_t size_bytes,
+                   const io_uring& ring)
+    : reactor_(reactor),
+      file_(std::move(file)),
+      path_(std::move(path)),
+      size_bytes_(size_bytes),
+      is_in_memory_(is_tmpfs_file(file_)),
+      ring_(ring),
+      slots_(kMaxOperationsInFlight),
+      free_slot_indexes_(kMaxOperationsInFlight),
+      submit_retry_timer_(reactor) {
+  std::iota(free_slot_indexes_.begin(), free_slot_indexes_.end(), 0);
+  reactor_.add_descriptor(ring_.ring_fd, EPOLLIN, *this);
+}
+
+// The kernel may access the buffers of submitted requests until they complete.
+RingDisk::~RingDisk() {
+  reactor_.remove_descriptor(ring_.ring_fd, *this);
+  size_t submitted_count =
+      slots_.size() - free_slot_indexes_.size() - io_uring_sq_ready(&ring_) - scheduled_copy_count_;
+  while (submitted_count > 0) {
+    io_uring_cqe* completion = nullptr;
+    const int result = io_uring_wait_cqe(&ring_, &completion);
+    if (result == -EINTR) continue;
+    REMORA_CHECK_EQ(result, 0);
+    io_uring_cqe_seen(&ring_, completion);
+    --submitted_count;
+  }
+  io_uring_queue_exit(&ring_);
+}
+
+void RingDisk::read(uint64_t offset_bytes, Buffer buffer, Completion done) {
+  const size_t size_bytes = buffer.size();
+  start_operation(
+      {OperationType::kRead, offset_bytes, size_bytes, std::move(buffer), std::move(done)});
+}
+
+void RingDisk::write(uint64_t offset_bytes, Buffer buffer, Durability durability, Completion done) {
+  const size_t size_bytes = buffer.size();
+  const OperationType type =
+      durability == Durability::kSynced ? OperationType::kSyncedWrite : OperationType::kWrite;
+  start_operation({type, offset_bytes, size_bytes, std::move(buffer), std::move(done)});
+}
+
+void RingDisk::sync(Completion done) {
+  start_operation({.type = OperationType::kSync, .done = std::move(done)});
+}
+
+void RingDisk::allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
+  start_operation({OperationType::kAllocate, offset_bytes, size_bytes, {}, std::move(done)});
+}
+
+void RingDisk::deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
+  start_operation({OperationType::kDeallocate, offset_bytes, size_bytes, {}, std::move(done)});
+}
+
+void RingDisk::start_operation(Operation operation) {
+  REMORA_CHECK(operation.offset_bytes % kBlockBytes == 0);
+  REMORA_CHECK(operation.size_bytes % kBlockBytes == 0);
+  REMORA_CHECK_LE(operation.offset_bytes + operation.size_bytes, size_bytes_);
+  if (free_slot_indexes_.empty()) {
+    waiting_operations_.push_back(std::move(operation));
+    return;
+  }
+  const uint32_t slot_index = free_slot_indexes_.back();
+  free_slot_indexes_.pop_back();
+  slots_[slot_index] = std::move(operation);
+  prepare_request(slot_index);
+}
+
+void RingDisk::prepare_request(uint32_t slot_index) {
+  if (is_in_memory_ && slots_[slot_index].buffer.size() > 0) {
+    ++scheduled_copy_count_;
+    reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
+                            lifetime_.guard([this, slot_index] { copy_data(slot_index); }));
+    return;
+  }
+  if (io_uring_sq_ready(&ring_) == 0) {
+    reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
+                            lifetime_.guard([this] { submit_requests(); }));
+  }
+  io_uring_sqe* request = io_uring_get_sqe(&ring_);
+  REMORA_CHECK(request != nullptr);
+  const auto& [type, offset_bytes, size_bytes, buffer, done] = slots_[slot_index];
+  switch (type) {
+    case OperationType::kRead:
+      io_uring_prep_read(request, file_.get(), buffer.bytes().last(size_bytes).data(), size_bytes,
+                         offset_bytes);
+      break;
+    case OperationType::kWrite:
+    case OperationType::kSyncedWrite:
+      io_uring_prep_write(request, file_.get(), buffer.bytes().last(size_bytes).data(), size_bytes,
+                          offset_bytes);
+      request->rw_flags = type == OperationType::kSyncedWrite ? RWF_DSYNC : 0;
+      break;
+    case OperationType::kSync:
+      io_uring_prep_fsync(request, file_.get(), IORING_FSYNC_DATASYNC);
+      break;
+    case OperationType::kAllocate:
+    case OperationType::kDeallocate:
+      io_uring_prep_fallocate(
+          request, file_.get(),
+          (type == OperationType::kAllocate ? 0 : FALLOC_FL_PUNCH_HOLE) | FALLOC_FL_KEEP_SIZE,
+          static_cast<off_t>(offset_bytes), static_cast<off_t>(size_bytes));
+      break;
+  }
+  io_uring_sqe_set_data64(request, slot_index);
+}
+
+void RingDisk::copy_data(uint32_t slot_index) {
+  --scheduled_copy_count_;
+  const auto& [type, offset_bytes, size_bytes, buffer, done] = slots_[slot_index];
+  std::byte* const data = buffer.bytes().last(size_bytes).data();
+  const auto offset = static_cast<off_t>(offset_bytes);
+  const ssize_t result = type == OperationType::kRead
+                             ? pread(file_.get(), data, size_bytes, offset)
+                             : pwrite(file_.get(), data, size_bytes, offset);
+  handle_result(slot_index, result < 0 ? -errno : static_cast<int>(result));
+}
+
+void RingDisk::submit_requests() {
+  const int result = io_uring_submit(&ring_);
+  // Requests remain queued if the kernel is short of memory.
+  if (result < 0 && result != -ENOMEM) REMORA_CHECK_EQ(result, -EAGAIN);
+  if (io_uring_sq_ready(&ring_) > 0) {
+    submit_retry_timer_.start(kSubmitRetryDelay, [this] { submit_requests(); });
+  }
+}
+
+void RingDisk::handle_events(uint32_t /*events*/) {
+  // Any completion callback may destroy the disk.
+  auto handle_next_completion = lifetime_.guard([this] {
+    io_uring_cqe* completion = nullptr;
+    REMORA_CHECK_EQ(io_uring_peek_cqe(&ring_, &completion), 0);
+    const uint32_t slot_index = io_uring_cqe_get_data64(completion);
+    const int result = completion->res;
+    io_uring_cqe_seen(&ring_, completion);
+    handle_result(slot_index, result);
+  });
+  for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) handle_next_completion();
+}
+
+void RingDisk::handle_result(uint32_t slot_index, int result) {
+  Operation& operation = slots_[slot_index];
+  // Linux 6.1 passes these on when it cannot repeat the request itself, as in an interrupt handler.
+  if (result == -EAGAIN || result == -EINTR) return prepare_request(slot_index);
+  if (result > 0 && std::cmp_less(result, operation.size_bytes)) {
+    operation.offset_bytes += result;
+    operation.size_bytes -= result;
+    prepare_request(slot_index);
+    return;
+  }
+  // Transferring nothing means that the file was truncated.
+  if (result == 0 && operation.buffer.size() > 0) result = -ENODATA;
+  // A block device has nothing to reserve, and some file systems cannot reserve.
+  if (result == -EOPNOTSUPP && operation.type == OperationType::kAllocate) result = 0;
+  const IoError error = result < 0 ? report_failure(operation, -result) : IoError::kNone;
+  Operation finished = std::move(operation);
+  free_slot_indexes_.push_back(slot_index);
+  if (!waiting_operations_.empty()) {
+    start_operation(std::move(waiting_operations_.front()));
+    waiting_operations_.pop_front();
+  }
+  finished.done(error);
+}
+
+IoError RingDisk::report_failure(const Operation& operation, int error_number) const {
+  static constexpr std::array kTypeNames{"read", "write",        "synced write",
+                                         "sync", "deallocation", "allocation"};
+  spdlog::error("{} of {} failed at offset_bytes={} size_bytes={}: {}",
+                kTypeNames.at(static_cast<size_t>(operation.type)), path_, operation.offset_bytes,
+                operation.size_bytes, std::generic_category().message(error_number));
+  return error_number == ENOSPC || error_number == EDQUOT ? IoError::kNoSpace
+                                                          : IoError::kDeviceFailed;
+}
+
+}  // namespace remora

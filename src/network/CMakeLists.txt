@@ -1,0 +1,1 @@
+remora_library(network DEPENDS remora_reactor remora_tls)

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "io/network.h"
+#include "os/file_descriptor.h"
+#include "tls/openssl.h"
+
+namespace remora {
+
+// A connected socket that is ready for application data. May be moved between threads.
+struct Connection {
+  FileDescriptor socket;
+  OpenSslPointer<SSL> ssl;  // Null for a Unix socket.
+  PeerIdentity peer;
+};
+
+}  // namespace remora

@@ -1,0 +1,179 @@
+#include "network/handshake_thread.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+
+#include <csignal>
+#include <optional>
+#include <system_error>
+
+#include "base/check.h"
+#include "io/cross_thread.h"
+#include "network/sockets.h"
+#include "tls/certificates.h"
+
+namespace remora {
+namespace {
+
+// `ssl_error` and `error_number` are the results of SSL_get_error() and errno.
+std::string describe_handshake_error(const SSL* ssl, int ssl_error, int error_number) {
+  const std::string openssl_error = consume_openssl_error();
+  const auto verify_result = SSL_get_verify_result(ssl);
+  switch (verify_result) {
+    case X509_V_OK:
+      break;
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
+    case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
+    case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
+      return "the peer's certificate is from another cluster (unknown certificate authority)";
+    default:
+      return fmt::format("the peer's certificate is invalid: {}",
+                         X509_verify_cert_error_string(verify_result));
+  }
+  if (ssl_error == SSL_ERROR_SSL) return "TLS handshake failed: " + openssl_error;
+  if (error_number == 0) return "connection closed by the peer";
+  return std::generic_category().message(error_number);
+}
+
+}  // namespace
+
+// Thread ownership: the handshake thread. Removes itself from handshakes_ when it finishes.
+class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
+ public:
+  struct Request {
+    std::string error_prefix;
+    std::optional<std::string> expected_peer_name;  // Set on the connecting side.
+    ResultCallback<Connection> done;
+  };
+
+  static void start(HandshakeThread& owner, absl::StatusOr<FileDescriptor> socket,
+                    Request request) {
+    Handshake& handshake = owner.handshakes_.emplace_front(owner, std::move(request));
+    handshake.position_ = owner.handshakes_.begin();
+    if (socket.ok()) {
+      handshake.attach_socket(*std::move(socket));
+    } else {
+      handshake.fail(std::string(socket.status().message()));
+    }
+  }
+
+  Handshake(HandshakeThread& owner, Request request)
+      : owner_(owner), request_(std::move(request)), timer_(*owner.reactor_) {}
+
+ private:
+  void attach_socket(FileDescriptor socket) {
+    connection_.socket = std::move(socket);
+    connection_.ssl = owner_.context_.create_connection();
+    SSL* ssl = connection_.ssl.get();
+    REMORA_CHECK(ssl != nullptr && SSL_set_fd(ssl, connection_.socket.get()) == 1);
+    if (request_.expected_peer_name) {
+      SSL_set_connect_state(ssl);
+    } else {
+      SSL_set_accept_state(ssl);
+    }
+    owner_.reactor_->add_descriptor(connection_.socket.get(), EPOLLOUT, *this);
+    timer_.start(kTimeout, [this] { fail(fmt::format("timed out after {}s", kTimeout / 1s)); });
+  }
+
+  // A failed TCP connection surfaces as the error of the first write.
+  void handle_events(uint32_t /*events*/) override {
+    SSL* ssl = connection_.ssl.get();
+    errno = 0;
+    const int result = SSL_do_handshake(ssl);
+    const int error_number = errno;
+    const int ssl_error = SSL_get_error(ssl, result);
+    if (ssl_error == SSL_ERROR_NONE) {
+      verify_peer();
+    } else if (ssl_error == SSL_ERROR_WANT_READ || ssl_error == SSL_ERROR_WANT_WRITE) {
+      owner_.reactor_->modify_descriptor(
+          connection_.socket.get(), ssl_error == SSL_ERROR_WANT_READ ? EPOLLIN : EPOLLOUT, *this);
+    } else {
+      fail(describe_handshake_error(ssl, ssl_error, error_number));
+    }
+  }
+
+  void verify_peer() {
+    connection_.peer = get_certificate_identity(SSL_get0_peer_certificate(connection_.ssl.get()));
+    if (request_.expected_peer_name && *request_.expected_peer_name != connection_.peer.name) {
+      fail(fmt::format(R"(the peer's certificate names "{}", but "{}" was expected)",
+                       connection_.peer.name, *request_.expected_peer_name));
+      return;
+    }
+    stop_watching_socket();
+    finish(std::move(connection_));
+  }
+
+  void fail(const std::string& cause) {
+    stop_watching_socket();
+    finish(absl::UnavailableError(request_.error_prefix + ": " + cause));
+  }
+
+  void stop_watching_socket() {
+    if (connection_.socket.is_open()) {
+      owner_.reactor_->remove_descriptor(connection_.socket.get(), *this);
+    }
+  }
+
+  void finish(absl::StatusOr<Connection> result) {
+    request_.done(std::move(result));
+    owner_.handshakes_.erase(position_);
+  }
+
+  HandshakeThread& owner_;
+  std::list<Handshake>::iterator position_;
+  Request request_;
+  Connection connection_;
+  Timer timer_;
+};
+
+HandshakeThread::HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context)
+    : reactor_(std::move(reactor)), context_(std::move(context)) {
+  // The thread inherits a full signal mask: it must not take the process's signals, and OpenSSL's
+  // socket writes raise SIGPIPE.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  thread_ = std::thread([this] { reactor_->run(); });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  pthread_setname_np(thread_.native_handle(), "tls-handshake");
+}
+
+HandshakeThread::~HandshakeThread() { stop(); }
+
+void HandshakeThread::stop() {
+  if (!thread_.joinable()) return;
+  reactor_->stop();
+  thread_.join();
+  handshakes_.clear();
+  reactor_->drop_callbacks();
+}
+
+void HandshakeThread::connect(Reactor& caller, std::string address, std::string peer_name,
+                              ResultCallback<Connection> done) {
+  Handshake::Request request{
+      .error_prefix = fmt::format("cannot connect to {} at {}", peer_name, address),
+      .expected_peer_name = std::move(peer_name),
+      .done = bind_to_loop(caller, std::move(done))};
+  reactor_->post([this, address = std::move(address), request = std::move(request)]() mutable {
+    Handshake::start(*this, start_tcp_connection(address), std::move(request));
+  });
+}
+
+void HandshakeThread::accept(Reactor& caller, FileDescriptor socket,
+                             ResultCallback<Connection> done) {
+  reactor_->post(
+      [this, socket = std::move(socket), done = bind_to_loop(caller, std::move(done))]() mutable {
+        Handshake::Request request{
+            .error_prefix = "rejected a connection from " + get_peer_address(socket.get()),
+            .done = std::move(done)};
+        absl::StatusOr<FileDescriptor> admitted = std::move(socket);
+        if (handshakes_.size() >= kMaxPendingHandshakes) {
+          admitted = absl::UnavailableError(
+              fmt::format("{} TLS handshakes are already pending", handshakes_.size()));
+        }
+        Handshake::start(*this, std::move(admitted), std::move(request));
+      });
+}
+
+}  // namespace remora

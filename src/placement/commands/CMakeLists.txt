@@ -1,0 +1,1 @@
+remora_library(placement_commands DEPENDS remora_placement_health)

@@ -1,0 +1,49 @@
+#include "placement/commands/attachment_listing.h"
+
+#include "placement/planning/planner.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kCountTimeout = 2s;
+
+struct Query {
+  const proto::Attachment* attachment;
+  proto::VolumeAttachments::Entry* entry;
+};
+
+}  // namespace
+
+void describe_attachments(Context context, const proto::VolumeRecord& record,
+                          ResultCallback<proto::VolumeAttachments> done) {
+  const auto result = std::make_shared<proto::VolumeAttachments>();
+  if (!has_guest(record)) return done(*result);
+  std::vector<Query> queries{{&record.attachment(), result->mutable_owner()}};
+  // The successor of an abort is the source, which the predecessor names too.
+  if (record.has_successor() && !record.successor().is_abort()) {
+    queries.push_back({&record.successor().attachment(), result->mutable_destination()});
+  }
+  if (record.has_predecessor()) {
+    queries.push_back({&record.predecessor().attachment(), result->mutable_source()});
+  }
+  const auto count_connections = [context, &record](const Query& query, const auto& finish) {
+    const std::string& host = query.attachment->host();
+    query.entry->set_host(host);
+    if (!context.monitor.is_registered(host)) return finish();
+    proto::CountConnectionsRequest request;
+    request.set_volume_id(record.id());
+    request.set_attachment_id(query.attachment->id());
+    context.monitor.call_host(host, rpc::kCountConnections, request, kCountTimeout,
+                              [entry = query.entry, finish](const auto& response) {
+                                if (response.ok()) {
+                                  entry->set_connection_count(response->connection_count());
+                                }
+                                finish();
+                              });
+  };
+  run_in_parallel(queries, count_connections,
+                  [result, done = std::move(done)]() mutable { done(*result); });
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+
+#include "placement/control/context.h"
+#include "placement/control/maintenance_registry.h"
+#include "placement/control/reconciler.h"
+#include "placement/health/progress_tracker.h"
+#include "placement/state/continuation.h"
+#include "placement/state/etcd_probe.h"
+#include "proto/admin.pb.h"
+
+namespace remora::placement {
+
+// The commands that drain, remove and describe hosts. `done` may run inside the call.
+class HostCommands {
+ public:
+  HostCommands(Context context, Reconciler& reconciler, MaintenanceRegistry& maintenance)
+      : context_(context),
+        reconciler_(reconciler),
+        maintenance_(maintenance),
+        progress_(context, reconciler),
+        etcd_probe_(context.loop, context.store) {}
+
+  void set_draining(const proto::SetHostDrainingRequest& request,
+                    ResultCallback<proto::Empty> done);
+  void remove_host(const proto::NamedHostRequest& request,
+                   ResultCallback<proto::HostReadiness> done);
+  void discard_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
+    forward_request(rpc::kDiscardStore, request, std::move(done));
+  }
+  void readmit_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
+    forward_request(rpc::kReadmitStore, request, std::move(done));
+  }
+  void list_hosts(const proto::ListHostsRequest& request,
+                  ResultCallback<proto::ListHostsResponse> done);
+  void get_cluster_status(const proto::ClusterStatusRequest& request,
+                          ResultCallback<proto::ClusterStatus> done);
+
+ private:
+  static constexpr Duration kStoreCommandTimeout = 60s;
+
+  void forward_request(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
+                       const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
+    auto call_host = [this, method, request](const HostView* host, auto done) {
+      context_.monitor.call_host(host->name, method, request, kStoreCommandTimeout,
+                                 std::move(done));
+    };
+    context_.monitor.refresh_host(request.host(), on_success(std::move(done), call_host));
+  }
+  void write_policy(const std::string& host, const proto::HostPolicy& policy, StatusCallback done);
+  void unregister_if_empty(const HostView& host, ResultCallback<proto::HostReadiness> done);
+  void describe_hosts(std::vector<std::string> names, bool awaits_reports,
+                      ResultCallback<proto::ListHostsResponse> done);
+  void describe_cluster(const absl::Status& etcd_status, ResultCallback<proto::ClusterStatus> done);
+  proto::HostStatus make_host_status(const HostView& host) const;
+
+  Context context_;
+  Reconciler& reconciler_;
+  MaintenanceRegistry& maintenance_;
+  ProgressTracker progress_;
+  EtcdProbe etcd_probe_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "placement/control/context.h"
+#include "placement/control/maintenance_registry.h"
+#include "placement/control/reconciler.h"
+
+namespace remora::placement {
+
+// `host maintenance` and `host plan`. `done` may run inside the call.
+class MaintenanceCommands {
+ public:
+  using ReadinessReply = ResultCallback<proto::HostReadiness>;
+
+  MaintenanceCommands(Context context, Reconciler& reconciler, MaintenanceRegistry& registry)
+      : context_(context), reconciler_(reconciler), registry_(registry) {}
+
+  // A grant rests on host reports and volume records that are newer than the call.
+  void start_maintenance(const proto::StartMaintenanceRequest& request, ReadinessReply done);
+  void end_maintenance(const proto::NamedHostRequest& request, ReadinessReply done);
+  void plan_maintenance(const proto::PlanMaintenanceRequest& request,
+                        ResultCallback<proto::MaintenancePlan> done);
+
+ private:
+  void check_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
+  void grant_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
+  void read_volumes(const HostView& host, StatusCallback done);
+
+  Context context_;
+  Reconciler& reconciler_;
+  MaintenanceRegistry& registry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement

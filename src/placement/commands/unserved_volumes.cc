@@ -1,0 +1,78 @@
+#include "placement/commands/unserved_volumes.h"
+
+#include <set>
+
+#include "placement/commands/attachment_commands.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kReportTimeout = 2s;
+
+// `owner` counts, since it may be cut off only from the placement service.
+bool may_have_quorum(Context context, const proto::VolumeRecord& record, const std::string& owner) {
+  std::set<std::string> hosts;
+  for (const proto::Member& member : record.members()) {
+    if (member.host() == owner || context.hosts.get_host(member.host()).can_serve(member)) {
+      hosts.insert(member.host());
+    }
+  }
+  return std::ssize(hosts) >= kCopyCount;
+}
+
+void check_host(Context context, const proto::VolumeRecord& record, const std::string& host,
+                StatusCallback done) {
+  auto handle_report = [context, record, host, done = std::move(done)](
+                           const absl::StatusOr<proto::HostReport>& report) mutable {
+    if (!report.ok()) {
+      if (!may_have_quorum(context, record, host)) return done(absl::OkStatus());
+      return done(absl::FailedPreconditionError(fmt::format(
+          "volume '{}' may be served by host '{}', which does not answer; fence it with `volume "
+          "detach --force`",
+          record.name(), host)));
+    }
+    for (const proto::OwnedVolumeReport& owned : report->owned_volumes()) {
+      // The owner of an opened epoch only waits for earlier leases to expire.
+      const bool is_serving = owned.has_read_counts() || owned.epoch() == record.opened_epoch();
+      if (owned.volume_id() != record.id() || !is_serving) continue;
+      return done(absl::FailedPreconditionError(
+          fmt::format("volume '{}' is served by host '{}'; stop its guest and detach it",
+                      record.name(), host)));
+    }
+    done(absl::OkStatus());
+  };
+  context.monitor.call_host(host, rpc::kGetHostReport, {}, kReportTimeout,
+                            std::move(handle_report));
+}
+
+}  // namespace
+
+void check_unserved(Context context, const proto::VolumeRecord& record, StatusCallback done) {
+  if (!has_guest(record)) return done(absl::OkStatus());
+  check_host(context, record, record.attachment().host(),
+             [context, record, done = std::move(done)](const absl::Status& status) mutable {
+               if (!status.ok() || !record.has_successor()) return done(status);
+               // A successor serves before it updates the record.
+               check_host(context, record, record.successor().attachment().host(), std::move(done));
+             });
+}
+
+void find_salvage_sources(Context context, const std::string& name,
+                          ResultCallback<proto::SalvageSources> done) {
+  auto reply_if_unserved = [context](const VersionedVolume& volume, auto done) {
+    proto::SalvageSources sources;
+    *sources.mutable_record() = volume.record;
+    for (const proto::Member& member : volume.record.members()) {
+      if (!context.monitor.is_registered(member.host())) continue;
+      *sources.add_hosts() = context.monitor.get_record(member.host());
+    }
+    check_unserved(context, volume.record,
+                   [sources, done = std::move(done)](const absl::Status& status) mutable {
+                     status.ok() ? done(std::move(sources)) : done(status);
+                   });
+  };
+  read_settled_volume(context, name, on_success(std::move(done), reply_if_unserved));
+}
+
+}  // namespace remora::placement

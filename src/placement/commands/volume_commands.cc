@@ -1,0 +1,237 @@
+#include "placement/commands/volume_commands.h"
+
+#include "base/status_macros.h"
+#include "metadata/keys.h"
+#include "metadata/names.h"
+#include "metadata/serials.h"
+#include "metadata/volume_settings.h"
+#include "placement/commands/attachment_commands.h"
+#include "placement/commands/unserved_volumes.h"
+#include "placement/commands/volume_inspection.h"
+#include "placement/commands/volume_listing.h"
+#include "placement/commands/volume_update.h"
+#include "placement/commands/volume_verification.h"
+#include "placement/health/volume_health.h"
+#include "placement/planning/initial_members.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr int kMaxCreationAttempts = 3;
+// An internal owner can change the record between the read and the deletion.
+constexpr int kMaxDeletionAttempts = 8;
+
+absl::Status validate_request(Context context, const proto::CreateVolumeRequest& request) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(request.size_bytes()));
+  REMORA_RETURN_IF_ERROR(metadata::validate_io_limits(request.limits()));
+  if (context.catalog.get_volumes_by_name().size() >= metadata::kMaxVolumeCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the cluster has reached its limit of {} volumes", metadata::kMaxVolumeCount));
+  }
+  return metadata::validate_volume_name(request.name());
+}
+
+// Only a volume without a stored serial can have another's name as its serial. No such volume is
+// created any more, so the cache has them all.
+bool is_name_a_serial(const VolumeCatalog& catalog, const std::string& name) {
+  if (name.size() != metadata::kMaxSerialBytes) return false;
+  const auto& volumes = catalog.get_volumes_by_name();
+  for (auto entry = volumes.upper_bound(name);
+       entry != volumes.end() && entry->first.starts_with(name); ++entry) {
+    if (catalog.find_volume(entry->second)->record.serial().empty()) return true;
+  }
+  return false;
+}
+
+proto::VolumeRecord make_record(Context context, const proto::CreateVolumeRequest& request,
+                                const std::vector<Addition>& members) {
+  proto::VolumeRecord record;
+  record.set_id(context.draw_id());
+  record.set_name(request.name());
+  record.set_serial(
+      metadata::make_serial(record, is_name_a_serial(context.catalog, request.name())));
+  record.set_size_bytes(request.size_bytes());
+  if (request.has_limits()) *record.mutable_limits() = request.limits();
+  record.set_is_importing(request.is_importing());
+  for (const Addition& addition : members) {
+    *record.add_members() = make_member(addition, ReplicaId(context.draw_id()));
+  }
+  return record;
+}
+
+}  // namespace
+
+void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request, StatusReply done) {
+  if (absl::Status status = validate_request(context_, request); !status.ok()) return done(status);
+  if (request.host().empty()) return choose_hosts(request, nullptr, std::move(done));
+  context_.monitor.refresh_host(
+      request.host(),
+      on_success(std::move(done), [this, request](const HostView* host, StatusReply done) {
+        choose_hosts(request, host, std::move(done));
+      }));
+}
+
+// Hosts that have only just started matter only if the known ones do not suffice.
+void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
+                                  const HostView* first_host, StatusReply done) {
+  const auto members = plan_initial_members(context_.hosts, first_host);
+  if (members.ok() && std::ssize(*members) > kCopyCount) {
+    return commit_creation(request, *members, {}, std::move(done));
+  }
+  context_.monitor.refresh_all_hosts([this, request, first_host, done = std::move(done)]() mutable {
+    const auto members = plan_initial_members(context_.hosts, first_host);
+    if (!members.ok()) return done(members.status());
+    commit_creation(request, *members, {}, std::move(done));
+  });
+}
+
+// An attempt that timed out may still be applied. It must not bring back a deleted volume, so each
+// requires that no volume has been deleted since it was sent.
+void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
+                                     const std::vector<Addition>& members,
+                                     std::set<VolumeId> attempted_ids, StatusReply done) {
+  const proto::VolumeRecord record = make_record(context_, request, members);
+  attempted_ids.emplace(record.id());
+  context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
+  auto handle_result = [this, request, members, record, attempted_ids, done = std::move(done)](
+                           const absl::StatusOr<TransactionResult>& result) mutable {
+    context_.hosts.count_members(record, -1);
+    if (!result.ok() && std::ssize(attempted_ids) < kMaxCreationAttempts) {
+      return commit_creation(request, members, attempted_ids, std::move(done));
+    }
+    if (!result.ok()) {
+      return done(absl::UnknownError(fmt::format("volume '{}' may or may not have been created: {}",
+                                                 record.name(), result.status().ToString())));
+    }
+    if (result->is_applied) return reply_to_creation({record, result->revision}, std::move(done));
+    if (result->current.at(1).revision == 0) {
+      last_deletion_revision_ = result->current.at(2).revision;
+      attempted_ids.erase(VolumeId(record.id()));
+      return commit_creation(request, members, attempted_ids, std::move(done));
+    }
+    const auto name = metadata::decode_value<proto::VolumeName>(result->current.at(1));
+    if (!name.ok() || !attempted_ids.contains(VolumeId(name->volume_id()))) {
+      return done(
+          absl::AlreadyExistsError(fmt::format("volume '{}' already exists", record.name())));
+    }
+    context_.catalog.read_volume(
+        VolumeId(name->volume_id()),
+        on_success(std::move(done), std::bind_front(&VolumeCommands::reply_to_creation, this)));
+  };
+  Transaction transaction = metadata::make_volume_transaction({}, &record);
+  transaction.conditions.push_back({metadata::kLastDeletionKey, last_deletion_revision_});
+  context_.store.commit(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+}
+
+void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusReply done) {
+  context_.catalog.merge_volume(volume);
+  Inspections inspections;
+  for (const proto::Member& member : volume.record.members()) {
+    inspections[ReplicaId(member.replica_id())] = {};
+  }
+  done(compute_volume_status(volume.record, inspections, Sequence()));
+}
+
+void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done) {
+  auto start_deletion = [this, request, deadline = CommandDeadline(context_.loop)](
+                            const VersionedVolume& volume, EmptyCallback done) {
+    if (absl::Status status = check_volume_id(volume.record, request.volume_id()); !status.ok()) {
+      return done(status);
+    }
+    const VolumeId id(volume.record.id());
+    end_internal_attachment(context_, volume.record,
+                            [this, id, deletion = Deletion{deadline, request.is_forced()},
+                             done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
+                              attempt_deletion(id, deletion, std::move(done));
+                            });
+  };
+  read_settled_volume(context_, request.name(), on_success(std::move(done), start_deletion));
+}
+
+// The host of a remaining attachment ends it when it sees its key disappear.
+void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done) {
+  context_.catalog.read_volume(volume, [this, deletion, done = std::move(done)](
+                                           const absl::StatusOr<VersionedVolume>& current) mutable {
+    if (absl::IsNotFound(current.status())) return done(proto::Empty());
+    if (!current.ok()) return done(current.status());
+    const proto::VolumeRecord& record = current->record;
+    if (has_guest(record) && !deletion.is_forced) {
+      return done(absl::FailedPreconditionError(
+          fmt::format("volume '{}' is attached to host '{}'; detach it first, or pass --force if "
+                      "its takeover cannot finish",
+                      record.name(), record.attachment().host())));
+    }
+    if (deletion.attempt_count++ == kMaxDeletionAttempts) {
+      return done(
+          absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
+                                         record.name(), kMaxDeletionAttempts)));
+    }
+    auto commit_if_unserved = [this, current, deletion,
+                               done = std::move(done)](const absl::Status& status) mutable {
+      if (!status.ok()) return done(status);
+      commit_deletion(*current, deletion, std::move(done));
+    };
+    check_unserved(context_, record, std::move(commit_if_unserved));
+  });
+}
+
+// A takeover changes the record before it serves, which fails the transaction.
+void VolumeCommands::commit_deletion(const VersionedVolume& volume, Deletion deletion,
+                                     EmptyCallback done) {
+  if (absl::Status status = deletion.deadline.check(); !status.ok()) return done(status);
+  Transaction transaction = metadata::make_volume_transaction(volume, nullptr);
+  transaction.puts.push_back({.key = metadata::kLastDeletionKey});
+  auto handle_result = [this, id = VolumeId(volume.record.id()), deletion,
+                        done = std::move(done)](const auto& result) mutable {
+    if (result.ok() && result->is_applied) return done(proto::Empty());
+    attempt_deletion(id, deletion, std::move(done));
+  };
+  context_.store.commit(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+}
+
+void VolumeCommands::update_volume(const proto::VolumeUpdate& update,
+                                   ResultCallback<proto::VolumeSummary> done) {
+  auto add_health = [this](proto::VolumeSummary summary, auto done) {
+    add_volume_health(context_, reconciler_, summary);
+    done(std::move(summary));
+  };
+  placement::update_volume(context_, lifetime_, update, on_success(std::move(done), add_health));
+}
+
+void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
+                                  ResultCallback<proto::ListVolumesResponse> done) {
+  // An empty list for a mistyped name would suggest that the host has no volumes.
+  for (const std::string& host : {request.owner(), request.member_host()}) {
+    if (host.empty() || context_.monitor.is_registered(host)) continue;
+    return done(make_unknown_host_error(host));
+  }
+  reconciler_.call_when_current([this, request, done = std::move(done)]() mutable {
+    placement::list_volumes(context_, reconciler_, lifetime_, request, std::move(done));
+  });
+}
+
+void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, StatusReply done) {
+  auto add_wait_reason = [this](proto::VolumeStatus status, StatusReply done) {
+    const std::string reason = reconciler_.get_wait_reason(VolumeId(status.volume_id()));
+    const char* separator = status.wait_reason().empty() || reason.empty() ? "" : "; ";
+    status.set_wait_reason(status.wait_reason() + separator + reason);
+    done(std::move(status));
+  };
+  inspect_volume(context_, request.name(), on_success(std::move(done), add_wait_reason));
+}
+
+void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
+                                   ResultCallback<proto::VerifyVolumeResponse> done) {
+  read_settled_volume(context_, request.name(),
+                      on_success(std::move(done), [this](VersionedVolume volume, auto done) {
+                        verify_copies(context_, std::move(volume.record), std::move(done));
+                      }));
+}
+
+void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& request,
+                                          ResultCallback<proto::SalvageSources> done) {
+  placement::find_salvage_sources(context_, request.name(), std::move(done));
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "placement/control/context.h"
+#include "placement/control/reconciler.h"
+#include "placement/planning/planner.h"
+#include "proto/admin.pb.h"
+#include "proto/salvage.pb.h"
+#include "proto/volumes.pb.h"
+
+namespace remora::placement {
+
+// The commands that create, change, delete and examine volumes. `done` may run inside the call.
+class VolumeCommands {
+ public:
+  using StatusReply = ResultCallback<proto::VolumeStatus>;
+  using EmptyCallback = ResultCallback<proto::Empty>;
+
+  VolumeCommands(Context context, Reconciler& reconciler)
+      : context_(context), reconciler_(reconciler) {}
+
+  // Writes only the record. Hosts create the replicas at the first attachment.
+  void create_volume(const proto::CreateVolumeRequest& request, StatusReply done);
+  void delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done);
+  void update_volume(const proto::VolumeUpdate& update, ResultCallback<proto::VolumeSummary> done);
+  void list_volumes(const proto::ListVolumesRequest& request,
+                    ResultCallback<proto::ListVolumesResponse> done);
+  void show_volume(const proto::NamedVolumeRequest& request, StatusReply done);
+  void verify_volume(const proto::NamedVolumeRequest& request,
+                     ResultCallback<proto::VerifyVolumeResponse> done);
+  void find_salvage_sources(const proto::NamedVolumeRequest& request,
+                            ResultCallback<proto::SalvageSources> done);
+
+ private:
+  struct Deletion {
+    CommandDeadline deadline;
+    bool is_forced = false;
+    int attempt_count = 0;
+  };
+
+  void choose_hosts(const proto::CreateVolumeRequest& request, const HostView* first_host,
+                    StatusReply done);
+  // `attempted_ids` are those of earlier attempts whose outcome is unknown.
+  void commit_creation(const proto::CreateVolumeRequest& request,
+                       const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,
+                       StatusReply done);
+  void reply_to_creation(const VersionedVolume& volume, StatusReply done);
+  void attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done);
+  void commit_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
+
+  Context context_;
+  Reconciler& reconciler_;
+  Revision last_deletion_revision_ = 0;  // May be outdated; a creation then learns it and retries.
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement

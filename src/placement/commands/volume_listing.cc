@@ -1,0 +1,196 @@
+#include "placement/commands/volume_listing.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+// A page takes the event loop for about 2 ms.
+constexpr int kMaxExaminedVolumeCount = 1000;
+constexpr uint32_t kMaxSortedPageSize = 100;
+
+using Order = proto::ListVolumesRequest::Order;
+
+struct SortKey {
+  uint64_t number = 0;
+  std::string text = {};
+  size_t name_index = 0;  // Among the matches, by ascending name.
+
+  auto operator<=>(const SortKey&) const = default;
+};
+
+proto::VolumeState get_state(const proto::VolumeRecord& record) {
+  if (record.is_importing()) return proto::VOLUME_STATE_IMPORTING;
+  if (!has_guest(record)) return proto::VOLUME_STATE_DETACHED;
+  return record.has_successor() ? proto::VOLUME_STATE_MIGRATING : proto::VOLUME_STATE_ATTACHED;
+}
+
+VolumeCondition get_condition(Context context, const Reconciler& reconciler,
+                              const proto::VolumeRecord& record) {
+  const VolumeCondition* condition = reconciler.find_condition(VolumeId(record.id()));
+  return condition != nullptr ? *condition : assess_volume(context, context.make_layout(record));
+}
+
+bool matches_filters(const proto::VolumeRecord& record, const VolumeCondition& condition,
+                     const proto::ListVolumesRequest& request) {
+  return (request.owner().empty() ||
+          (has_guest(record) && record.attachment().host() == request.owner())) &&
+         (request.member_host().empty() ||
+          std::ranges::count(record.members(), request.member_host(), &proto::Member::host) > 0) &&
+         (request.state() == proto::VOLUME_STATE_UNSPECIFIED ||
+          request.state() == get_state(record)) &&
+         (!request.is_degraded() || condition.online_copy_count < kCopyCount) &&
+         (!request.is_at_risk() || condition.is_at_risk()) &&
+         absl::StrContains(absl::AsciiStrToLower(record.name()),
+                           absl::AsciiStrToLower(request.name_substring()));
+}
+
+SortKey make_sort_key(const proto::VolumeRecord& record, const VolumeCondition& condition,
+                      Order::Key key) {
+  switch (key) {
+    case Order::KEY_SIZE:
+      return {.number = record.size_bytes()};
+    case Order::KEY_OWNER:
+      return {.text = has_guest(record) ? record.attachment().host() : ""};
+    case Order::KEY_COPIES: {
+      const uint64_t rank = proto::Severity_MAX - (condition.is_at_risk() ? condition.type->severity
+                                                                          : proto::SEVERITY_INFO);
+      return {.number = rank * metadata::kMaxMembers + condition.online_copy_count};
+    }
+    case Order::KEY_LOCALITY:
+      return {.number = condition.is_local ? 1U : condition.has_guest ? 0U : 2U};
+    default:
+      return {};
+  }
+}
+
+// Examines the volumes after `start_after` until visit(record, condition), which gets the matches,
+// returns false. Returns the name after which to continue, or an empty string at the end.
+template <class Function>
+std::string scan_page(Context context, const Reconciler& reconciler,
+                      const proto::ListVolumesRequest& request, const std::string& start_after,
+                      Function visit) {
+  const auto& names = context.catalog.get_volumes_by_name();
+  auto entry = start_after < request.name_prefix() ? names.lower_bound(request.name_prefix())
+                                                   : names.upper_bound(start_after);
+  for (int count = 1; entry != names.end() && entry->first.starts_with(request.name_prefix());
+       ++entry, ++count) {
+    const proto::VolumeRecord& record = context.catalog.find_volume(entry->second)->record;
+    const VolumeCondition condition = get_condition(context, reconciler, record);
+    const bool is_full = matches_filters(record, condition, request) && !visit(record, condition);
+    if (is_full || count == kMaxExaminedVolumeCount) return entry->first;
+  }
+  return "";
+}
+
+void add_volume(Context context, const Reconciler& reconciler, const proto::VolumeRecord& record,
+                proto::ListVolumesResponse& response) {
+  add_volume_health(context, reconciler, *response.add_volumes() = summarize_volume(record));
+}
+
+// Scans one page in each iteration of the event loop, and then selects the requested range.
+struct SortedListing {
+  void scan_after(const std::string& start_after) && {
+    const std::string last_name = scan_page(
+        context, reconciler, request, start_after,
+        [this](const auto& record, const auto& condition) {
+          keys.emplace_back(make_sort_key(record, condition, request.order().key())).name_index =
+              ids.size();
+          ids.emplace_back(record.id());
+          return true;
+        });
+    if (last_name.empty()) return send_page();
+    context.loop.start_timer(context.loop.get_time(),
+                             lifetime.guard([self = std::move(*this), last_name]() mutable {
+                               std::move(self).scan_after(last_name);
+                             }));
+  }
+
+  void send_page() {
+    const auto is_before = [this](const SortKey& left, const SortKey& right) {
+      return request.order().is_descending() ? right < left : left < right;
+    };
+    const uint32_t limit =
+        request.limit() == 0 ? kMaxSortedPageSize : std::min(request.limit(), kMaxSortedPageSize);
+    const auto begin = std::ranges::next(keys.begin(), request.order().offset(), keys.end());
+    const auto end = std::ranges::next(begin, limit, keys.end());
+    std::ranges::nth_element(keys, begin, is_before);
+    std::partial_sort(begin, end, keys.end(), is_before);
+    proto::ListVolumesResponse response;
+    response.set_match_count(keys.size());
+    for (auto key = begin; key != end; ++key) {
+      const VersionedVolume* volume = context.catalog.find_volume(ids[key->name_index]);
+      if (volume != nullptr) add_volume(context, reconciler, volume->record, response);
+    }
+    done(std::move(response));
+  }
+
+  Context context;
+  const Reconciler& reconciler;
+  const Lifetime& lifetime;
+  proto::ListVolumesRequest request;
+  ResultCallback<proto::ListVolumesResponse> done;
+  std::vector<SortKey> keys = {};
+  std::vector<VolumeId> ids = {};  // Of the matches, by ascending name.
+};
+
+}  // namespace
+
+proto::VolumeSummary summarize_volume(const proto::VolumeRecord& record) {
+  proto::VolumeSummary summary;
+  summary.set_name(record.name());
+  summary.set_size_bytes(record.size_bytes());
+  summary.set_state(get_state(record));
+  summary.set_epoch(record.epoch());
+  *summary.mutable_limits() = record.limits();
+  if (has_guest(record)) {
+    summary.set_owner(record.attachment().host());
+    summary.set_migration_destination(record.successor().attachment().host());
+  }
+  for (const proto::Member& member : record.members()) {
+    if (member.role() != proto::ROLE_SPARE &&
+        std::ranges::count(summary.replica_hosts(), member.host()) == 0) {
+      summary.add_replica_hosts(member.host());
+    }
+  }
+  return summary;
+}
+
+void add_volume_health(Context context, const Reconciler& reconciler,
+                       proto::VolumeSummary& summary) {
+  const VersionedVolume* volume = context.catalog.find_volume(summary.name());
+  if (volume == nullptr) return;
+  const proto::VolumeRecord& record = volume->record;
+  const VolumeCondition condition = get_condition(context, reconciler, record);
+  summary.set_online_copies(condition.online_copy_count);
+  summary.set_is_local(condition.is_local);
+  if (condition.type == nullptr) return;
+  proto::Condition& entry = *summary.mutable_condition();
+  entry = make_condition(*condition.type,
+                         describe_condition(context, context.make_layout(record), condition,
+                                            reconciler.get_wait_reason(VolumeId(record.id()))));
+  entry.set_volume(record.name());
+}
+
+void list_volumes(Context context, const Reconciler& reconciler, const Lifetime& lifetime,
+                  const proto::ListVolumesRequest& request,
+                  ResultCallback<proto::ListVolumesResponse> done) {
+  if (request.has_order()) {
+    return SortedListing{context, reconciler, lifetime, request, std::move(done)}.scan_after("");
+  }
+  proto::ListVolumesResponse response;
+  response.set_next_start_after(
+      scan_page(context, reconciler, request, request.start_after(),
+                [&](const proto::VolumeRecord& record, const VolumeCondition& /*condition*/) {
+                  add_volume(context, reconciler, record, response);
+                  return std::cmp_not_equal(response.volumes_size(), request.limit());
+                }));
+  done(std::move(response));
+}
+
+}  // namespace remora::placement

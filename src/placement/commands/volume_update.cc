@@ -1,0 +1,105 @@
+#include "placement/commands/volume_update.h"
+
+#include <memory>
+
+#include "metadata/volume_settings.h"
+#include "placement/commands/attachment_commands.h"
+#include "placement/commands/volume_listing.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kOwnerTimeout = 15s;
+// A migration or an internal attachment can change the owner between the read and the request.
+constexpr int kMaxAttemptCount = 8;
+
+absl::Status make_conflict_error() { return absl::AbortedError("its record keeps changing"); }
+
+// Reads the record and sends the update until the record shows it, so that an attempt with an
+// unknown outcome needs no special case.
+class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
+ public:
+  VolumeUpdater(Context context, const Lifetime& lifetime, proto::VolumeUpdate update,
+                ResultCallback<proto::VolumeSummary> done)
+      : context_(context),
+        lifetime_(lifetime),
+        update_(std::move(update)),
+        done_(std::move(done)),
+        needs_new_limits_version_(metadata::sets_limits(update_)) {}
+
+  // The read also makes a prepared destination reload the record.
+  void read_record() {
+    read_settled_volume(context_, update_.name(), [self = shared_from_this()](const auto& volume) {
+      volume.ok() ? self->handle_record(*volume) : self->done_(volume.status());
+    });
+  }
+
+ private:
+  void handle_record(const VersionedVolume& volume) {
+    proto::VolumeRecord next = volume.record;
+    absl::Status status = check_volume_id(next, update_.volume_id());
+    if (attempt_count_ == 0) initial_limits_version_ = next.limits_version();
+    if (next.limits_version() != initial_limits_version_) needs_new_limits_version_ = false;
+    if (status.ok()) status = metadata::apply_update(next, update_);
+    if (!status.ok()) return done_(status);
+    if (!needs_new_limits_version_ &&
+        next.SerializeAsString() == volume.record.SerializeAsString()) {
+      return done_(summarize_volume(next));
+    }
+    if (++attempt_count_ > kMaxAttemptCount || !deadline_.check().ok()) {
+      last_failure_.Update(deadline_.check());
+      return done_(absl::AbortedError(fmt::format("volume '{}' has not been changed yet: {}",
+                                                  next.name(), last_failure_.ToString())));
+    }
+    if (next.has_attachment()) return call_owner(next);
+    if (metadata::sets_limits(update_)) next.set_limits_version(volume.record.limits_version() + 1);
+    // The internal attachment that follows passes the record to the replicas. The swap token stays,
+    // because the last owner may still be resolving its detach.
+    next.set_needs_repair(next.opened_epoch() != 0);
+    context_.store.commit(metadata::make_volume_transaction(volume, &next),
+                          lifetime_.guard([self = shared_from_this()](const auto& result) {
+                            self->handle_attempt(result.ok() && !result->is_applied
+                                                     ? make_conflict_error()
+                                                     : result.status());
+                          }));
+  }
+
+  void call_owner(const proto::VolumeRecord& record) {
+    proto::HostUpdateRequest request;
+    request.set_volume_id(record.id());
+    *request.mutable_update() = update_;
+    *request.mutable_deadline() =
+        context_.monitor.convert_deadline(record.attachment().host(), deadline_);
+    request.set_observed_limits_version(record.limits_version());
+    context_.monitor.call_host(
+        record.attachment().host(), rpc::kHostUpdateVolume, request, kOwnerTimeout,
+        [self = shared_from_this()](const auto& result) { self->handle_attempt(result.status()); });
+  }
+
+  void handle_attempt(const absl::Status& status) {
+    if (status.ok()) needs_new_limits_version_ = false;
+    last_failure_ = status.ok() ? make_conflict_error() : status;
+    read_record();
+  }
+
+  Context context_;
+  const CommandDeadline deadline_{context_.loop};
+  const Lifetime& lifetime_;
+  proto::VolumeUpdate update_;
+  ResultCallback<proto::VolumeSummary> done_;
+  // Even if the limits stay the same: only a new version stops an earlier command's delayed
+  // request.
+  bool needs_new_limits_version_;
+  uint64_t initial_limits_version_ = 0;
+  int attempt_count_ = 0;
+  absl::Status last_failure_;
+};
+
+}  // namespace
+
+void update_volume(Context context, const Lifetime& lifetime, const proto::VolumeUpdate& update,
+                   ResultCallback<proto::VolumeSummary> done) {
+  std::make_shared<VolumeUpdater>(context, lifetime, update, std::move(done))->read_record();
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,165 @@
+#include "placement/commands/volume_verification.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "placement/commands/slice_comparison.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+// Generous, because hosts give copy traffic a lower priority than guests.
+constexpr Duration kSliceTimeout = 30s;
+constexpr size_t kParallelRangeCount = 8;
+// More ranges than run in parallel, because a thin volume's data may be in a few of them.
+constexpr uint64_t kRangeCount = 256;
+constexpr int kMaxProblemCount = 32;
+
+class Verification : public std::enable_shared_from_this<Verification> {
+ public:
+  Verification(Context context, proto::VolumeRecord record,
+               ResultCallback<proto::VerifyVolumeResponse> done)
+      : context_(context), record_(std::move(record)), done_(std::move(done)) {
+    for (const proto::Member& member : record_.members()) {
+      if (member.role() == proto::ROLE_FULL) members_.push_back(&member);
+    }
+  }
+
+  void start() {
+    run_in_parallel(
+        cursors_, [this](Cursor& cursor, const auto& finish) { advance_cursor(cursor, finish); },
+        [self = shared_from_this()] { self->finish(); });
+  }
+
+ private:
+  // A position in one range. Members end their slices at different blocks, so each keeps its slice
+  // until the position reaches that slice's end.
+  struct Cursor {
+    BlockIndex block;
+    BlockIndex end_block;
+    std::map<ReplicaId, Slice> slices;
+  };
+
+  void advance_cursor(Cursor& cursor, Callback<void()> done) {
+    const bool is_readable = errors_.size() < members_.size();
+    if (!is_readable || (cursor.block == cursor.end_block && !claim_range(cursor))) {
+      return done();
+    }
+    run_in_parallel(
+        members_,
+        [&](const proto::Member* member, const auto& finish) {
+          read_slice(cursor, *member, finish);
+        },
+        [this, &cursor, done = std::move(done)]() mutable {
+          compare_prefix(cursor);
+          advance_cursor(cursor, std::move(done));
+        });
+  }
+
+  bool claim_range(Cursor& cursor) {
+    const uint64_t chunk_count = get_chunk_count(record_.size_bytes());
+    cursor.block = get_first_block(next_chunk_);
+    next_chunk_ = std::min(next_chunk_ + divide_rounding_up(chunk_count, kRangeCount),
+                           ChunkIndex(chunk_count));
+    cursor.end_block = get_first_block(next_chunk_);
+    return cursor.block < cursor.end_block;
+  }
+
+  void read_slice(Cursor& cursor, const proto::Member& member, Callback<void()> done,
+                  bool is_retry = false) {
+    const ReplicaId id(member.replica_id());
+    if (errors_.contains(id) || cursor.slices.contains(id)) return done();
+    proto::FillRequest request;
+    *request.mutable_source() = metadata::make_replica_address(VolumeId(record_.id()), member);
+    request.set_first_block(cursor.block.value());
+    request.set_end_block(cursor.end_block.value());
+    request.set_chunk_count(get_chunk_count(record_.size_bytes()));
+    request.set_omit_data(true);
+    context_.monitor.call_host(
+        member.host(), rpc::kFill, request, kSliceTimeout,
+        [this, &cursor, &member, is_retry, done = std::move(done)](auto response) mutable {
+          // An idle connection to a host that lost power fails only when it is used.
+          if (absl::IsFailedPrecondition(response.status()) && !is_retry) {
+            return read_slice(cursor, member, std::move(done), true);
+          }
+          store_slice(cursor, member, std::move(response));
+          done();
+        },
+        rpc::TrafficClass::kCopy);
+  }
+
+  void store_slice(Cursor& cursor, const proto::Member& member,
+                   absl::StatusOr<proto::FillResponse> response) {
+    // Hosts create the replicas during the first attachment.
+    if (absl::IsNotFound(response.status()) && record_.opened_epoch() == 0) {
+      response.emplace().set_end_block(cursor.end_block.value());
+    }
+    absl::StatusOr<Slice> slice =
+        response.ok() ? decode_slice(member.host(), *response, cursor.block, cursor.end_block)
+                      : response.status();
+    const ReplicaId id(member.replica_id());
+    if (slice.ok()) {
+      cursor.slices[id] = *std::move(slice);
+    } else {
+      errors_.emplace(
+          id, fmt::format("the copy on {} {} at or after block {}: {}", member.host(),
+                          absl::IsDataLoss(slice.status()) ? "is damaged" : "cannot be read",
+                          cursor.block, std::string(slice.status().message())));
+    }
+  }
+
+  void compare_prefix(Cursor& cursor) {
+    BlockIndex end_block = cursor.end_block;
+    std::vector<const Slice*> slices;
+    for (const auto& [id, slice] : cursor.slices) {
+      slices.push_back(&slice);
+      end_block = std::min(end_block, slice.get_end_block());
+    }
+    Comparison comparison = compare_slices(slices, cursor.block, end_block);
+    result_.set_verified_bytes(result_.verified_bytes() +
+                               comparison.data_block_count * kBlockBytes);
+    for (std::string& problem : comparison.problems) {
+      if (result_.problems_size() < kMaxProblemCount) result_.add_problems(std::move(problem));
+    }
+    cursor.block = end_block;
+    std::erase_if(cursor.slices,
+                  [&](const auto& entry) { return entry.second.get_end_block() == end_block; });
+  }
+
+  void finish() {
+    context_.catalog.read_volume(VolumeId(record_.id()), [self = shared_from_this()](auto volume) {
+      if (!volume.ok()) return self->done_(volume.status());
+      for (const proto::Member* member : self->members_) {
+        const ReplicaId id(member->replica_id());
+        if (!self->errors_.contains(id)) {
+          self->result_.add_hosts(member->host());
+        } else if (metadata::find_member(volume->record, id) != nullptr) {
+          self->result_.add_problems(self->errors_.at(id));
+        }
+      }
+      self->done_(std::move(self->result_));
+    });
+  }
+
+  Context context_;
+  proto::VolumeRecord record_;
+  ResultCallback<proto::VerifyVolumeResponse> done_;
+  std::vector<const proto::Member*> members_;
+  std::array<Cursor, kParallelRangeCount> cursors_;
+  ChunkIndex next_chunk_;                    // The first one that no cursor has claimed.
+  std::map<ReplicaId, std::string> errors_;  // The first of each member, which is not read again.
+  proto::VerifyVolumeResponse result_;
+};
+
+}  // namespace
+
+void verify_copies(Context context, proto::VolumeRecord record,
+                   ResultCallback<proto::VerifyVolumeResponse> done) {
+  std::make_shared<Verification>(context, std::move(record), std::move(done))->start();
+}
+
+}  // namespace remora::placement

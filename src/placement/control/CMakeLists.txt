@@ -1,0 +1,1 @@
+remora_library(placement_control DEPENDS remora_placement_planning)

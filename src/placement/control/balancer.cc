@@ -1,0 +1,211 @@
+#include "placement/control/balancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;
+// After a round that found no move. Bounds the work of an imbalance that cannot be resolved.
+constexpr Duration kMaxSearchInterval = 60s;
+constexpr Duration kReliefRetryInterval = 10s;
+// The band's half-width is the larger of these shares of the mean usage and of the capacity.
+constexpr double kRelativeTolerance = 0.05;
+constexpr double kAbsoluteTolerance = 0.01;
+
+double get_share(const HostView& host, uint64_t bytes) {
+  return static_cast<double>(bytes) /
+         static_cast<double>(std::max<uint64_t>(host.get_capacity_bytes(), 1));
+}
+
+double get_usage(const HostView* host) { return get_share(*host, host->get_committed_bytes()); }
+
+bool needs_relief(const StoreView& store) {
+  return store.is_in_service() && (store.is_overfull() || store.is_nearly_full);
+}
+
+void sort_by_usage(std::vector<const HostView*>& hosts) {
+  std::ranges::sort(hosts, {}, [](const HostView* host) {
+    return std::pair(get_usage(host), std::string_view(host->name));
+  });
+}
+
+}  // namespace
+
+Balancer::Balancer(Context context, Reconciler& reconciler, Duration quiet_period)
+    : context_(context),
+      reconciler_(reconciler),
+      quiet_period_(quiet_period),
+      timer_(context.loop) {
+  reconciler_.call_when_planned([this] {
+    last_drain_time_ = context_.loop.get_time();
+    start_round();
+  });
+}
+
+void Balancer::start_round() {
+  std::vector<const HostView*> sources;
+  targets_.clear();
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (host.is_in_service() && std::ranges::any_of(host.stores, needs_relief)) {
+      sources.push_back(&host);
+    }
+  }
+  if (sources.empty()) return balance_hosts();
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (host.is_eligible()) targets_.push_back(&host);
+  }
+  sort_by_usage(targets_);
+  // A search may have failed only on the copy limits, and must get a freed slot before the band
+  // does.
+  if (has_copy(proto::COPY_PURPOSE_BALANCE)) failed_reliefs_.clear();
+  const auto relieve_host = [this](const HostView* source) {
+    for (const StoreView& store : source->stores) relieve_store(*source, store);
+  };
+  visit_in_slices(context_.loop, lifetime_, std::move(sources), 1, relieve_host,
+                  [this] { balance_hosts(); });
+}
+
+void Balancer::relieve_store(const HostView& source, const StoreView& store) {
+  if (!needs_relief(store) || targets_.empty()) return;
+  const Instant now = context_.loop.get_time();
+  FailedRelief& failure = failed_reliefs_[store.id];
+  if (now < failure.retry_time && store.live_bytes < failure.retry_live_bytes) return;
+  if (!evict_copy(source, store)) {
+    failure = {now + kReliefRetryInterval, store.live_bytes + store.capacity_bytes / 100};
+  }
+}
+
+// Prefers far copies, and of those the largest that another store admits.
+bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
+  uint64_t leaving_bytes = 0;
+  std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
+  const bool stays_nearly_full =
+      store.is_nearly_full && leaving_bytes * 100 < store.capacity_bytes * kNearlyFullPercent;
+  if (!store.is_overfull(leaving_bytes) && !stays_nearly_full) return false;
+  std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
+    return std::tuple(!candidate.is_local, candidate.bytes, candidate.volume);
+  });
+  return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    return candidate.store == &store && (!candidate.is_local || stays_nearly_full) &&
+           start_move(candidate, [](const HostView& /*target*/) { return true; });
+  });
+}
+
+void Balancer::balance_hosts() {
+  const Instant now = context_.loop.get_time();
+  if (has_copy(proto::COPY_PURPOSE_DRAIN)) last_drain_time_ = now;
+  if (now < last_drain_time_ + quiet_period_ || now < next_search_time_) {
+    return timer_.start(kRoundInterval, [this] { start_round(); });
+  }
+  visit_in_slices(
+      context_.loop, lifetime_, list_sources(), 1,
+      [this](const HostView* source) { move_copy_from(*source); }, [this] { finish_round(); });
+}
+
+void Balancer::finish_round() {
+  if (!has_copy(proto::COPY_PURPOSE_BALANCE)) {
+    next_search_time_ = context_.loop.get_time() + std::min(quiet_period_, kMaxSearchInterval);
+  }
+  timer_.start(kRoundInterval, [this] { start_round(); });
+}
+
+bool Balancer::has_copy(proto::CopyPurpose purpose) const {
+  bool is_found = false;
+  reconciler_.get_admission().visit_copies([&](VolumeId /*volume*/, const Copy& copy) {
+    is_found |= copy.purpose == purpose && !copy.sources.empty();
+  });
+  return is_found;
+}
+
+// Also computes the band and the targets.
+std::vector<const HostView*> Balancer::list_sources() {
+  std::vector<const HostView*> hosts;
+  double live_bytes = 0;
+  double capacity_bytes = 0;
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (!host.is_in_service()) continue;
+    hosts.push_back(&host);
+    live_bytes += static_cast<double>(host.get_live_bytes());
+    capacity_bytes += static_cast<double>(host.get_capacity_bytes());
+  }
+  mean_usage_ = live_bytes / std::max(capacity_bytes, 1.0);
+  const double tolerance = std::max(mean_usage_ * kRelativeTolerance, kAbsoluteTolerance);
+  min_usage_ = mean_usage_ - tolerance;
+  max_usage_ = mean_usage_ + tolerance;
+  sort_by_usage(hosts);
+  targets_ = hosts;
+  std::erase_if(targets_, [this](const HostView* host) { return get_usage(host) >= max_usage_; });
+  std::ranges::reverse(hosts);
+  return hosts;
+}
+
+void Balancer::move_copy_from(const HostView& source) {
+  const auto is_busy = [this](const HostView* host) {
+    return !reconciler_.get_admission().admits_target(proto::COPY_PURPOSE_BALANCE, *host);
+  };
+  const auto target = std::ranges::find_if_not(targets_, is_busy);
+  if (target == targets_.end() || !source.is_in_service()) return;
+  const double threshold = get_usage(*target) < min_usage_ ? mean_usage_ : max_usage_;
+  if (get_usage(&source) <= threshold) return;
+
+  uint64_t leaving_bytes = 0;
+  std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
+  const double usage = get_usage(&source) - get_share(source, leaving_bytes);
+  // The best move takes the source to the mean, and separates no volumes of one VM.
+  std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
+    return std::tuple(candidate.has_sibling,
+                      std::abs(usage - get_share(source, candidate.bytes) - mean_usage_),
+                      candidate.volume);
+  });
+  for (const Candidate& candidate : candidates) {
+    const bool keeps_source_in_band = usage - get_share(source, candidate.bytes) >= min_usage_;
+    if (candidate.is_local || usage <= threshold || !keeps_source_in_band) continue;
+    const auto improves_balance = [&](const HostView& host) {
+      const double host_usage = get_usage(&host);
+      return (usage > max_usage_ || host_usage < min_usage_) &&
+             host_usage + get_share(host, candidate.copy_bytes) <= max_usage_;
+    };
+    if (start_move(candidate, improves_balance)) return;
+  }
+}
+
+std::vector<Balancer::Candidate> Balancer::list_candidates(const HostView& source,
+                                                           uint64_t& leaving_bytes) const {
+  std::vector<Candidate> candidates;
+  for (const ReplicaView& replica : source.replicas) leaving_bytes += replica.live_bytes;
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(source.name)) {
+    const VolumeLayout layout = context_.make_layout(*record);
+    const MemberView* member = layout.find_member_on(source);
+    if (member == nullptr || (!member->is_kept && !member->is_destination)) continue;
+    leaving_bytes -= member->live_bytes;
+    if (member->is_full() && member->live_bytes != 0) {
+      candidates.push_back({volume, record, member->id, member->live_bytes, layout.get_copy_bytes(),
+                            source.find_store(*member->entry), member->is_local,
+                            context_.catalog.list_sibling_hosts(*record).contains(source.name)});
+    }
+  }
+  return candidates;
+}
+
+bool Balancer::start_move(const Candidate& candidate, HostPredicate predicate) {
+  const CopyAdmission& admission = reconciler_.get_admission();
+  const VolumeLayout layout = context_.make_layout(*candidate.record);
+  if (!admission.admits_copy({proto::COPY_PURPOSE_BALANCE, layout.list_copy_sources()})) {
+    return false;
+  }
+  for (const HostView* target : targets_) {
+    const BalanceMove move{candidate.replica, target};
+    if (!predicate(*target) || !admission.admits_target(proto::COPY_PURPOSE_BALANCE, *target) ||
+        !can_move_copy(layout, move)) {
+      continue;
+    }
+    return reconciler_.start_move(candidate.volume, move);
+  }
+  return false;
+}
+
+}  // namespace remora::placement

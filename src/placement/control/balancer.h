@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "placement/control/context.h"
+#include "placement/control/reconciler.h"
+
+namespace remora::placement {
+
+// Proposes moves of far copies, until each host's usage (bytes per capacity) is within a band
+// around the mean, and no store is above the admission limit.
+//
+// A move brings its source or its target closer to the band, and takes neither out of it. So the
+// moves end, and a cluster in which nothing changes copies nothing.
+//
+// Thin volumes grow, so a store above the admission limit is relieved at once and regardless of the
+// band. Once it is nearly full, even a guest's local copy may leave it.
+class Balancer {
+ public:
+  // Hosts that a drain has emptied are about to receive the next drain's copies, so no move for the
+  // band starts until `quiet_period` after the last drain copy, or after the reconciler's start.
+  Balancer(Context context, Reconciler& reconciler, Duration quiet_period);
+
+ private:
+  struct Candidate {
+    VolumeId volume;
+    const proto::VolumeRecord* record;
+    ReplicaId replica;
+    uint64_t bytes;       // On the source.
+    uint64_t copy_bytes;  // On a target.
+    const StoreView* store;
+    bool is_local;
+    bool has_sibling;  // The source holds a copy of another volume of the same VM.
+  };
+
+  // A search that found no move. It is repeated after a delay, or once the store has grown.
+  struct FailedRelief {
+    Instant retry_time;
+    uint64_t retry_live_bytes = 0;
+  };
+
+  void start_round();
+  void relieve_store(const HostView& source, const StoreView& store);
+  bool evict_copy(const HostView& source, const StoreView& store);
+  void balance_hosts();
+  void finish_round();
+  bool has_copy(proto::CopyPurpose purpose) const;
+  std::vector<const HostView*> list_sources();
+  void move_copy_from(const HostView& source);
+  // Adds the bytes of the replicas that `source` is about to lose to `leaving_bytes`.
+  std::vector<Candidate> list_candidates(const HostView& source, uint64_t& leaving_bytes) const;
+  // Moves the copy to the first of `targets_` that satisfies `predicate` and can take it.
+  bool start_move(const Candidate& candidate, HostPredicate predicate);
+
+  Context context_;
+  Reconciler& reconciler_;
+  Duration quiet_period_;
+  Instant last_drain_time_;
+  Instant next_search_time_ = Instant::min();
+  // These four describe the running round.
+  double mean_usage_ = 0;
+  double min_usage_ = 0;
+  double max_usage_ = 0;
+  std::vector<const HostView*> targets_;  // By ascending usage.
+  std::map<StoreId, FailedRelief> failed_reliefs_;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement

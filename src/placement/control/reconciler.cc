@@ -1,0 +1,185 @@
+#include "placement/control/reconciler.h"
+
+namespace remora::placement {
+namespace {
+
+// Bounds the time for which a command, such as a migration, waits for the event loop.
+constexpr int kMaxVolumesPerBatch = 16;
+constexpr int kMaxAdmissionChecksPerBatch = 512;
+constexpr Duration kPostponedBatchDelay = 100ms;
+// After a batch of checks that admitted nothing. Bounds their share of the thread.
+constexpr Duration kAdmissionPause = 10ms;
+
+}  // namespace
+
+Reconciler::Entry::Entry(Reconciler& reconciler, VolumeId volume)
+    : controller(reconciler.context_, reconciler.admission_, reconciler.pacer_, volume,
+                 reconciler.replacement_delay_,
+                 [&reconciler, volume] { reconciler.request_run(volume); }) {}
+
+Reconciler::Reconciler(Context context, Duration replacement_delay, Duration step_interval)
+    : context_(context),
+      replacement_delay_(replacement_delay),
+      admission_(context.hosts),
+      pacer_(context.loop, step_interval, [this] { schedule_batch(); }),
+      batch_timer_(context.loop),
+      admission_timer_(context.loop) {
+  for (const ConditionType* type : kConditionTypes) volumes_by_condition_[type] = {};
+}
+
+void Reconciler::start() {
+  is_started_ = true;
+  schedule_batch();
+}
+
+void Reconciler::call_when_planned(Callback<void()> done) {
+  if (is_planned_) return done();
+  planning_waiters_.push_back(std::move(done));
+}
+
+void Reconciler::call_when_current(Callback<void()> done) {
+  if (runnable_volumes_.empty() || context_.monitor.is_reachability_changing()) {
+    return call_when_planned(std::move(done));
+  }
+  planning_waiters_.push_back(std::move(done));
+}
+
+void Reconciler::handle_record_change(VolumeId volume) {
+  if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
+    context_.monitor.request_report(current->record.attachment().host());
+  }
+  request_run(volume);
+}
+
+void Reconciler::handle_volume_report(VolumeId volume, bool is_newly_unsettled) {
+  if (is_newly_unsettled) get_entry(volume).controller.allow_internal_attachment();
+  request_run(volume);
+}
+
+void Reconciler::handle_host_change(const HostView& host) {
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
+    get_entry(volume).controller.allow_internal_attachment();
+    runnable_volumes_.insert(volume);
+  }
+  const size_t domain_count = context_.hosts.count_domains();
+  if (std::exchange(domain_count_, domain_count) < domain_count) {
+    runnable_volumes_.merge(volumes_needing_domain_);
+  }
+  if (host.is_healthy()) {
+    runnable_volumes_.merge(volumes_needing_host_);
+    needs_admission_ = true;
+  }
+  schedule_batch();
+}
+
+bool Reconciler::start_move(VolumeId volume, const BalanceMove& move) {
+  VolumeController& controller = get_entry(volume).controller;
+  if (controller.is_moving()) return false;
+  controller.propose_move(move);
+  run_volume(volume, true);
+  return controller.is_moving();
+}
+
+std::string Reconciler::get_wait_reason(VolumeId volume) const {
+  const auto found = entries_.find(volume.value());
+  return found == entries_.end() ? "" : found->second.controller.get_wait_reason();
+}
+
+const VolumeCondition* Reconciler::find_condition(VolumeId volume) const {
+  const auto found = entries_.find(volume.value());
+  return found != entries_.end() && found->second.has_run
+             ? &found->second.controller.get_condition()
+             : nullptr;
+}
+
+Reconciler::Entry& Reconciler::get_entry(VolumeId volume) {
+  return entries_.try_emplace(volume.value(), *this, volume).first->second;
+}
+
+void Reconciler::request_run(VolumeId volume) {
+  runnable_volumes_.insert(volume);
+  schedule_batch();
+}
+
+void Reconciler::schedule_batch() {
+  if (!is_started_ || batch_timer_.is_running()) return;
+  batch_timer_.start(Duration::zero(), [this] { run_batch(); });
+}
+
+// Copies start only after every runnable volume has joined the queue, so that the most urgent of
+// the volumes that one event affects starts first.
+void Reconciler::run_batch() {
+  if (context_.monitor.is_reachability_changing()) {
+    return batch_timer_.start(kPostponedBatchDelay, [this] { run_batch(); });
+  }
+  int run_count = 0;
+  while (const std::optional<VolumeId> volume = take_runnable_volume()) {
+    run_volume(*volume, false);
+    if (++run_count == kMaxVolumesPerBatch) return schedule_batch();
+  }
+  is_planned_ = true;
+  for (Callback<void()>& waiter : std::exchange(planning_waiters_, {})) waiter();
+  admit_copies();
+}
+
+// The volumes that wait for the pacer come first, so that no other takes their slot.
+std::optional<VolumeId> Reconciler::take_runnable_volume() {
+  if (const std::optional<VolumeId> volume = pacer_.take_next_volume()) return volume;
+  if (runnable_volumes_.empty()) return std::nullopt;
+  return runnable_volumes_.extract(runnable_volumes_.begin()).value();
+}
+
+void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
+  Entry& entry = get_entry(volume);
+  const VolumeCondition& condition = entry.controller.get_condition();
+  if (entry.queued_purpose) copy_queue_.erase({*entry.queued_purpose, volume});
+  volumes_needing_host_.erase(volume);
+  volumes_needing_domain_.erase(volume);
+  if (condition.type != nullptr) volumes_by_condition_[condition.type].erase(volume);
+  attached_volume_count_ -= condition.has_guest ? 1 : 0;
+  const uint64_t previous_release_count = admission_.get_release_count();
+
+  if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
+    entry.controller.set_suspended(suspended_volumes_.contains(volume));
+    const Plan plan = entry.controller.run(*current, may_start_copy);
+    entry.queued_purpose = plan.copy ? std::optional(plan.copy->purpose) : std::nullopt;
+    if (plan.copy) copy_queue_.emplace(std::pair(plan.copy->purpose, volume), *plan.copy);
+    if (plan.needs_domain) volumes_needing_domain_.insert(volume);
+    if (plan.needs_host) volumes_needing_host_.insert(volume);
+    entry.has_run = true;
+    if (condition.type != nullptr) volumes_by_condition_[condition.type].insert(volume);
+    attached_volume_count_ += condition.has_guest ? 1 : 0;
+    needs_admission_ |= plan.is_copy_admitted && !may_start_copy;
+  } else {
+    entries_.erase(volume.value());
+  }
+  needs_admission_ |= admission_.get_release_count() != previous_release_count;
+}
+
+// Continues a pass over the queue, from the most urgent purpose. Only the volumes whose sources and
+// fixed target have room are planned again.
+void Reconciler::admit_copies() {
+  if (admission_timer_.is_running()) return;
+  if (!admission_cursor_ && !std::exchange(needs_admission_, false)) return;
+  auto next = admission_cursor_ ? copy_queue_.upper_bound(*admission_cursor_) : copy_queue_.begin();
+  int run_count = 0;
+  for (int check_count = 0; check_count < kMaxAdmissionChecksPerBatch &&
+                            run_count < kMaxVolumesPerBatch && next != copy_queue_.end();
+       ++check_count) {
+    admission_cursor_ = next->first;
+    if (admission_.admits_copy(next->second)) {
+      run_volume(admission_cursor_->second, true);
+      next = copy_queue_.upper_bound(*admission_cursor_);
+      ++run_count;
+    } else {
+      ++next;
+    }
+  }
+  if (next == copy_queue_.end()) admission_cursor_.reset();
+  if (admission_cursor_ && run_count == 0) {
+    return admission_timer_.start(kAdmissionPause, [this] { schedule_batch(); });
+  }
+  if (admission_cursor_ || needs_admission_) schedule_batch();
+}
+
+}  // namespace remora::placement

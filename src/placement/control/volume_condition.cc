@@ -1,0 +1,106 @@
+#include "placement/control/volume_condition.h"
+
+#include <absl/strings/str_join.h>
+
+namespace remora::placement {
+namespace {
+
+// A detach records that a member is incomplete, but not which one.
+bool has_unidentified_incomplete_copy(const VolumeLayout& layout) {
+  const proto::VolumeRecord& record = layout.get_record();
+  return record.needs_repair() &&
+         std::ranges::all_of(layout.get_members(), [](const MemberView& member) {
+           return member.is_spare() || member.is_online_full();
+         });
+}
+
+bool is_owner_down(Context context, const proto::VolumeRecord& record) {
+  const HostView& owner = context.hosts.get_host(record.attachment().host());
+  return has_guest(record) && !owner.is_up && !owner.is_awaiting_poll;
+}
+
+}  // namespace
+
+bool is_replica_unsettled(Context context, const proto::VolumeRecord& record,
+                          const MemberView& member) {
+  return context.monitor.get_reported_state(member.host->name)
+             .is_unsettled(VolumeId(record.id())) ||
+         (record.opened_epoch() != 0 && member.host->is_replica_missing(*member.entry));
+}
+
+VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
+  const proto::VolumeRecord& record = layout.get_record();
+  const bool has_report = context.find_owner_report(record) != nullptr;
+  const auto is_unverified = [&](const MemberView& member) {
+    return member.is_online_full() && layout.get_history().unverified_members.contains(member.id);
+  };
+  const auto is_current = [&](const MemberView& member) {
+    return member.is_online_full() && !is_replica_unsettled(context, record, member) &&
+           !(has_report && is_unverified(member));
+  };
+  const int current_count = layout.count_hosts(is_current);
+  const int online_count =
+      has_unidentified_incomplete_copy(layout)
+          ? std::min(current_count, layout.count_hosts(&MemberView::is_full) - 1)
+          : current_count;
+  const int excused_count = layout.count_hosts([&](const MemberView& member) {
+    return member.host->has_grant() && member.is_live_full() && !is_current(member);
+  });
+  const int granted_count = layout.count_hosts(
+      [&](const MemberView& member) { return member.host->has_grant() && is_current(member); });
+  const int remaining_member_count = layout.count_hosts(
+      [](const MemberView& member) { return member.is_reachable && !member.host->has_grant(); });
+
+  const auto select_type = [&]() -> const ConditionType* {
+    if (is_owner_down(context, record)) return &kVolumeOwnerDown;
+    if (layout.is_stalled() || layout.is_takeover_waiting()) return &kVolumeStalled;
+    if (online_count < kCopyCount - 1) return &kVolumeCopiesCritical;
+    if (online_count + excused_count < kCopyCount) return &kVolumeDegraded;
+    if (!has_report && std::ranges::any_of(layout.get_members(), is_unverified)) {
+      return &kVolumeStateUnknown;
+    }
+    if (std::ssize(layout.collect_domains(&MemberView::is_live_full)) < kCopyCount) {
+      return &kVolumeDomainShared;
+    }
+    return online_count < kCopyCount ? &kVolumeInMaintenance : nullptr;
+  };
+  return {.type = select_type(),
+          .online_copy_count = online_count,
+          .is_local = std::ranges::any_of(
+              layout.get_members(),
+              [&](const MemberView& member) { return member.is_local && is_current(member); }),
+          .has_guest = has_guest(record),
+          .tolerates_grants = online_count - granted_count >= kCopyCount - 1 &&
+                              remaining_member_count >= kCopyCount};
+}
+
+std::string describe_condition(Context context, const VolumeLayout& layout,
+                               const VolumeCondition& condition, const std::string& wait_reason) {
+  if (condition.is_stalled()) return wait_reason;  // It names the same hosts.
+  const proto::VolumeRecord& record = layout.get_record();
+  const bool has_report = context.find_owner_report(record) != nullptr;
+  std::vector<std::string> causes;
+  if (condition.type == &kVolumeStateUnknown) {
+    causes.push_back(
+        fmt::format("the owner, host {}, does not report it", record.attachment().host()));
+  }
+  if (condition.type == &kVolumeDomainShared) causes.emplace_back("two copies share a domain");
+  if (has_unidentified_incomplete_copy(layout)) {
+    causes.emplace_back("its last detach left a copy incomplete");
+  }
+  for (const MemberView& member : layout.get_members()) {
+    const std::string& host = member.host->name;
+    if (member.is_incoming() && member.is_reachable) causes.push_back("copying to " + host);
+    if (!member.is_full()) continue;
+    if (!member.is_reachable || (has_report && !member.is_accepting)) {
+      causes.push_back(host + " " + member.describe_outage());
+    } else if (is_replica_unsettled(context, record, member) ||
+               (has_report && !member.is_reported_complete)) {
+      causes.push_back(host + " is catching up");
+    }
+  }
+  if (!wait_reason.empty()) causes.push_back(wait_reason);
+  return absl::StrJoin(causes, "; ");
+}
+
+}  // namespace remora::placement

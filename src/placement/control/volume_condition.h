@@ -1,0 +1,30 @@
+// Assesses one volume from the leader's caches. Performs no I/O.
+#pragma once
+
+#include "placement/control/conditions.h"
+#include "placement/control/context.h"
+
+namespace remora::placement {
+
+struct VolumeCondition {
+  const ConditionType* type = nullptr;  // The most severe one that applies, or null.
+  int online_copy_count = 0;            // Hosts with a reachable full member that is not behind.
+  bool is_local = false;                // One of them is the guest's host.
+  bool has_guest = false;
+  bool tolerates_grants = true;  // It keeps two copies and its writes if all granted hosts go down.
+
+  bool is_stalled() const { return type == &kVolumeStalled || type == &kVolumeOwnerDown; }
+  bool is_at_risk() const { return type != nullptr && type->severity != proto::SEVERITY_INFO; }
+};
+
+VolumeCondition assess_volume(Context context, const VolumeLayout& layout);
+
+// True if the member's own host reports its replica as unconfirmed, damaged or missing.
+bool is_replica_unsettled(Context context, const proto::VolumeRecord& record,
+                          const MemberView& member);
+
+// Returns the message of a volume's condition. `wait_reason` is that of its controller.
+std::string describe_condition(Context context, const VolumeLayout& layout,
+                               const VolumeCondition& condition, const std::string& wait_reason);
+
+}  // namespace remora::placement

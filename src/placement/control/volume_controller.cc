@@ -1,0 +1,371 @@
+#include "placement/control/volume_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kCallTimeout = 10s;
+// Free space changes, and a replica is created, without an event.
+constexpr Duration kSpaceRetryDelay = 5s;
+constexpr Duration kReplicaRetryDelay = 1s;
+constexpr Duration kRestartRetryDelay = 2s;
+constexpr Duration kReadRetryDelay = 500ms;
+constexpr Duration kMinRetryDelay = 25ms;
+constexpr int kMaxRetryDoublings = 6;
+constexpr Duration kMinReattachDelay = 2s;
+constexpr int kMaxReattachDoublings = 8;
+
+// Returns the delay after `attempt_count` attempts, and counts another.
+Duration advance_backoff(int& attempt_count, Duration min_delay, int max_doublings) {
+  const Duration delay = min_delay * (1 << attempt_count);
+  attempt_count = std::min(attempt_count + 1, max_doublings);
+  return delay;
+}
+
+bool is_reachable(const proto::Member& member, const HostTable& hosts) {
+  return hosts.get_host(member.host()).can_serve(member);
+}
+
+int count_reachable_members(const proto::VolumeRecord& record, const HostTable& hosts) {
+  return static_cast<int>(std::ranges::count_if(
+      record.members(), [&](const proto::Member& member) { return is_reachable(member, hosts); }));
+}
+
+// A takeover waits for an absent member if the others have restarted, in case they were rolled
+// back. It stops once that member must be replaced: a loss then takes two rollbacks. With two
+// absent members one rollback is enough, so only an operator's `host remove` ends the wait.
+bool may_abandon_awaited_members(const VolumeLayout& layout,
+                                 const proto::OwnedVolumeReport& report) {
+  const auto count_awaited_hosts = [&](auto predicate) {
+    return layout.count_hosts([&](const MemberView& member) {
+      return std::ranges::count(report.awaited_replica_ids(), member.id.value()) != 0 &&
+             predicate(member);
+    });
+  };
+  const int host_count = count_awaited_hosts([](const MemberView&) { return true; });
+  return host_count > 0 && host_count < kCopyCount &&
+         count_awaited_hosts([&](const MemberView& member) {
+           return !member.is_dead ||
+                  (host_count > 1 && !member.is_lost && !member.host->is_retiring);
+         }) == 0;
+}
+
+const char* describe_removal(const MemberView& member) {
+  if (member.is_dead) return "repair";
+  if (member.host->is_draining) return "drain";
+  if (member.is_replaced) return "balance";
+  return member.is_incoming() ? "no longer needed" : "surplus copy";
+}
+
+bool lacks_replica(const MemberView& member) {
+  return member.is_full() && member.host->is_replica_missing(*member.entry);
+}
+
+// True if the owner and another member's host are in a mass restart, and a member is not back yet.
+bool is_awaiting_restarts(const Context& context, const VolumeLayout& layout) {
+  const auto has_restarted = [&](const std::string& host) {
+    return context.monitor.get_restarts().is_in_grace_period(host, context.loop.get_time());
+  };
+  const auto is_back = [](const MemberView& member) {
+    return member.is_accepting && member.is_reachable;
+  };
+  const std::string& owner = layout.get_record().attachment().host();
+  return has_restarted(owner) && !std::ranges::all_of(layout.get_members(), is_back) &&
+         std::ranges::any_of(layout.get_members(), [&](const MemberView& member) {
+           return member.host->name != owner && has_restarted(member.host->name);
+         });
+}
+
+}  // namespace
+
+VolumeController::VolumeController(Context context, CopyAdmission& admission, StepPacer& pacer,
+                                   VolumeId id, Duration replacement_delay,
+                                   Callback<void()> request_run)
+    : context_(context),
+      admission_(admission),
+      pacer_(pacer),
+      id_(id),
+      request_run_(std::move(request_run)),
+      tracker_(replacement_delay),
+      history_timer_(context.loop),
+      recheck_timer_(context.loop),
+      member_call_(context.loop),
+      attachment_call_(context.loop),
+      reattach_timer_(context.loop) {}
+
+VolumeController::~VolumeController() { admission_.set_copies(id_, {}); }
+
+Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
+  const proto::VolumeRecord& record = volume.record;
+  const proto::OwnedVolumeReport* report = context_.find_owner_report(record);
+  const VolumeLayout layout(record, context_.hosts, report, update_history(record, report));
+  condition_ = assess_volume(context_, layout);
+  // An admitted copy that the record does not list yet is planned again, and keeps its turn.
+  if (member_call_.is_ready(volume.revision) && std::exchange(requested_copy_, std::nullopt)) {
+    may_start_copy = true;
+  }
+  register_copies(layout);
+  Plan plan = take_step(volume, layout, report, may_start_copy);
+  if (requested_copy_) register_copies(layout);
+  if (!requested_copy_ || requested_copy_->purpose != proto::COPY_PURPOSE_BALANCE) move_.reset();
+  if (plan.needs_space) recheck_timer_.start(kSpaceRetryDelay, [this] { request_run_(); });
+  if (condition_.type != nullptr && std::ranges::any_of(layout.get_members(), lacks_replica)) {
+    recheck_timer_.start(kReplicaRetryDelay, [this] { request_run_(); });
+  }
+  // A repair tries a host that has failed before rather than none.
+  if (plan.is_urgent && plan.needs_host && plan.needs_space && tracker_.forget_failing_hosts())
+    request_run_();
+  return plan;
+}
+
+Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayout& layout,
+                                 const proto::OwnedVolumeReport* report, bool may_start_copy) {
+  const proto::VolumeRecord& record = volume.record;
+  const std::string& owner = record.attachment().host();
+  if (has_guest(record)) allow_internal_attachment();
+  const bool may_change_attachment =
+      !has_guest(record) && !is_suspended_ && attachment_call_.is_ready(volume.revision);
+
+  if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
+    wait_reason_ = fmt::format("the owner, host {}, is down", owner);
+    if (may_change_attachment && pacer_.request_slot(id_)) attach_internally(volume);
+    return {};
+  }
+  if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();
+  if (!member_call_.is_ready(volume.revision)) return {};
+  if (is_awaiting_restarts(context_, layout)) {
+    wait_reason_ = "many hosts have just restarted";
+    recheck_timer_.start(kRestartRetryDelay, [this] { request_run_(); });
+    return {};
+  }
+  if (report != nullptr && may_abandon_awaited_members(layout, *report)) {
+    abandon_awaited_members(volume, *report);
+    return {};
+  }
+
+  Plan plan = plan_members(layout, context_.hosts, admission_, move_);
+  if (!layout.is_takeover_waiting()) wait_reason_ = plan.wait_reason;
+  if (plan.is_copy_admitted && !may_start_copy) return plan;
+  if (plan.is_copy_admitted) {
+    requested_copy_ = std::exchange(plan.copy, std::nullopt);
+    if (plan.starts_copy()) requested_copy_->target = plan.additions.front().host;
+  }
+  const auto has_slot = [&] { return plan.is_urgent || pacer_.request_slot(id_); };
+  if (!record.has_attachment()) {
+    if (may_change_attachment && needs_internal_attachment(record, plan) && has_slot()) {
+      attach_internally(volume);
+    }
+  } else if (plan.has_step()) {
+    if (has_slot()) change_members(volume, layout, plan);
+    return {};
+  } else if (may_change_attachment && !plan.copy && is_settled(record, report) && has_slot()) {
+    detach_internally(volume);
+  }
+  return plan;
+}
+
+std::string VolumeController::get_wait_reason() const {
+  for (const CallState* call : {&member_call_, &attachment_call_}) {
+    const bool is_retrying = call->is_pending || call->retry_timer.is_running();
+    if (wait_reason_.empty() && is_retrying && call->failure_count == kMaxRetryDoublings) {
+      return "its next step keeps failing: " + std::string(call->last_status.message());
+    }
+  }
+  return wait_reason_;
+}
+
+MemberHistory VolumeController::update_history(const proto::VolumeRecord& record,
+                                               const proto::OwnedVolumeReport* report) {
+  const Instant now = context_.loop.get_time();
+  MemberTracker::Result result = tracker_.update(record, report, context_.hosts, now);
+  history_timer_.cancel();
+  if (result.next_change) {
+    history_timer_.start(*result.next_change - now, [this] { request_run_(); });
+  }
+  result.history.sibling_hosts = context_.catalog.list_sibling_hosts(record);
+  return std::move(result.history);
+}
+
+void VolumeController::register_copies(const VolumeLayout& layout) {
+  std::vector<Copy> copies = layout.list_copies();
+  if (requested_copy_ && std::ranges::count(copies, requested_copy_->target, &Copy::target) == 0) {
+    copies.push_back(*requested_copy_);
+  }
+  admission_.set_copies(id_, std::move(copies));
+}
+
+void VolumeController::change_members(const VersionedVolume& volume, const VolumeLayout& layout,
+                                      const Plan& plan) {
+  const proto::VolumeRecord& record = volume.record;
+  allow_internal_attachment();  // The change may overtake a detach, and then needs an owner.
+  proto::ChangeMembersRequest request;
+  request.set_volume_id(id_.value());
+  request.set_record_revision(volume.revision);
+  for (const Addition& addition : plan.additions) {
+    spdlog::info("volume {}: adding a member with {} on {}", record.name(),
+                 proto::Role_Name(addition.role), addition.host->name);
+    *request.add_additions() = make_member(addition, ReplicaId(context_.draw_id()));
+  }
+  if (plan.removal) {
+    const MemberView& member = layout.get_member(*plan.removal);
+    const HostView& host = *member.host;
+    spdlog::info("volume {}: removing the member on {}", record.name(), host.name);
+    request.set_removed_replica_id(member.id.value());
+    if (layout.get_history().unwritable_members.contains(member.id) && member.is_reachable) {
+      const Instant now = context_.loop.get_time();
+      host.admits_bytes(*host.find_store(*member.entry), 0, kAdmissionPercent)
+          ? tracker_.exclude_failing_host(host, now)
+          : tracker_.exclude_host(host.name, now);
+    }
+  }
+  if (member_call_.failure_count == 0) record_step(layout, plan);
+  call_host(member_call_, volume.revision, record.attachment().host(), rpc::kChangeMembers,
+            request);
+}
+
+void VolumeController::abandon_awaited_members(const VersionedVolume& volume,
+                                               const proto::OwnedVolumeReport& report) {
+  proto::ChangeMembersRequest request;
+  request.set_volume_id(id_.value());
+  request.set_record_revision(volume.revision);
+  *request.mutable_abandoned_replica_ids() = report.awaited_replica_ids();
+  call_host(member_call_, volume.revision, volume.record.attachment().host(), rpc::kChangeMembers,
+            request);
+}
+
+// Spares hold no copy, and are not worth an event.
+void VolumeController::record_step(const VolumeLayout& layout, const Plan& plan) {
+  proto::Event event;
+  if (plan.starts_copy()) {
+    event = metadata::make_event(metadata::kPlacementActor, "add replica");
+    event.set_host(requested_copy_->target->name);
+    event.set_detail(format_copy_purpose(requested_copy_->purpose));
+  } else if (plan.removal && !layout.get_member(*plan.removal).is_spare()) {
+    const MemberView& member = layout.get_member(*plan.removal);
+    event = metadata::make_event(metadata::kPlacementActor, "remove replica");
+    event.set_previous_host(member.host->name);
+    event.set_detail(describe_removal(member));
+  } else {
+    return;
+  }
+  event.set_volume(layout.get_record().name());
+  context_.events.record_event(event);
+}
+
+void VolumeController::allow_internal_attachment() {
+  has_attempted_repair_ = false;
+  internal_attachment_count_ = 0;
+  reattach_timer_.cancel();
+}
+
+// An attachment that leaves work undone must not simply be repeated. If an unreachable member
+// explains the remaining work, only a change of a host justifies another. Otherwise the cause is
+// invisible from here, such as a partition between hosts, and attachments back off exponentially.
+bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& record,
+                                                 const Plan& plan) {
+  if (!plan.additions.empty() || plan.is_copy_admitted) return true;
+  if (reattach_timer_.is_running()) return false;
+  if (plan.removal) return true;
+  const bool needs_repair =
+      record.needs_repair() ||
+      std::ranges::any_of(record.members(), [&](const proto::Member& member) {
+        const HostView& host = context_.hosts.get_host(member.host());
+        return context_.monitor.get_reported_state(member.host()).is_unsettled(id_) ||
+               (record.opened_epoch() != 0 && host.is_replica_missing(member)) ||
+               (member.role() == proto::ROLE_INCOMING && host.can_serve(member));
+      });
+  if (!needs_repair) {
+    internal_attachment_count_ = 0;
+    return false;
+  }
+  // A takeover cannot finish on fewer than three hosts.
+  const int reachable_count = count_reachable_members(record, context_.hosts);
+  return reachable_count == record.members_size() ||
+         (reachable_count >= kCopyCount && !has_attempted_repair_);
+}
+
+// The report must describe this record: it may predate the last change.
+bool VolumeController::is_settled(const proto::VolumeRecord& record,
+                                  const proto::OwnedVolumeReport* report) const {
+  return report != nullptr && report->is_settled() && report->epoch() == record.epoch() &&
+         std::ranges::all_of(record.members(), [&](const proto::Member& member) {
+           const auto* state = find_member_state(report, member);
+           if (state == nullptr) return false;
+           if (member.role() == proto::ROLE_INCOMING) return !is_reachable(member, context_.hosts);
+           return member.role() == proto::ROLE_SPARE || state->is_complete() ||
+                  !state->is_accepting_writes();
+         });
+}
+
+// Never forced, so that a stale view cannot fence a guest.
+void VolumeController::attach_internally(const VersionedVolume& volume) {
+  const HostView* host = choose_internal_owner(volume.record, context_.hosts);
+  if (host == nullptr) {
+    wait_reason_ = "no member's host is up with a healthy store";
+    return;
+  }
+  spdlog::info("volume {}: attaching internally on {}", volume.record.name(), host->name);
+  proto::HostAttachRequest request;
+  request.set_volume_id(id_.value());
+  request.set_is_internal(true);
+  call_host(attachment_call_, volume.revision, host->name, rpc::kHostAttach, request);
+}
+
+void VolumeController::detach_internally(const VersionedVolume& volume) {
+  const proto::Attachment& attachment = volume.record.attachment();
+  spdlog::info("volume {}: ending the internal attachment on {}", volume.record.name(),
+               attachment.host());
+  has_attempted_repair_ = true;
+  reattach_timer_.start(
+      advance_backoff(internal_attachment_count_, kMinReattachDelay, kMaxReattachDoublings),
+      [this] { request_run_(); });
+  proto::HostDetachRequest request;
+  request.set_volume_id(id_.value());
+  request.set_attachment_id(attachment.id());
+  call_host(attachment_call_, volume.revision, attachment.host(), rpc::kHostDetach, request);
+}
+
+template <class Request, class Response>
+void VolumeController::call_host(CallState& call, Revision revision, const std::string& host,
+                                 const rpc::Method<Request, Response>& method,
+                                 const Request& request) {
+  call.is_pending = true;
+  call.sent_revision = revision;
+  call.step = pacer_.start_step();
+  auto handle_reply = [this, &call, name = method.name](const absl::StatusOr<Response>& response) {
+    if (!response.ok()) {
+      spdlog::info("volume {:016x}: {} failed: {}", id_.value(), name,
+                   response.status().ToString());
+    }
+    call.last_status = response.status();
+    read_outcome(call);
+  };
+  context_.monitor.call_host(host, method, request, kCallTimeout, lifetime_.guard(handle_reply));
+}
+
+// Whatever the reply, the record decides what happened. The call stays pending until it is read, so
+// a leader that is cut off from etcd stops acting on its stale cache.
+void VolumeController::read_outcome(CallState& call) {
+  context_.catalog.read_volume(
+      id_, lifetime_.guard([this, &call](const absl::StatusOr<VersionedVolume>& volume) {
+        if (volume.ok()) return finish_call(call, volume->revision != call.sent_revision);
+        call.retry_timer.start(kReadRetryDelay, [this, &call] { read_outcome(call); });
+      }));
+}
+
+void VolumeController::finish_call(CallState& call, bool has_record_changed) {
+  call.is_pending = false;
+  pacer_.finish_step(call.step);
+  if (has_record_changed) {
+    call.failure_count = 0;
+  } else {
+    call.retry_timer.start(advance_backoff(call.failure_count, kMinRetryDelay, kMaxRetryDoublings),
+                           [this] { request_run_(); });
+  }
+  request_run_();
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/control/context.h"
+#include "placement/control/member_tracker.h"
+#include "placement/control/step_pacer.h"
+#include "placement/control/volume_condition.h"
+#include "placement/planning/planner.h"
+
+namespace remora::placement {
+
+// Sends one volume's planned steps to its owner, and attaches the volume internally while it has
+// no guest and needs an owner. Level-triggered: run() derives its action from the current state,
+// so a lost reply or a new leader only causes another run.
+class VolumeController {
+ public:
+  // `request_run` asks for a later call of run().
+  VolumeController(Context context, CopyAdmission& admission, StepPacer& pacer, VolumeId id,
+                   Duration replacement_delay, Callback<void()> request_run);
+  ~VolumeController();
+
+  // Starts at most one action. A step that starts a copy is sent only if `may_start_copy`.
+  // An action that is not urgent needs a slot of the pacer; an admitted copy keeps its admission
+  // while it waits for one. Returns the plan, which is empty if no step can be sent now.
+  Plan run(const VersionedVolume& volume, bool may_start_copy);
+
+  // The next run starts this move if the planner accepts it, and otherwise forgets it.
+  void propose_move(const BalanceMove& move) { move_ = move; }
+  bool is_moving() const { return move_.has_value(); }
+
+  // Reports that an internal attachment may achieve more than the last one did.
+  void allow_internal_attachment();
+  // While suspended, internal attachments are neither started nor ended.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+
+  // Why writes, repair or a drain cannot progress, or empty.
+  std::string get_wait_reason() const;
+  // As of the last run.
+  const VolumeCondition& get_condition() const { return condition_; }
+
+ private:
+  // At most one call at a time, with exponential backoff after a call that changed nothing.
+  struct CallState {
+    explicit CallState(EventLoop& loop) : retry_timer(loop) {}
+    bool is_ready(Revision revision) const {
+      return !is_pending && (!retry_timer.is_running() || revision != sent_revision);
+    }
+
+    bool is_pending = false;
+    Revision sent_revision = 0;
+    StepPacer::StepId step = 0;
+    int failure_count = 0;
+    absl::Status last_status;
+    Timer retry_timer;
+  };
+
+  MemberHistory update_history(const proto::VolumeRecord& record,
+                               const proto::OwnedVolumeReport* report);
+  Plan take_step(const VersionedVolume& volume, const VolumeLayout& layout,
+                 const proto::OwnedVolumeReport* report, bool may_start_copy);
+  void register_copies(const VolumeLayout& layout);
+  void change_members(const VersionedVolume& volume, const VolumeLayout& layout, const Plan& plan);
+  void abandon_awaited_members(const VersionedVolume& volume,
+                               const proto::OwnedVolumeReport& report);
+  void record_step(const VolumeLayout& layout, const Plan& plan);
+  bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
+  bool is_settled(const proto::VolumeRecord& record, const proto::OwnedVolumeReport* report) const;
+  void attach_internally(const VersionedVolume& volume);
+  void detach_internally(const VersionedVolume& volume);
+  template <class Request, class Response>
+  void call_host(CallState& call, Revision revision, const std::string& host,
+                 const rpc::Method<Request, Response>& method, const Request& request);
+  void read_outcome(CallState& call);
+  void finish_call(CallState& call, bool has_record_changed);
+
+  Context context_;
+  CopyAdmission& admission_;
+  StepPacer& pacer_;
+  VolumeId id_;
+  Callback<void()> request_run_;
+  MemberTracker tracker_;
+  Timer history_timer_;
+  Timer recheck_timer_;
+  CallState member_call_;
+  CallState attachment_call_;  // Separate, because a takeover can wait for additional members.
+  // Admitted by the last plan. The record may not list it yet.
+  std::optional<Copy> requested_copy_;
+  std::optional<BalanceMove> move_;
+  bool has_attempted_repair_ = false;  // Since the members' hosts last changed.
+  int internal_attachment_count_ = 0;  // Since the volume last needed none.
+  Timer reattach_timer_;
+  bool is_suspended_ = false;
+  std::string wait_reason_;
+  VolumeCondition condition_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement

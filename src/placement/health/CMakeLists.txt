@@ -1,0 +1,1 @@
+remora_library(placement_health DEPENDS remora_placement_control remora_store_contract)

@@ -1,0 +1,107 @@
+#include "placement/health/maintenance_check.h"
+
+#include <absl/strings/str_join.h>
+
+#include "placement/control/volume_condition.h"
+#include "placement/health/volume_reasons.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr size_t kMinOnlineCopies = 2;
+
+// Returns why `member` would accept no writes, or null.
+const char* describe_outage(const VolumeLayout& layout, const MemberView& member) {
+  if (!member.is_reachable) return member.describe_outage();
+  if (!layout.get_record().has_attachment() || member.is_accepting) return nullptr;
+  return "is not known to accept the owner's writes";
+}
+
+// A restarted host lists the volume as unsettled until it has caught up, which covers the time in
+// which the owner's last report predates the restart.
+bool is_current_copy(Context context, const proto::VolumeRecord& record, const MemberView& member) {
+  if (!member.is_online_full() || is_replica_unsettled(context, record, member)) return false;
+  if (!record.has_attachment()) return !record.needs_repair();
+  const auto* report = context.find_owner_report(record);
+  const auto* state = find_member_state(report, *member.entry);
+  return state != nullptr && state->is_complete() && report->epoch() == record.epoch();
+}
+
+std::string describe_downtime_risk(Context context, const proto::VolumeRecord& record,
+                                   const HostView& host) {
+  const VolumeLayout layout = context.make_layout(record);
+  const MemberView* own_member = layout.find_member_on(host);
+  if (own_member == nullptr) return "";
+  std::set<std::string> member_hosts;
+  std::set<std::string> copy_hosts;
+  std::vector<std::string> causes;
+  bool has_granted_copy = false;
+  for (const MemberView& member : layout.get_members()) {
+    if (member.host == &host) continue;
+    has_granted_copy |= member.host->has_grant() && member.is_live_copy();
+    const char* cause =
+        member.host->has_grant() ? "is in maintenance" : describe_outage(layout, member);
+    if (cause == nullptr) {
+      member_hosts.insert(member.host->name);
+      if (is_current_copy(context, record, member)) {
+        copy_hosts.insert(member.host->name);
+      } else if (!member.is_spare()) {
+        cause = "is catching up";
+      }
+    }
+    if (cause != nullptr) causes.push_back(fmt::format("; {} {}", member.host->name, cause));
+  }
+  const std::string details = absl::StrJoin(causes, "");
+  if (copy_hosts.size() < kMinOnlineCopies) {
+    return fmt::format("online full copies would drop to {}{}", copy_hosts.size(), details);
+  }
+  if (std::ssize(member_hosts) < kCopyCount) {
+    return fmt::format("online members would drop to {}, and writes need {}{}", member_hosts.size(),
+                       kCopyCount, causes.empty() ? "; it has no spare" : details);
+  }
+  // An owner removes any member while three other copies are complete. If at most one of those has
+  // a grant, two stay online even after a removal that was requested before this check.
+  if (has_granted_copy && !own_member->is_spare()) {
+    return "another of its copies is on a host in maintenance" + details;
+  }
+  return "";
+}
+
+template <class Function>
+proto::HostReadiness check_volumes(Context context, const HostView& host, Function get_reason) {
+  proto::HostReadiness readiness;
+  for (const auto& [volume, record] : context.catalog.get_volumes_on(host.name)) {
+    const std::string reason = get_reason(*record);
+    if (!reason.empty()) add_blocking_volume(readiness, record->name(), reason);
+  }
+  readiness.set_is_ready(readiness.blocking_volume_count() == 0);
+  return readiness;
+}
+
+}  // namespace
+
+proto::HostReadiness check_downtime(Context context, const HostView& host,
+                                    bool allows_attached_volumes) {
+  return check_volumes(context, host, [&](const proto::VolumeRecord& record) {
+    const std::string reason =
+        allows_attached_volumes ? "" : describe_guest_on_host(record, host.name);
+    return reason.empty() ? describe_downtime_risk(context, record, host) : reason;
+  });
+}
+
+proto::HostReadiness check_catch_up(Context context, const HostView& host) {
+  proto::HostReadiness readiness =
+      check_volumes(context, host, [&](const proto::VolumeRecord& record) -> std::string {
+        const VolumeLayout layout = context.make_layout(record);
+        const MemberView* member = layout.find_member_on(host);
+        if (member == nullptr || !member->is_full() || is_current_copy(context, record, *member)) {
+          return "";
+        }
+        const char* outage = describe_outage(layout, *member);
+        return fmt::format("{} {}", host.name, outage != nullptr ? outage : "is catching up");
+      });
+  readiness.set_is_ready(readiness.is_ready() && host.is_up);
+  return readiness;
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,16 @@
+// Decides, from the leader's caches, whether a host may go down and whether it has caught up.
+#pragma once
+
+#include "placement/control/context.h"
+
+namespace remora::placement {
+
+// Lists the volumes that would have fewer than two current full copies or fewer than three members
+// online, if `host` and all hosts with a grant were down.
+proto::HostReadiness check_downtime(Context context, const HostView& host,
+                                    bool allows_attached_volumes);
+
+// Lists the volumes whose full member on `host` lacks writes. A host that is down is not ready.
+proto::HostReadiness check_catch_up(Context context, const HostView& host);
+
+}  // namespace remora::placement

@@ -1,0 +1,109 @@
+#include "placement/planning/copy_admission.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace remora::placement {
+namespace {
+
+// Divisible by the usual numbers of sources.
+constexpr int kSharesPerCopy = 12;
+
+int get_source_shares(const Copy& copy) {
+  return kSharesPerCopy / static_cast<int>(copy.sources.size());
+}
+
+}  // namespace
+
+CopyLimits get_copy_limits(proto::CopyPurpose purpose) {
+  if (purpose == proto::COPY_PURPOSE_BALANCE) {
+    return {.per_target_host = 2, .per_source_host = 1, .per_domain = 32};
+  }
+  if (purpose == proto::COPY_PURPOSE_DRAIN) {
+    return {.per_target_host = 2, .per_source_host = 4, .per_domain = 96};
+  }
+  return {.per_target_host = 4, .per_source_host = 4, .per_domain = 128};
+}
+
+std::string format_copy_purpose(proto::CopyPurpose purpose) {
+  return absl::AsciiStrToLower(
+      absl::StripPrefix(proto::CopyPurpose_Name(purpose), "COPY_PURPOSE_"));
+}
+
+void CopyAdmission::set_copies(VolumeId volume, std::vector<Copy> copies) {
+  if (copies.empty() && !entries_.contains(volume)) return;
+  std::vector<Charge> charges = list_charges(copies);
+  Entry& entry = entries_[volume];
+  for (const Charge& charge : entry.charges) {
+    if (std::ranges::count(charges, charge) < std::ranges::count(entry.charges, charge))
+      ++release_count_;
+    (*charge.table)[charge.name][charge.purpose] -= charge.shares;
+  }
+  for (const Copy& copy : entry.copies) {
+    hosts_.update_host(copy.target->name, [&](HostView& host) { host.reservations.erase(volume); });
+  }
+  entry = {std::move(copies), std::move(charges)};
+  for (const Charge& charge : entry.charges) {
+    (*charge.table)[charge.name][charge.purpose] += charge.shares;
+  }
+  for (const Copy& copy : entry.copies) {
+    hosts_.update_host(copy.target->name,
+                       [&](HostView& host) { host.reservations[volume] = copy.reservation; });
+  }
+  if (entry.copies.empty()) entries_.erase(volume);
+}
+
+bool CopyAdmission::admits_copy(const Copy& copy) const {
+  const CopyLimits limits = get_copy_limits(copy.purpose);
+  const auto admits_source = [&](const HostView* source) {
+    const int shares = get_source_shares(copy);
+    return is_within_limit(source_hosts_, source->name, copy.purpose, shares,
+                           limits.per_source_host) &&
+           is_within_limit(source_domains_, source->domain, copy.purpose, shares,
+                           limits.per_domain);
+  };
+  return std::ranges::all_of(copy.sources, admits_source) &&
+         (copy.target == nullptr || admits_target(copy.purpose, *copy.target));
+}
+
+bool CopyAdmission::admits_target(proto::CopyPurpose purpose, const HostView& target) const {
+  const CopyLimits limits = get_copy_limits(purpose);
+  return is_within_limit(target_hosts_, target.name, purpose, kSharesPerCopy,
+                         limits.per_target_host) &&
+         is_within_limit(target_domains_, target.domain, purpose, kSharesPerCopy,
+                         limits.per_domain);
+}
+
+void CopyAdmission::visit_copies(absl::FunctionRef<void(VolumeId, const Copy&)> visit) const {
+  for (const auto& [volume, entry] : entries_) {
+    for (const Copy& copy : entry.copies) visit(volume, copy);
+  }
+}
+
+bool CopyAdmission::is_within_limit(const SharesByName& table, const std::string& name,
+                                    proto::CopyPurpose purpose, int added_shares, int limit) {
+  const auto found = table.find(name);
+  if (found == table.end()) return true;
+  const Shares& shares = found->second;
+  return std::accumulate(shares.begin(), shares.begin() + purpose + 1, added_shares) <=
+         limit * kSharesPerCopy;
+}
+
+std::vector<CopyAdmission::Charge> CopyAdmission::list_charges(const std::vector<Copy>& copies) {
+  std::vector<Charge> charges;
+  for (const Copy& copy : copies) {
+    if (copy.sources.empty()) continue;
+    charges.push_back({&target_hosts_, copy.target->name, copy.purpose, kSharesPerCopy});
+    charges.push_back({&target_domains_, copy.target->domain, copy.purpose, kSharesPerCopy});
+    for (const HostView* source : copy.sources) {
+      charges.push_back({&source_hosts_, source->name, copy.purpose, get_source_shares(copy)});
+      charges.push_back({&source_domains_, source->domain, copy.purpose, get_source_shares(copy)});
+    }
+  }
+  return charges;
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "placement/state/host_table.h"
+#include "proto/maintenance.pb.h"
+
+namespace remora::placement {
+
+// Numbers of concurrent copies. A copy counts as 1/n on each of its n sources.
+struct CopyLimits {
+  int per_target_host;
+  int per_source_host;
+  int per_domain;  // Into the domain, and separately out of it.
+};
+CopyLimits get_copy_limits(proto::CopyPurpose purpose);
+// As in "urgent_repair".
+std::string format_copy_purpose(proto::CopyPurpose purpose);
+
+// The fill of one incoming member.
+struct Copy {
+  proto::CopyPurpose purpose = proto::COPY_PURPOSE_REPAIR;
+  std::vector<const HostView*> sources;  // Empty if the copy cannot progress.
+  const HostView* target = nullptr;      // Null in a waiting copy that can go to any host.
+  Reservation reservation = {};
+};
+
+// Counts the cluster's copies, and reserves their space in the HostTable. Performs no I/O. The
+// counts derive from the volume records, so a new leader arrives at the same ones.
+//
+// A limit counts the copies of its own purpose and of more urgent ones. So relocation yields to
+// repair, and never delays it.
+class CopyAdmission {
+ public:
+  explicit CopyAdmission(HostTable& hosts) : hosts_(hosts) {}
+
+  // Replaces the volume's requested and running copies. Each has a target, and no two the same.
+  void set_copies(VolumeId volume, std::vector<Copy> copies);
+  // True if the limits of the copy's sources, and of its target if it has one, permit its start.
+  bool admits_copy(const Copy& copy) const;
+  bool admits_target(proto::CopyPurpose purpose, const HostView& target) const;
+
+  // Calls visit(volume, copy) for each copy, by ascending volume.
+  void visit_copies(absl::FunctionRef<void(VolumeId, const Copy&)> visit) const;
+  // Increases whenever a copy stops counting against a limit, which may admit a waiting copy.
+  uint64_t get_release_count() const { return release_count_; }
+
+ private:
+  using Shares = std::array<int, proto::CopyPurpose_ARRAYSIZE>;
+  using SharesByName = absl::flat_hash_map<std::string, Shares>;  // Never iterated.
+
+  // One count that a copy has raised. Kept, because a host's domain can change.
+  struct Charge {
+    SharesByName* table;
+    std::string name;
+    proto::CopyPurpose purpose;
+    int shares;
+    bool operator==(const Charge&) const = default;
+  };
+
+  struct Entry {
+    std::vector<Copy> copies;
+    std::vector<Charge> charges;
+  };
+
+  static bool is_within_limit(const SharesByName& table, const std::string& name,
+                              proto::CopyPurpose purpose, int added_shares, int limit);
+  std::vector<Charge> list_charges(const std::vector<Copy>& copies);
+
+  HostTable& hosts_;
+  std::map<VolumeId, Entry> entries_;
+  SharesByName target_hosts_;
+  SharesByName target_domains_;
+  SharesByName source_hosts_;
+  SharesByName source_domains_;
+  uint64_t release_count_ = 0;
+};
+
+}  // namespace remora::placement

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/planning/volume_layout.h"
+
+namespace remora::placement {
+
+// Computes one MaintenancePlan. Performs no I/O. Call add_volume() for every volume, then
+// form_batches(), and then plan_moves() for each batch in order.
+class MaintenancePlanner {
+ public:
+  using HostIndex = size_t;
+  using Batch = std::vector<HostIndex>;
+
+  // `hosts` includes those that the request names.
+  MaintenancePlanner(const std::vector<const HostView*>& hosts,
+                     const proto::PlanMaintenanceRequest& request);
+
+  void add_volume(const VolumeLayout& layout);
+  // No two hosts of a batch have members of the same volume.
+  std::vector<Batch> form_batches() const;
+  // Gives each guest of the batch's hosts the least busy host that holds a copy of all its volumes,
+  // or else the one with space that lacks the fewest bytes. A guest returns if its source keeps its
+  // copies.
+  proto::MaintenancePlan::Batch plan_moves(const Batch& batch);
+
+ private:
+  struct Disk {
+    std::string volume;
+    uint64_t copy_bytes;
+    std::vector<HostIndex> copy_hosts;
+
+    bool has_copy_on(HostIndex host) const { return std::ranges::count(copy_hosts, host) != 0; }
+  };
+
+  // The volumes of one VM, which move together. A volume without a recorded VM is its own guest.
+  struct Guest {
+    std::string vm_uuid;
+    std::vector<Disk> disks;
+
+    bool has_copies_on(HostIndex host) const;
+    uint64_t count_missing_bytes(HostIndex host) const;
+  };
+
+  struct Host {
+    std::string name;
+    std::string domain;
+    bool is_pending;  // Selected, and in no batch that plan_moves() has seen.
+    bool is_draining;
+    bool accepts_guests;
+    uint64_t free_bytes;
+    std::vector<bool> peers;  // By host: whether the two have members of the same volume.
+    std::vector<Guest> guests;
+    size_t volume_count = 0;   // Of `guests`.
+    size_t visitor_count = 0;  // Volumes that return to their source after the current batch.
+
+    size_t count_volumes() const { return volume_count + visitor_count; }
+  };
+
+  std::optional<HostIndex> find_host(const std::string& name) const;
+  size_t get_max_batch_size() const;
+  size_t get_max_volume_count(const std::vector<HostIndex>& destinations) const;
+  std::optional<HostIndex> choose_destination(const Guest& guest,
+                                              const std::vector<HostIndex>& destinations,
+                                              size_t max_volume_count) const;
+  void move_guest(Guest guest, HostIndex source, HostIndex destination,
+                  proto::MaintenancePlan::Batch& result);
+  proto::MaintenancePlan::Move describe_move(const Disk& disk, HostIndex source,
+                                             std::optional<HostIndex> destination) const;
+
+  proto::PlanMaintenanceRequest request_;
+  std::vector<Host> hosts_;  // By domain, then by name.
+  std::map<std::string, HostIndex> index_by_name_;
+  size_t volume_count_ = 0;
+};
+
+}  // namespace remora::placement

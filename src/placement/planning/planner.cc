@@ -1,0 +1,371 @@
+#include "placement/planning/planner.h"
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+
+#include "metadata/volume_records.h"
+
+namespace remora::placement {
+namespace {
+
+// An owner that cannot reach its peers would otherwise receive a member on every host.
+constexpr int kMaxReachableMembers = 8;
+// One entry stays free for a migration's destination.
+constexpr int kMaxPlannedMembers = metadata::kMaxMembers - 1;
+
+bool accepts_copy(const VolumeLayout& layout, const HostView& host) {
+  return host.is_in_service() && !layout.get_history().overflowed_hosts.contains(host.name) &&
+         !layout.get_history().failing_hosts.contains(host.name);
+}
+
+class Planner {
+ public:
+  Planner(const VolumeLayout& layout, const HostTable& hosts, const CopyAdmission& admission)
+      : layout_(layout),
+        record_(layout.get_record()),
+        members_(layout.get_members()),
+        hosts_(hosts),
+        admission_(admission),
+        is_repair_(layout.count_members(&MemberView::is_live_copy) < kCopyCount),
+        max_percent_(std::ssize(layout.collect_domains(&MemberView::is_live_copy)) < kCopyCount
+                         ? kRepairAdmissionPercent
+                         : kAdmissionPercent) {}
+
+  Plan make_plan(const std::optional<BalanceMove>& move) && {
+    plan_.is_urgent = layout_.is_stalled() || is_repair_;
+    if (layout_.is_stalled()) plan_stall_spares();
+    if (!plan_.has_step()) plan_copy();
+    if (!plan_.has_step() && !plan_.copy && move) plan_move(*move);
+    if (!plan_.has_step()) plan_spare();
+    if (!plan_.has_step()) plan_maintenance_spare();
+    for (const MemberView& member : members_) {
+      if (member.host->is_copy_blocked(*member.entry)) {
+        set_wait_reason(fmt::format("the copy to {} waits for space", member.host->name));
+      } else if (layout_.get_history().stuck_members.contains(member.id)) {
+        set_wait_reason(fmt::format("the copy to {} makes no progress", member.host->name));
+      }
+    }
+    if (!plan_.has_step()) plan_removal();
+    if (!plan_.has_step() && plan_.needs_space) plan_spare_eviction();
+    return std::move(plan_);
+  }
+
+ private:
+  void plan_stall_spares() {
+    plan_.wait_reason = layout_.describe_stall();
+    DomainSet domains = layout_.collect_domains(&MemberView::is_writable);
+    for (int count = layout_.count_members(&MemberView::is_writable);
+         count < kCopyCount && has_room(); ++count) {
+      const HostView* host = find_spare_host(domains);
+      if (host == nullptr) host = find_emergency_host();
+      if (host == nullptr) {
+        plan_.needs_host = true;
+        const bool has_full_host =
+            std::ranges::any_of(hosts_.get_hosts(), [this](const auto& entry) {
+              return entry.second.is_healthy() && is_unused(entry.second);
+            });
+        const bool has_full_member = std::ranges::any_of(members_, [](const MemberView& member) {
+          return member.is_reachable && member.host->find_store(*member.entry)->is_nearly_full;
+        });
+        plan_.wait_reason += has_full_host || has_full_member
+                                 ? "; no other host has space: free some, or add a host"
+                                 : "; no other host is up";
+        return;
+      }
+      domains.insert(host->domain);
+      add_spare(*host);
+    }
+  }
+
+  const HostView* find_spare_host(const DomainSet& excluded_domains) const {
+    return hosts_.find_least_loaded(excluded_domains, [this](const HostView& host) {
+      return is_unused(host) && host.has_space() &&
+             !layout_.get_history().failing_hosts.contains(host.name);
+    });
+  }
+
+  // Resuming writes outranks domains, drains, maintenance and the admission limit. A spare never
+  // goes to a store that has only the margin for its full members left.
+  const HostView* find_emergency_host() const {
+    const auto get_rank = [](const HostView& host) {
+      return std::tuple(host.has_grant(), host.is_retiring, host.is_draining, host.load);
+    };
+    const HostView* best = nullptr;
+    for (const auto& [name, host] : hosts_.get_hosts()) {
+      if (!host.is_up || host.choose_emergency_store() == nullptr || !is_unused(host)) continue;
+      if (best == nullptr || get_rank(host) < get_rank(*best)) best = &host;
+    }
+    return best;
+  }
+
+  bool is_unused(const HostView& host) const {
+    return layout_.find_member_on(host) == nullptr &&
+           std::ranges::count(plan_.additions, &host, &Addition::host) == 0;
+  }
+
+  // Prefers a store in which the spare could be promoted.
+  void add_spare(const HostView& host) {
+    const StoreView* store = host.choose_store(layout_.get_copy_bytes());
+    if (store == nullptr) store = host.choose_store(0);
+    if (store == nullptr) store = host.choose_emergency_store();
+    plan_.additions.push_back({&host, store->id, proto::ROLE_SPARE});
+  }
+
+  void plan_copy() {
+    if (!has_room()) return;
+    const HostView* guest_host = find_locality_target();
+    if (guest_host == nullptr && layout_.count_members(&MemberView::is_kept_copy) == kCopyCount) {
+      return;
+    }
+    const proto::CopyPurpose purpose = is_repair_              ? layout_.get_repair_purpose()
+                                       : guest_host != nullptr ? proto::COPY_PURPOSE_LOCALITY
+                                                               : proto::COPY_PURPOSE_DRAIN;
+    const auto find_target = [&](HostPredicate predicate) -> const HostView* {
+      if (guest_host != nullptr && predicate(*guest_host)) return guest_host;
+      return purpose == proto::COPY_PURPOSE_LOCALITY ? nullptr : find_far_target(predicate);
+    };
+    if (find_target([](const HostView&) { return true; }) == nullptr) {
+      plan_.needs_host = plan_.needs_space = true;
+      return set_wait_reason(describe_missing_target());
+    }
+    plan_.copy = Copy{purpose,
+                      layout_.list_copy_sources(),
+                      is_repair_ ? nullptr : guest_host,
+                      {.total_bytes = layout_.get_copy_bytes()}};
+    const HostView* target =
+        !admission_.admits_copy(*plan_.copy) ? nullptr : find_target([&](const HostView& host) {
+          return admission_.admits_target(purpose, host);
+        });
+    if (target == nullptr) return set_wait_reason(kAdmissionWaitReason);
+    start_copy(*target, ReplicaId());
+  }
+
+  void start_copy(const HostView& target, ReplicaId replaced_replica) {
+    const StoreId store = choose_copy_store(layout_, target, max_percent_)->id;
+    plan_.copy->reservation.store = store;
+    plan_.is_copy_admitted = true;
+    plan_.additions.push_back({&target, store, proto::ROLE_INCOMING, replaced_replica});
+  }
+
+  // Returns the guest's host if it should receive a copy. A guest that is about to leave gets none.
+  const HostView* find_locality_target() {
+    if (!has_guest(record_) || record_.has_successor()) return nullptr;
+    const HostView& host = hosts_.get_host(record_.attachment().host());
+    if (can_receive_copy(host)) return &host;
+    const MemberView* member = layout_.find_member_on(host);
+    plan_.needs_space = host.is_in_service() && (member == nullptr || member->is_spare());
+    return nullptr;
+  }
+
+  // Prefers a host with another volume of the VM, so that the VM can move there without a copy.
+  // Next is the spare, which has the newest writes and an unused domain. For a repair, a third copy
+  // in a used domain is better than none.
+  const HostView* find_far_target(HostPredicate predicate) const {
+    const auto is_target = [&](const HostView& host) {
+      return predicate(host) && can_receive_copy(host);
+    };
+    const DomainSet domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    for (const std::string& name : layout_.get_history().sibling_hosts) {
+      const HostView& host = hosts_.get_host(name);
+      if (host.is_eligible() && !domains.contains(host.domain) && is_target(host)) return &host;
+    }
+    for (const MemberView& member : members_) {
+      if (member.is_kept_spare() && is_target(*member.host)) return member.host;
+    }
+    if (const HostView* host = hosts_.find_least_loaded(domains, is_target)) return host;
+    const bool has_busy_target =
+        hosts_.find_least_loaded(domains, std::bind_front(&Planner::can_receive_copy, this));
+    return is_repair_ && !has_busy_target ? hosts_.find_least_loaded({}, is_target) : nullptr;
+  }
+
+  bool can_receive_copy(const HostView& host) const {
+    return choose_copy_store(layout_, host, max_percent_) != nullptr;
+  }
+
+  std::string describe_missing_target() const {
+    const DomainSet domains =
+        is_repair_ ? DomainSet() : layout_.collect_domains(&MemberView::is_kept_copy);
+    const HostView* full_host = hosts_.find_least_loaded(domains, [this](const HostView& host) {
+      const MemberView* member = layout_.find_member_on(host);
+      return member == nullptr || member->is_spare();
+    });
+    const char* condition = is_repair_ ? "without a copy" : "in an unused domain";
+    if (full_host == nullptr) {
+      return fmt::format("no eligible host for a new copy: none {} is in service", condition);
+    }
+    return fmt::format("no eligible host for a new copy: none {} has capacity for {} MiB",
+                       condition, (layout_.get_copy_bytes() + kMiB - 1) / kMiB);
+  }
+
+  void plan_spare() {
+    if (layout_.count_members(&MemberView::is_kept_spare) != 0 || !has_room()) return;
+    const DomainSet domains = layout_.collect_domains(&MemberView::is_live_copy);
+    // With three domains this holds for every volume, which must not run at each host's change.
+    plan_.needs_domain = !hosts_.has_other_domain(domains);
+    if (plan_.needs_domain) return;
+    const HostView* host = find_spare_host(domains);
+    plan_.needs_host |= host == nullptr;
+    if (host != nullptr) add_spare(*host);
+  }
+
+  // Without it, a cluster of three domains could never grant maintenance.
+  void plan_maintenance_spare() {
+    if (layout_.count_maintenance_deficit(/*counts_draining=*/false) == 0 || !has_room()) return;
+    const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_reachable));
+    if (host == nullptr) host = find_spare_host({});
+    plan_.needs_host |= host == nullptr;
+    if (host != nullptr) add_spare(*host);
+  }
+
+  // Of two removable full members, the one that shares a domain goes first, then a draining one.
+  void plan_removal() {
+    std::vector<const MemberView*> surplus;
+    for (const MemberView& member : members_) {
+      if (member.is_kept || (member.is_destination && !member.is_dead)) continue;
+      if (!layout_.is_needed_for_maintenance(member)) {
+        surplus.push_back(&member);
+      } else if (member.host->is_draining) {
+        set_wait_reason(fmt::format("the member on {} stays until another host's maintenance ends",
+                                    member.host->name));
+      }
+    }
+    if (surplus.empty()) return;
+    const DomainSet kept_domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    std::ranges::sort(surplus, {}, [&](const MemberView* member) {
+      return std::tuple(member->is_live_full(), !kept_domains.contains(member->host->domain),
+                        !member->host->is_draining, member->id);
+    });
+    for (const MemberView* member : surplus) {
+      if (!can_remove(*member)) continue;
+      plan_.removal = member->id;
+      return;
+    }
+    const bool is_copying = std::ranges::any_of(members_, [](const MemberView& member) {
+      return member.is_kept && member.is_incoming() && member.is_writable;
+    });
+    if (!is_copying) {
+      set_wait_reason(fmt::format("the member on {} stays until three other copies are complete",
+                                  surplus.front()->host->name));
+    }
+  }
+
+  // The owner refuses a removal unless three other full members are complete. In addition, a
+  // removal must not leave them in fewer than three domains if that can be avoided.
+  bool can_remove(const MemberView& removed) const {
+    const auto is_remaining = [&](const MemberView& member) {
+      return &member != &removed && member.is_complete &&
+             (member.is_kept || !member.is_destination);
+    };
+    if (layout_.count_members(is_remaining) < kCopyCount) return false;
+    const DomainSet domains = layout_.collect_domains(is_remaining);
+    if (std::ssize(domains) >= kCopyCount || domains.contains(removed.host->domain)) return true;
+    return !removed.is_live_full() && !(removed.may_return_intact() && expects_copy(domains));
+  }
+
+  // True if a copy waits for admission, or a kept one outside `complete_domains` is incomplete.
+  bool expects_copy(const DomainSet& complete_domains) const {
+    const int kept_count = layout_.count_members([&](const MemberView& member) {
+      return member.is_kept_copy() && !complete_domains.contains(member.host->domain);
+    });
+    return has_room() && (plan_.copy || kept_count != 0);
+  }
+
+  // A spare is promoted in its own store. If that is too full while another store of its host is
+  // not, the spare makes way for the copy.
+  void plan_spare_eviction() {
+    const bool lacks_copy = layout_.count_members(&MemberView::is_kept_copy) < kCopyCount;
+    for (const MemberView& member : members_) {
+      const HostView& host = *member.host;
+      if (member.is_kept_spare() && (member.is_local || lacks_copy) && !can_receive_copy(host) &&
+          accepts_copy(layout_, host) && host.choose_store(layout_.get_copy_bytes()) != nullptr &&
+          can_remove(member) && !layout_.is_needed_for_maintenance(member)) {
+        plan_.removal = member.id;
+      }
+    }
+  }
+
+  void plan_move(const BalanceMove& move) {
+    Copy copy{proto::COPY_PURPOSE_BALANCE,
+              layout_.list_copy_sources(),
+              move.target,
+              {.total_bytes = layout_.get_copy_bytes()}};
+    if (!can_move_copy(layout_, move) || !admission_.admits_copy(copy)) return;
+    plan_.copy = std::move(copy);
+    start_copy(*move.target, move.replica);
+    // The promotion of a spare would not record the replaced replica.
+    if (const MemberView* spare = layout_.find_member_on(*move.target)) {
+      plan_.additions.clear();
+      plan_.removal = spare->id;
+    }
+  }
+
+  bool has_room() const {
+    const auto added_count = std::ssize(plan_.additions);
+    return std::ssize(members_) + added_count < kMaxPlannedMembers &&
+           layout_.count_members(&MemberView::is_reachable) + added_count < kMaxReachableMembers;
+  }
+
+  // The first reason is the most urgent.
+  void set_wait_reason(std::string reason) {
+    if (plan_.wait_reason.empty()) plan_.wait_reason = std::move(reason);
+  }
+
+  const VolumeLayout& layout_;
+  const proto::VolumeRecord& record_;
+  const std::vector<MemberView>& members_;
+  const HostTable& hosts_;
+  const CopyAdmission& admission_;
+  const bool is_repair_;
+  const uint64_t max_percent_;
+  Plan plan_;
+};
+
+}  // namespace
+
+const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& host,
+                                   uint64_t max_percent) {
+  if (!accepts_copy(layout, host)) return nullptr;
+  const MemberView* member = layout.find_member_on(host);
+  if (member == nullptr) return host.choose_store(layout.get_copy_bytes(), max_percent);
+  if (!member->is_spare() || member->is_dead) return nullptr;
+  const StoreView* store = host.find_store(*member->entry);
+  return host.admits_bytes(*store, layout.get_copy_bytes(), max_percent) ? store : nullptr;
+}
+
+Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
+                  const CopyAdmission& admission, const std::optional<BalanceMove>& move) {
+  return Planner(layout, hosts, admission).make_plan(move);
+}
+
+bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
+  const auto permits_move = [&](const MemberView& member) {
+    if (!member.is_kept || !member.is_reachable || member.is_incoming() ||
+        member.host->maintenance != proto::MAINTENANCE_STATE_NONE) {
+      return false;
+    }
+    if (member.id == move.replica) {
+      return member.is_full() &&
+             (!member.is_local || member.host->find_store(*member.entry)->is_nearly_full);
+    }
+    return member.is_spare() || member.host->domain != move.target->domain;
+  };
+  return !layout.get_record().has_successor() &&
+         layout.count_members(&MemberView::is_full) == kCopyCount &&
+         std::ranges::all_of(layout.get_members(), permits_move) &&
+         std::ranges::count(layout.get_members(), move.replica, &MemberView::id) == 1 &&
+         choose_copy_store(layout, *move.target, kAdmissionPercent) != nullptr;
+}
+
+proto::Member make_member(const Addition& addition, ReplicaId replica) {
+  proto::Member member;
+  member.set_replica_id(replica.value());
+  member.set_host(addition.host->name);
+  member.set_store_id(addition.store.value());
+  member.set_role(addition.role);
+  member.set_boot_count(addition.host->boot_count);
+  member.set_replaced_replica_id(addition.replaced_replica.value());
+  return member;
+}
+
+}  // namespace remora::placement

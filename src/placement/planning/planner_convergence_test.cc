@@ -1,0 +1,178 @@
+#include <gmock/gmock.h>
+
+#include "metadata/volume_records.h"
+#include "placement/planning/initial_members.h"
+#include "placement/planning/planner.h"
+#include "simulation/io/random.h"
+
+namespace remora::placement {
+namespace {
+
+// An owner whose copies finish only when the test says so.
+class ConvergenceModel {
+ public:
+  explicit ConvergenceModel(uint64_t seed) : random_(seed) {
+    const uint64_t domain_count = random_.draw_integer(3, 6);
+    for (uint64_t index = random_.draw_integer(domain_count, 9); index-- > 0;) {
+      names_.emplace_back(1, 'A' + index);
+      hosts_.update_host(names_.back(), [&](HostView& host) {
+        host.domain = std::to_string(index % domain_count);
+        host.is_up = true;
+        host.stores = {{.id = StoreId(1), .capacity_bytes = 100 * kGiB}};
+        if (index % 2 == 0)
+          host.stores.push_back({.id = StoreId(1000), .capacity_bytes = 100 * kGiB});
+      });
+    }
+    has_fourth_domain_ = domain_count > kCopyCount;
+    record_.mutable_attachment()->set_host("A");
+    add_members(*plan_initial_members(hosts_, nullptr));
+  }
+
+  void apply_random_event() {
+    const std::string& name = random_.draw_element(names_);
+    switch (random_.draw_index(10)) {
+      case 0:
+        return record_.mutable_attachment()->set_host(name);
+      case 1:
+        return hosts_.update_host(name, [](HostView& host) { host.is_draining ^= true; });
+      case 2:
+        return hosts_.update_host(name, [this](HostView& host) {
+          host.is_up ^= true;
+          host.is_absent = !host.is_up && random_.draw_boolean();
+        });
+      case 3:
+        return hosts_.update_host(name, [](HostView& host) { ++host.stores[0].id; });
+      case 4:
+        return hosts_.update_host(name, [this](HostView& host) {
+          host.stores[0].live_bytes = random_.draw_index(100) * kGiB;
+        });
+      case 5:
+        return hosts_.update_host(name, [this](HostView& host) {
+          host.maintenance = static_cast<proto::MaintenanceState>(random_.draw_index(3));
+        });
+      case 6:
+        move_ = {ReplicaId(record_.members(random_.draw_index(kCopyCount)).replica_id()),
+                 &hosts_.get_host(name)};
+        return;
+      default:
+        finish_copies();
+    }
+  }
+
+  void restore_hosts() {
+    for (const std::string& name : names_) {
+      hosts_.update_host(name, [](HostView& host) {
+        host.is_up = true;
+        host.is_absent = host.is_draining = false;
+        host.stores[0].live_bytes /= 2;
+        host.maintenance = proto::MAINTENANCE_STATE_NONE;
+      });
+    }
+  }
+
+  // Returns false if there is no step.
+  bool apply_step() {
+    proto::OwnedVolumeReport report;
+    for (const proto::Member& member : record_.members()) {
+      auto& state = *report.add_members();
+      state.set_replica_id(member.replica_id());
+      state.set_is_accepting_writes(is_reachable(member));
+      state.set_is_complete(member.role() == proto::ROLE_FULL);
+    }
+    report.set_is_stalled(std::ranges::count_if(record_.members(), [this](const auto& member) {
+                            return is_reachable(member);
+                          }) < kCopyCount);
+    const Plan plan =
+        plan_members({record_, hosts_, &report}, hosts_, admission_, std::exchange(move_, {}));
+    add_members(plan.additions);
+    if (plan.removal) {
+      auto& members = *record_.mutable_members();
+      members.erase(std::ranges::find(members, plan.removal->value(), &proto::Member::replica_id));
+      EXPECT_GE(std::ranges::count_if(members,
+                                      [this](const proto::Member& member) {
+                                        return member.role() == proto::ROLE_FULL &&
+                                               is_reachable(member);
+                                      }),
+                kCopyCount);
+    }
+    EXPECT_LT(record_.members_size(), metadata::kMaxMembers);
+    return plan.has_step();
+  }
+
+  bool converge() {
+    for (int step_count = 0; step_count < 40; ++step_count) {
+      finish_copies();
+      if (!apply_step()) return true;
+    }
+    return false;
+  }
+
+  void expect_goal() const {
+    DomainSet domains;
+    std::vector<std::string> full_hosts;
+    for (const proto::Member& member : record_.members()) {
+      EXPECT_TRUE(is_reachable(member));
+      EXPECT_TRUE(domains.insert(hosts_.get_host(member.host()).domain).second);
+      if (member.role() == proto::ROLE_FULL) full_hosts.push_back(member.host());
+    }
+    EXPECT_EQ(full_hosts.size(), kCopyCount);
+    EXPECT_THAT(full_hosts, ::testing::Contains(record_.attachment().host()));
+    EXPECT_EQ(record_.members_size(), kCopyCount + (has_fourth_domain_ ? 1 : 0));
+  }
+
+ private:
+  bool is_reachable(const proto::Member& member) const {
+    return hosts_.get_host(member.host()).is_up && !hosts_.get_host(member.host()).has_lost(member);
+  }
+
+  void finish_copies() {
+    for (proto::Member& member : *record_.mutable_members()) {
+      if (member.role() == proto::ROLE_INCOMING && is_reachable(member))
+        member.set_role(proto::ROLE_FULL);
+    }
+  }
+
+  void add_members(const std::vector<Addition>& additions) {
+    for (const Addition& addition : additions) {
+      const HostView* host = addition.host;
+      const proto::Role role = addition.role;
+      EXPECT_TRUE(role == proto::ROLE_SPARE ? host->is_healthy() : host->is_in_service());
+      auto& members = *record_.mutable_members();
+      const auto existing = std::ranges::find_if(members, [&](const proto::Member& member) {
+        return member.host() == host->name && !host->has_lost(member);
+      });
+      if (existing == members.end()) {
+        *members.Add() = make_member(addition, ReplicaId(random_.draw_bits()));
+        continue;
+      }
+      EXPECT_TRUE(existing->role() == proto::ROLE_SPARE && role == proto::ROLE_INCOMING);
+      existing->set_role(role);
+    }
+  }
+
+  sim::Random random_;
+  HostTable hosts_;
+  CopyAdmission admission_{hosts_};
+  std::optional<BalanceMove> move_;
+  std::vector<std::string> names_;
+  bool has_fourth_domain_ = false;
+  proto::VolumeRecord record_;
+};
+
+TEST(PlannerTest, ConvergesAfterRandomEvents) {
+  for (uint64_t seed = 1; seed <= 3000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    ConvergenceModel model(seed);
+    for (uint64_t event_count = 0; event_count < seed % 30; ++event_count) {
+      model.apply_random_event();
+      model.apply_step();
+    }
+    ASSERT_TRUE(model.converge()) << "steps continue while hosts are degraded";
+    model.restore_hosts();
+    ASSERT_TRUE(model.converge());
+    model.expect_goal();
+  }
+}
+
+}  // namespace
+}  // namespace remora::placement

@@ -1,0 +1,217 @@
+#include "placement/planning/volume_layout.h"
+
+#include <tuple>
+
+namespace remora::placement {
+namespace {
+
+std::string describe_takeover_remedy(const MemberView& member) {
+  const std::string& host = member.host->name;
+  if (member.host->has_lost(*member.entry)) return "it cannot return";
+  if (!member.host->is_up) return fmt::format("start it, or run `remora host remove {}`", host);
+  if (member.is_reachable) return "check the network";
+  return fmt::format("restore it, or run `remora host discard-store {} {:016x}`", host,
+                     member.entry->store_id());
+}
+
+}  // namespace
+
+const char* MemberView::describe_outage() const {
+  if (host->has_lost(*entry)) return "has lost its store";
+  if (!host->is_up) return "is down";
+  const StoreView& store = *host->find_store(*entry);
+  if (store.is_unresponsive) return "has an unresponsive store";
+  if (!is_reachable) return "has a failed store";
+  return store.is_nearly_full || !host->admits_bytes(store, 0, kAdmissionPercent)
+             ? "is full"
+             : "is unreachable from the owner";
+}
+
+VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& hosts,
+                           const proto::OwnedVolumeReport* report, MemberHistory history)
+    : record_(record), hosts_(hosts), report_(report), history_(std::move(history)) {
+  members_.reserve(record.members_size());
+  for (const proto::Member& member : record.members()) members_.push_back(make_view(member));
+  mark_replaced_members();
+  select_kept_members();
+}
+
+MemberView VolumeLayout::make_view(const proto::Member& member) const {
+  const HostView& host = hosts_.get_host(member.host());
+  const StoreView* store = host.find_store(member);
+  MemberView view{.entry = &member, .id = ReplicaId(member.replica_id()), .host = &host};
+  view.live_bytes = host.get_replica_bytes(view.id);
+  view.is_lost =
+      host.has_lost(member) || (store != nullptr && (store->is_failed || store->is_absent));
+  view.is_dead = view.is_lost || host.is_absent || (host.is_retiring && !host.is_up) ||
+                 history_.unwritable_members.contains(view.id);
+  view.is_reachable = host.can_serve(member);
+  const auto* state = find_member_state(report_, member);
+  view.is_accepting = state != nullptr && state->is_accepting_writes();
+  view.is_reported_complete = state != nullptr && state->is_complete();
+  view.is_writable =
+      view.is_reachable && (view.is_accepting || history_.connecting_members.contains(view.id));
+  view.is_complete =
+      view.is_live_full() && view.is_reachable && !host.has_grant() &&
+      (!record_.has_attachment() || (view.is_accepting && view.is_reported_complete));
+  view.is_local = has_guest(record_) && member.host() == record_.attachment().host();
+  view.is_destination = member.host() == record_.successor().attachment().host();
+  return view;
+}
+
+void VolumeLayout::mark_replaced_members() {
+  for (const MemberView& replacement : members_) {
+    if (replacement.is_dead || replacement.host->is_draining) continue;
+    const auto replaced = std::ranges::find(
+        members_, ReplicaId(replacement.entry->replaced_replica_id()), &MemberView::id);
+    if (replaced != members_.end()) replaced->is_replaced = true;
+  }
+}
+
+// Sorts the members from the most to the least valuable, and keeps the first three copies and the
+// first spare whose domains differ. The destination of a prepared migration comes last, so that it
+// displaces nothing before the switchover. A local copy is replaced only if its store lacks space.
+void VolumeLayout::select_kept_members() {
+  std::ranges::sort(members_, {}, [](const MemberView& member) {
+    const StoreView* store = member.is_replaced ? member.host->find_store(*member.entry) : nullptr;
+    const bool is_evicted = store != nullptr && (store->is_overfull() || store->is_nearly_full);
+    return std::tuple(member.is_spare(), !member.is_local || is_evicted, member.is_destination,
+                      member.is_replaced, !member.is_full(), !member.is_complete,
+                      !member.is_reachable, member.host->load, member.id);
+  });
+  int copy_count = 0;
+  bool has_spare = false;
+  for (MemberView& member : members_) {
+    const bool must_leave = member.host->is_draining && (!member.is_local || member.is_spare());
+    const bool is_needed = member.is_spare() ? !has_spare : copy_count < kCopyCount;
+    const bool is_domain_used = std::ranges::any_of(members_, [&](const MemberView& other) {
+      return other.is_kept && other.host->domain == member.host->domain;
+    });
+    member.is_kept = is_needed && !member.is_dead && !must_leave && !is_domain_used;
+    has_spare |= member.is_kept_spare();
+    copy_count += member.is_kept_copy() ? 1 : 0;
+  }
+}
+
+const MemberView* VolumeLayout::find_member_on(const HostView& host) const {
+  const auto found = std::ranges::find_if(
+      members_, [&](const MemberView& member) { return member.host == &host && !member.is_lost; });
+  return found == members_.end() ? nullptr : &*found;
+}
+
+// A poll of a paused host times out sooner than the owner's connection to it does.
+bool VolumeLayout::is_stalled() const {
+  return (report_ != nullptr && report_->is_stalled()) ||
+         (count_members(&MemberView::is_accepting) >= kCopyCount &&
+          count_members(&MemberView::is_writable) < kCopyCount);
+}
+
+std::string VolumeLayout::describe_stall() const {
+  if (is_takeover_waiting()) {
+    std::string reason = "the takeover waits for members that may hold the latest writes";
+    for (const MemberView& member : members_) {
+      if (std::ranges::count(report_->awaited_replica_ids(), member.id.value()) == 0) continue;
+      reason +=
+          fmt::format("; {} (store {:016x}) {}: {}", member.host->name, member.entry->store_id(),
+                      member.describe_outage(), describe_takeover_remedy(member));
+    }
+    return reason + "; if none can return, see `remora volume salvage`";
+  }
+  if (!is_stalled()) return "";
+  std::string reason = "writes wait: fewer than three hosts accept them";
+  for (const MemberView& member : members_) {
+    if (member.is_writable) continue;
+    reason += fmt::format("; {} {}", member.host->name, member.describe_outage());
+  }
+  return reason;
+}
+
+int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberView* removed) const {
+  bool has_maintenance = false;
+  bool has_request = false;
+  int online_count = 0;
+  for (const MemberView& member : members_) {
+    if (&member == removed || member.is_dead) continue;
+    has_maintenance |= member.host->maintenance != proto::MAINTENANCE_STATE_NONE;
+    if (!member.is_reachable || member.host->has_grant()) continue;
+    if (member.host->is_draining && !counts_draining) continue;
+    has_request |= member.host->maintenance == proto::MAINTENANCE_STATE_REQUESTED;
+    ++online_count;
+  }
+  return has_maintenance ? std::max(kCopyCount + (has_request ? 1 : 0) - online_count, 0) : 0;
+}
+
+bool VolumeLayout::is_needed_for_maintenance(const MemberView& member) const {
+  return count_maintenance_deficit(true, &member) > count_maintenance_deficit(true) ||
+         count_maintenance_deficit(false, &member) > count_maintenance_deficit(false);
+}
+
+uint64_t VolumeLayout::get_copy_bytes() const {
+  uint64_t bytes = 0;
+  for (const MemberView& member : members_) bytes = std::max(bytes, member.live_bytes);
+  return bytes;
+}
+
+// The owner spreads a fill over the far copies, and uses its own only if there is no other.
+std::vector<const HostView*> VolumeLayout::list_copy_sources() const {
+  std::vector<const HostView*> sources;
+  for (const MemberView& member : members_) {
+    if (member.is_online_full()) sources.push_back(member.host);
+  }
+  if (sources.size() > 1) {
+    std::erase(sources, record_.has_attachment() ? &hosts_.get_host(record_.attachment().host())
+                                                 : choose_internal_owner(record_, hosts_));
+  }
+  return sources;
+}
+
+proto::CopyPurpose VolumeLayout::get_repair_purpose() const {
+  return count_members(&MemberView::is_online_full) <= 1 ? proto::COPY_PURPOSE_URGENT_REPAIR
+                                                         : proto::COPY_PURPOSE_REPAIR;
+}
+
+proto::CopyPurpose VolumeLayout::get_copy_purpose(const MemberView& incoming) const {
+  if (count_members(&MemberView::is_live_full) < kCopyCount) return get_repair_purpose();
+  if (incoming.is_local || incoming.is_destination) return proto::COPY_PURPOSE_LOCALITY;
+  return incoming.entry->replaced_replica_id() != 0 ? proto::COPY_PURPOSE_BALANCE
+                                                    : proto::COPY_PURPOSE_DRAIN;
+}
+
+std::vector<Copy> VolumeLayout::list_copies() const {
+  std::vector<Copy> copies;
+  for (const MemberView& member : members_) {
+    if (!member.is_incoming() || member.is_lost) continue;
+    // A member that the owner's report does not list yet is about to start.
+    const bool is_progressing =
+        hosts_.get_host(record_.attachment().host()).is_up && member.is_reachable &&
+        (member.is_writable || find_member_state(report_, *member.entry) == nullptr);
+    copies.push_back({get_copy_purpose(member),
+                      is_progressing ? list_copy_sources() : std::vector<const HostView*>(),
+                      member.host,
+                      {StoreId(member.entry->store_id()), member.id, get_copy_bytes()}});
+  }
+  return copies;
+}
+
+const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts) {
+  std::optional<std::tuple<proto::MaintenanceState, bool, bool, std::string>> best;
+  for (const proto::Member& member : record.members()) {
+    const HostView& host = hosts.get_host(member.host());
+    if (!host.is_healthy() || host.name == record.attachment().host()) continue;
+    const bool has_data = member.role() == proto::ROLE_FULL && host.can_serve(member);
+    const auto rank = std::tuple(host.maintenance, host.is_draining, !has_data, host.name);
+    if (!best || rank < *best) best = rank;
+  }
+  return best ? &hosts.get_host(std::get<std::string>(*best)) : nullptr;
+}
+
+const proto::OwnedVolumeReport::MemberState* find_member_state(
+    const proto::OwnedVolumeReport* report, const proto::Member& member) {
+  if (report == nullptr) return nullptr;
+  for (const auto& state : report->members()) {
+    if (state.replica_id() == member.replica_id()) return &state;
+  }
+  return nullptr;
+}
+
+}  // namespace remora::placement

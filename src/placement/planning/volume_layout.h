@@ -1,0 +1,146 @@
+// One volume's members, classified by their hosts' state and the owner's report. Performs no I/O.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "placement/planning/copy_admission.h"
+
+namespace remora::placement {
+
+// The inputs of a layout that depend on time.
+struct MemberHistory {
+  std::set<ReplicaId> connecting_members;  // So new that the owner may not have reached them yet.
+  std::set<ReplicaId> unwritable_members;  // Accepted no writes or fills for the replacement delay.
+  std::set<std::string> overflowed_hosts;  // Recently ran out of space with this volume on them.
+  std::set<std::string> failing_hosts;     // Were recently up, yet took no writes or fills for it.
+  // The owner does not report them as complete, and is not so new that this is expected.
+  std::set<ReplicaId> unverified_members;
+  std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
+  std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
+};
+
+struct MemberView {
+  const proto::Member* entry = nullptr;
+  ReplicaId id;
+  const HostView* host = nullptr;
+  uint64_t live_bytes = 0;
+  bool is_lost = false;       // Its store is gone or failed, so its host can receive a new member.
+  bool is_dead = false;       // It must be replaced.
+  bool is_reachable = false;  // Its host is up, and its store in service.
+  bool is_accepting = false;  // The owner reports that it accepts writes.
+  bool is_reported_complete = false;  // By the owner.
+  bool is_writable = false;           // It is reachable, and accepts writes or should soon.
+  bool is_complete = false;     // It is full and current, and its host has no maintenance grant.
+  bool is_local = false;        // It is on the guest's host.
+  bool is_destination = false;  // It is on the host of a prepared migration.
+  bool is_replaced = false;     // Another member was added for balance, to take over from it.
+  bool is_kept = false;         // It is part of the goal.
+
+  bool is_spare() const { return entry->role() == proto::ROLE_SPARE; }
+  bool is_incoming() const { return entry->role() == proto::ROLE_INCOMING; }
+  bool is_full() const { return entry->role() == proto::ROLE_FULL; }
+  bool is_live_copy() const { return !is_dead && !is_spare(); }
+  bool is_live_full() const { return !is_dead && is_full(); }
+  bool is_online_full() const { return is_reachable && is_full(); }
+  bool may_return_intact() const { return is_full() && !is_lost && !host->is_retiring; }
+  bool is_kept_copy() const { return is_kept && !is_spare(); }
+  bool is_kept_spare() const { return is_kept && is_spare(); }
+  // Returns why a member is not reachable or not accepting, as in "is down".
+  const char* describe_outage() const;
+};
+
+// Valid until the record, the report or a host changes.
+class VolumeLayout {
+ public:
+  // `report` is the latest one from the attachment's host, or null.
+  VolumeLayout(const proto::VolumeRecord& record, const HostTable& hosts,
+               const proto::OwnedVolumeReport* report, MemberHistory history = {});
+
+  const proto::VolumeRecord& get_record() const { return record_; }
+  const MemberHistory& get_history() const { return history_; }
+  // From the most to the least valuable.
+  const std::vector<MemberView>& get_members() const { return members_; }
+  const MemberView& get_member(ReplicaId listed_replica) const {
+    return *std::ranges::find(members_, listed_replica, &MemberView::id);
+  }
+  // Ignores lost members. Returns null if there is no other.
+  const MemberView* find_member_on(const HostView& host) const;
+
+  template <class Predicate>
+  int count_members(Predicate predicate) const {
+    return static_cast<int>(std::ranges::count_if(members_, predicate));
+  }
+
+  // Two members in the stores of one host count once.
+  template <class Predicate>
+  int count_hosts(Predicate predicate) const {
+    int count = 0;
+    for (auto member = members_.begin(); member != members_.end(); ++member) {
+      const auto is_match_on_host = [&](const MemberView& other) {
+        return other.host == member->host && std::invoke(predicate, other);
+      };
+      count += std::ranges::find_if(members_, is_match_on_host) == member ? 1 : 0;
+    }
+    return count;
+  }
+
+  template <class Predicate>
+  DomainSet collect_domains(Predicate predicate) const {
+    DomainSet domains;
+    for (const MemberView& member : members_) {
+      if (std::invoke(predicate, member)) domains.insert(member.host->domain);
+    }
+    return domains;
+  }
+
+  // Fewer than three hosts accept writes.
+  bool is_stalled() const;
+  // A takeover cannot finish without members that do not answer. Further members would not help.
+  bool is_takeover_waiting() const {
+    return report_ != nullptr && !report_->awaited_replica_ids().empty();
+  }
+  // Returns the members' causes if one of the two above holds, or an empty string.
+  std::string describe_stall() const;
+  // Returns how many more members the volume needs to keep three online while the granted hosts
+  // and one requested host are down, if `removed` is not counted.
+  int count_maintenance_deficit(bool counts_draining, const MemberView* removed = nullptr) const;
+  bool is_needed_for_maintenance(const MemberView& member) const;
+  // The size of a new copy: that of the largest replica.
+  uint64_t get_copy_bytes() const;
+  // Returns the hosts from which a new copy would be filled.
+  std::vector<const HostView*> list_copy_sources() const;
+  // Returns the purpose of a copy that replaces a dead member.
+  proto::CopyPurpose get_repair_purpose() const;
+  // Returns the fills of the incoming members.
+  std::vector<Copy> list_copies() const;
+
+ private:
+  MemberView make_view(const proto::Member& member) const;
+  void mark_replaced_members();
+  void select_kept_members();
+  proto::CopyPurpose get_copy_purpose(const MemberView& incoming) const;
+
+  const proto::VolumeRecord& record_;
+  const HostTable& hosts_;
+  const proto::OwnedVolumeReport* report_;
+  MemberHistory history_;
+  std::vector<MemberView> members_;
+};
+
+inline bool has_guest(const proto::VolumeRecord& record) {
+  return record.has_attachment() && !record.attachment().is_internal();
+}
+
+// Returns the member's host that best suits an internal attachment, or null if none is healthy.
+// Never returns the host of the record's attachment.
+const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts);
+
+// Returns null if `report` is null or does not list `member`.
+const proto::OwnedVolumeReport::MemberState* find_member_state(
+    const proto::OwnedVolumeReport* report, const proto::Member& member);
+
+}  // namespace remora::placement

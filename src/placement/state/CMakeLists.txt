@@ -1,0 +1,2 @@
+remora_library(placement_state DEPENDS absl::btree absl::flat_hash_map absl::function_ref
+                                       remora_metadata remora_rpc)

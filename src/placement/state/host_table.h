@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "placement/state/host_view.h"
+
+namespace remora::placement {
+
+using DomainSet = std::set<std::string>;
+using HostPredicate = absl::FunctionRef<bool(const HostView&)>;
+
+// All hosts, indexed by load, so that choosing one does not scan the fleet. Performs no I/O.
+// References to views stay valid for this object's lifetime.
+class HostTable {
+ public:
+  // An unknown host has a default view.
+  const HostView& get_host(const std::string& name) const;
+  // Includes hosts that were removed, or that only a volume record names.
+  const std::map<std::string, HostView>& get_hosts() const { return hosts_; }
+  // Adds the host if it is unknown.
+  void update_host(const std::string& name, absl::FunctionRef<void(HostView&)> update);
+  // Adds the record's members to their stores' load if `sign` is 1, and subtracts them if it is -1.
+  void count_members(const proto::VolumeRecord& record, int sign);
+
+  // Returns the least loaded host in service that is outside `excluded_domains` and satisfies
+  // `predicate`, or null.
+  const HostView* find_least_loaded(const DomainSet& excluded_domains,
+                                    HostPredicate predicate) const;
+  // Counts the domains that have a host in service.
+  size_t count_domains() const { return host_count_by_domain_.size(); }
+  bool has_other_domain(const DomainSet& excluded_domains) const;
+
+ private:
+  void add_to_indexes(const HostView& host);
+  void remove_from_indexes(const HostView& host);
+
+  std::map<std::string, HostView> hosts_;
+  absl::flat_hash_map<std::string, HostView*> hosts_by_name_;  // Faster; never iterated.
+  // These two cover the hosts in service.
+  std::map<std::pair<double, std::string_view>, const HostView*> hosts_by_load_;
+  std::map<std::string, int> host_count_by_domain_;
+};
+
+inline absl::Status make_unknown_host_error(const std::string& name) {
+  return absl::NotFoundError("unknown host '" + name + "'");
+}
+
+}  // namespace remora::placement

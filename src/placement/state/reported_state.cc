@@ -1,0 +1,43 @@
+#include "placement/state/reported_state.h"
+
+#include <utility>
+
+namespace remora::placement {
+
+void ReportedState::apply_report(proto::HostReport& report, ChangeCallback& on_change) {
+  stores_ = report.stores();
+  const uint64_t previous_digest = std::exchange(digest_, report.owned_volumes_digest());
+  if (digest_ == 0 || digest_ != previous_digest) replace_owned_volumes(report, on_change);
+
+  const auto previous_unsettled = std::exchange(unsettled_volumes_, {});
+  for (const uint64_t id : report.unsettled_volume_ids()) {
+    unsettled_volumes_.emplace(id);
+    if (!previous_unsettled.contains(VolumeId(id))) on_change(VolumeId(id), true);
+  }
+  for (const VolumeId volume : previous_unsettled) {
+    if (!is_unsettled(volume)) on_change(volume, false);
+  }
+}
+
+const proto::OwnedVolumeReport* ReportedState::find_owned_volume(VolumeId volume) const {
+  const auto found = owned_volumes_.find(volume);
+  return found == owned_volumes_.end() ? nullptr : &found->second.report;
+}
+
+void ReportedState::replace_owned_volumes(proto::HostReport& report, ChangeCallback& on_change) {
+  auto previous_volumes = std::exchange(owned_volumes_, {});
+  std::string encoding;
+  for (proto::OwnedVolumeReport& owned : *report.mutable_owned_volumes()) {
+    const VolumeId volume(owned.volume_id());
+    owned.clear_read_counts();  // Otherwise each poll of a busy volume would count as a change.
+    owned_volumes_.insert(previous_volumes.extract(volume));
+    OwnedVolume& known = owned_volumes_[volume];
+    owned.SerializeToString(&encoding);
+    if (known.encoding == encoding) continue;
+    known = {owned, encoding};
+    on_change(volume, false);
+  }
+  for (const auto& [volume, owned] : previous_volumes) on_change(volume, false);
+}
+
+}  // namespace remora::placement

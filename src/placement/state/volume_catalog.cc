@@ -1,0 +1,123 @@
+#include "placement/state/volume_catalog.h"
+
+#include <set>
+
+#include "metadata/keys.h"
+#include "metadata/names.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+std::set<std::string> collect_hosts(const proto::VolumeRecord& record) {
+  std::set<std::string> hosts{record.attachment().host(), record.successor().attachment().host()};
+  for (const proto::Member& member : record.members()) hosts.insert(member.host());
+  hosts.erase("");
+  return hosts;
+}
+
+}  // namespace
+
+VolumeCatalog::VolumeCatalog(KeyValueStore& store, HostTable& hosts,
+                             Callback<void(VolumeId)> on_change, Callback<void()> on_cache_update)
+    : store_(store),
+      hosts_(hosts),
+      on_change_(std::move(on_change)),
+      records_(
+          store, metadata::kVolumePrefix,
+          [this](const std::string& /*key*/, const auto* previous, const auto* current) {
+            if (previous != nullptr) remove_from_indexes(previous->record);
+            if (current != nullptr) add_to_indexes(*current);
+            on_change_(VolumeId((current != nullptr ? current : previous)->record.id()));
+          },
+          std::move(on_cache_update)) {}
+
+const VersionedVolume* VolumeCatalog::find_volume(VolumeId volume) const {
+  return records_.find(metadata::get_volume_key(volume));
+}
+
+const VersionedVolume* VolumeCatalog::find_volume(const std::string& name) const {
+  const auto found = volume_by_name_.find(name);
+  return found == volume_by_name_.end() ? nullptr : find_volume(found->second);
+}
+
+const VolumeCatalog::VolumeIndex& VolumeCatalog::get_volumes_on(const std::string& host) const {
+  static const VolumeIndex kNoVolumes;
+  const auto found = volumes_by_host_.find(host);
+  return found == volumes_by_host_.end() ? kNoVolumes : found->second;
+}
+
+std::set<std::string> VolumeCatalog::list_sibling_hosts(const proto::VolumeRecord& record) const {
+  const std::string& vm_uuid = record.attachment().vm().uuid();
+  if (vm_uuid.empty()) return {};
+  std::set<std::string> hosts;
+  for (const auto& [id, other] : get_volumes_on(record.attachment().host())) {
+    if (other->id() == record.id() || other->attachment().vm().uuid() != vm_uuid) continue;
+    for (const proto::Member& member : other->members()) {
+      if (member.role() != proto::ROLE_SPARE) hosts.insert(member.host());
+    }
+  }
+  return hosts;
+}
+
+void VolumeCatalog::read_volume(VolumeId volume, ResultCallback<VersionedVolume> done) {
+  records_.read(metadata::get_volume_key(volume), [done = std::move(done)](auto result) mutable {
+    if (absl::IsNotFound(result.status())) result = absl::NotFoundError("the volume was deleted");
+    done(std::move(result));
+  });
+}
+
+// A volume's name never changes, so if the cached id still exists, one read is enough.
+void VolumeCatalog::read_volume(const std::string& name, ResultCallback<VersionedVolume> done) {
+  if (absl::Status status = metadata::validate_volume_name(name); !status.ok()) return done(status);
+  const VersionedVolume* cached = find_volume(name);
+  if (cached == nullptr) return read_through_name_key(name, std::move(done));
+  read_volume(VolumeId(cached->record.id()),
+              [this, name, done = std::move(done)](absl::StatusOr<VersionedVolume> result) mutable {
+                if (absl::IsNotFound(result.status())) {
+                  return read_through_name_key(name, std::move(done));
+                }
+                done(std::move(result));
+              });
+}
+
+void VolumeCatalog::merge_volume(const VersionedVolume& volume) {
+  records_.merge(metadata::get_volume_key(VolumeId(volume.record.id())), volume);
+}
+
+void VolumeCatalog::read_through_name_key(const std::string& name,
+                                          ResultCallback<VersionedVolume> done) {
+  auto read_record = [this, name](const KeyValue& value, ResultCallback<VersionedVolume> done) {
+    if (value.revision == 0) {
+      return done(absl::NotFoundError(fmt::format("volume '{}' does not exist", name)));
+    }
+    const auto entry = metadata::decode_value<proto::VolumeName>(value);
+    if (!entry.ok()) return done(entry.status());
+    read_volume(VolumeId(entry->volume_id()), std::move(done));
+  };
+  store_.read(metadata::get_volume_name_key(name),
+              lifetime_.guard(on_success(std::move(done), std::move(read_record))));
+}
+
+void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
+  const VolumeId id(volume.record.id());
+  // The watch may still deliver a deleted volume whose name a newer volume has.
+  const VersionedVolume* namesake = find_volume(volume.record.name());
+  if (namesake == nullptr || namesake->revision < volume.revision) {
+    volume_by_name_[volume.record.name()] = id;
+  }
+  for (const std::string& host : collect_hosts(volume.record)) {
+    volumes_by_host_[host][id] = &volume.record;
+  }
+  hosts_.count_members(volume.record, 1);
+}
+
+void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
+  const VolumeId id(record.id());
+  const auto name = volume_by_name_.find(record.name());
+  if (name != volume_by_name_.end() && name->second == id) volume_by_name_.erase(name);
+  for (const std::string& host : collect_hosts(record)) volumes_by_host_[host].erase(id);
+  hosts_.count_members(record, -1);
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "metadata/record_cache.h"
+#include "metadata/volume_records.h"
+#include "placement/state/host_table.h"
+
+namespace remora::placement {
+
+using metadata::VersionedVolume;
+
+// A watched cache of all volume records, indexed by name and by host. It keeps the hosts' member
+// counts in the HostTable current.
+class VolumeCatalog {
+ public:
+  using VolumeIndex = std::map<VolumeId, const proto::VolumeRecord*>;
+
+  // `on_change` runs after a record was created, changed or deleted.
+  VolumeCatalog(KeyValueStore& store, HostTable& hosts, Callback<void(VolumeId)> on_change,
+                Callback<void()> on_cache_update);
+
+  bool is_loaded() const { return records_.is_loaded(); }
+
+  // These five use only the cache. Results are valid until control returns to the event loop.
+  const VersionedVolume* find_volume(VolumeId volume) const;
+  const VersionedVolume* find_volume(const std::string& name) const;
+  const std::map<std::string, VolumeId>& get_volumes_by_name() const { return volume_by_name_; }
+  // Returns the volumes that have a member, their attachment or their successor on `host`.
+  const VolumeIndex& get_volumes_on(const std::string& host) const;
+  // Returns the hosts that hold a copy of another volume of the same VM.
+  std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
+
+  // Linearizable reads that also update the cache. They fail with kNotFound for a deleted volume.
+  void read_volume(VolumeId volume, ResultCallback<VersionedVolume> done);
+  void read_volume(const std::string& name, ResultCallback<VersionedVolume> done);
+  // Records a volume that the caller has just written.
+  void merge_volume(const VersionedVolume& volume);
+
+ private:
+  void read_through_name_key(const std::string& name, ResultCallback<VersionedVolume> done);
+  void add_to_indexes(const VersionedVolume& volume);
+  void remove_from_indexes(const proto::VolumeRecord& record);
+
+  KeyValueStore& store_;
+  HostTable& hosts_;
+  Callback<void(VolumeId)> on_change_;
+  std::map<std::string, VolumeId> volume_by_name_;
+  std::map<std::string, VolumeIndex> volumes_by_host_;
+  Lifetime lifetime_;
+  metadata::RecordCache<proto::VolumeRecord> records_;
+};
+
+}  // namespace remora::placement

@@ -1,7 +1,0 @@
-find_package(CLI11 REQUIRED)
-
-add_subdirectory(checkers)
-
-remora_library(sim DEPENDS remora_node remora_placement remora_recovery remora_sim_checkers)
-add_executable(remora-sim main.cc)
-target_link_libraries(remora-sim remora_sim CLI11::CLI11)

@@ -1,0 +1,1 @@
+remora_library(store_background DEPENDS remora_store_replica)

@@ -1,0 +1,178 @@
+#include "store/background/checkpointer.h"
+
+#include "base/status_macros.h"
+#include "store/format/superblock.h"
+
+namespace remora::store {
+namespace {
+
+constexpr uint64_t kSliceSize = 48;
+constexpr Duration kSlicePause = 20us;
+
+}  // namespace
+
+Checkpointer::Checkpointer(Device& device, const Geometry& geometry, SegmentTable& segments,
+                           CheckpointTrigger& trigger, PageCache& cache, MapMerger& merger,
+                           LogWriter& log, ReplicaTable& replicas, Callback<void()> on_finished)
+    : device_(device),
+      geometry_(geometry),
+      segments_(segments),
+      trigger_(trigger),
+      cache_(cache),
+      merger_(merger),
+      log_(log),
+      replicas_(replicas),
+      on_finished_(std::move(on_finished)),
+      slice_timer_(device.get_loop()) {}
+
+void Checkpointer::initialize(proto::Superblock superblock, proto::StoreCheckpoint checkpoint) {
+  superblock_ = std::move(superblock);
+  superblock_.set_segment_count(geometry_.segment_count);
+  durable_ = checkpoint;
+  next_ = std::move(checkpoint);
+}
+
+void Checkpointer::request_checkpoint(StatusCallback done) {
+  next_waiters_.push_back(std::move(done));
+  trigger_.request_checkpoint();
+}
+
+void Checkpointer::fail_waiters(const absl::Status& status) {
+  std::ranges::move(next_waiters_, std::back_inserter(waiters_));
+  next_waiters_.clear();
+  complete_waiters(status);
+}
+
+void Checkpointer::start_checkpoint() {
+  waiters_ = std::exchange(next_waiters_, {});
+  const LogCursor cursor = log_.close_commit();
+  if (device_.is_failed()) return sync_data();  // It fails, and so completes the waiters.
+  next_.set_number(next_.number() + 1);
+  next_.set_last_replica_key(replicas_.get_last_key());
+  next_.set_log_nonce(cursor.nonce);
+  next_.set_log_position(cursor.position);
+  next_.set_log_segment(cursor.segment);
+  next_.set_log_offset_blocks(cursor.offset_blocks);
+  next_.set_log_next_segment(cursor.next_segment);
+  job_ = {.checkpoint = next_, .deletions = replicas_.get_deletions().take_unwritten_markers()};
+  replicas_.begin_checkpoint();
+  segments_.begin_checkpoint();
+  freeze_replicas();
+}
+
+void Checkpointer::freeze_replicas() {
+  std::optional<std::vector<FrozenReplica>> replicas = replicas_.freeze_replicas();
+  if (!replicas) return slice_timer_.start(kSlicePause, [this] { freeze_replicas(); });
+  job_.replicas = *std::move(replicas);
+  log_.wait_until_durable(job_.checkpoint.log_position(), 0,
+                          continue_with(&Checkpointer::sync_data));
+}
+
+Disk::Completion Checkpointer::continue_with(void (Checkpointer::*step)()) {
+  return [this, step](IoError error) {
+    if (error == IoError::kNone) {
+      (this->*step)();
+    } else {
+      complete_waiters(device_.get_health());
+      trigger_.resume();
+    }
+  };
+}
+
+void Checkpointer::write_superblock(uint64_t min_checkpoint, void (Checkpointer::*step)()) {
+  superblock_.set_generation(superblock_.generation() + 1);
+  superblock_.set_min_checkpoint(min_checkpoint);
+  superblock_.set_max_checkpoint(next_.number());
+  device_.write(get_superblock_address(superblock_), encode_superblock(superblock_),
+                Disk::Durability::kSynced, continue_with(step));
+}
+
+// The frozen deltas refer to blocks that fills and cleaning wrote without a sync.
+void Checkpointer::sync_data() { device_.sync(continue_with(&Checkpointer::announce_checkpoint)); }
+
+// A data file without this superblock is too old for the new checkpoint.
+void Checkpointer::announce_checkpoint() {
+  write_superblock(durable_.number(), &Checkpointer::write_batch);
+}
+
+void Checkpointer::write_batch() {
+  device_.update_map([this](MapReader& reader,
+                            MapBatch& batch) { return job_.fill_batch(merger_, reader, batch); },
+                     continue_with(&Checkpointer::confirm_checkpoint));
+}
+
+absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader, MapBatch& batch) {
+  std::vector<std::pair<ReplicaKey, const MapDelta*>> deltas;
+  std::ranges::sort(replicas, {}, &FrozenReplica::key);
+  for (FrozenReplica& replica : replicas) {
+    deltas.emplace_back(replica.key, replica.delta);
+    if (replica.is_purged) {
+      delete_row(batch, {Table::kReplica, replica.key});
+    } else {
+      put_row(batch, {Table::kReplica, replica.key}, *replica.state);
+    }
+    replica.state.reset();  // Spares the event loop.
+  }
+  DeletionMarkers::write_rows(deletions, batch);
+  put_row(batch, {Table::kCheckpoint}, checkpoint);
+  REMORA_ASSIGN_OR_RETURN(result, merger.merge_deltas(deltas, checkpoint, reader, batch));
+  return absl::OkStatus();
+}
+
+// Once segments are reused, an older map database no longer describes the data file.
+void Checkpointer::confirm_checkpoint() {
+  durable_ = job_.checkpoint;
+  cache_.invalidate_loads();
+  write_superblock(durable_.number(), &Checkpointer::mark_emptied_chunks);
+}
+
+void Checkpointer::mark_emptied_chunks() {
+  complete_waiters(device_.get_health());
+  auto& chunks = job_.result.emptied_chunks;
+  if (chunks.empty()) return retire_deltas();
+  for (uint64_t count = 0; count < 8 * kSliceSize && !chunks.empty(); ++count, chunks.pop_back()) {
+    replicas_.find_replica(chunks.back().first)->get_map().mark_emptied(chunks.back().second);
+  }
+  slice_timer_.start(kSlicePause, [this] { mark_emptied_chunks(); });
+}
+
+void Checkpointer::retire_deltas() {
+  uint64_t remaining_count = kSliceSize;
+  for (; !job_.replicas.empty(); job_.replicas.pop_back()) {
+    const FrozenReplica& replica = job_.replicas.back();
+    BlockMap& map = replicas_.find_replica(replica.key)->get_map();
+    remaining_count -= map.retire_frozen_delta(remaining_count);
+    if (remaining_count == 0) {
+      slice_timer_.start(kSlicePause, [this] { retire_deltas(); });
+      return;
+    }
+    map.set_merged_block_count(merger_.get_resident_rows().get_replica_blocks(replica.key));
+    if (replica.is_purged) replicas_.remove_replica(replica.key);
+  }
+  update_segments();
+}
+
+void Checkpointer::update_segments() {
+  LiveBlockCounts& live_counts = job_.result.live_counts;
+  for (uint64_t count = 0; count < kSliceSize; ++count) {
+    if (!live_counts.empty()) {
+      segments_.set_live_blocks(live_counts.back().first, live_counts.back().second);
+      live_counts.pop_back();
+    } else if (!segments_.settle_next_segment()) {
+      segments_.finish_checkpoint();
+      on_finished_();
+      trigger_.resume();
+      return;
+    }
+  }
+  slice_timer_.start(kSlicePause, [this] { update_segments(); });
+}
+
+void Checkpointer::complete_waiters(const absl::Status& status) {
+  // A waiter may destroy the store.
+  for (StatusCallback& done : std::exchange(waiters_, {})) {
+    device_.defer([done = std::move(done), status]() mutable { done(status); });
+  }
+}
+
+}  // namespace remora::store

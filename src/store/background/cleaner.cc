@@ -1,0 +1,89 @@
+#include "store/background/cleaner.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace remora::store {
+namespace {
+
+constexpr uint64_t kMaxRelocatorCount = 4;
+// Between a relocator's reads and writes, at the lowest pressure and at the highest.
+constexpr Duration kLongestPause = 2ms;
+constexpr Duration kShortestPause = 20us;
+
+}  // namespace
+
+Cleaner::Cleaner(const LiveBlockScan::Context& context, SegmentTable& segments,
+                 CheckpointTrigger& trigger, ExtentWriter& writer)
+    : device_(context.device),
+      geometry_(context.geometry),
+      segments_(segments),
+      trigger_(trigger),
+      writer_(writer) {
+  for (uint64_t index = 0; index < kMaxRelocatorCount; ++index) {
+    relocators_.emplace_back(context, segments, writer);
+  }
+}
+
+void Cleaner::schedule_cleaning() {
+  if (std::exchange(is_scheduled_, true)) return;
+  device_.defer([this] {
+    is_scheduled_ = false;
+    if (!device_.is_failed()) start_relocators();
+  });
+}
+
+double Cleaner::get_pressure() const {
+  const double space_pressure =
+      segments_.get_position_between(SpaceLevel::kBackgroundCleaning, SpaceLevel::kUrgentCleaning);
+  if (!geometry_.is_thin) return space_pressure;
+  const auto live_blocks = static_cast<double>(segments_.get_live_blocks());
+  const double start_blocks = (live_blocks * 3 / 4) + (2.0 * geometry_.segment_blocks);
+  const double range_blocks = (live_blocks / 4) + geometry_.checkpoint_interval_blocks;
+  return std::max(space_pressure, (segments_.get_garbage_blocks() - start_blocks) / range_blocks);
+}
+
+// A relocator may need one segment before a checkpoint frees its victim, and the log another. Using
+// the reserve makes appends fail, so it is used only if nothing else is about to free a segment.
+bool Cleaner::has_space_for_relocator() const {
+  const bool is_only_source = busy_count_ == 0 && !segments_.has_cleaned_segments();
+  return segments_.has_space_for_cleaning() &&
+         (is_only_source ||
+          segments_.get_free_count() > kDataReserveSegments + (2 * (busy_count_ + 1)));
+}
+
+void Cleaner::start_relocators() {
+  writer_.close_segments_if_space_is_low();
+  // Bounds the moves that wait for a checkpoint.
+  if (segments_.get_batch_count() > std::max(2 * geometry_.get_cleaning_batch_segments(),
+                                             geometry_.max_delta_work / geometry_.segment_blocks))
+    return;
+  for (SegmentRelocator& relocator : relocators_) {
+    if (relocator.is_busy()) continue;
+    const double pressure = std::min(get_pressure(), 1.0);
+    const std::optional<SegmentIndex> victim = segments_.find_victim();
+    // Pauses alone cannot make one relocator faster than the device's latency allows.
+    if (!victim || !has_space_for_relocator() || pressure * kMaxRelocatorCount <= busy_count_)
+      return;
+    set_busy_count(busy_count_ + 1);
+    const auto pause = kLongestPause * std::pow(1.0 * kShortestPause / kLongestPause, pressure);
+    relocator.start(*victim, std::chrono::round<Duration>(pause),
+                    [this] { handle_cleaned_segment(); });
+  }
+}
+
+void Cleaner::set_busy_count(uint64_t busy_count) {
+  busy_count_ = busy_count;
+  device_.get_background_queue().set_extra_window(busy_count * kMaxTransferBlocks * kBlockBytes);
+}
+
+void Cleaner::handle_cleaned_segment() {
+  set_busy_count(busy_count_ - 1);
+  device_.get_activity().cleaned_bytes += geometry_.segment_blocks * kBlockBytes;
+  // Otherwise the space is not needed before the batch is complete.
+  geometry_.is_thin ? trigger_.note_reclaimable_space() : trigger_.note_mutation();
+  if (segments_.needs_checkpoint()) trigger_.request_checkpoint();
+  schedule_cleaning();
+}
+
+}  // namespace remora::store

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "store/background/checkpointer.h"
+
+namespace remora::store {
+
+// Finds, reads and verifies the live blocks that checkpoints have recorded in one segment, and
+// marks those that are damaged. Works in small steps with a pause after each, and holds the data of
+// one batch of the segment at a time. The caller holds or pins the segment.
+class LiveBlockScan {
+ public:
+  struct Context {
+    Device& device;
+    Geometry geometry;
+    ReplicaTable& replicas;
+    const Checkpointer& checkpointer;
+  };
+  // It may have been overwritten since the last checkpoint.
+  struct Block : BlockReference {
+    Bytes data;
+  };
+  using BatchCallback = Callback<void(std::span<const Block>)>;
+
+  explicit LiveBlockScan(const Context& context)
+      : context_(context), timer_(context.device.get_loop()) {}
+
+  // `on_batch` receives blocks by replica and block index, and must lead to a call of
+  // scan_next_batch(), until which they are valid. `done` runs after the last batch.
+  void start(SegmentIndex segment, Duration pause, BatchCallback on_batch, Callback<void()> done);
+  void scan_next_batch();
+
+ private:
+  uint64_t get_batch_index(const BlockReference& reference) const;
+  void look_up_slice();
+  void add_live_blocks(const BlockMap& map, std::span<const BlockReference> references);
+  void read_window();
+  void verify_window(uint64_t first_offset, MutableBytes data, IoError error);
+  void report_damage();
+
+  Context context_;
+  Timer timer_;
+  Duration pause_{};
+  BatchCallback on_batch_;
+  Callback<void()> done_;
+  std::vector<BlockReference> references_;  // Belongs to the read job while that is pending.
+  std::span<const BlockReference> remainder_;
+  // The rest describes the current batch. Offsets count from its first address.
+  Address first_address_;
+  std::vector<BlockIndex> slice_blocks_;
+  std::vector<Block> blocks_;
+  std::vector<Block*> blocks_by_offset_;  // Null where the segment has garbage.
+  std::vector<const Block*> damaged_blocks_;
+  uint64_t next_offset_ = 0;
+  uint64_t retry_end_offset_ = 0;  // Blocks below it are read singly, because their window failed.
+  std::vector<Buffer> windows_;
+};
+
+}  // namespace remora::store

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "store/background/checkpointer.h"
+#include "store/background/live_block_scan.h"
+
+namespace remora::store {
+
+// Verifies the live blocks of each segment once per period, and marks those that are damaged.
+// Checkpoints record its position, so that restarts do not keep it from the last segments.
+class Scrubber {
+ public:
+  Scrubber(Device& device, const Geometry& geometry, SegmentTable& segments, ReplicaTable& replicas,
+           Checkpointer& checkpointer, Duration period);
+
+  void start();
+
+ private:
+  void scrub_next_segment();
+  void finish_segment(SegmentIndex segment);
+
+  Device& device_;
+  Geometry geometry_;
+  SegmentTable& segments_;
+  Checkpointer& checkpointer_;
+  Duration segment_period_;
+  LiveBlockScan scan_;
+  Timer timer_;
+  Instant deadline_;  // For the next segment.
+};
+
+}  // namespace remora::store

@@ -1,0 +1,67 @@
+#include "store/background/segment_relocator.h"
+
+namespace remora::store {
+
+SegmentRelocator::SegmentRelocator(const LiveBlockScan::Context& context, SegmentTable& segments,
+                                   ExtentWriter& writer)
+    : segments_(segments),
+      writer_(writer),
+      replicas_(context.replicas),
+      scan_(context),
+      timer_(context.device.get_loop()) {}
+
+void SegmentRelocator::start(SegmentIndex victim, Duration pause, Callback<void()> done) {
+  victim_ = victim;
+  pause_ = pause;
+  done_ = std::move(done);
+  segments_.hold(victim);
+  scan_.start(
+      victim, pause,
+      [this](std::span<const LiveBlockScan::Block> blocks) {
+        remainder_ = blocks;
+        write_slice();
+      },
+      [this] { finish_segment(); });
+}
+
+void SegmentRelocator::write_slice() {
+  // A write for a deleted replica would open a segment that nothing closes.
+  while (!remainder_.empty() &&
+         replicas_.check_replica(remainder_.front().replica_key) != IoError::kNone) {
+    remainder_ = remainder_.subspan(1);
+  }
+  if (remainder_.empty() || !segments_.has_space_for_cleaning()) {
+    return scan_.scan_next_batch();
+  }
+  const ReplicaKey key = remainder_.front().replica_key;
+  const Buffer data(kMaxTransferBlocks * kBlockBytes);
+  const bool is_shared = writer_.is_space_low();
+  size_t size_bytes = 0;
+  for (const LiveBlockScan::Block& block : remainder_) {
+    if ((block.replica_key != key && !is_shared) || size_bytes == data.size()) break;
+    std::memcpy(data.data() + size_bytes, block.data.data(), kBlockBytes);
+    size_bytes += kBlockBytes;
+  }
+  writer_.write_blocks(key, data.slice(0, size_bytes),
+                       [this](const ExtentWriter::Addresses& addresses) { update_map(addresses); });
+}
+
+void SegmentRelocator::update_map(const ExtentWriter::Addresses& addresses) {
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const LiveBlockScan::Block& block = remainder_[index];
+    if (replicas_.check_replica(block.replica_key) != IoError::kNone) continue;
+    replicas_.find_replica(block.replica_key)
+        ->move_block(block.block, block.address, addresses[index]);
+  }
+  writer_.release_blocks(addresses);
+  remainder_ = remainder_.subspan(addresses.size());
+  timer_.start(pause_, [this] { write_slice(); });
+}
+
+void SegmentRelocator::finish_segment() {
+  segments_.mark_cleaned(victim_);
+  segments_.release(victim_);
+  std::exchange(done_, {})();
+}
+
+}  // namespace remora::store

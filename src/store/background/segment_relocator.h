@@ -1,0 +1,36 @@
+#pragma once
+
+#include "store/background/live_block_scan.h"
+#include "store/log/extent_writer.h"
+
+namespace remora::store {
+
+// Copies the live blocks of one segment at a time to the extent writer's segments. A relocation is
+// not logged: the old copy stays until a checkpoint has recorded the new one. A damaged block is
+// copied as it is, with its original checksum, and stays damaged.
+class SegmentRelocator {
+ public:
+  SegmentRelocator(const LiveBlockScan::Context& context, SegmentTable& segments,
+                   ExtentWriter& writer);
+
+  bool is_busy() const { return static_cast<bool>(done_); }
+  // Pauses after each small step. Skips the blocks of a batch while only the log's reserve is free.
+  void start(SegmentIndex victim, Duration pause, Callback<void()> done);
+
+ private:
+  void write_slice();
+  void update_map(const ExtentWriter::Addresses& addresses);
+  void finish_segment();
+
+  SegmentTable& segments_;
+  ExtentWriter& writer_;
+  ReplicaTable& replicas_;
+  LiveBlockScan scan_;
+  Timer timer_;
+  SegmentIndex victim_ = 0;
+  Duration pause_{};
+  Callback<void()> done_;
+  std::span<const LiveBlockScan::Block> remainder_;  // Of the current batch.
+};
+
+}  // namespace remora::store

@@ -1,0 +1,1 @@
+remora_library(store_contract DEPENDS remora_io remora_proto)

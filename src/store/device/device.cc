@@ -1,0 +1,165 @@
+#include "store/device/device.h"
+
+#include <spdlog/spdlog.h>
+
+namespace remora::store {
+namespace {
+
+constexpr Duration kSpaceRetryDelay = 500ms;
+
+}  // namespace
+
+void Device::record_status(const absl::Status& status) {
+  if (status.ok() || is_failed()) return;
+  health_ = status;
+  spdlog::error("the store is out of service: {}", status.ToString());
+  if (failure_listener_) defer([this] { failure_listener_(); });
+}
+
+bool Device::detect_hang() {
+  constexpr Duration kHangTimeout = 5s;
+  if (pending_request_count_ == 0) return false;
+  const Instant now = loop_.get_time();
+  silent_since_ = std::min(silent_since_, now);
+  return now - silent_since_ >= kHangTimeout;
+}
+
+void Device::close(Callback<void()> done) {
+  health_.Update(absl::UnavailableError("the store is closed"));
+  database_.stop_waiting_for_space();
+  on_closed_ = std::move(done);
+  notify_if_closed();
+}
+
+void Device::notify_if_closed() {
+  if (on_closed_ && pending_job_count_ == 0) defer(std::move(on_closed_));
+}
+
+IoError Device::record_result(IoError error) {
+  if (error != IoError::kNone) {
+    record_status(
+        absl::UnavailableError(fmt::format("a write or sync of the data file failed{}",
+                                           error == IoError::kNoSpace ? " with ENOSPC" : "")));
+  }
+  return get_error();
+}
+
+void Device::write(Address address, Buffer buffer, Disk::Durability durability,
+                   Disk::Completion done) {
+  submit_write({address, std::move(buffer), durability, std::move(done)});
+}
+
+void Device::submit_write(Write write) {
+  if (reject_if_failed(write.done)) return;
+  activity_.written_bytes += write.buffer.size();
+  ++pending_request_count_;
+  const WriteSlot slot =
+      writes_.insert({write.address, write.buffer, write.durability, std::move(write.done)});
+  disk_.write(
+      write.address.value() * kBlockBytes, std::move(write.buffer), write.durability,
+      lifetime_.guard([this, slot](IoError error) { finish_write(writes_.remove(slot), error); }));
+}
+
+void Device::finish_write(Write write, IoError error) {
+  count_completion();
+  if (error != IoError::kNoSpace || !waits_for_space_) return write.done(record_result(error));
+  blocked_writes_.push_back(std::move(write));
+  if (retry_timer_.is_running()) return;
+  retry_timer_.start(kSpaceRetryDelay, [this] {
+    for (Write& blocked : std::exchange(blocked_writes_, {})) submit_write(std::move(blocked));
+  });
+}
+
+void Device::read_in_background(Address address, const Buffer& buffer, Disk::Completion done) {
+  background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
+    read(address, buffer, wrap_background_completion(buffer.size(), std::move(done)));
+  });
+}
+
+void Device::write_in_background(Address address, const Buffer& buffer, Disk::Completion done) {
+  background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
+    write(address, buffer, Disk::Durability::kVolatile,
+          wrap_background_completion(buffer.size(), std::move(done)));
+  });
+}
+
+Disk::Completion Device::wrap_background_completion(uint64_t size_bytes, Disk::Completion done) {
+  return [this, size_bytes, done = std::move(done)](IoError error) mutable {
+    background_.finish_request(size_bytes);
+    done(error);
+  };
+}
+
+void Device::sync(Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  disk_.sync(wrap_disk_completion(std::move(done)));
+}
+
+void Device::allocate(Address address, uint64_t block_count, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  disk_.allocate(address.value() * kBlockBytes, block_count * kBlockBytes,
+                 lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+                   done(error == IoError::kNoSpace ? error : record_result(error));
+                 }));
+}
+
+void Device::deallocate(Address address, uint64_t block_count, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  disk_.deallocate(address.value() * kBlockBytes, block_count * kBlockBytes,
+                   wrap_disk_completion(std::move(done)));
+}
+
+void Device::read_map(MapDatabase::ReadJob job, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  database_.read(std::move(job), wrap_map_completion(std::move(done)));
+}
+
+void Device::update_map(MapDatabase::UpdateJob job, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  poll_map_space();
+  database_.update(std::move(job),
+                   wrap_map_completion([this, done = std::move(done)](IoError error) mutable {
+                     map_timer_.cancel();
+                     is_map_full_ = false;
+                     done(error);
+                   }));
+}
+
+void Device::poll_map_space() {
+  map_timer_.start(kSpaceRetryDelay, [this] {
+    poll_map_space();
+    const bool was_full = std::exchange(is_map_full_, database_.is_waiting_for_space());
+    if (!is_map_full_) return;
+    if (!was_full)
+      spdlog::warn("the map database's file system is full (ENOSPC); the store pauses");
+    full_map_listener_();
+  });
+}
+
+StatusCallback Device::wrap_map_completion(Disk::Completion done) {
+  ++pending_job_count_;
+  return lifetime_.guard([this, done = std::move(done)](const absl::Status& status) mutable {
+    --pending_job_count_;
+    record_status(status);
+    notify_if_closed();
+    done(get_error());
+  });
+}
+
+void Device::count_read_result(IoError error) {
+  constexpr int kMaxConsecutiveFailures = 16;
+  if (error != IoError::kNone) ++activity_.read_error_count;
+  consecutive_read_failures_ = error == IoError::kNone ? 0 : consecutive_read_failures_ + 1;
+  if (consecutive_read_failures_ == kMaxConsecutiveFailures) {
+    record_status(absl::UnavailableError(
+        fmt::format("{} consecutive reads of the data file failed", kMaxConsecutiveFailures)));
+  }
+}
+
+bool Device::reject_if_failed(Disk::Completion& done) {
+  if (!is_failed()) return false;
+  defer([done = std::move(done)]() mutable { done(IoError::kDeviceFailed); });
+  return true;
+}
+
+}  // namespace remora::store

@@ -1,0 +1,143 @@
+#pragma once
+
+#include "base/slot_pool.h"
+#include "io/disk.h"
+#include "io/event_loop.h"
+#include "store/contract/store.h"
+#include "store/device/background_queue.h"
+#include "store/format/geometry.h"
+#include "store/format/map_database.h"
+
+namespace remora::store {
+
+// A store's access to its data file and map database. The first failed mutation takes it out of
+// service: nothing more is written, and every later completion receives kDeviceFailed. Destruction
+// drops all completions. Those of up to 24 bytes cause no allocation.
+//
+// A full file system is no failure: writes and map updates wait until it has space.
+class Device {
+ public:
+  Device(EventLoop& loop, Disk& disk, MapDatabase& database)
+      : loop_(loop),
+        disk_(disk),
+        database_(database),
+        background_(loop),
+        retry_timer_(loop),
+        map_timer_(loop) {}
+
+  EventLoop& get_loop() const { return loop_; }
+  const absl::Status& get_health() const { return health_; }
+  IoError get_error() const { return health_.ok() ? IoError::kNone : IoError::kDeviceFailed; }
+  bool is_failed() const { return !health_.ok(); }
+  StoreActivity& get_activity() { return activity_; }
+  // True if no request of the data file has completed since a call, at least 5 s ago, that found
+  // one pending. Call it periodically; requests then need no reading of the clock.
+  bool detect_hang();
+  void set_failure_listener(Callback<void()> listener) { failure_listener_ = std::move(listener); }
+  // Off at first, because opening and closing a store must end.
+  void set_writes_wait_for_space(bool waits_for_space) { waits_for_space_ = waits_for_space; }
+  bool is_map_full() const { return is_map_full_; }
+  bool is_waiting_for_space() const { return is_map_full_ || !blocked_writes_.empty(); }
+  // `listener` runs periodically while the map database waits for space.
+  void set_full_map_listener(Callback<void()> listener) {
+    full_map_listener_ = std::move(listener);
+  }
+  // Keeps the first `status` that is not OK.
+  void record_status(const absl::Status& status);
+  // Takes the device out of service. `done` runs once no job of the map database is pending, and
+  // may destroy this object.
+  void close(Callback<void()> done);
+
+  template <class Function>
+  void defer(Function function) {
+    loop_.defer(lifetime_.guard(std::move(function)));
+  }
+
+  BackgroundQueue& get_background_queue() { return background_; }
+
+  // A failed read may be one bad sector. Only many in a row take the device out of service.
+  template <class Function>
+  void read(Address address, Buffer buffer, Function done) {
+    activity_.read_bytes += buffer.size();
+    ++pending_request_count_;
+    disk_.read(address.value() * kBlockBytes, std::move(buffer),
+               lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+                 count_completion();
+                 count_read_result(error);
+                 done(error);
+               }));
+  }
+
+  void write(Address address, Buffer buffer, Disk::Durability durability, Disk::Completion done);
+
+  // As read() and an unsynced write(), but through the BackgroundQueue.
+  void read_in_background(Address address, const Buffer& buffer, Disk::Completion done);
+  void write_in_background(Address address, const Buffer& buffer, Disk::Completion done);
+
+  void sync(Disk::Completion done);
+  // May fail with kNoSpace.
+  void allocate(Address address, uint64_t block_count, Disk::Completion done);
+  void deallocate(Address address, uint64_t block_count, Disk::Completion done);
+  // Returns false if `job` must be repeated with read_map().
+  bool read_map_from_memory(MapDatabase::ReadJob& job) {
+    return !is_failed() && database_.read_from_memory(job).ok();
+  }
+  // A job that fails takes the device out of service.
+  void read_map(MapDatabase::ReadJob job, Disk::Completion done);
+  void update_map(MapDatabase::UpdateJob job, Disk::Completion done);
+
+ private:
+  struct Write {
+    Address address;
+    Buffer buffer;
+    Disk::Durability durability{};
+    Disk::Completion done;
+  };
+  using WriteSlot = SlotPool<Write>::Slot;
+
+  void submit_write(Write write);
+  void finish_write(Write write, IoError error);
+  void poll_map_space();
+  template <class Function>
+  Disk::Completion wrap_disk_completion(Function done) {
+    ++pending_request_count_;
+    return lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+      count_completion();
+      done(record_result(error));
+    });
+  }
+  Disk::Completion wrap_background_completion(uint64_t size_bytes, Disk::Completion done);
+  StatusCallback wrap_map_completion(Disk::Completion done);
+  // Returns the error for the completion of a mutation.
+  IoError record_result(IoError error);
+  void notify_if_closed();
+  bool reject_if_failed(Disk::Completion& done);
+  void count_completion() {
+    --pending_request_count_;
+    silent_since_ = Instant::max();
+  }
+  void count_read_result(IoError error);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  MapDatabase& database_;
+  BackgroundQueue background_;
+  SlotPool<Write> writes_;
+  std::vector<Write> blocked_writes_;  // They found the file system full.
+  Timer retry_timer_;
+  Timer map_timer_;  // Runs while an update is pending.
+  bool waits_for_space_ = false;
+  bool is_map_full_ = false;
+  Callback<void()> full_map_listener_;
+  absl::Status health_;
+  StoreActivity activity_;
+  int consecutive_read_failures_ = 0;
+  int pending_request_count_ = 0;
+  Instant silent_since_ = Instant::max();
+  int pending_job_count_ = 0;
+  Callback<void()> failure_listener_;
+  Callback<void()> on_closed_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::store

@@ -1,0 +1,1 @@
+remora_library(store_format DEPENDS remora_store_contract)

@@ -1,0 +1,1 @@
+remora_library(store_log DEPENDS remora_store_space)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "store/device/device.h"
+#include "store/space/checkpoint_trigger.h"
+#include "store/space/segment_table.h"
+
+namespace remora::store {
+
+// Writes the blocks of fills and of cleaning, unsynced, to segments outside the log. Each replica
+// has its own open segment, so that its deletion frees whole segments. When space is low they all
+// share one, which bounds the space in open segments.
+class ExtentWriter {
+ public:
+  using Addresses = std::vector<Address>;
+
+  ExtentWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
+               CheckpointTrigger& trigger)
+      : device_(device), geometry_(geometry), segments_(segments), trigger_(trigger) {}
+
+  // Writes 1 to kMaxTransferBlocks blocks, for which a segment must be free. `done` receives the
+  // address of each, and passes them to release_blocks() once the block map has them.
+  void write_blocks(ReplicaKey replica_key, const Buffer& data,
+                    Callback<void(const Addresses&)> done);
+  void release_blocks(const Addresses& addresses);
+  // Returns the length of the first extent of one write's `addresses`.
+  uint64_t count_contiguous_blocks(std::span<const Address> addresses) const;
+
+  void close_segment(ReplicaKey replica_key);
+  bool is_space_low() const;
+  void close_segments_if_space_is_low();
+
+ private:
+  struct Extent {
+    Address address;
+    uint64_t block_count = 0;
+  };
+
+  Extent allocate_extent(ReplicaKey stream, uint64_t max_block_count);
+
+  Device& device_;
+  Geometry geometry_;
+  SegmentTable& segments_;
+  CheckpointTrigger& trigger_;
+  absl::btree_map<ReplicaKey, Extent> open_extents_;  // The remainders of the open segments.
+};
+
+}  // namespace remora::store

@@ -1,0 +1,96 @@
+#include "store/log/log_scanner.h"
+
+#include <algorithm>
+
+namespace remora::store {
+
+LogScanner::LogScanner(Device& device, const Geometry& geometry, const LogCursor& start,
+                       ResultCallback<RecoveredLog> done)
+    : device_(device), geometry_(geometry), start_(start), done_(std::move(done)) {
+  const Buffer block(kBlockBytes);
+  device_.read(kAttestationAddress, block, [this, block](IoError error) {
+    if (error != IoError::kNone)
+      return done_(absl::UnavailableError("cannot read the attestation"));
+    // That of an earlier run has another nonce, and the checkpoint covers it.
+    const auto attestation = decode_commit_header(block.bytes(), start_.nonce, kAttestationAddress);
+    if (attestation) attested_position_ = attestation->durable_position;
+    read_first_segment();
+  });
+}
+
+void LogScanner::read_first_segment() {
+  if (start_.offset_blocks < geometry_.segment_blocks) {
+    read_segment(start_.segment, start_.offset_blocks, start_.next_segment);
+  } else {
+    read_segment(start_.next_segment, 0, 0);
+  }
+}
+
+void LogScanner::read_segment(SegmentIndex segment, uint64_t offset_blocks,
+                              SegmentIndex next_segment) {
+  const Address address = geometry_.get_address(segment, offset_blocks);
+  const Buffer buffer((geometry_.segment_blocks - offset_blocks) * kBlockBytes);
+  device_.read(address, buffer, [=, this](IoError error) mutable {
+    const absl::Status status =
+        error == IoError::kNone
+            ? scan_blocks(address, buffer.bytes(), next_segment)
+            : absl::UnavailableError(fmt::format("cannot read log segment {}", segment));
+    if (!status.ok()) {
+      done_(status);
+    } else if (next_segment == 0) {
+      done_(select_commits());
+    } else {
+      read_segment(next_segment, 0, 0);
+    }
+  });
+}
+
+absl::Status LogScanner::scan_blocks(Address address, Bytes blocks, SegmentIndex& next_segment) {
+  while (!blocks.empty()) {
+    uint64_t block_count = 1;
+    const auto header = decode_commit_header(blocks.first(kBlockBytes), start_.nonce, address);
+    // A reused segment still has commits from before the checkpoint.
+    if (header && header->position >= start_.position) {
+      absl::StatusOr<DecodedCommit> commit = decode_commit(*header, blocks);
+      if (!commit.ok()) return commit.status();
+      if (!geometry_.is_data_segment(header->next_segment) ||
+          !commits_.emplace(header->position, *std::move(commit)).second) {
+        return absl::DataLossError(
+            fmt::format("log commit {} has an invalid successor", header->position));
+      }
+      next_segment = header->next_segment;
+      block_count += header->data_block_count;
+    }
+    address = address + block_count;
+    blocks = blocks.subspan(block_count * kBlockBytes);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<RecoveredLog> LogScanner::select_commits() {
+  uint64_t durable_position = std::max(start_.position, attested_position_);
+  for (const auto& [position, commit] : commits_) {
+    durable_position = std::max(durable_position, commit.header.durable_position);
+  }
+  RecoveredLog log{.end = start_};
+  for (auto& [position, commit] : commits_) {
+    // Bad data in a durable commit is bit rot, which reads and the scrub report.
+    const bool is_torn = position >= durable_position && !commit.has_intact_data;
+    if (position != log.end.position || is_torn) break;
+    const CommitHeader& header = commit.header;
+    ++log.end.position;
+    log.end.segment = geometry_.get_segment(header.address);
+    log.end.offset_blocks =
+        header.address - geometry_.get_address(log.end.segment) + 1 + header.data_block_count;
+    log.end.next_segment = header.next_segment;
+    log.commits.push_back(std::move(commit));
+  }
+  if (log.end.position < durable_position) {
+    return absl::DataLossError(
+        fmt::format("log commit {} is damaged, and commits below {} were durable", log.end.position,
+                    durable_position));
+  }
+  return log;
+}
+
+}  // namespace remora::store

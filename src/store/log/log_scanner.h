@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "store/device/device.h"
+#include "store/format/log_format.h"
+
+namespace remora::store {
+
+// The commits that follow a checkpoint, up to the first torn one.
+struct RecoveredLog {
+  std::vector<DecodedCommit> commits;
+  LogCursor end;
+};
+
+// Reads the log from a checkpoint's cursor. It examines every block of a segment that is not known
+// to be data, so it finds the commits behind a damaged one. They and the attestation show whether
+// that one was durable.
+class LogScanner {
+ public:
+  // `done` receives kDataLoss if a commit is missing below a recorded durable position.
+  LogScanner(Device& device, const Geometry& geometry, const LogCursor& start,
+             ResultCallback<RecoveredLog> done);
+
+ private:
+  void read_first_segment();
+  void read_segment(SegmentIndex segment, uint64_t offset_blocks, SegmentIndex next_segment);
+  // Sets `next_segment` if it finds a commit.
+  absl::Status scan_blocks(Address address, Bytes blocks, SegmentIndex& next_segment);
+  absl::StatusOr<RecoveredLog> select_commits();
+
+  Device& device_;
+  Geometry geometry_;
+  LogCursor start_;
+  ResultCallback<RecoveredLog> done_;
+  uint64_t attested_position_ = 0;
+  std::map<uint64_t, DecodedCommit> commits_;  // By position.
+};
+
+}  // namespace remora::store

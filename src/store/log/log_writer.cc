@@ -1,0 +1,225 @@
+#include "store/log/log_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace remora::store {
+namespace {
+
+constexpr size_t kMaxSubmittedCommits = 8;
+constexpr size_t kMaxPendingCommits = 256;
+// A commit of this size does not wait for earlier ones; see journal/sharing-a-host.md.
+constexpr uint64_t kMinPipelinedBlocks = 32 * kKiB / kBlockBytes;
+constexpr uint64_t kMaxCommitBlocks = 512 * kKiB / kBlockBytes;
+
+}  // namespace
+
+LogWriter::LogWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
+                     CheckpointTrigger& trigger, std::pmr::memory_resource& memory,
+                     Callback<void()> on_durable)
+    : device_(device),
+      geometry_(geometry),
+      segments_(segments),
+      trigger_(trigger),
+      on_durable_(std::move(on_durable)),
+      commits_(&memory),
+      waiters_(&memory),
+      ready_waiters_(&memory),
+      delayed_waiters_(&memory),
+      backpressure_timer_(device.get_loop()) {
+  device_.set_failure_listener([this] {
+    complete_waiters(delayed_waiters_);
+    complete_waiters(waiters_);
+  });
+}
+
+void LogWriter::start(const LogCursor& cursor) {
+  cursor_ = cursor;
+  durable_position_ = cursor.position;
+  segments_.hold(cursor.segment);
+  segments_.hold(cursor.next_segment);
+}
+
+Address LogWriter::add_record(const LogRecord& record, Bytes data) {
+  if (device_.is_failed()) return {};
+  const size_t record_bytes = get_encoded_size(record);
+  const uint64_t block_count = data.size() / kBlockBytes;
+  if (has_open_commit_) {
+    const Commit& commit = commits_.back();
+    if (commit.header.record_bytes + record_bytes > kMaxRecordBytes ||
+        1 + commit.header.data_block_count + block_count > commit.buffer.size() / kBlockBytes) {
+      close_commit();
+    }
+  }
+  if (!has_open_commit_ && !open_commit(block_count)) return {};
+
+  CommitHeader& header = commits_.back().header;
+  std::byte* const bytes = commits_.back().buffer.data();
+  encode_record(record, bytes + sizeof(header) + header.record_bytes);
+  header.record_bytes += record_bytes;
+  if (data.empty()) return {};
+  const uint64_t block_offset = 1 + header.data_block_count;
+  std::memcpy(bytes + (block_offset * kBlockBytes), data.data(), data.size());
+  header.data_block_count += block_count;
+  return header.address + block_offset;
+}
+
+bool LogWriter::can_accept_records() const {
+  return commits_.size() < kMaxPendingCommits && segments_.get_free_count() > 0;
+}
+
+void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done,
+                                   bool has_data) {
+  Waiter waiter{
+      .position = position, .owner = owner, .has_data = has_data, .done = std::move(done)};
+  if (position <= durable_position_ || device_.is_failed()) {
+    ready_waiters_.push_back(std::move(waiter));
+  } else if (waiters_.empty() || waiters_.back().position <= position) {
+    waiters_.push_back(std::move(waiter));
+  } else {
+    waiters_.insert(std::ranges::upper_bound(waiters_, position, {}, &Waiter::position),
+                    std::move(waiter));
+  }
+  schedule_processing();
+}
+
+void LogWriter::mark_deleted(ReplicaKey owner) {
+  for (auto* waiters : {&waiters_, &ready_waiters_, &delayed_waiters_}) {
+    for (Waiter& waiter : *waiters) {
+      if (waiter.owner == owner) waiter.error = IoError::kDeleted;
+    }
+  }
+}
+
+LogCursor LogWriter::close_commit() {
+  if (std::exchange(has_open_commit_, false)) {
+    const uint64_t block_count = 1 + commits_.back().header.data_block_count;
+    ++cursor_.position;
+    cursor_.offset_blocks += block_count;
+    trigger_.add_work(block_count);
+    schedule_processing();
+  }
+  return cursor_;
+}
+
+Bytes LogWriter::find_pending_block(Address address) const {
+  for (const Commit& commit : commits_) {
+    const Address first = commit.header.address;
+    if (address > first && address - first <= commit.header.data_block_count) {
+      return commit.buffer.bytes().subspan((address - first) * kBlockBytes, kBlockBytes);
+    }
+  }
+  return {};
+}
+
+bool LogWriter::open_commit(uint64_t data_block_count) {
+  if (cursor_.offset_blocks + 1 + data_block_count > geometry_.segment_blocks &&
+      !advance_segment()) {
+    return false;
+  }
+  // With two commits in each segment, one damaged header never hides the next segment.
+  const uint64_t capacity_blocks = std::min({kMaxCommitBlocks, geometry_.segment_blocks / 2,
+                                             geometry_.segment_blocks - cursor_.offset_blocks});
+  commits_.push_back(
+      {.header = {.nonce = cursor_.nonce,
+                  .position = cursor_.position,
+                  .address = geometry_.get_address(cursor_.segment, cursor_.offset_blocks),
+                  .next_segment = cursor_.next_segment},
+       // A constant size reuses the same few buffers.
+       .buffer = Buffer(std::min(kMaxCommitBlocks, geometry_.segment_blocks / 2) * kBlockBytes)
+                     .slice(0, capacity_blocks * kBlockBytes)});
+  has_open_commit_ = true;
+  return true;
+}
+
+bool LogWriter::advance_segment() {
+  const std::optional<SegmentIndex> next_segment = segments_.allocate();
+  if (!next_segment) {
+    device_.record_status(absl::ResourceExhaustedError("the log's reserved segments are used up"));
+    return false;
+  }
+  segments_.release(cursor_.segment);
+  cursor_.segment = std::exchange(cursor_.next_segment, *next_segment);
+  cursor_.offset_blocks = 0;
+  return true;
+}
+
+void LogWriter::schedule_processing() {
+  if (std::exchange(is_processing_scheduled_, true)) return;
+  device_.defer([this] {
+    is_processing_scheduled_ = false;
+    submit_commits();
+    complete_waiters(ready_waiters_);
+  });
+}
+
+void LogWriter::submit_commits() {
+  while (submitted_count_ < std::min(kMaxSubmittedCommits, commits_.size())) {
+    if (has_open_commit_ && submitted_count_ + 1 == commits_.size()) {
+      // A small commit grows while another is written; see journal/tail-latency.md.
+      const bool is_small = commits_.back().header.data_block_count < kMinPipelinedBlocks;
+      if ((submitted_count_ > 0 && is_small) || waiters_.empty() ||
+          waiters_.back().position <= cursor_.position) {
+        return;
+      }
+      if (segments_.get_free_count() < kLogReserveSegments) {
+        // One commit per checkpoint cannot outpace the segments that checkpoints free.
+        trigger_.request_checkpoint();
+        return;
+      }
+      close_commit();
+    }
+    Commit& commit = commits_[submitted_count_++];
+    commit.header.durable_position = durable_position_;
+    encode_commit_header(commit.header, commit.buffer.bytes().first(kBlockBytes));
+    device_.write(commit.header.address,
+                  commit.buffer.slice(0, (1 + commit.header.data_block_count) * kBlockBytes),
+                  Disk::Durability::kSynced,
+                  [this, position = commit.header.position](IoError error) {
+                    if (error == IoError::kNone) handle_durable_commit(position);
+                  });
+  }
+}
+
+void LogWriter::handle_durable_commit(uint64_t position) {
+  commits_[position - durable_position_].is_durable = true;
+  while (!commits_.empty() && commits_.front().is_durable) {
+    commits_.pop_front();
+    --submitted_count_;
+    ++durable_position_;
+  }
+  on_durable_();
+  if (!commits_.empty()) schedule_processing();
+  complete_waiters(waiters_);
+}
+
+bool LogWriter::apply_backpressure(Waiter& waiter) {
+  if (device_.is_failed() || !(waiter.has_data || delayed_owners_.contains(waiter.owner)))
+    return false;
+  if (!backpressure_timer_.is_running()) {
+    const Duration delay = segments_.get_backpressure_delay();
+    if (delay == Duration::zero()) return false;
+    backpressure_timer_.start(delay, [this] {
+      delayed_owners_.clear();
+      complete_waiters(delayed_waiters_);
+    });
+  }
+  waiter.has_data = false;  // It is delayed only once.
+  delayed_owners_.insert(waiter.owner);
+  delayed_waiters_.push_back(std::move(waiter));
+  return true;
+}
+
+void LogWriter::complete_waiters(std::pmr::deque<Waiter>& waiters) {
+  // Waiters that these completions add run in a later call.
+  for (size_t count = waiters.size(); count > 0; --count) {
+    if (waiters.front().position > durable_position_ && !device_.is_failed()) return;
+    Waiter waiter = std::move(waiters.front());
+    waiters.pop_front();
+    if (apply_backpressure(waiter)) continue;
+    waiter.done(waiter.error == IoError::kNone ? device_.get_error() : waiter.error);
+  }
+}
+
+}  // namespace remora::store

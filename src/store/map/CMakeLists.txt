@@ -1,0 +1,1 @@
+remora_library(store_map DEPENDS remora_store_device)

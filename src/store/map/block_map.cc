@@ -1,0 +1,278 @@
+#include "store/map/block_map.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/check.h"
+
+namespace remora::store {
+namespace {
+
+constexpr ChunkSummary kEmptySummary;
+const RunList kEmptyPage;
+// A shorter zero range becomes one entry per block, which keeps a chunk's zero page small.
+constexpr uint64_t kMinZeroRunBlocks = 8;
+// Of reading a page and freeing its blocks.
+constexpr uint64_t kPageWork = 8;
+
+// `entries` are those from `first_offset` on.
+void merge_runs(std::span<BlockEntry> entries, uint64_t first_offset, const RunList& list) {
+  if (entries.size() == 1) return merge_entry(entries[0], list.get_entry(first_offset));
+  for (const RunList::Run& run : list.get_runs()) {
+    const uint64_t end = std::min<uint64_t>(run.end, first_offset + entries.size());
+    for (uint64_t offset = std::max<uint64_t>(run.begin, first_offset); offset < end; ++offset) {
+      merge_entry(entries[offset - first_offset], run.entry);
+    }
+  }
+}
+
+void apply_delta(std::span<BlockEntry> entries, BlockIndex first_block, const MapDelta& delta) {
+  const BlockIndex end_block = first_block + entries.size();
+  if (const ChunkChange* change = delta.find_change(get_chunk(first_block))) {
+    if (change->is_dropped) std::ranges::fill(entries, BlockEntry());
+    merge_runs(entries, get_chunk_offset(first_block), change->zero_runs);
+  }
+  for (auto move = delta.moves.lower_bound({first_block, Address()});
+       move != delta.moves.end() && move->first.first < end_block; ++move) {
+    Address& address = entries[move->first.first - first_block].address;
+    if (address == move->first.second) address = move->second;
+  }
+  for (auto block = delta.blocks.lower_bound(first_block);
+       block != delta.blocks.end() && block->first < end_block; ++block) {
+    merge_entry(entries[block->first - first_block], block->second);
+  }
+}
+
+uint32_t get_delta_page_mask(const MapDelta& delta, ChunkIndex chunk) {
+  const ChunkChange* change = delta.find_change(chunk);
+  uint32_t mask = change == nullptr ? 0 : get_overlapped_pages(change->zero_runs);
+  for (BlockIndex from = get_first_block(chunk);;) {
+    const auto found = delta.blocks.lower_bound(from);
+    if (found == delta.blocks.end() || get_chunk(found->first) != chunk) return mask;
+    mask |= get_page_bit(get_page(found->first));
+    from = BlockIndex((get_page(found->first) + 1) * kBlocksPerPage);
+  }
+}
+
+// Passes up to `max_count` leading elements to `consume` and erases them. Returns their number.
+template <class Map, class Function>
+uint64_t consume_prefix(Map& map, uint64_t max_count, Function consume) {
+  const uint64_t count = std::min<uint64_t>(max_count, map.size());
+  map.erase(map.begin(), std::for_each_n(map.begin(), count, [&](const auto& element) {
+              consume(element.first, element.second);
+            }));
+  return count;
+}
+
+}  // namespace
+
+BlockMap::BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_resource& memory)
+    : replica_key_(replica_key),
+      cache_(cache),
+      active_(std::make_unique<MapDelta>(memory)),
+      frozen_(std::make_unique<MapDelta>(memory)) {}
+
+void BlockMap::load_group(GroupIndex index, const ChunkGroup& group) {
+  uint64_t written_mask = 0;
+  const ChunkIndex first_chunk = get_first_chunk(index);
+  ChunkIndex data_begin = first_chunk;
+  for (uint64_t offset = 0; offset < kChunksPerGroup; ++offset) {
+    if (group.at(offset).max_version != Sequence()) written_mask |= 1ULL << offset;
+    if (group.at(offset).has_data()) continue;
+    data_chunks_.add(std::exchange(data_begin, first_chunk + offset + 1), first_chunk + offset);
+  }
+  data_chunks_.add(data_begin, first_chunk + kChunksPerGroup);
+  if (written_mask != 0) groups_[index] = std::make_unique<Group>(Group{written_mask, group});
+}
+
+void BlockMap::put_block(BlockIndex block, const BlockEntry& entry) {
+  raise_max_version(get_chunk(block), entry.version);
+  merge_entry(active_->blocks[block], entry);
+  if (entry.has_data()) data_chunks_.add(get_chunk(block));
+}
+
+void BlockMap::move_block(BlockIndex block, Address from, Address to) {
+  REMORA_CHECK(active_->moves.try_emplace({block, from}, to).second);
+}
+
+uint64_t BlockMap::zero_blocks(BlockIndex first_block, BlockIndex end_block, Sequence version) {
+  uint64_t work = 0;
+  for (BlockIndex block = first_block; block < end_block;) {
+    const BlockIndex chunk_end = std::min(get_first_block(get_chunk(block) + 1), end_block);
+    work += zero_in_chunk(std::exchange(block, chunk_end), chunk_end, version);
+  }
+  return work;
+}
+
+uint64_t BlockMap::zero_in_chunk(BlockIndex first_block, BlockIndex end_block, Sequence version) {
+  const uint64_t block_count = end_block - first_block;
+  if (block_count < kMinZeroRunBlocks) {
+    for (; first_block < end_block; ++first_block) put_block(first_block, {.version = version});
+    return block_count;
+  }
+  const ChunkIndex chunk = get_chunk(first_block);
+  ChunkSummary& summary = raise_max_version(chunk, version);
+  ChunkChange& change = active_->chunks.try_emplace(active_->chunks.end(), chunk)->second;
+  const uint16_t begin = get_chunk_offset(first_block);
+  const uint32_t page_mask = summary.page_mask & get_overlapped_pages(begin, begin + block_count);
+  if (block_count < kBlocksPerChunk) {
+    change.zero_runs.merge_run(begin, begin + block_count, {.version = version});
+  } else {
+    change.zero_version = summary.zero_version = std::max(summary.zero_version, version);
+    if (summary.zero_version == summary.max_version) {
+      summary.page_mask = 0;
+      data_chunks_.remove(chunk);
+    }
+  }
+  return 1 + (kPageWork * std::popcount(page_mask));
+}
+
+uint64_t BlockMap::drop_chunk(ChunkIndex chunk) {
+  ++drop_count_;
+  const uint64_t block_count = active_->blocks.size();
+  active_->blocks.erase(active_->blocks.lower_bound(get_first_block(chunk)),
+                        active_->blocks.lower_bound(get_first_block(chunk + 1)));
+  active_->chunks[chunk] = {.is_dropped = true};
+  data_chunks_.remove(chunk);
+  Group& group = *groups_.at(get_group(chunk));
+  const ChunkSummary summary = std::exchange(group.summaries.at(get_group_offset(chunk)), {});
+  group.written_mask &= ~(1ULL << get_group_offset(chunk));
+  if (group.written_mask == 0) groups_.erase(get_group(chunk));
+  return 1 + (kPageWork * std::popcount(summary.page_mask)) + block_count - active_->blocks.size();
+}
+
+ChunkIndex BlockMap::find_written_chunk(ChunkIndex from) const {
+  for (auto group = groups_.lower_bound(get_group(from)); group != groups_.end(); ++group) {
+    const ChunkIndex first = std::max(from, get_first_chunk(group->first));
+    const uint64_t mask = group->second->written_mask >> get_group_offset(first);
+    if (mask != 0) return first + std::countr_zero(mask);
+  }
+  return kNoChunk;
+}
+
+const ChunkSummary& BlockMap::get_summary(ChunkIndex chunk) const {
+  const auto group = groups_.find(get_group(chunk));
+  return group == groups_.end() ? kEmptySummary
+                                : group->second->summaries.at(get_group_offset(chunk));
+}
+
+uint32_t BlockMap::get_page_mask(ChunkIndex chunk, Sequence min_version) const {
+  const ChunkSummary& summary = get_summary(chunk);
+  if (summary.zero_version >= min_version || summary.has_page(get_zero_page(chunk))) {
+    return kAllPages;
+  }
+  return summary.page_mask | get_delta_page_mask(*frozen_, chunk) |
+         get_delta_page_mask(*active_, chunk);
+}
+
+bool BlockMap::is_loaded(BlockIndex block) const {
+  return std::ranges::all_of(find_pages(block),
+                             [&](const PageId& id) { return cache_.find_page(id) != nullptr; });
+}
+
+std::vector<PageId> BlockMap::find_pages_to_load(std::span<const BlockIndex> blocks) const {
+  if (std::ranges::all_of(blocks, [&](BlockIndex block) { return is_loaded(block); })) return {};
+  std::vector<PageId> ids;
+  for (const BlockIndex block : blocks) std::ranges::copy(find_pages(block), back_inserter(ids));
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
+}
+
+BlockEntry BlockMap::get_entry(BlockIndex block) const {
+  BlockEntry entry;
+  look_up_entries(block, std::span(&entry, 1));
+  return entry;
+}
+
+Page BlockMap::get_page_entries(PageIndex index) const {
+  Page entries;
+  look_up_entries(BlockIndex(index * kBlocksPerPage), entries);
+  return entries;
+}
+
+const MapDelta& BlockMap::freeze_delta() {
+  REMORA_CHECK(frozen_->blocks.empty() && frozen_->moves.empty() && frozen_->chunks.empty());
+  std::swap(active_, frozen_);
+  return *frozen_;
+}
+
+uint64_t BlockMap::retire_frozen_delta(uint64_t max_count) {
+  uint64_t count = consume_prefix(frozen_->moves, max_count, [&](const auto& source, Address to) {
+    cache_.modify_page({replica_key_, get_page(source.first)}, [&](RunList& page) {
+      page.move_block(get_page_offset(source.first), source.second, to);
+    });
+  });
+  // A drop would hide the later blocks of its own delta once they are in a page, so it goes first.
+  count += consume_prefix(
+      frozen_->chunks, max_count - count, [&](ChunkIndex chunk, const ChunkChange& change) {
+        if (change.zero_runs.empty()) return;
+        retire_change(chunk, get_zero_page(chunk),
+                      [&](RunList& page) { page.merge_runs(change.zero_runs); });
+      });
+  count += consume_prefix(frozen_->blocks, max_count - count,
+                          [&](BlockIndex block, const BlockEntry& entry) {
+                            retire_change(get_chunk(block), get_page(block), [&](RunList& page) {
+                              const uint16_t offset = get_page_offset(block);
+                              if (entry.version >= page.get_entry(offset).version)
+                                page.set_entry(offset, entry);
+                            });
+                          });
+  cache_.evict_pages();
+  return count;
+}
+
+void BlockMap::mark_emptied(ChunkIndex chunk) {
+  // Otherwise the next checkpoint decides.
+  if (get_delta_page_mask(*active_, chunk) == 0) data_chunks_.remove(chunk);
+}
+
+ChunkSummary& BlockMap::raise_max_version(ChunkIndex chunk, Sequence version) {
+  std::unique_ptr<Group>& group = groups_[get_group(chunk)];
+  if (group == nullptr) group = std::make_unique<Group>();
+  group->written_mask |= 1ULL << get_group_offset(chunk);
+  ChunkSummary& summary = group->summaries.at(get_group_offset(chunk));
+  summary.max_version = std::max(summary.max_version, version);
+  return summary;
+}
+
+absl::InlinedVector<PageId, 2> BlockMap::find_pages(BlockIndex block) const {
+  const ChunkSummary& summary = get_summary(get_chunk(block));
+  absl::InlinedVector<PageId, 2> ids;
+  for (const PageIndex index : {get_page(block), get_zero_page(get_chunk(block))}) {
+    if (summary.has_page(index)) ids.push_back({replica_key_, index});
+  }
+  return ids;
+}
+
+const RunList& BlockMap::get_checkpointed_page(const ChunkSummary& summary, PageIndex index) const {
+  if (!summary.has_page(index)) return kEmptyPage;
+  const RunList* page = cache_.find_page({replica_key_, index});
+  REMORA_CHECK(page != nullptr);
+  return *page;
+}
+
+void BlockMap::look_up_entries(BlockIndex first_block, std::span<BlockEntry> entries) const {
+  const ChunkIndex chunk = get_chunk(first_block);
+  const ChunkSummary& summary = get_summary(chunk);
+  merge_runs(entries, get_page_offset(first_block),
+             get_checkpointed_page(summary, get_page(first_block)));
+  merge_runs(entries, get_chunk_offset(first_block),
+             get_checkpointed_page(summary, get_zero_page(chunk)));
+  apply_delta(entries, first_block, *frozen_);
+  apply_delta(entries, first_block, *active_);
+  for (BlockEntry& entry : entries) merge_entry(entry, {.version = summary.zero_version});
+}
+
+void BlockMap::retire_change(ChunkIndex chunk, PageIndex index,
+                             absl::FunctionRef<void(RunList&)> apply) {
+  const ChunkChange* later_change = active_->find_change(chunk);
+  if (later_change != nullptr && later_change->is_dropped) return;
+  ChunkSummary& summary = raise_max_version(chunk, Sequence());
+  // A page that was empty is known without a load, which keeps new volumes cached.
+  if (!summary.has_page(index)) cache_.put_page({replica_key_, index}, {});
+  summary.page_mask |= get_page_bit(index);
+  cache_.modify_page({replica_key_, index}, apply);
+}
+
+}  // namespace remora::store

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/chunk_bitmap.h"
+#include "store/map/page_cache.h"
+
+namespace remora::store {
+
+// One replica's block map. A lookup merges, from oldest to newest: the pages of the last
+// checkpoint, the frozen delta of the running checkpoint, and the active delta. Mutations touch
+// only the active delta and the chunk summaries, so they never wait for the database.
+//
+// *Work* is what a change costs a checkpoint, in units of one written block.
+class BlockMap {
+ public:
+  BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_resource& memory);
+
+  void load_group(GroupIndex index, const ChunkGroup& group);
+
+  void put_block(BlockIndex block, const BlockEntry& entry);
+  // Takes effect only if the block is at `from`, in a settled segment. Needs no page.
+  void move_block(BlockIndex block, Address from, Address to);
+  // Returns the work.
+  uint64_t zero_blocks(BlockIndex first_block, BlockIndex end_block, Sequence version);
+  // Forgets every version in a written chunk. Returns the work.
+  uint64_t drop_chunk(ChunkIndex chunk);
+
+  // Returns the lowest chunk at or above `from` that has any version, or kNoChunk.
+  ChunkIndex find_written_chunk(ChunkIndex from) const;
+  const ChunkBitmap& get_data_chunks() const { return data_chunks_; }
+  const ChunkSummary& get_summary(ChunkIndex chunk) const;
+  // Returns the pages of `chunk` that may have a version of at least `min_version`, above zero.
+  uint32_t get_page_mask(ChunkIndex chunk, Sequence min_version) const;
+  // Exact for the last checkpoint. Every later change of a block counts as one more.
+  uint64_t estimate_live_blocks() const {
+    return merged_block_count_ + frozen_->blocks.size() + active_->blocks.size();
+  }
+  void set_merged_block_count(uint64_t count) { merged_block_count_ = count; }
+  // Counts calls of drop_chunk(), the only way in which a version can fall.
+  uint64_t get_drop_count() const { return drop_count_; }
+
+  bool is_loaded(BlockIndex block) const;
+  // Returns nothing if all `blocks` are loaded. Otherwise returns every page that they need, since
+  // the cached ones may be evicted during the load.
+  std::vector<PageId> find_pages_to_load(std::span<const BlockIndex> blocks) const;
+  // These two require that the block, or one of the page's, is loaded.
+  BlockEntry get_entry(BlockIndex block) const;
+  Page get_page_entries(PageIndex index) const;
+
+  // The result stays unchanged until retire_frozen_delta().
+  const MapDelta& freeze_delta();
+  // Moves up to `max_count` changes of the frozen delta, which the database now has, to the cached
+  // pages. Returns their number.
+  uint64_t retire_frozen_delta(uint64_t max_count);
+  // The running checkpoint has left `chunk` without data.
+  void mark_emptied(ChunkIndex chunk);
+
+ private:
+  struct Group {
+    uint64_t written_mask = 0;  // Never zero.
+    ChunkGroup summaries;
+  };
+
+  ChunkSummary& raise_max_version(ChunkIndex chunk, Sequence version);
+  uint64_t zero_in_chunk(BlockIndex first_block, BlockIndex end_block, Sequence version);
+  // Returns those of the database's pages that a lookup of `block` needs.
+  absl::InlinedVector<PageId, 2> find_pages(BlockIndex block) const;
+  const RunList& get_checkpointed_page(const ChunkSummary& summary, PageIndex index) const;
+  // `entries` are empty, and those of one page's blocks from `first_block` on.
+  void look_up_entries(BlockIndex first_block, std::span<BlockEntry> entries) const;
+  void retire_change(ChunkIndex chunk, PageIndex index, absl::FunctionRef<void(RunList&)> apply);
+
+  ReplicaKey replica_key_;
+  PageCache& cache_;
+  std::unique_ptr<MapDelta> active_;
+  std::unique_ptr<MapDelta> frozen_;
+  // A cached page is valid only while its bit of `page_mask` is set.
+  absl::btree_map<GroupIndex, std::unique_ptr<Group>> groups_;
+  ChunkBitmap data_chunks_;
+  uint64_t drop_count_ = 0;
+  uint64_t merged_block_count_ = 0;
+};
+
+}  // namespace remora::store

@@ -1,0 +1,283 @@
+#include "store/map/map_merger.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+#include "base/status_macros.h"
+#include "store/format/page_patch.h"
+
+namespace remora::store {
+namespace {
+
+using BlockRange = std::ranges::subrange<decltype(MapDelta::blocks)::const_iterator>;
+using MoveRange = std::ranges::subrange<decltype(MapDelta::moves)::const_iterator>;
+using ChangeRange = std::ranges::subrange<decltype(MapDelta::chunks)::const_iterator>;
+
+// About this many pages are read together.
+constexpr size_t kMaxPendingPages = 4096;
+const ChunkChange kNoChange;
+
+BlockIndex get_block(BlockIndex block) { return block; }
+BlockIndex get_block(ChunkIndex chunk) { return get_first_block(chunk); }
+BlockIndex get_block(const std::pair<BlockIndex, Address>& source) { return source.first; }
+
+template <class Range>
+ChunkIndex get_next_chunk(const Range& range) {
+  return range.empty() ? kNoChunk : get_chunk(get_block(range.front().first));
+}
+
+// Removes the leading elements of `range` that are in `page`, and returns them.
+template <class Range>
+Range take_page(Range& range, PageIndex page) {
+  const auto begin = range.begin();
+  while (!range.empty() && get_page(get_block(range.front().first)) == page) range.advance(1);
+  return {begin, range.begin()};
+}
+
+}  // namespace
+
+// One checkpoint's merge.
+class MapMerger::Merge {
+ public:
+  Merge(MapMerger& merger, MapReader& reader, MapBatch& batch)
+      : geometry_(merger.geometry_),
+        rows_(merger.rows_),
+        cache_(merger.cache_),
+        reader_(reader),
+        batch_(batch),
+        segment_changes_(geometry_) {}
+
+  absl::Status add_delta(ReplicaKey replica_key, const MapDelta& delta) {
+    BlockRange blocks(delta.blocks.begin(), delta.blocks.end());
+    MoveRange moves(delta.moves.begin(), delta.moves.end());
+    ChangeRange changes(delta.chunks.begin(), delta.chunks.end());
+    REMORA_RETURN_IF_ERROR(load_cleaned_segments(moves));
+    while (!blocks.empty() || !moves.empty() || !changes.empty()) {
+      const ChunkIndex chunk =
+          std::min({get_next_chunk(blocks), get_next_chunk(moves), get_next_chunk(changes)});
+      const ChangeRange change = take_page(changes, get_page(get_first_block(chunk)));
+      add_chunk(replica_key, chunk, change.empty() ? kNoChange : change.front().second, blocks,
+                moves);
+      if (std::max(pages_.size(), chunks_.size()) < kMaxPendingPages) continue;
+      REMORA_RETURN_IF_ERROR(merge_pending_chunks());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<MergeResult> finish(const proto::StoreCheckpoint& checkpoint) {
+    REMORA_RETURN_IF_ERROR(merge_pending_chunks());
+    REMORA_ASSIGN_OR_RETURN(
+        result_.live_counts,
+        segment_changes_.write_rows(rows_, has_old_summaries(checkpoint), reader_, batch_));
+    rows_.write_rows(batch_, checkpoint.number());
+    return std::move(result_);
+  }
+
+ private:
+  struct PendingChunk {
+    ReplicaKey replica_key = 0;
+    ChunkIndex index;
+    const ChunkChange* change = nullptr;
+    ChunkSummary old_summary;
+    ChunkSummary summary;
+    RunList zero_runs;  // Empty if they can hide no entry of the pending pages.
+
+    bool hides_entry(BlockIndex block, const BlockEntry& entry) const {
+      return entry.version <=
+             std::max(summary.zero_version, zero_runs.get_entry(get_chunk_offset(block)).version);
+    }
+  };
+  struct PendingPage {
+    PageId id;
+    size_t chunk_index = 0;  // In `chunks_`.
+    BlockRange blocks;
+    MoveRange moves;
+    bool has_only_moves = false;
+  };
+  using MergeFunction = void (Merge::*)(const PendingPage&, RunList&);
+
+  absl::Status load_cleaned_segments(const MoveRange& moves) {
+    for (const auto& [source, to] : moves) {
+      const auto [segment, is_new] = live_blocks_.try_emplace(geometry_.get_segment(source.second));
+      if (!is_new) continue;
+      REMORA_ASSIGN_OR_RETURN(
+          const auto references,
+          read_segment_summary(reader_, geometry_, segment->first, /*includes_old_formats=*/false));
+      segment->second.resize(geometry_.segment_blocks);
+      for (const BlockReference& reference : references) {
+        segment->second[geometry_.get_offset(reference.address)] = reference.checksum;
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // Takes the chunk's elements of `blocks` and `moves`.
+  void add_chunk(ReplicaKey replica_key, ChunkIndex index, const ChunkChange& change,
+                 BlockRange& blocks, MoveRange& moves) {
+    const ChunkSummary old_summary = rows_.get_summary(replica_key, index);
+    ChunkSummary summary = change.is_dropped ? ChunkSummary() : old_summary;
+    summary.zero_version = std::max(summary.zero_version, change.zero_version);
+    summary.max_version = std::max(summary.max_version, summary.zero_version);
+    for (const RunList::Run& run : change.zero_runs.get_runs()) {
+      summary.max_version = std::max(summary.max_version, run.entry.version);
+    }
+    const uint32_t zeroed_pages = change.is_dropped || change.zero_version != Sequence()
+                                      ? kAllPages
+                                      : get_overlapped_pages(change.zero_runs);
+    bool may_be_hidden = false;
+    const PageIndex first_page = get_page(get_first_block(index));
+    for (PageIndex page = first_page; page < first_page + kPagesPerChunk; ++page) {
+      PendingPage pending{
+          {replica_key, page}, chunks_.size(), take_page(blocks, page), take_page(moves, page)};
+      for (const auto& [block, entry] : pending.blocks) {
+        summary.max_version = std::max(summary.max_version, entry.version);
+        may_be_hidden |= entry.version <= old_summary.max_version;
+      }
+      pending.has_only_moves = pending.blocks.empty() &&
+                               (zeroed_pages & old_summary.page_mask & get_page_bit(page)) == 0;
+      if (!pending.has_only_moves || !pending.moves.empty()) pages_.push_back(pending);
+    }
+    const PageIndex zero_page = get_zero_page(index);
+    if (!change.zero_runs.empty() ||
+        (old_summary.has_page(zero_page) && (zeroed_pages != 0 || may_be_hidden))) {
+      zero_pages_.push_back({.id = {replica_key, zero_page}, .chunk_index = chunks_.size()});
+    }
+    chunks_.push_back({replica_key, index, &change, old_summary, summary, {}});
+  }
+
+  absl::Status merge_pending_chunks() {
+    REMORA_RETURN_IF_ERROR(merge_pages(zero_pages_, &Merge::merge_zero_page));
+    REMORA_RETURN_IF_ERROR(merge_pages(pages_, &Merge::merge_page));
+    for (const PendingChunk& chunk : chunks_) {
+      const ChunkSummary& summary = chunk.summary;
+      if (summary != chunk.old_summary) rows_.set_summary(chunk.replica_key, chunk.index, summary);
+      if (!summary.has_data() && summary.max_version != Sequence()) {
+        result_.emptied_chunks.emplace_back(chunk.replica_key, chunk.index);
+      }
+    }
+    chunks_.clear();
+    cache_.evict_pages();
+    return absl::OkStatus();
+  }
+
+  // Calls `merge` to change each page from its old content to its new one, and clears `pages`.
+  absl::Status merge_pages(std::vector<PendingPage>& pages, MergeFunction merge) {
+    const auto merge_and_cache = [&](const PendingPage& pending, RunList page) {
+      (this->*merge)(pending, page);
+      if (!page.empty()) cache_.put_page(pending.id, std::move(page));
+    };
+    std::erase_if(pages, [&](const PendingPage& pending) {
+      if (!chunks_[pending.chunk_index].old_summary.has_page(pending.id.index)) {
+        merge_and_cache(pending, {});
+        return true;
+      }
+      return cache_.modify_page(pending.id, [&](RunList& page) {
+        (this->*merge)(pending, page);
+      }) || (pending.has_only_moves && move_without_page(pending));
+    });
+    std::vector<PageId> ids(pages.size());
+    std::ranges::transform(pages, ids.begin(), &PendingPage::id);
+    absl::Status status = read_pages(reader_, geometry_, ids, [&](size_t index, RunList page) {
+      merge_and_cache(pages[index], std::move(page));
+    });
+    pages.clear();
+    return status;
+  }
+
+  // Returns false, and does nothing, unless the summaries show that all the blocks are live.
+  bool move_without_page(const PendingPage& pending) {
+    const auto find_checksum = [&](const auto& move) {
+      const Address from = move.first.second;
+      return live_blocks_.at(geometry_.get_segment(from))[geometry_.get_offset(from)];
+    };
+    if (std::ranges::count(pending.moves, std::optional<uint32_t>(), find_checksum) != 0) {
+      return false;
+    }
+    std::string patch;
+    for (const auto& move : pending.moves) {
+      const auto [block, from] = move.first;
+      segment_changes_.free_block(from);
+      segment_changes_.add_block({pending.id.replica_key, block, move.second, find_checksum(move)});
+      add_to_patch(patch, get_page_offset(block), {.address = move.second});
+    }
+    add_patch(batch_, get_page_key(pending.id), std::move(patch));
+    return true;
+  }
+
+  void merge_zero_page(const PendingPage& pending, RunList& page) {
+    PendingChunk& chunk = chunks_[pending.chunk_index];
+    if (!chunk.change->is_dropped) chunk.zero_runs = page;
+    chunk.zero_runs.merge_runs(chunk.change->zero_runs);
+    chunk.zero_runs.erase_runs(
+        [&](const RunList::Run& run) { return run.entry.version <= chunk.summary.zero_version; });
+    if (page != chunk.zero_runs) write_page(batch_, pending.id, page = chunk.zero_runs);
+    chunk.summary.set_page(pending.id.index, page);
+  }
+
+  void merge_page(const PendingPage& pending, RunList& page) {
+    PendingChunk& chunk = chunks_[pending.chunk_index];
+    std::string patch;
+    const auto record_change = [&](BlockIndex block, Address old_address, const BlockEntry& entry) {
+      count_replacement(chunk.replica_key, block, old_address, entry);
+      add_to_patch(patch, get_page_offset(block), entry);
+    };
+    if (chunk.change != &kNoChange) {
+      page.erase_runs([&](const RunList::Run& run) {
+        const BlockIndex block((pending.id.index * kBlocksPerPage) + run.begin);
+        if (!chunk.change->is_dropped && !chunk.hides_entry(block, run.entry)) return false;
+        record_change(block, run.entry.address, {});
+        return true;
+      });
+    }
+    for (const auto& [block, entry] : pending.blocks) {
+      const BlockEntry old = page.get_entry(get_page_offset(block));
+      if (entry.version < old.version || entry == old || chunk.hides_entry(block, entry)) continue;
+      record_change(block, old.address, entry);
+      page.set_entry(get_page_offset(block), entry);
+    }
+    for (const auto& [source, to] : pending.moves) {
+      const auto [block, from] = source;
+      if (!page.move_block(get_page_offset(block), from, to)) continue;
+      record_change(block, from, page.get_entry(get_page_offset(block)));
+    }
+    if (!patch.empty()) write_page(batch_, pending.id, page, std::move(patch));
+    chunk.summary.set_page(pending.id.index, page);
+  }
+
+  void count_replacement(ReplicaKey replica_key, BlockIndex block, Address old_address,
+                         const BlockEntry& entry) {
+    if (old_address == entry.address) return;
+    const bool had_data = old_address != Address();
+    if (had_data) segment_changes_.free_block(old_address);
+    if (entry.has_data()) {
+      segment_changes_.add_block({replica_key, block, entry.address, entry.checksum});
+    }
+    if (had_data != entry.has_data()) rows_.add_replica_blocks(replica_key, had_data ? -1 : 1);
+  }
+
+  const Geometry& geometry_;
+  ResidentRows& rows_;
+  PageLru& cache_;
+  MapReader& reader_;
+  MapBatch& batch_;
+  std::vector<PendingChunk> chunks_;
+  std::vector<PendingPage> pages_;
+  std::vector<PendingPage> zero_pages_;
+  // For each cleaned segment and offset, the checksum of the block if it is known to be live.
+  absl::btree_map<SegmentIndex, std::vector<std::optional<uint32_t>>> live_blocks_;
+  SegmentChanges segment_changes_;
+  MergeResult result_;
+};
+
+absl::StatusOr<MergeResult> MapMerger::merge_deltas(Deltas deltas,
+                                                    const proto::StoreCheckpoint& checkpoint,
+                                                    MapReader& reader, MapBatch& batch) {
+  Merge merge(*this, reader, batch);
+  for (const auto& [replica_key, delta] : deltas) {
+    REMORA_RETURN_IF_ERROR(merge.add_delta(replica_key, *delta));
+  }
+  return merge.finish(checkpoint);
+}
+
+}  // namespace remora::store

@@ -1,0 +1,37 @@
+#include "store/map/page_cache.h"
+
+#include "store/format/map_rows.h"
+
+namespace remora::store {
+
+bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
+  constexpr size_t kMaxPageCount = 2;  // A block's page, and its chunk's zero page.
+  if (ids.size() > kMaxPageCount) return false;
+  MapDatabase::ReadJob job = [this, ids](MapReader& reader) {
+    return read_pages(reader, geometry_, ids,
+                      [&](size_t index, RunList page) { put_page(ids[index], std::move(page)); });
+  };
+  device_.defer([this] { evict_pages(); });
+  return device_.read_map_from_memory(job);
+}
+
+void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {
+  auto loaded = std::make_shared<std::vector<std::pair<PageId, RunList>>>();
+  device_.read_map(
+      [geometry = geometry_, ids = std::move(ids), loaded](MapReader& reader) {
+        loaded->reserve(ids.size());
+        return read_pages(reader, geometry, ids, [&](size_t index, RunList page) {
+          loaded->emplace_back(ids[index], std::move(page));
+        });
+      },
+      [this, loaded, generation = generation_, done = std::move(done)](IoError error) mutable {
+        if (generation != generation_) loaded->clear();
+        for (auto& [id, page] : *loaded) {
+          if (find_page(id) == nullptr) put_page(id, std::move(page));
+        }
+        done(error);
+        evict_pages();
+      });
+}
+
+}  // namespace remora::store

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "store/device/device.h"
+#include "store/map/page_lru.h"
+
+namespace remora::store {
+
+// The event loop's pages of all block maps. A load evicts pages only after its completion, so the
+// caller can use all the pages that it has just loaded.
+class PageCache : public PageLru {
+ public:
+  PageCache(Device& device, const Geometry& geometry, uint64_t capacity_bytes)
+      : PageLru(capacity_bytes), device_(device), geometry_(geometry) {}
+
+  // Loads a few pages that the database holds in memory, which costs less than waking its thread.
+  // Returns false if load_pages() is needed.
+  bool load_pages_from_memory(std::span<const PageId> ids);
+  // Loads nothing if invalidate_loads() was called meanwhile: `done` must check what is cached.
+  void load_pages(std::vector<PageId> ids, Disk::Completion done);
+  // Called when the database has changed, before cached pages are brought up to date.
+  void invalidate_loads() { ++generation_; }
+
+ private:
+  Device& device_;
+  Geometry geometry_;
+  uint64_t generation_ = 0;
+};
+
+}  // namespace remora::store

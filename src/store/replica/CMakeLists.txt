@@ -1,0 +1,1 @@
+remora_library(store_replica DEPENDS remora_store_log remora_store_map)

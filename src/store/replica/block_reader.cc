@@ -1,0 +1,157 @@
+#include "store/replica/block_reader.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace remora::store {
+
+void BlockReader::read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks,
+                              Sequence min_version, ReadPriority priority, ReadCallback done) {
+  REMORA_CHECK_LE(blocks.size(), kMaxTransferBlocks);
+  REMORA_CHECK(blocks.empty() || get_chunk(blocks.back()).value() < state.get_info().chunk_count);
+  const auto read = add_read(state, std::move(done));
+  read->priority = priority;
+  read->blocks.assign(blocks.begin(), blocks.end());
+  const uint64_t drop_count = state.get_map().get_drop_count();
+  replicas_.load_blocks(
+      state.get_key(), read->blocks, [=, this](IoError error, ReplicaState* state) {
+        if (error != IoError::kNone) {
+          fail_read(read, error);
+          return;
+        }
+        // A trim during the load may have dropped the versions that the caller relies on.
+        bool is_outdated = state->get_map().get_drop_count() != drop_count;
+        for (const BlockIndex block : read->blocks) {
+          is_outdated |=
+              read->entries.emplace_back(state->get_map().get_entry(block)).version < min_version;
+        }
+        if (is_outdated) {
+          fail_read(read, IoError::kOutdated);
+        } else {
+          read_entries(read);
+        }
+      });
+}
+
+void BlockReader::read_tail(ReplicaState& state, Epoch epoch, Sequence sequence,
+                            Callback<void(IoError, const RecordView&)> done) {
+  const TailRecord* record = state.find_tail_record(epoch, sequence);
+  const auto read =
+      add_read(state, [header = record == nullptr ? RecordHeader() : record->header,
+                       done = std::move(done)](IoError error, const BlockData& data) mutable {
+        done(error, {header, data.checksums, data.data});
+      });
+  if (record == nullptr) {
+    fail_read(read, IoError::kOutdated);
+    return;
+  }
+  for (uint64_t offset = 0; offset < record->header.get_data_block_count(); ++offset) {
+    read->entries.push_back(record->get_entry(offset));
+  }
+  read_entries(read);
+}
+
+BlockReader::ReadIterator BlockReader::add_read(const ReplicaState& state, ReadCallback done) {
+  const auto read = reads_.emplace(reads_.end());
+  read->replica_key = state.get_key();
+  read->done = std::move(done);
+  return read;
+}
+
+void BlockReader::read_entries(ReadIterator read) {
+  const auto& entries = read->entries;
+  read->buffer = Buffer(entries.size() * kBlockBytes);
+  // Adjacent blocks on the disk are read as one extent, which ends before `index`.
+  uint32_t extent_blocks = 0;
+  for (uint32_t index = 0; index < entries.size(); ++index) {
+    const BlockEntry& entry = entries[index];
+    const Bytes pending = entry.has_data() ? log_.find_pending_block(entry.address) : Bytes();
+    const bool is_on_disk = entry.has_data() && pending.empty();
+    if (extent_blocks > 0 && (!is_on_disk || entry.address != entries[index - 1].address + 1)) {
+      read_extent(read, index - extent_blocks, extent_blocks);
+      extent_blocks = 0;
+    }
+    std::byte* const destination = read->buffer.data() + (index * kBlockBytes);
+    if (is_on_disk) {
+      segments_.pin(geometry_.get_segment(entry.address));
+      ++extent_blocks;
+    } else if (entry.has_data()) {
+      std::memcpy(destination, pending.data(), kBlockBytes);
+    } else {
+      std::memset(destination, 0, kBlockBytes);
+    }
+  }
+  if (extent_blocks > 0) read_extent(read, entries.size() - extent_blocks, extent_blocks);
+  if (read->pending_extent_count == 0) device_.defer([this, read] { verify_entries(read); });
+}
+
+void BlockReader::read_extent(ReadIterator read, uint32_t first_index, uint32_t block_count) {
+  ++read->pending_extent_count;
+  const Address address = read->entries[first_index].address;
+  Buffer buffer = read->buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes);
+  auto done = [this, read, first_index, block_count](IoError error) {
+    if (error != IoError::kNone) {
+      std::memset(read->buffer.data() + (first_index * kBlockBytes), 0, block_count * kBlockBytes);
+    }
+    for (const BlockEntry& entry : std::span(read->entries).subspan(first_index, block_count)) {
+      segments_.unpin(geometry_.get_segment(entry.address));
+    }
+    if (--read->pending_extent_count == 0) verify_entries(read);
+  };
+  if (read->priority == ReadPriority::kBackground) {
+    device_.read_in_background(address, buffer, done);
+  } else {
+    device_.get_background_queue().record_guest_request();
+    device_.read(address, std::move(buffer), done);
+  }
+}
+
+void BlockReader::verify_entries(ReadIterator read) {
+  const size_t block_count = read->entries.size();
+  std::array<Sequence, kMaxTransferBlocks> versions;
+  BlockChecksums checksums;
+  uint64_t stored_mask = 0;
+  uint64_t damaged_mask = 0;
+  for (size_t index = 0; index < block_count; ++index) {
+    const BlockEntry& entry = read->entries[index];
+    versions.at(index) = entry.version;
+    checksums.at(index) = entry.checksum;
+    if (!entry.has_data()) continue;
+    stored_mask |= 1ULL << index;
+    const Bytes block = read->buffer.bytes().subspan(index * kBlockBytes, kBlockBytes);
+    if (compute_checksum(block) != entry.checksum) damaged_mask |= 1ULL << index;
+  }
+  if (damaged_mask != 0) {
+    report_damage(read, damaged_mask);
+    return;
+  }
+  finish_read(read, IoError::kNone,
+              {read->buffer.bytes(), std::span(versions).first(block_count),
+               std::span(checksums).first(block_count), stored_mask});
+}
+
+void BlockReader::report_damage(ReadIterator read, uint64_t damaged_mask) {
+  replicas_.load_blocks(read->replica_key, read->blocks, [=, this](IoError, ReplicaState* state) {
+    for (size_t index = 0; state != nullptr && index < read->blocks.size(); ++index) {
+      if (((damaged_mask >> index) & 1U) != 0) {
+        state->mark_damaged(read->blocks[index], read->entries[index]);
+      }
+    }
+    fail_read(read, IoError::kDamaged);
+  });
+}
+
+void BlockReader::fail_read(ReadIterator read, IoError error) {
+  device_.defer([this, read, error] { finish_read(read, error, {}); });
+}
+
+void BlockReader::finish_read(ReadIterator read, IoError error, const BlockData& data) {
+  error = replicas_.check_replica(read->replica_key, error);
+  ReadCallback done = std::move(read->done);
+  const Buffer buffer = std::move(read->buffer);
+  reads_.erase(read);
+  done(error, error == IoError::kNone ? data : BlockData());
+}
+
+}  // namespace remora::store

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <list>
+
+#include "store/log/log_writer.h"
+#include "store/replica/replica_table.h"
+
+namespace remora::store {
+
+// Reads and verifies blocks, from the disk or from commits that are still being written. A sector
+// that cannot be read counts as damaged. The methods have the contracts of Replica's.
+class BlockReader {
+ public:
+  using ReadCallback = Callback<void(IoError, const BlockData&)>;
+
+  BlockReader(Device& device, const Geometry& geometry, SegmentTable& segments, LogWriter& log,
+              ReplicaTable& replicas, std::pmr::memory_resource& memory)
+      : device_(device),
+        geometry_(geometry),
+        segments_(segments),
+        log_(log),
+        replicas_(replicas),
+        reads_(&memory) {}
+
+  // Allocates nothing if the map pages are cached.
+  void read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks, Sequence min_version,
+                   ReadPriority priority, ReadCallback done);
+  void read_tail(ReplicaState& state, Epoch epoch, Sequence sequence,
+                 Callback<void(IoError, const RecordView&)> done);
+
+ private:
+  struct Read {
+    ReplicaKey replica_key = 0;
+    absl::InlinedVector<BlockIndex, kMaxTransferBlocks> blocks;  // Empty for a tail record.
+    absl::InlinedVector<BlockEntry, kMaxTransferBlocks> entries;
+    ReadPriority priority = ReadPriority::kGuest;
+    Buffer buffer;
+    int pending_extent_count = 0;
+    ReadCallback done;
+  };
+  using ReadIterator = std::pmr::list<Read>::iterator;
+
+  ReadIterator add_read(const ReplicaState& state, ReadCallback done);
+  void read_entries(ReadIterator read);
+  void read_extent(ReadIterator read, uint32_t first_index, uint32_t block_count);
+  void verify_entries(ReadIterator read);
+  void report_damage(ReadIterator read, uint64_t damaged_mask);
+  void fail_read(ReadIterator read, IoError error);
+  void finish_read(ReadIterator read, IoError error, const BlockData& data);
+
+  Device& device_;
+  Geometry geometry_;
+  SegmentTable& segments_;
+  LogWriter& log_;
+  ReplicaTable& replicas_;
+  std::pmr::list<Read> reads_;
+};
+
+}  // namespace remora::store

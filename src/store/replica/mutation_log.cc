@@ -1,0 +1,202 @@
+#include "store/replica/mutation_log.h"
+
+#include "base/check.h"
+
+namespace remora::store {
+namespace {
+
+// Per replica, and several times what an owner keeps in flight.
+constexpr size_t kMaxThrottledCount = 8192;
+
+}  // namespace
+
+void MutationLog::record(ReplicaState& state, const LogEntry& entry,
+                         std::span<const uint32_t> checksums, Bytes data) {
+  LogRecord record{.replica_key = state.get_key(), .entry = entry, .checksums = checksums};
+  REMORA_CHECK(state.is_valid(record));
+  log_pending_commit(state);
+  record.address = log_.add_record(record, data);
+  state.get_log_progress().end_position = log_.get_end_position();
+  // The log refuses data only when the device has failed.
+  if (data.empty() || record.address != Address()) apply_record(state, record);
+}
+
+// Consecutive commits become one record, which is logged before the replica's next one.
+void MutationLog::commit(ReplicaState& state, const CommitEntry& entry) {
+  if (!state.is_changed_by(entry)) return;
+  std::optional<CommitEntry>& unlogged = state.get_log_progress().unlogged_commit;
+  if (unlogged && unlogged->epoch != entry.epoch) log_pending_commit(state);
+  unlogged = {entry.epoch, std::max(entry.through, unlogged.value_or(entry).through)};
+  apply_record(state, {.entry = entry});
+}
+
+void MutationLog::set_label(ReplicaState& state, std::string_view label) {
+  REMORA_CHECK(!label.empty());
+  const auto label_bytes = static_cast<uint32_t>(label.size());
+  for (uint32_t offset = 0; offset < label_bytes; offset += sizeof(LabelEntry::part)) {
+    LabelEntry entry{label_bytes, offset};
+    label.copy(entry.part.data(), entry.part.size(), offset);
+    record(state, entry);
+  }
+}
+
+IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica::Completion done) {
+  if (device_.is_failed()) return IoError::kDeviceFailed;
+  device_.get_background_queue().record_guest_request();
+  Completions* const throttled = find_throttled_completions(state);
+  if (throttled != nullptr && throttled->size() >= kMaxThrottledCount) return IoError::kQueueFull;
+  if (state.find_tail_record(view.header.epoch, view.header.sequence) == nullptr) {
+    const IoError error = admit_record(view.checksums, view.data);
+    if (error != IoError::kNone) return error;
+    record(state, AppendEntry{view.header}, view.checksums, view.data);
+  }
+  if (throttled != nullptr) {
+    throttled->push_back(std::move(done));
+  } else {
+    wait_until_durable(state, std::move(done), !view.data.empty());
+  }
+  return IoError::kNone;
+}
+
+void MutationLog::flush(ReplicaState& state, Replica::Completion done) {
+  const ReplicaState::LogProgress& progress = state.get_log_progress();
+  if (progress.synced_fill_number == progress.fill_number) {
+    wait_until_durable(state, std::move(done));
+    return;
+  }
+  device_.sync([this, key = state.get_key(), fill_number = progress.fill_number,
+                done = std::move(done)](IoError) mutable {
+    if (const IoError error = replicas_.check_replica(key); error != IoError::kNone) {
+      done(error);
+      return;
+    }
+    ReplicaState& state = *replicas_.find_replica(key);
+    if (uint64_t& synced = state.get_log_progress().synced_fill_number; synced < fill_number) {
+      synced = fill_number;
+      record(state, FillSyncedEntry{fill_number});
+    }
+    wait_until_durable(state, std::move(done));
+  });
+}
+
+void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> runs,
+                               std::span<const uint32_t> checksums, Bytes data,
+                               Replica::Completion done) {
+  const ReplicaKey key = state.get_key();
+  const bool is_space_low =
+      segments_.is_nearly_full() || segments_.is_free_space_below(SpaceLevel::kNoFills);
+  const IoError error =
+      !data.empty() && is_space_low ? IoError::kNoSpace : admit_record(checksums, data);
+  if (error != IoError::kNone || data.empty()) {
+    if (error == IoError::kNone) record_runs(state, runs, {}, {});
+    device_.defer([this, key, error, done = std::move(done)]() mutable {
+      error == IoError::kNone ? finish_fill(key, std::move(done))
+                              : done(replicas_.check_replica(key, error));
+    });
+    return;
+  }
+  device_.get_activity().filled_bytes += data.size();
+  trigger_.add_work(checksums.size());
+  extent_writer_.write_blocks(
+      key, Buffer::copy_from(data),
+      [this, key, runs = std::vector(runs.begin(), runs.end()),
+       checksums = std::vector(checksums.begin(), checksums.end()),
+       done = std::move(done)](const ExtentWriter::Addresses& addresses) mutable {
+        finish_fill(key, [this, key, runs = std::move(runs), checksums = std::move(checksums),
+                          addresses, done = std::move(done)](IoError error) mutable {
+          if (error == IoError::kNone)
+            record_runs(*replicas_.find_replica(key), runs, checksums, addresses);
+          extent_writer_.release_blocks(addresses);
+          done(replicas_.check_replica(key));
+        });
+      });
+}
+
+void MutationLog::finish_fill(ReplicaKey key, Replica::Completion done) {
+  const IoError error = replicas_.check_replica(key);
+  Completions* const throttled =
+      error == IoError::kNone ? find_throttled_completions(*replicas_.find_replica(key)) : nullptr;
+  throttled != nullptr ? throttled->push_back(std::move(done)) : done(error);
+}
+
+MutationLog::Completions* MutationLog::find_throttled_completions(const ReplicaState& state) {
+  if (!state.is_over_budget()) return nullptr;
+  trigger_.request_checkpoint();
+  return &throttled_completions_[state.get_key()];
+}
+
+void MutationLog::resume_throttled_replicas() {
+  for (auto& [key, completions] : std::exchange(throttled_completions_, {})) {
+    ReplicaState& state = *replicas_.find_replica(key);
+    for (Replica::Completion& done : completions) wait_until_durable(state, std::move(done));
+    if (state.is_deleted()) log_.mark_deleted(key);
+  }
+}
+
+void MutationLog::add_coverage(ReplicaState& state, ChunkIndex begin_chunk, ChunkIndex end_chunk,
+                               const SequenceSet& sequences) {
+  if (sequences.empty()) return;
+  const uint64_t fill_number = ++state.get_log_progress().fill_number;
+  for (const auto& [begin, end] : sequences.intervals()) {
+    record(state, FillCoverageEntry{fill_number, begin_chunk, end_chunk, begin, end});
+  }
+}
+
+IoError MutationLog::admit_record(std::span<const uint32_t> checksums, Bytes data) const {
+  REMORA_CHECK_LE(checksums.size(), kMaxTransferBlocks);
+  REMORA_CHECK_EQ(data.size(), checksums.size() * kBlockBytes);
+  if (!data.empty() && (!segments_.has_space_for_data() || is_file_system_full()))
+    return IoError::kNoSpace;
+  if (!log_.can_accept_records()) return IoError::kQueueFull;
+  // Recovery would take a wrong checksum for a torn write, and drop acknowledged records.
+  return verify_blocks(checksums, data) ? IoError::kNone : IoError::kDamaged;
+}
+
+void MutationLog::log_pending_commit(ReplicaState& state) {
+  ReplicaState::LogProgress& progress = state.get_log_progress();
+  if (!progress.unlogged_commit) return;
+  log_.add_record({.replica_key = state.get_key(), .entry = *progress.unlogged_commit}, {});
+  progress.unlogged_commit.reset();
+  progress.end_position = log_.get_end_position();
+}
+
+void MutationLog::apply_record(ReplicaState& state, const LogRecord& record) {
+  state.apply(record);
+  replicas_.schedule_sweep();
+  // Only a checkpoint finds out what was overwritten, and frees it.
+  if (segments_.is_nearly_full() || segments_.get_free_count() <= kDataReserveSegments) {
+    trigger_.request_checkpoint();
+  }
+}
+
+void MutationLog::wait_until_durable(ReplicaState& state, Replica::Completion done, bool has_data) {
+  log_pending_commit(state);
+  log_.wait_until_durable(state.get_log_progress().end_position, state.get_key(), std::move(done),
+                          has_data);
+}
+
+void MutationLog::record_runs(ReplicaState& state, std::span<const BlockRun> runs,
+                              std::span<const uint32_t> checksums,
+                              std::span<const Address> addresses) {
+  const uint64_t fill_number = ++state.get_log_progress().fill_number;
+  for (const BlockRun& run : runs) {
+    REMORA_CHECK(run.is_zero || run.block_count <= addresses.size());
+    for (uint64_t offset = 0; offset < run.block_count;) {
+      FillRunEntry entry{fill_number, run.first_block + offset,
+                         std::min(run.block_count - offset, kMaxZeroBlocks), run.version,
+                         Address()};
+      if (!run.is_zero) {
+        entry.address = addresses.front();
+        entry.block_count =
+            extent_writer_.count_contiguous_blocks(addresses.first(entry.block_count));
+      }
+      const uint64_t data_block_count = run.is_zero ? 0 : entry.block_count;
+      record(state, entry, checksums.first(data_block_count));
+      checksums = checksums.subspan(data_block_count);
+      addresses = addresses.subspan(data_block_count);
+      offset += entry.block_count;
+    }
+  }
+}
+
+}  // namespace remora::store

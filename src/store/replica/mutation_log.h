@@ -1,0 +1,60 @@
+#pragma once
+
+#include "store/log/extent_writer.h"
+#include "store/log/log_writer.h"
+#include "store/replica/replica_table.h"
+
+namespace remora::store {
+
+// Adds each mutation of a replica to the log and applies it to the replica's state, in one order.
+// The methods have the contracts of Replica's.
+class MutationLog {
+ public:
+  MutationLog(Device& device, SegmentTable& segments, CheckpointTrigger& trigger, LogWriter& log,
+              ExtentWriter& extent_writer, ReplicaTable& replicas)
+      : device_(device),
+        segments_(segments),
+        trigger_(trigger),
+        log_(log),
+        extent_writer_(extent_writer),
+        replicas_(replicas) {}
+
+  void record(ReplicaState& state, const LogEntry& entry, std::span<const uint32_t> checksums = {},
+              Bytes data = {});
+  void commit(ReplicaState& state, const CommitEntry& entry);
+  void set_label(ReplicaState& state, std::string_view label);
+  IoError append(ReplicaState& state, const RecordView& view, Replica::Completion done);
+  void flush(ReplicaState& state, Replica::Completion done);
+  void write_blocks(ReplicaState& state, std::span<const BlockRun> runs,
+                    std::span<const uint32_t> checksums, Bytes data, Replica::Completion done);
+  void add_coverage(ReplicaState& state, ChunkIndex begin_chunk, ChunkIndex end_chunk,
+                    const SequenceSet& sequences);
+  bool is_file_system_full() const {
+    return device_.is_waiting_for_space() || segments_.is_file_system_full();
+  }
+  // Called when a checkpoint has begun.
+  void resume_throttled_replicas();
+
+ private:
+  using Completions = std::vector<Replica::Completion>;
+
+  // Returns null unless the replica's completions must wait for the next checkpoint to begin.
+  Completions* find_throttled_completions(const ReplicaState& state);
+  void finish_fill(ReplicaKey key, Replica::Completion done);
+  IoError admit_record(std::span<const uint32_t> checksums, Bytes data) const;
+  void log_pending_commit(ReplicaState& state);
+  void apply_record(ReplicaState& state, const LogRecord& record);
+  void wait_until_durable(ReplicaState& state, Replica::Completion done, bool has_data = false);
+  void record_runs(ReplicaState& state, std::span<const BlockRun> runs,
+                   std::span<const uint32_t> checksums, std::span<const Address> addresses);
+
+  Device& device_;
+  SegmentTable& segments_;
+  CheckpointTrigger& trigger_;
+  LogWriter& log_;
+  ExtentWriter& extent_writer_;
+  ReplicaTable& replicas_;
+  absl::btree_map<ReplicaKey, Completions> throttled_completions_;
+};
+
+}  // namespace remora::store

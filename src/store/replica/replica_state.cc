@@ -1,0 +1,368 @@
+#include "store/replica/replica_state.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace remora::store {
+namespace {
+
+constexpr Sequence kMaxSequence(std::numeric_limits<uint64_t>::max());
+
+template <class... Functions>
+struct Overloaded : Functions... {
+  using Functions::operator()...;
+};
+
+}  // namespace
+
+ReplicaState::ReplicaState(Context& context, ReplicaKey key, const ReplicaInfo& info)
+    : context_(context),
+      key_(key),
+      info_(info),
+      coverage_(info.chunk_count),
+      checkpoint_count_(context.checkpoint_count),
+      tail_(&context.memory),
+      map_(key, context.cache, context.memory) {}
+
+bool ReplicaState::is_valid(const ReplicaInfo& info) {
+  return info.chunk_count > 0 && info.chunk_count <= get_chunk_count(kMaxVolumeBytes);
+}
+
+bool ReplicaState::is_valid(const LogRecord& record) const {
+  const size_t checksum_count = record.checksums.size();
+  return !is_deleted_ &&
+         std::visit(Overloaded{[&](const AppendEntry& entry) {
+                                 return is_valid_append(entry.header, checksum_count);
+                               },
+                               [&](const FillRunEntry& entry) {
+                                 return is_valid_fill_run(entry, checksum_count);
+                               },
+                               [&](const FillCoverageEntry& entry) {
+                                 return entry.end_chunk.value() <= info_.chunk_count;
+                               },
+                               [&](const GrowEntry& entry) {
+                                 return entry.chunk_count > info_.chunk_count &&
+                                        is_valid(ReplicaInfo{.chunk_count = entry.chunk_count});
+                               },
+                               [&](const LabelEntry& entry) {
+                                 return entry.offset_bytes == 0 ||
+                                        entry.offset_bytes == label_parts_.size();
+                               },
+                               [](const auto&) { return true; }},
+                    record.entry);
+}
+
+bool ReplicaState::is_valid_range(BlockIndex first_block, uint64_t block_count,
+                                  uint64_t max_count) const {
+  const BlockIndex end_block = get_first_block(ChunkIndex(info_.chunk_count));
+  return first_block < end_block && block_count > 0 &&
+         block_count <= std::min(max_count, end_block - first_block);
+}
+
+bool ReplicaState::is_valid_append(const RecordHeader& header, size_t checksum_count) const {
+  if (checksum_count != header.get_data_block_count() || header.sequence == Sequence())
+    return false;
+  switch (header.kind) {
+    case RecordKind::kData:
+      return is_valid_range(header.first_block, header.block_count, kMaxTransferBlocks);
+    case RecordKind::kZero:
+      return is_valid_range(header.first_block, header.block_count, kMaxZeroBlocks);
+    case RecordKind::kRelease:
+      return true;
+  }
+  return false;
+}
+
+bool ReplicaState::is_valid_fill_run(const FillRunEntry& run, size_t checksum_count) const {
+  if (run.version == Sequence()) return false;
+  if (run.address == Address()) {
+    return is_valid_range(run.first_block, run.block_count, kMaxZeroBlocks);
+  }
+  return is_valid_range(run.first_block, run.block_count, kMaxTransferBlocks) &&
+         checksum_count == run.block_count &&
+         context_.geometry.is_data_extent(run.address, run.block_count);
+}
+
+void ReplicaState::apply(const LogRecord& record) {
+  prepare_mutation();
+  context_.trigger.note_mutation();
+  std::visit(
+      Overloaded{
+          [&](const CreateEntry& entry) { promised_epoch_ = entry.promised_epoch; },
+          [&](const DeleteEntry& entry) { mark_deleted(entry.revision); },
+          [&](const PromiseEntry& entry) { promised_epoch_ = entry.epoch; },
+          [&](const Release& release) { merge_release(release); },
+          [&](const PromoteEntry&) {
+            is_promoted_ = true;
+            sweep_.keep_version(Sequence(1));
+          },
+          [&](const CommitEntry& entry) { commit(entry.epoch, entry.through); },
+          [&](const EndEpochEntry& entry) {
+            commit(entry.epoch, entry.end);
+            erase_tail_records(
+                [&](const RecordHeader& header) { return header.epoch == entry.epoch; });
+          },
+          [&](const TrimEntry& entry) { trim(entry.through); },
+          [&](const AppendEntry& entry) { append(entry.header, record.checksums, record.address); },
+          [&](const FillRunEntry& run) {
+            write_run(run.first_block, run.block_count, run.version, run.address, record.checksums);
+          },
+          [&](const FillCoverageEntry& entry) {
+            sweep_.keep_version(std::max(entry.begin_sequence, Sequence(1)));
+            coverage_.add(entry.begin_chunk, entry.end_chunk,
+                          {entry.begin_sequence, entry.end_sequence});
+          },
+          [](const FillSyncedEntry&) {}, [&](const GrowEntry& entry) { grow(entry.chunk_count); },
+          [&](const LabelEntry& entry) { add_label_part(entry); }},
+      record.entry);
+}
+
+bool ReplicaState::is_changed_by(const CommitEntry& entry) const {
+  return entry.through > commit_point_ || has_tail_record(entry.epoch, entry.through);
+}
+
+bool ReplicaState::is_changed_by(const EndEpochEntry& entry) const {
+  return entry.end > commit_point_ || has_tail_record(entry.epoch, kMaxSequence);
+}
+
+bool ReplicaState::has_tail_record(Epoch epoch, Sequence through) const {
+  const auto record = tail_.lower_bound({epoch, Sequence()});
+  return record != tail_.end() && record->first <= std::pair(epoch, through);
+}
+
+void ReplicaState::merge_release(const Release& release) {
+  if (release.epoch > release_.epoch) release_ = release;
+}
+
+void ReplicaState::append(const RecordHeader& header, std::span<const uint32_t> checksums,
+                          Address address) {
+  const auto [position, is_new] = tail_.try_emplace({header.epoch, header.sequence});
+  if (!is_new) return;
+  TailRecord& record = position->second;
+  record.header = header;
+  record.address = address;
+  std::ranges::copy(checksums, record.checksums.begin());
+  if (header.kind == RecordKind::kData) {
+    context_.segments.hold(context_.geometry.get_segment(address));
+  } else if (header.kind == RecordKind::kRelease) {
+    merge_release({header.epoch, header.sequence, header.successor_id});
+  }
+}
+
+void ReplicaState::commit(Epoch epoch, Sequence through) {
+  commit_point_ = std::max(commit_point_, through);
+  auto position = tail_.lower_bound({epoch, Sequence()});
+  while (position != tail_.end() && position->first <= std::pair(epoch, through)) {
+    const auto& [header, address, checksums] = position->second;
+    if (header.kind != RecordKind::kRelease) {
+      write_run(header.first_block, header.block_count, header.sequence, address, checksums);
+    }
+    coverage_.add_to_all_chunks(header.sequence);
+    position = erase_tail_record(position);
+  }
+}
+
+void ReplicaState::write_run(BlockIndex first_block, uint64_t block_count, Sequence version,
+                             Address address, std::span<const uint32_t> checksums) {
+  clear_damage(first_block, first_block + block_count, version);
+  sweep_.keep_version(version);
+  if (address == Address()) {
+    const uint64_t work = map_.zero_blocks(first_block, first_block + block_count, version);
+    context_.budget.add_work(account_, work);
+    context_.trigger.add_work(work);
+    context_.trigger.note_reclaimable_space();
+    return;
+  }
+  for (uint64_t offset = 0; offset < block_count; ++offset) {
+    map_.put_block(first_block + offset, {version, address + offset, checksums[offset]});
+  }
+  context_.budget.add_work(account_, block_count);
+  context_.segments.add_unmerged_blocks(block_count);
+}
+
+void ReplicaState::trim(Sequence through) {
+  coverage_.remove_through(through);
+  erase_tail_records([&](const RecordHeader& header) { return header.sequence <= through; });
+  sweep_.raise_limit(through);
+  sweep_chunks();
+}
+
+uint64_t ReplicaState::sweep_chunks() {
+  prepare_mutation();
+  uint64_t work = 0;
+  if (sweep_.is_pending()) {
+    work = sweep_.drop_chunks(map_, [this](ChunkIndex chunk) {
+      clear_damage(get_first_block(chunk), get_first_block(chunk + 1), kMaxSequence);
+      context_.trigger.note_reclaimable_space();
+    });
+    context_.trigger.add_work(work);
+  }
+  if (sweep_.is_pending()) {
+    context_.unswept_keys.insert(key_);
+  } else {
+    context_.unswept_keys.erase(key_);
+  }
+  return work;
+}
+
+void ReplicaState::grow(uint64_t chunk_count) {
+  info_.chunk_count = chunk_count;
+  coverage_.grow(chunk_count);
+}
+
+void ReplicaState::add_label_part(const LabelEntry& entry) {
+  label_parts_.resize(entry.offset_bytes);  // A crash may have left parts of an earlier label.
+  label_parts_.append(entry.part.data(), entry.part.size());
+  if (label_parts_.size() >= entry.label_bytes) {
+    label_ = std::exchange(label_parts_, {}).substr(0, entry.label_bytes);
+  }
+}
+
+void ReplicaState::mark_deleted(int64_t revision) {
+  context_.deletions.add_marker({info_.id, info_.volume_id, revision});
+  is_deleted_ = true;
+  coverage_ = Coverage(info_.chunk_count);
+  erase_tail_records([](const RecordHeader&) { return true; });
+  sweep_.raise_limit(kMaxSequence);
+  context_.unswept_keys.insert(key_);
+  context_.trigger.note_reclaimable_space();
+}
+
+void ReplicaState::mark_damaged(BlockIndex block, const BlockEntry& entry) {
+  if (map_.get_entry(block) != entry || damaged_blocks_.contains(block)) return;
+  prepare_mutation();
+  add_damage(block, entry.version);
+  context_.trigger.note_mutation();
+}
+
+void ReplicaState::move_block(BlockIndex block, Address from, Address to) {
+  prepare_mutation();
+  map_.move_block(block, from, to);
+}
+
+void ReplicaState::prepare_mutation() {
+  freeze_if_due();
+  is_modified_ = true;
+}
+
+size_t ReplicaState::freeze_if_due() {
+  if (checkpoint_count_ == context_.checkpoint_count) return 0;
+  checkpoint_count_ = context_.checkpoint_count;
+  if (!std::exchange(is_modified_, false)) return 0;
+  context_.frozen_replicas.push_back(
+      {.key = key_,
+       .delta = &map_.freeze_delta(),
+       .is_purged = is_deleted_ && map_.find_written_chunk(ChunkIndex()) == kNoChunk,
+       .state = std::make_unique<proto::ReplicaCheckpoint>(encode())});
+  return context_.frozen_replicas.back().state->ByteSizeLong();
+}
+
+void ReplicaState::add_damage(BlockIndex block, Sequence version) {
+  damaged_versions_[block] = version;
+  damaged_blocks_.add(block, block + 1);
+}
+
+void ReplicaState::clear_damage(BlockIndex first_block, BlockIndex end_block, Sequence version) {
+  auto damage = damaged_versions_.lower_bound(first_block);
+  while (damage != damaged_versions_.end() && damage->first < end_block) {
+    if (damage->second > version) {
+      ++damage;
+      continue;
+    }
+    damaged_blocks_.remove(damage->first, damage->first + 1);
+    damage = damaged_versions_.erase(damage);
+  }
+}
+
+const TailRecord* ReplicaState::find_tail_record(Epoch epoch, Sequence sequence) const {
+  const auto position = tail_.find({epoch, sequence});
+  return position == tail_.end() ? nullptr : &position->second;
+}
+
+std::vector<EpochTail> ReplicaState::get_tails() const {
+  std::vector<EpochTail> tails;
+  for (const auto& [key, record] : tail_) {
+    const auto [epoch, sequence] = key;
+    if (tails.empty() || tails.back().epoch != epoch) tails.push_back({.epoch = epoch});
+    tails.back().sequences.add(sequence, sequence + 1);
+  }
+  return tails;
+}
+
+ReplicaState::Tail::iterator ReplicaState::erase_tail_record(Tail::iterator record) {
+  if (record->second.header.kind == RecordKind::kData) {
+    context_.segments.release(context_.geometry.get_segment(record->second.address));
+  }
+  return tail_.erase(record);
+}
+
+template <class Predicate>
+void ReplicaState::erase_tail_records(Predicate predicate) {
+  for (auto record = tail_.begin(); record != tail_.end();) {
+    record = predicate(record->second.header) ? erase_tail_record(record) : std::next(record);
+  }
+}
+
+proto::ReplicaCheckpoint ReplicaState::encode() const {
+  proto::ReplicaCheckpoint message;
+  message.set_id(info_.id.value());
+  message.set_volume_id(info_.volume_id.value());
+  message.set_chunk_count(info_.chunk_count);
+  message.set_promised_epoch(promised_epoch_.value());
+  message.set_commit_point(commit_point_.value());
+  *message.mutable_coverage() = coverage_.encode();
+  message.mutable_release()->set_epoch(release_.epoch.value());
+  message.mutable_release()->set_sequence(release_.sequence.value());
+  message.mutable_release()->set_successor_id(release_.successor_id.value());
+  message.set_is_promoted(is_promoted_);
+  message.set_is_deleted(is_deleted_);
+  if (sweep_.is_pending()) message.set_sweep_limit(sweep_.get_limit().value());
+  message.set_label(label_);
+  for (const auto& [key, record] : tail_) {
+    proto::ReplicaCheckpoint::TailRecord& encoded = *message.add_tail();
+    encoded.set_header(&record.header, sizeof(record.header));
+    encoded.set_address(record.address.value());
+    const auto checksums = std::span(record.checksums).first(record.header.get_data_block_count());
+    encoded.mutable_checksums()->Add(checksums.begin(), checksums.end());
+  }
+  for (const auto& [block, version] : damaged_versions_) {
+    message.add_damaged_blocks(block.value());
+    message.add_damaged_versions(version.value());
+  }
+  return message;
+}
+
+bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
+  absl::StatusOr<Coverage> coverage = Coverage::decode(message.coverage(), info_.chunk_count);
+  if (!coverage.ok() || message.damaged_blocks_size() != message.damaged_versions_size()) {
+    return false;
+  }
+  promised_epoch_ = Epoch(message.promised_epoch());
+  commit_point_ = Sequence(message.commit_point());
+  coverage_ = *std::move(coverage);
+  release_ = {Epoch(message.release().epoch()), Sequence(message.release().sequence()),
+              AttachmentId(message.release().successor_id())};
+  is_promoted_ = message.is_promoted();
+  is_deleted_ = message.is_deleted();
+  sweep_.raise_limit(is_deleted_ ? kMaxSequence : Sequence(message.sweep_limit()));
+  if (sweep_.is_pending()) context_.unswept_keys.insert(key_);
+  label_ = message.label();
+  for (const proto::ReplicaCheckpoint::TailRecord& record : message.tail()) {
+    Bytes header_bytes = view_text(record.header());
+    const auto header = consume_struct<RecordHeader>(header_bytes);
+    const std::span<const uint32_t> checksums(record.checksums().data(), record.checksums_size());
+    const Address address(checksums.empty() ? 0 : record.address());
+    if (!header || !is_valid_append(*header, checksums.size()) ||
+        (!checksums.empty() && !context_.geometry.is_data_extent(address, checksums.size()))) {
+      return false;
+    }
+    append(*header, checksums, address);
+  }
+  for (int index = 0; index < message.damaged_blocks_size(); ++index) {
+    add_damage(BlockIndex(message.damaged_blocks(index)),
+               Sequence(message.damaged_versions(index)));
+  }
+  return true;
+}
+
+}  // namespace remora::store

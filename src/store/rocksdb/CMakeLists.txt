@@ -1,0 +1,8 @@
+set(rocksdb_libraries rocksdb z zstd)
+# See cmake/static_libraries.cmake. RocksDB's .pc file does not list its dependencies.
+if(REMORA_LINKS_STATICALLY)
+  list(APPEND rocksdb_libraries bz2 gflags lz4 snappy)
+  list(TRANSFORM rocksdb_libraries REPLACE "(.+)" "-l:lib\\1.a")
+endif()
+
+remora_library(store_rocksdb DEPENDS remora_store_format ${rocksdb_libraries})

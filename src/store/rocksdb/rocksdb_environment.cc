@@ -1,0 +1,107 @@
+#include "store/rocksdb/rocksdb_environment.h"
+
+#include <rocksdb/file_system.h>
+
+#include <thread>
+
+#include "base/types.h"
+#include "store/rocksdb/rocksdb_options.h"
+
+namespace remora {
+namespace {
+
+constexpr size_t kSliceBytes = 64 * kKiB;
+
+std::atomic<int> environment_count = 0;
+
+}  // namespace
+
+class RocksDbEnvironment::File final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  File(RocksDbEnvironment& environment, std::unique_ptr<rocksdb::FSWritableFile> file)
+      : FSWritableFileOwnerWrapper(std::move(file)), environment_(environment) {}
+
+  rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
+                           rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status;
+    for (std::string_view rest = data.ToStringView(); status.ok() && !rest.empty();) {
+      const std::string_view slice = rest.substr(0, kSliceBytes - (size_bytes_ % kSliceBytes));
+      rest.remove_prefix(slice.size());
+      status = environment_.retry_while_full(
+          [&] { return target()->PositionedAppend(slice, size_bytes_, options, context); });
+      size_bytes_ += slice.size();
+      if (status.ok() && size_bytes_ % kSliceBytes == 0) {
+        status = target()->RangeSync(size_bytes_ - kSliceBytes, kSliceBytes, options, context);
+      }
+    }
+    return status;
+  }
+
+  rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
+                           const rocksdb::DataVerificationInfo& /*verification*/,
+                           rocksdb::IODebugContext* context) override {
+    return Append(data, options, context);
+  }
+
+ private:
+  RocksDbEnvironment& environment_;
+  uint64_t size_bytes_ = 0;
+};
+
+class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  explicit PacedFileSystem(RocksDbEnvironment& environment)
+      : FileSystemWrapper(rocksdb::FileSystem::Default()), environment_(environment) {}
+
+  const char* Name() const override { return "PacedFileSystem"; }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* context) override {
+    rocksdb::FileOptions strict_options = options;
+    strict_options.strict_bytes_per_sync = true;  // RangeSync() waits for the previous one.
+    rocksdb::IOStatus status = environment_.retry_while_full(
+        [&] { return target()->NewWritableFile(path, strict_options, file, context); });
+    if (status.ok()) *file = std::make_unique<File>(environment_, std::move(*file));
+    return status;
+  }
+
+  rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
+                               const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* context) override {
+    return environment_.retry_while_full(
+        [&] { return target()->RenameFile(source, destination, options, context); });
+  }
+
+ private:
+  RocksDbEnvironment& environment_;
+};
+
+RocksDbEnvironment::RocksDbEnvironment()
+    : env_(rocksdb::NewCompositeEnv(std::make_shared<PacedFileSystem>(*this))) {
+  const int database_count = ++environment_count;
+  env_->IncBackgroundThreadsIfNeeded(database_count, rocksdb::Env::HIGH);
+  env_->IncBackgroundThreadsIfNeeded(database_count * kMaxCompactionCount, rocksdb::Env::LOW);
+  // A compaction of a whole map takes minutes, and must not hold up the small ones.
+  env_->IncBackgroundThreadsIfNeeded(database_count, rocksdb::Env::BOTTOM);
+}
+
+RocksDbEnvironment::~RocksDbEnvironment() { --environment_count; }
+
+rocksdb::IOStatus RocksDbEnvironment::retry_while_full(
+    absl::FunctionRef<rocksdb::IOStatus()> operation) {
+  const auto must_wait = [this](const rocksdb::IOStatus& status) {
+    return waits_for_space_ && (status.IsNoSpace() || (status.IsIOError() && errno == EDQUOT));
+  };
+  rocksdb::IOStatus status = operation();
+  if (!must_wait(status)) return status;
+  ++waiting_count_;
+  do {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    status = operation();
+  } while (must_wait(status));
+  --waiting_count_;
+  return status;
+}
+
+}  // namespace remora

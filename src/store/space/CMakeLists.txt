@@ -1,0 +1,1 @@
+remora_library(store_space DEPENDS remora_store_device)

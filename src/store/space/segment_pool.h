@@ -1,0 +1,52 @@
+#pragma once
+
+#include "store/device/device.h"
+#include "store/space/segment_table.h"
+
+namespace remora::store {
+
+// Manages a thin store's free segments in the file system. It reserves some ahead of their use, so
+// that a full file system is noticed before a write fails. It keeps a few of those written, so that
+// commits change no file system metadata. It returns those that the recent rate does not need.
+class SegmentPool {
+ public:
+  SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments);
+
+  // Writes zeros to a range that nothing else uses, and syncs them.
+  void prewrite(Address begin, Address end, Duration pause, Disk::Completion done);
+  void handle_allocation();
+  // Starts whatever the free segments now require.
+  void schedule_maintenance();
+  // Returns one reserved segment, because only a checkpoint can free more.
+  void free_space_for_map();
+
+ private:
+  void start_window();
+  uint64_t count_recent_allocations() const { return window_count_ + previous_window_count_; }
+  bool can_take_segment() const;
+  void reserve_segment();
+  void reserve_slices(SegmentIndex segment, uint64_t offset_blocks);
+  void finish_reservation(SegmentIndex segment, Backing backing);
+  // These run one paced operation at a time.
+  void run_maintenance();
+  void prewrite_segment();
+  void deallocate_slices(SegmentIndex segment, uint64_t offset_blocks);
+  void finish_operation(SegmentIndex segment, Backing backing);
+
+  Device& device_;
+  Geometry geometry_;
+  SegmentTable& segments_;
+  FreeSegments& free_;
+  Buffer zeros_;
+  Timer pause_timer_;
+  Timer retry_timer_;          // Runs after a failed reservation.
+  Timer window_timer_;         // Runs while segments are being allocated.
+  uint64_t window_count_ = 0;  // Of allocations.
+  uint64_t previous_window_count_ = 0;
+  uint64_t prewriting_count_ = 0;
+  bool is_reserving_ = false;
+  bool is_busy_ = false;
+  bool needs_space_for_map_ = false;
+};
+
+}  // namespace remora::store

@@ -1,0 +1,200 @@
+#include "store/space/segment_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace remora::store {
+namespace {
+
+// The superblock's segment, the log's current and next one, and the cleaner's destination.
+constexpr uint64_t kOverheadSegments = 4;
+// Slows a volume with its whole window in flight to less than cleaning frees.
+constexpr Duration kMaxBackpressureDelay = 250ms;
+
+uint64_t compute_nearly_full_blocks(const Geometry& geometry) {
+  const uint64_t usable_segments =
+      geometry.segment_count - kOverheadSegments - kDataReserveSegments;
+  // Cleaning slows down sharply above this utilization.
+  const uint64_t max_live_blocks = usable_segments * geometry.segment_blocks * 15 / 16;
+  const uint64_t block_count = geometry.get_block_count();
+  const uint64_t margin_blocks = std::max(24 * kMiB / kBlockBytes, block_count / 200);
+  return max_live_blocks - std::min(margin_blocks, block_count / 8);
+}
+
+}  // namespace
+
+SegmentTable::SegmentTable(const Geometry& geometry, Callback<void()> on_allocation)
+    : geometry_(geometry),
+      on_allocation_(std::move(on_allocation)),
+      nearly_full_blocks_(compute_nearly_full_blocks(geometry)),
+      segments_(1),
+      free_(0, 0) {}
+
+void SegmentTable::load_segment(SegmentIndex index, uint32_t live_blocks) {
+  get_segment(index).live_blocks = live_blocks;
+  live_blocks_ += live_blocks;
+  settle(index);
+}
+
+SegmentIndex SegmentTable::finish_recovery() {
+  free_ = FreeSegments(segments_.size(), geometry_.segment_count);
+  for (SegmentIndex index = 1; index < segments_.size(); ++index) {
+    if (segments_[index].state == State::kFree) free_.add(index, Backing::kUnknown);
+  }
+  return segments_.size();
+}
+
+std::optional<SegmentIndex> SegmentTable::allocate(uint64_t spared_count) {
+  static constexpr std::array kWrittenFirst{Backing::kWritten, Backing::kAllocated,
+                                            Backing::kUnknown, Backing::kHole};
+  static constexpr std::array kWrittenLast{Backing::kAllocated, Backing::kUnknown, Backing::kHole,
+                                           Backing::kWritten};
+  const std::optional<SegmentIndex> index = free_.take_lowest(
+      free_.count_backed(Backing::kWritten) > spared_count || is_growth_blocked_ ? kWrittenFirst
+                                                                                 : kWrittenLast);
+  if (!index) return std::nullopt;
+  REMORA_CHECK(get_segment(*index).state == State::kFree);
+  hold(*index);
+  on_allocation_();
+  return index;
+}
+
+void SegmentTable::hold(SegmentIndex index) {
+  Segment& segment = get_segment(index);
+  if (segment.state == State::kSettled) unsettle(index);
+  segment.state = State::kUnsettled;
+  ++segment.hold_count;
+}
+
+void SegmentTable::release(SegmentIndex index) {
+  Segment& segment = segments_[index];
+  REMORA_CHECK(segment.hold_count > 0);
+  if (--segment.hold_count > 0 || segment.release_generation == generation_) return;
+  segment.release_generation = generation_;
+  released_.emplace_back(generation_, index);
+}
+
+void SegmentTable::mark_cleaned(SegmentIndex index) {
+  segments_[index].is_cleaned = true;
+  ++cleaned_count_;
+  ++batch_count_;
+}
+
+void SegmentTable::unpin(SegmentIndex index) {
+  Segment& segment = segments_[index];
+  if (--segment.pin_count == 0 && segment.live_blocks == 0 && segment.state == State::kSettled) {
+    unsettle(index);
+    settle(index);
+  }
+}
+
+void SegmentTable::begin_checkpoint() {
+  ++generation_;
+  batch_count_ = 0;
+  merging_blocks_ = std::exchange(unmerged_blocks_, 0);
+}
+
+void SegmentTable::set_live_blocks(SegmentIndex index, uint32_t live_blocks) {
+  Segment& segment = get_segment(index);
+  REMORA_CHECK(segment.state != State::kFree);
+  const bool was_settled = segment.state == State::kSettled;
+  if (was_settled) unsettle(index);
+  live_blocks_ = live_blocks_ - segment.live_blocks + live_blocks;
+  segment.live_blocks = live_blocks;
+  if (was_settled) settle(index);
+}
+
+bool SegmentTable::settle_next_segment() {
+  if (released_.empty() || released_.front().first == generation_) return false;
+  const auto [generation, index] = released_.front();
+  released_.pop_front();
+  const Segment& segment = segments_[index];
+  if (segment.hold_count == 0 && segment.release_generation == generation) settle(index);
+  return true;
+}
+
+void SegmentTable::finish_checkpoint() {
+  merging_blocks_ = 0;
+  // It takes only surplus segments, so that a store that opens without it still accepts writes.
+  const uint64_t free_count = get_free_count() + cleaned_count_;
+  const uint64_t surplus_count =
+      free_count - std::min(free_count, get_level_segments(SpaceLevel::kBackpressure));
+  cleaning_reserve_count_ =
+      std::clamp(surplus_count, cleaning_reserve_count_, geometry_.get_cleaning_reserve_segments());
+}
+
+bool SegmentTable::needs_checkpoint() const {
+  return batch_count_ >= geometry_.get_cleaning_batch_segments() ||
+         get_free_count() <= get_level_segments(SpaceLevel::kBackpressure);
+}
+
+uint64_t SegmentTable::get_usable_count() const {
+  const uint64_t reserved_count =
+      cleaning_reserve_count_ - std::min(cleaning_reserve_count_, cleaned_count_);
+  return get_free_count() - std::min(get_free_count(), reserved_count);
+}
+
+bool SegmentTable::is_free_space_below(SpaceLevel level) const {
+  return get_usable_count() <= get_level_segments(level);
+}
+
+double SegmentTable::get_position_between(SpaceLevel high, SpaceLevel low) const {
+  const auto high_count = static_cast<double>(get_level_segments(high));
+  return (high_count + geometry_.get_cleaning_reserve_segments() -
+          (get_free_count() + cleaned_count_)) /
+         (high_count - get_level_segments(low));
+}
+
+Duration SegmentTable::get_backpressure_delay() const {
+  constexpr SpaceLevel kLevel = SpaceLevel::kBackpressure;
+  // Waiting frees nothing in a store that is full of live data.
+  if (!is_free_space_below(kLevel) || live_blocks_ >= nearly_full_blocks_) return Duration::zero();
+  const uint64_t range = get_level_segments(kLevel) - kDataReserveSegments;
+  const uint64_t deficit = std::min(range, get_level_segments(kLevel) + 1 - get_usable_count());
+  return kMaxBackpressureDelay * deficit * deficit * deficit / (range * range * range);
+}
+
+uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {
+  return kDataReserveSegments +
+         (static_cast<uint64_t>(level) * geometry_.get_checkpoint_interval_segments());
+}
+
+bool SegmentTable::has_live_blocks(SegmentIndex index) const {
+  return index < segments_.size() && segments_[index].live_blocks > 0;
+}
+
+std::optional<SegmentIndex> SegmentTable::find_victim() const {
+  if (settled_.empty()) return std::nullopt;
+  const auto [live_blocks, index] = *settled_.begin();
+  if (live_blocks > geometry_.segment_blocks * 31 / 32) return std::nullopt;
+  return index;
+}
+
+SegmentTable::Segment& SegmentTable::get_segment(SegmentIndex index) {
+  REMORA_CHECK(geometry_.is_data_segment(index));
+  if (index >= segments_.size()) segments_.resize(index + 1);
+  return segments_[index];
+}
+
+void SegmentTable::settle(SegmentIndex index) {
+  Segment& segment = segments_[index];
+  if (std::exchange(segment.is_cleaned, false)) --cleaned_count_;
+  if (segment.live_blocks == 0 && segment.pin_count == 0) {
+    segment.state = State::kFree;
+    free_.add(index, Backing::kWritten);
+    return;
+  }
+  segment.state = State::kSettled;
+  settled_.emplace(segment.live_blocks, index);
+  garbage_blocks_ += geometry_.segment_blocks - segment.live_blocks;
+}
+
+void SegmentTable::unsettle(SegmentIndex index) {
+  Segment& segment = segments_[index];
+  segment.state = State::kUnsettled;
+  settled_.erase({segment.live_blocks, index});
+  garbage_blocks_ -= geometry_.segment_blocks - segment.live_blocks;
+}
+
+}  // namespace remora::store

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "base/callback.h"
+#include "store/space/free_segments.h"
+
+namespace remora::store {
+
+// Amounts of free space at which behaviour changes, in checkpoint intervals above the reserves.
+// Cleaning a segment and the checkpoint that frees it must both fit between them and the reserves.
+enum class SpaceLevel : uint8_t {
+  kNoFills = 1,
+  kBackpressure = 2,
+  kUrgentCleaning = 4,
+  kBackgroundCleaning = 7,
+  // Above the level at which cleaning keeps a full store, so that the mode does not alternate.
+  kSharedExtentSegment = 8,
+};
+
+// Decides when a segment may be reused, and accounts for space. Performs no I/O.
+//
+// Whatever may still add references to a segment to the block map *holds* it: a writer, a tail
+// record, the cleaner. A segment is *settled* once a checkpoint that began after its last release
+// has finished. Its live block count is then exact and can only fall, and recovery does not replay
+// it. A settled segment without live blocks becomes free when no read *pins* it.
+class SegmentTable {
+ public:
+  // `on_allocation` runs inside each allocation.
+  SegmentTable(const Geometry& geometry, Callback<void()> on_allocation);
+
+  // Recovery calls load_segment() and hold(), and then this, which declares the others free.
+  // Returns the first segment of the unused remainder of the file.
+  SegmentIndex finish_recovery();
+  void load_segment(SegmentIndex index, uint32_t live_blocks);
+
+  // Returns a held segment, or nothing if none is free. It is a written one if more than
+  // `spared_count` of those are free, or if no other is.
+  std::optional<SegmentIndex> allocate(uint64_t spared_count = 0);
+  void hold(SegmentIndex index);
+  void release(SegmentIndex index);
+  // The live blocks of a held segment were relocated, so it is expected to settle as free.
+  void mark_cleaned(SegmentIndex index);
+  void pin(SegmentIndex index) { ++get_segment(index).pin_count; }
+  void unpin(SegmentIndex index);
+
+  // Counts blocks as live until a checkpoint has merged them.
+  void add_unmerged_blocks(uint64_t block_count) { unmerged_blocks_ += block_count; }
+  // A checkpoint calls these four in order.
+  void begin_checkpoint();
+  void set_live_blocks(SegmentIndex index, uint32_t live_blocks);
+  bool settle_next_segment();  // Returns false if none is left.
+  void finish_checkpoint();
+  // True if a batch of segments was cleaned, or if few are free.
+  bool needs_checkpoint() const;
+
+  FreeSegments& get_free_segments() { return free_; }
+  uint64_t get_free_count() const { return free_.count_all(); }
+  uint64_t get_batch_count() const { return batch_count_; }
+  bool has_cleaned_segments() const { return cleaned_count_ > 0; }
+  bool is_free_space_below(SpaceLevel level) const;
+  // Maps the free space linearly, so that `high` is 0 and `low` is 1. Counts cleaned segments as
+  // free, and the whole cleaning reserve as used.
+  double get_position_between(SpaceLevel high, SpaceLevel low) const;
+  // How long to delay acknowledgements, so that writers slow down to the speed of cleaning instead
+  // of being refused. Zero unless cleaning is far behind.
+  Duration get_backpressure_delay() const;
+  bool has_space_for_data() const { return get_usable_count() > kDataReserveSegments; }
+  // Whether the pool's last attempt to reserve a segment found the file system full.
+  void set_growth_blocked(bool is_blocked) { is_growth_blocked_ = is_blocked; }
+  // The remaining reserved segments are left to cleaning and to log records without data.
+  bool is_file_system_full() const {
+    return is_growth_blocked_ && free_.count_reserved() < geometry_.get_pool_segments();
+  }
+  bool has_space_for_cleaning() const {
+    return get_free_count() > kLogReserveSegments &&
+           (!is_file_system_full() || free_.count_reserved() >= kLogReserveSegments);
+  }
+  bool has_live_blocks(SegmentIndex index) const;
+  uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
+  uint64_t get_available_blocks() const {
+    return nearly_full_blocks_ - std::min(get_live_blocks(), nearly_full_blocks_);
+  }
+  bool is_nearly_full() const { return get_available_blocks() == 0; }
+  // Blocks of settled segments that are not live.
+  uint64_t get_garbage_blocks() const { return garbage_blocks_; }
+  // Returns the settled segment with the fewest live blocks, if cleaning it is worthwhile.
+  std::optional<SegmentIndex> find_victim() const;
+
+ private:
+  enum class State : uint8_t { kFree, kUnsettled, kSettled };
+  struct Segment {
+    uint32_t live_blocks = 0;  // At the last checkpoint.
+    uint32_t hold_count = 0;
+    uint32_t pin_count = 0;
+    State state = State::kFree;
+    bool is_cleaned = false;
+    uint64_t release_generation = 0;
+  };
+
+  // Returns the free segments without those of the cleaning reserve.
+  uint64_t get_usable_count() const;
+  uint64_t get_level_segments(SpaceLevel level) const;
+  Segment& get_segment(SegmentIndex index);
+  void settle(SegmentIndex index);
+  void unsettle(SegmentIndex index);
+
+  Geometry geometry_;
+  Callback<void()> on_allocation_;
+  uint64_t nearly_full_blocks_;
+  std::deque<Segment> segments_;  // Grows to the highest segment ever used.
+  FreeSegments free_;
+  absl::btree_set<std::pair<uint32_t, SegmentIndex>> settled_;  // By live blocks.
+  std::deque<std::pair<uint64_t, SegmentIndex>> released_;      // By generation.
+  uint64_t generation_ = 1;                                     // Of the next checkpoint to begin.
+  uint64_t cleaned_count_ = 0;                                  // Segments with `is_cleaned`.
+  uint64_t batch_count_ = 0;  // Those cleaned since the last checkpoint began.
+  uint64_t cleaning_reserve_count_ =
+      0;  // Grows to the geometry's. Cleaned segments count toward it.
+  bool is_growth_blocked_ = false;
+  uint64_t live_blocks_ = 0;
+  uint64_t merging_blocks_ = 0;
+  uint64_t unmerged_blocks_ = 0;
+  uint64_t garbage_blocks_ = 0;
+};
+
+}  // namespace remora::store

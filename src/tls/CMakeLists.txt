@@ -1,0 +1,5 @@
+find_package(OpenSSL REQUIRED)
+remora_library(tls DEPENDS remora_os OpenSSL::SSL TEST_DEPENDS remora_reactor)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_link_libraries(remora_tls PRIVATE IPSec_MB)
+endif()
