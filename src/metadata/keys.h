@@ -12,6 +12,7 @@
 //   names/NAME                           VolumeName      placement
 //   policies/HOST                        HostPolicy      placement
 //   maintenance                          MaintenanceRecord  placement
+//   copy-limits                          CopyLimits      placement
 //   last-deletion                        (empty)         placement
 //   cluster                              (its name)      set-up, in an external etcd
 //   leader                               Leader          placement
@@ -42,6 +43,7 @@ inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
 inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
 inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
+inline constexpr const char* kCopyLimitsKey = "/remora/v1/copy-limits";
 inline constexpr const char* kLeaderKey = "/remora/v1/leader";
 
 std::string get_volume_key(VolumeId volume);

@@ -13,6 +13,7 @@ class AttachmentStatistics;
 class ChangeMembersRequest;
 class ClusterStatus;
 class ClusterStatusRequest;
+class CopyLimits;
 class CountConnectionsRequest;
 class CountConnectionsResponse;
 class CreateVolumeRequest;
@@ -54,6 +55,8 @@ class ReplicaReport;
 class SalvageSources;
 class SetHostDrainingRequest;
 class StartMaintenanceRequest;
+class StoreCopyActivity;
+class StoreCopyLimits;
 class StoreRequest;
 class SyncRequest;
 class VerifyVolumeResponse;
@@ -118,6 +121,7 @@ inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};
 inline constexpr Method<proto::CountConnectionsRequest, proto::CountConnectionsResponse> kCountConnections{{176, "count connections", kAdministrators}};
 inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};
+inline constexpr Method<proto::StoreCopyLimits, proto::StoreCopyActivity> kLimitStoreCopies{{241, "limit store copies", kAdministrators}};
 // From `remora metadata recover`.
 inline constexpr Method<proto::InventoryRequest, proto::Inventory> kGetInventory{{161, "get inventory", kAdministrators}};
 // From `remora volume salvage`. Like kReadTail, but ignores sender_epoch and promises nothing.
@@ -148,6 +152,7 @@ inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{{154, "volume limit", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kAdministrators}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::SalvageSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
+inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{{240, "copies limit", kAdministrators}};
 // The placement service forwards these two to the host.
 inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{{200, "host discard-store", kAdministrators}};
 inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{{201, "host readmit-store", kAdministrators}};
