@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace remora {
 namespace {
@@ -20,6 +21,8 @@ constexpr double kMaxRateFactor = 1.4;
 // A limit far above what the device or network delivers would only fill their queues, and would
 // need many windows to take effect when guests slow down.
 constexpr double kMaxLimitPerAchievedRate = 1.5;
+// Copies count as reaching a rate that is at most this much above theirs.
+constexpr double kReachedRateFactor = 1.25;
 
 }  // namespace
 
@@ -61,10 +64,24 @@ uint64_t CopyRateController::get_bytes_per_second() {
   return static_cast<uint64_t>(bytes_per_second_);
 }
 
+CopyRateController::Bottleneck CopyRateController::get_bottleneck() const {
+  const double reachable_rate = kReachedRateFactor * achieved_bytes_per_second_;
+  if (limit_ && static_cast<double>(*limit_) <= reachable_rate) return Bottleneck::kLimit;
+  if (bytes_per_second_ > reachable_rate) return Bottleneck::kTransfer;
+  return bytes_per_second_ < static_cast<double>(rates_.max_bytes_per_second)
+             ? slowest_signal_
+             : Bottleneck::kMaxRate;
+}
+
 void CopyRateController::advance_window(Instant now) {
   if (now < window_end_time_) return;
   window_end_time_ = now + kWindowDuration;
   const uint64_t copied_bytes = std::exchange(window_copied_bytes_, 0);
+  const double achieved_rate =
+      static_cast<double>(copied_bytes) / convert_to_seconds(kWindowDuration);
+  if (copied_bytes > 0) {
+    achieved_bytes_per_second_ = std::midpoint(achieved_bytes_per_second_, achieved_rate);
+  }
   if (device_.latencies.empty() && commits_.latencies.empty()) {
     if (last_request_time_ + kIdleDelay < now) bytes_per_second_ = rates_.max_bytes_per_second;
     return;
@@ -73,12 +90,14 @@ void CopyRateController::advance_window(Instant now) {
   bool needs_reference = false;
   for (Signal* signal : {&device_, &commits_}) {
     const std::optional<double> signal_factor = signal->finish_window(copied_bytes > 0);
-    factor = std::min(factor, signal_factor.value_or(factor));
+    if (signal_factor && *signal_factor < factor) {
+      factor = *signal_factor;
+      slowest_signal_ =
+          signal == &device_ ? Bottleneck::kDeviceLatency : Bottleneck::kCommitLatency;
+    }
     needs_reference |= signal_factor && !signal->reference_log_p99;
   }
   if (copied_bytes > 0) {
-    const double achieved_rate =
-        static_cast<double>(copied_bytes) / convert_to_seconds(kWindowDuration);
     return set_rate(factor * std::min(bytes_per_second_, kMaxLimitPerAchievedRate * achieved_rate),
                     needs_reference);
   }

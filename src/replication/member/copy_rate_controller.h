@@ -18,6 +18,15 @@ struct CopyRates {
 // the copies now and then so that the reference follows the guests' load and the device's state.
 class CopyRateController {
  public:
+  // What keeps the copies from running faster.
+  enum class Bottleneck : uint8_t {
+    kTransfer,       // They do not reach their rate: a peer, the network or the device is slower.
+    kDeviceLatency,  // They delay guests' requests to this store.
+    kCommitLatency,  // They delay the commits of this host's guests.
+    kMaxRate,
+    kLimit,  // That of set_limit().
+  };
+
   CopyRateController(EventLoop& loop, CopyRates rates)
       : loop_(loop), rates_(rates), bytes_per_second_(rates.max_bytes_per_second) {}
 
@@ -26,6 +35,11 @@ class CopyRateController {
   // Runs for commits of the host's own guests, which also show a busy network.
   void record_guest_commit(Instant issue_time) { record_latency(commits_, issue_time); }
   void record_copy(uint64_t size_bytes);
+
+  // Bounds the fills that the store receives. Zero pauses all of them but repairs.
+  void set_limit(std::optional<uint64_t> bytes_per_second) { limit_ = bytes_per_second; }
+  std::optional<uint64_t> get_limit() const { return limit_; }
+  Bottleneck get_bottleneck() const;
 
   uint64_t get_bytes_per_second();
   // The last result of get_bytes_per_second(). Changes nothing.
@@ -50,6 +64,9 @@ class CopyRateController {
   EventLoop& loop_;
   const CopyRates rates_;
   double bytes_per_second_;
+  std::optional<uint64_t> limit_;
+  double achieved_bytes_per_second_ = 0;  // A moving average of the windows with copies.
+  Bottleneck slowest_signal_ = Bottleneck::kDeviceLatency;
   Signal device_;
   Signal commits_;
   Instant window_end_time_;

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMaxBurst = 250us;
 // Guests' requests run between iterations of the event loop.
 constexpr int kMaxStartsPerIteration = 2;
+constexpr Duration kPausePollInterval = 10ms;
 
 Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
   return Duration(1s) * size_bytes / bytes_per_second;
@@ -27,7 +28,7 @@ void CopyThrottle::acquire(uint64_t size_bytes, Priority priority, Callback<void
 }
 
 void CopyThrottle::refund(uint64_t size_bytes) {
-  next_start_time_ -= get_copy_time(size_bytes, controller_.get_bytes_per_second());
+  next_start_time_ -= get_copy_time(size_bytes, get_bytes_per_second());
   schedule_waiters();
 }
 
@@ -37,10 +38,21 @@ size_t CopyThrottle::get_waiter_count() const {
   return waiter_count;
 }
 
+std::optional<uint64_t> CopyThrottle::get_limit() const {
+  return direction_ == Direction::kReceive ? controller_.get_limit() : std::nullopt;
+}
+
+uint64_t CopyThrottle::get_bytes_per_second() {
+  const uint64_t rate = controller_.get_bytes_per_second();
+  const uint64_t limit = get_limit().value_or(0);
+  return limit == 0 ? rate : std::min(rate, limit);
+}
+
 CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
   Queue* chosen = nullptr;
   for (Queue& queue : queues_) {
-    if (queue.waiters.empty()) continue;
+    const bool is_paused = get_limit() == 0 && &queue != &queues_[proto::FILL_PURPOSE_REPAIR];
+    if (queue.waiters.empty() || is_paused) continue;
     const bool is_starved = chosen != nullptr && now - chosen->wait_start_time >= kMaxStarvation &&
                             chosen->wait_start_time < queue.wait_start_time;
     if (!is_starved) chosen = &queue;
@@ -54,19 +66,19 @@ void CopyThrottle::finish_store_request() {
 }
 
 void CopyThrottle::schedule_waiters() {
-  if (store_request_count_ >= kMaxStoreRequestCount || choose_queue(loop_.get_time()) == nullptr)
-    return;
-  timer_.start(std::max(next_start_time_ - loop_.get_time(), Duration::zero()),
-               [this] { start_waiters(); });
+  if (store_request_count_ >= kMaxStoreRequestCount || get_waiter_count() == 0) return;
+  const Instant now = loop_.get_time();
+  const Duration min_delay = choose_queue(now) == nullptr ? kPausePollInterval : Duration::zero();
+  timer_.start(std::max(next_start_time_ - now, min_delay), [this] { start_waiters(); });
 }
 
 void CopyThrottle::start_waiters() {
   const Instant now = loop_.get_time();
-  const uint64_t bytes_per_second = controller_.get_bytes_per_second();
+  const uint64_t bytes_per_second = get_bytes_per_second();
   next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time()});
   for (int count = 0; count < kMaxStartsPerIteration && next_start_time_ <= now; ++count) {
     Queue* queue = choose_queue(now);
-    if (queue == nullptr || store_request_count_ >= kMaxStoreRequestCount) return;
+    if (queue == nullptr || store_request_count_ >= kMaxStoreRequestCount) break;
     queue->wait_start_time = now;
     Waiter waiter = std::move(queue->waiters.front());
     queue->waiters.pop_front();

@@ -22,8 +22,11 @@ class CopyThrottle {
     bool is_chunk_started = false;
   };
 
-  CopyThrottle(EventLoop& loop, CopyRateController& controller)
-      : loop_(loop), controller_(controller), timer_(loop) {}
+  enum class Direction : uint8_t { kReceive, kSend };
+
+  CopyThrottle(EventLoop& loop, CopyRateController& controller,
+               Direction direction = Direction::kReceive)
+      : loop_(loop), controller_(controller), direction_(direction), timer_(loop) {}
 
   // Runs `start` when `size_bytes` may be copied. Each fill has a bounded number of slices waiting.
   void acquire(uint64_t size_bytes, Priority priority, Callback<void()> start);
@@ -52,7 +55,9 @@ class CopyThrottle {
     Instant wait_start_time;  // Of the first waiter, since it became the first.
   };
 
-  // Returns null if nothing waits.
+  std::optional<uint64_t> get_limit() const;
+  uint64_t get_bytes_per_second();
+  // Returns null if nothing may start.
   Queue* choose_queue(Instant now);
   void finish_store_request();
   void schedule_waiters();
@@ -60,6 +65,7 @@ class CopyThrottle {
 
   EventLoop& loop_;
   CopyRateController& controller_;
+  const Direction direction_;
   std::array<Queue, proto::FillPurpose_ARRAYSIZE> queues_;  // By purpose.
   Instant next_start_time_;
   int store_request_count_ = 0;

@@ -63,6 +63,28 @@ TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
   EXPECT_NEAR(measure_settled_rate({}), 1000, 10);
 }
 
+TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {
+  controller.set_limit(20 * kMiB);
+  EXPECT_NEAR(measure_settled_rate({}), 20, 1);
+  EXPECT_EQ(controller.get_bottleneck(), CopyRateController::Bottleneck::kLimit);
+  controller.set_limit(std::nullopt);
+  EXPECT_NEAR(measure_rate(), 1000, 10);
+  EXPECT_EQ(controller.get_bottleneck(), CopyRateController::Bottleneck::kMaxRate);
+}
+
+TEST_F(CopyThrottleTest, ZeroLimitPausesAllButRepairs) {
+  controller.set_limit(0);
+  std::vector<proto::FillPurpose> started;
+  for (const auto purpose : {proto::FILL_PURPOSE_LOCALITY, proto::FILL_PURPOSE_REPAIR}) {
+    throttle.acquire(128 * kKiB, {purpose}, [&started, purpose] { started.push_back(purpose); });
+  }
+  scheduler.run_for(1s);
+  EXPECT_THAT(started, testing::ElementsAre(proto::FILL_PURPOSE_REPAIR));
+  controller.set_limit(std::nullopt);
+  scheduler.run_for(1s);
+  EXPECT_EQ(started.size(), 2);
+}
+
 TEST_F(CopyThrottleTest, ApproachesTheMaximumRateIfGuestsAreUnaffected) {
   EXPECT_GT(measure_settled_rate([](double) { return Duration(500us); }), 900);
 }

@@ -16,7 +16,7 @@ struct MemberContext {
   CopyRateController copy_rate;
   SharingDetector sharing{};
   CopyThrottle receive_throttle{host.loop, copy_rate};
-  CopyThrottle send_throttle{host.loop, copy_rate};
+  CopyThrottle send_throttle{host.loop, copy_rate, CopyThrottle::Direction::kSend};
 };
 
 // One replica's side of the protocol. A request with a sender epoch must pass admit_sender() first.
