@@ -38,14 +38,13 @@ add_subdirectory(src/network)
 add_subdirectory(src/frontend/vhost_user_blk)
 add_subdirectory(src/frontend/exporter)
 add_subdirectory(src/etcd)
+add_subdirectory(src/config)
 add_subdirectory(src/http)
 add_subdirectory(src/monitoring)
 
-# The program `remora`.
-add_subdirectory(src/cli/common)
-add_subdirectory(src/cli/config)
+# The programs `remorad` and `remora`.
+add_subdirectory(src/daemon)
 add_subdirectory(src/cli/client)
-add_subdirectory(src/cli/daemon)
 add_subdirectory(src/cli/libvirt)
 add_subdirectory(src/cli/setup)
 add_subdirectory(src/cli/dev)

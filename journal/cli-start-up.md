@@ -155,3 +155,24 @@ for 48 migrations. Of the remaining faults, 160 are in the executable itself.
 It was removed again. The 2.7 ms did not bring the unprepared pause under 50 ms, and a switchover by the
 guest has no command in its pause. That did not justify a hand-written loader in assembly, which could
 also load a library long after the daemon's start, when its package has been upgraded.
+
+## A program for the daemons
+
+One binary needed a linker script that deferred gRPC's and RocksDB's initializers, and a `dlopen` module
+for HTTP, which brought a second libstdc++ into the daemons. The daemons are now `remorad`.
+`volume migrate` with a missing cluster directory; page faults by `perf stat -r 20`, instructions by callgrind:
+
+| Variant | Page faults | Instructions |
+|---|---|---|
+| 0203682 | 432 | 8.9 M |
+| One binary, with this release's additions, libblkid among them | 454 | 10.0 M |
+| Two programs, no linker script | 542 | |
+| The same, after moving `check_host_is_stopped()` to `config` | 403 | 8.7 M |
+
+The first split was slower: `dev wipe` called one function in the data directory's file, which linked
+RocksDB and libblkid into the CLI again. A test now checks that. I expected to need a third program for
+the commands that use gRPC (`dev`, `cluster`, `metadata`), but its initializers cost less than the split saves.
+Half of the remaining instructions are the dynamic loader's, and 37% register protobuf's descriptors.
+
+The units still run `remora node`. A unit that named `remorad` would start the new version after a crash
+while an upgrade from 0.3.0 is only staged, because no diversion covers a file that the old package lacks.

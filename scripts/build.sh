@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs missing dependencies, then builds build/release/remora and build/release/remora-bench.
+# Installs missing dependencies, then builds remora, remorad and remora-bench in build/release.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

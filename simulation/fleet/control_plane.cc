@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cli/config/config.h"
-#include "cli/config/config_templates.h"
+#include "config/config.h"
+#include "config/config_templates.h"
 #include "etcd/access_control.h"
 #include "os/subprocess.h"
 
@@ -15,9 +15,9 @@ constexpr size_t kInstanceCount = 2;
 constexpr int kFirstPlacementPort = 7399;
 constexpr Duration kCommandTimeout = 150s;
 
-cli::ConfigWriter start_config(const std::filesystem::path& path, const TlsFiles& files) {
-  cli::ConfigWriter writer(path, path.parent_path());
-  cli::add_tls_files(writer, "", files);
+ConfigWriter start_config(const std::filesystem::path& path, const TlsFiles& files) {
+  ConfigWriter writer(path, path.parent_path());
+  add_tls_files(writer, "", files);
   return writer;
 }
 
@@ -37,8 +37,7 @@ ControlPlane::ControlPlane(const FleetOptions& options)
       etcd_(kEtcdMemberCount,
             {fmt::format("--auto-compaction-retention={}s", options.compaction_interval_s),
              "--heartbeat-interval=100", "--election-timeout=1000"}),
-      placement_files_(
-          etcd_.get_authority().issue({cli::kPlacementName, PeerRole::kAdministrator, {}})),
+      placement_files_(etcd_.get_authority().issue({kPlacementName, PeerRole::kAdministrator, {}})),
       cli_(get_sibling_program("remora"), directory_.get_path().string(), kCommandTimeout),
       relayed_cli_(get_sibling_program("remora"), relayed_client_directory_.get_path().string(),
                    kCommandTimeout) {}
@@ -56,7 +55,7 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
       enable_etcd_access_control(etcd_.get_endpoints(), administrator, host_names));
   std::vector<std::string> addresses;
   for (size_t index = 0; index < kInstanceCount; ++index) {
-    cli::ConfigWriter writer =
+    ConfigWriter writer =
         start_config(directory_.get_path(fmt::format("placement{}.toml", index)), placement_files_);
     writer.add_string("listen_address", addresses.emplace_back(get_instance_address(etcd_, index)));
     writer.add_strings("etcd_endpoints", etcd_.get_endpoints());
@@ -64,16 +63,14 @@ absl::Status ControlPlane::start(const std::vector<std::string>& host_names) {
                        std::chrono::round<Duration>(options_.get_replacement_delay()));
     REMORA_RETURN_IF_ERROR(writer.create_file());
   }
-  const std::string relayed_config_path =
-      relayed_client_directory_.get_path(cli::kClientConfigName);
-  for (const std::string& path :
-       {directory_.get_path(cli::kClientConfigName), relayed_config_path}) {
-    cli::ConfigWriter writer = start_config(path, administrator);
+  const std::string relayed_config_path = relayed_client_directory_.get_path(kClientConfigName);
+  for (const std::string& path : {directory_.get_path(kClientConfigName), relayed_config_path}) {
+    ConfigWriter writer = start_config(path, administrator);
     writer.add_strings("placement_endpoints", addresses);
     if (path == relayed_config_path) writer.add_string("socket", "commands.sock");
     REMORA_RETURN_IF_ERROR(writer.create_file());
   }
-  REMORA_ASSIGN_OR_RETURN(relay_, cli::CommandRelay::start(relayed_config_path));
+  REMORA_ASSIGN_OR_RETURN(relay_, CommandRelay::start(relayed_config_path));
   REMORA_RETURN_IF_ERROR(launch_instance(0));
   REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, connect_client());
   REMORA_RETURN_IF_ERROR(client.find_leader());

@@ -6,8 +6,8 @@
 
 #include "bench/load/cluster.h"
 #include "cli/client/placement_client.h"
-#include "cli/daemon/command_relay.h"
 #include "cli/dev/launched_process.h"
+#include "daemon/command_relay.h"
 #include "etcd/test_cluster.h"
 #include "simulation/fleet/options.h"
 
@@ -50,7 +50,7 @@ class ControlPlane {
   TlsFiles placement_files_;
   bench::Cluster cli_;
   bench::Cluster relayed_cli_;
-  std::unique_ptr<cli::CommandRelay> relay_;
+  std::unique_ptr<CommandRelay> relay_;
   std::mutex mutex_;  // Guards the next two, and excludes concurrent failovers.
   size_t leader_index_ = 0;
   uint64_t peak_placement_bytes_ = 0;

@@ -4,14 +4,12 @@ target_compile_definitions(remora_cli PRIVATE REMORA_VERSION="${PROJECT_VERSION}
 
 add_executable(remora main.cc)
 target_link_libraries(remora remora_cli)
+add_dependencies(remora remorad)
 # Start-up time is mostly page faults, so these keep what it touches small and contiguous.
 # journal/cli-start-up.md has the gain of each.
-set(linker_script ${CMAKE_CURRENT_SOURCE_DIR}/deferred_initializers.ld)
-target_link_options(remora PRIVATE LINKER:--gc-sections,--as-needed,--script=${linker_script}
+target_link_options(remora PRIVATE LINKER:--gc-sections,--as-needed
                                    LINKER:-zpack-relative-relocs,-zkeep-text-section-prefix)
-set_target_properties(remora PROPERTIES LINK_DEPENDS ${linker_script})
 if(NOT REMORA_SANITIZERS)
-  # remora-http.so loads the shared libstdc++, which must not bind to this copy's symbols.
   target_sources(remora PRIVATE link/static_logging.cc)
-  target_link_options(remora PRIVATE -static-libstdc++ LINKER:--exclude-libs,ALL)
+  target_link_options(remora PRIVATE -static-libstdc++)
 endif()

@@ -10,9 +10,9 @@
 #include <string>
 
 #include "cli/client/placement_client.h"
-#include "cli/common/output.h"
-#include "cli/config/config_file.h"
+#include "config/config_file.h"
 #include "metadata/names.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 

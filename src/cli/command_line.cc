@@ -11,14 +11,13 @@
 #include "cli/client/event_commands.h"
 #include "cli/client/status_command.h"
 #include "cli/command_definition.h"
-#include "cli/daemon/config_check.h"
-#include "cli/daemon/daemons.h"
 #include "cli/dev_command_line.h"
 #include "cli/host_command_line.h"
 #include "cli/libvirt/libvirt_hook.h"
 #include "cli/metadata_commands.h"
 #include "cli/setup_command_line.h"
 #include "cli/volume_command_line.h"
+#include "os/supervision.h"
 
 namespace remora::cli {
 namespace {
@@ -80,33 +79,26 @@ void add_libvirt_hook_command(CLI::App& app, Arguments& arguments) {
                     "How long a domain's start waits for the daemon and the cluster (default 90)");
 }
 
+// The daemon keeps this process's pid, and what its supervisor has passed to it.
+absl::Status execute_daemon(const char* name, const Arguments& arguments) {
+  std::vector<std::string> words = make_daemon_arguments(name, arguments.config_path);
+  if (arguments.is_check_only) words.emplace_back("--check");
+  if (arguments.is_json) words.emplace_back("--json");
+  return execute_program(words, nullptr);
+}
+
 void add_daemon_commands(CLI::App& app, Arguments& arguments) {
-  const auto add_daemon_command = [&](const char* name, auto run, auto check,
-                                      const char* description) {
-    CLI::App& command =
-        add_command(app, arguments, name, description, [&arguments, run, check]() -> CommandResult {
-          REMORA_RETURN_IF_ERROR((arguments.is_check_only ? check : run)(arguments.config_path));
-          return Output{.json = Json::object()};
-        });
+  const auto add_daemon_command = [&](const char* name, const char* description) {
+    CLI::App& command = add_command(app, arguments, name, description,
+                                    [&arguments, name] { return execute_daemon(name, arguments); });
     command.add_option("--config", arguments.config_path, "TOML configuration file")
         ->type_name("FILE")
         ->required();
     command.add_flag("--check", arguments.is_check_only,
                      "Check the configuration and the certificates, and exit");
   };
-  add_daemon_command("node", run_node, check_node_config, "Run a host's daemon in the foreground");
-  add_daemon_command("placement", run_placement, check_placement_config,
-                     "Run the placement service in the foreground");
-}
-
-// Commands use the throwing overloads of std::filesystem.
-CommandResult run_given_command(const Arguments& arguments) {
-  try {
-    return arguments.run_command();
-  } catch (const fs::filesystem_error& error) {
-    return absl::UnknownError(
-        fmt::format("cannot access '{}': {}", error.path1().string(), error.code().message()));
-  }
+  add_daemon_command("node", "Run a host's daemon in the foreground");
+  add_daemon_command("placement", "Run the placement service in the foreground");
 }
 
 // Returns the innermost command that was given, and the words that select it.
@@ -193,8 +185,8 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   if (!values->run_command) {
     return fail_with_usage(describe_missing_command(*find_given_command(app).first));
   }
-  return Invocation{[values] { return run_given_command(*values); }, values->is_json,
-                    is_volume_command};
+  return Invocation{[values] { return catch_file_system_error(values->run_command); },
+                    values->is_json};
 }
 
 }  // namespace remora::cli

@@ -3,16 +3,13 @@
 #include <functional>
 #include <variant>
 
-#include "cli/common/output.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 
 struct Invocation {
   std::function<CommandResult()> run_command;
   bool is_json = false;
-  // `remora volume ...` starts faster, because gRPC and RocksDB stay uninitialized. It must use
-  // neither.
-  bool is_volume_command = false;
 };
 
 inline constexpr int kUsageExitCode = 2;

@@ -1,6 +1,6 @@
 #include "cli/dev_command_line.h"
 
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 
 namespace remora::cli {
 namespace {

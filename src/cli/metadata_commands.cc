@@ -4,7 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/config/daemon_config.h"
+#include "config/daemon_config.h"
 #include "etcd/etcd_store.h"
 #include "metadata/keys.h"
 #include "network/tls_network.h"

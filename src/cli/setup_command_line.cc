@@ -5,11 +5,11 @@
 #include <memory>
 
 #include "base/status_macros.h"
-#include "cli/common/addresses.h"
-#include "cli/common/sizes.h"
-#include "cli/config/daemon_config.h"
 #include "cli/setup/cluster_commands.h"
 #include "cli/setup/join_commands.h"
+#include "config/addresses.h"
+#include "config/daemon_config.h"
+#include "config/sizes.h"
 #include "metadata/domain_names.h"
 
 namespace remora::cli {

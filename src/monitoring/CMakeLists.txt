@@ -1,5 +1,5 @@
-remora_library(monitoring DEPENDS remora_http remora_placement remora_reactor remora_tls
-               TEST_DEPENDS PkgConfig::http_libraries)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+remora_library(monitoring DEPENDS remora_config remora_http remora_reactor PkgConfig::prometheus)
 target_compile_definitions(remora_monitoring PRIVATE REMORA_VERSION="${PROJECT_VERSION}")
 
 # Embeds the status page's files as raw string literals.

@@ -3,9 +3,10 @@
 #include <absl/strings/match.h>
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <prometheus/text_serializer.h>
 
 #include "base/status_macros.h"
-#include "http/module_loader.h"
+#include "config/addresses.h"
 #include "os/background_log.h"
 #include "reactor/stall_detector.h"
 #include "tls/certificates.h"
@@ -56,32 +57,24 @@ void add_process_metrics(MetricSet& metrics, const std::set<std::string>& certif
 
 }  // namespace
 
-bool is_loopback_ip(const std::string& ip) { return ip.starts_with("127.") || ip == "::1"; }
-
 absl::StatusOr<std::unique_ptr<MonitoringServer>> MonitoringServer::start(
     Reactor& reactor, ServerOptions options, std::unique_ptr<Content> content) {
-  REMORA_ASSIGN_OR_RETURN(const http::Module* module, http::load_module());
   std::unique_ptr<MonitoringServer> self(
-      new MonitoringServer(reactor, *module, std::move(options), std::move(content)));
+      new MonitoringServer(reactor, std::move(options), std::move(content)));
   const auto handle_request = [&server = *self](const http::Request& request) {
     absl::StatusOr<http::Response> response = server.serve_request(request);
     if (response.ok()) return *std::move(response);
     return http::Response{get_http_status_code(response.status()), "text/plain; charset=utf-8",
                           std::string(response.status().message()) + "\n"};
   };
-  std::string error_message;
-  self->server_ = module->start_server(self->options_.ip, self->options_.port, kThreadCount,
-                                       handle_request, error_message);
-  if (!self->server_) return absl::UnavailableError(error_message);
+  REMORA_ASSIGN_OR_RETURN(self->server_, http::start_server(self->options_.ip, self->options_.port,
+                                                            kThreadCount, handle_request));
   return self;
 }
 
-MonitoringServer::MonitoringServer(Reactor& reactor, const http::Module& module,
-                                   ServerOptions options, std::unique_ptr<Content> content)
-    : module_(module),
-      options_(std::move(options)),
-      content_(std::move(content)),
-      bridge_(reactor) {}
+MonitoringServer::MonitoringServer(Reactor& reactor, ServerOptions options,
+                                   std::unique_ptr<Content> content)
+    : options_(std::move(options)), content_(std::move(content)), bridge_(reactor) {}
 
 absl::StatusOr<http::Response> MonitoringServer::serve_request(const http::Request& request) {
   const bool is_scrape = request.path == kMetricsPath;
@@ -96,7 +89,7 @@ absl::StatusOr<http::Response> MonitoringServer::serve_metrics() {
   REMORA_RETURN_IF_ERROR(content_->collect_metrics(bridge_, metrics));
   add_process_metrics(metrics, options_.certificate_paths);
   return http::Response{.content_type = "text/plain; version=0.0.4; charset=utf-8",
-                        .body = module_.serialize_metrics(metrics.get_families())};
+                        .body = prometheus::TextSerializer().Serialize(metrics.get_families())};
 }
 
 }  // namespace remora::monitoring

@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "http/http_module.h"
+#include "http/server.h"
 #include "monitoring/metric_set.h"
 #include "monitoring/reactor_bridge.h"
 
@@ -43,19 +43,15 @@ class MonitoringServer {
   int get_port() const { return server_->get_port(); }
 
  private:
-  MonitoringServer(Reactor& reactor, const http::Module& module, ServerOptions options,
-                   std::unique_ptr<Content> content);
+  MonitoringServer(Reactor& reactor, ServerOptions options, std::unique_ptr<Content> content);
 
   absl::StatusOr<http::Response> serve_request(const http::Request& request);
   absl::StatusOr<http::Response> serve_metrics();
 
-  const http::Module& module_;
   const ServerOptions options_;
   std::unique_ptr<Content> content_;
   ReactorBridge bridge_;
   std::unique_ptr<http::Server> server_;
 };
-
-bool is_loopback_ip(const std::string& ip);
 
 }  // namespace remora::monitoring

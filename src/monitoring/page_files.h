@@ -2,7 +2,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "http/http_module.h"
+#include "http/server.h"
 
 namespace remora::monitoring {
 

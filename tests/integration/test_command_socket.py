@@ -93,3 +93,10 @@ def test_daemon_with_another_wire_format_is_named_with_the_remedy(cluster):
                 cluster.run("volume list")
         finally:
             server.shutdown()
+
+
+def test_cli_links_no_library_that_only_the_daemons_need():
+    """Each would lengthen a migration's pause; see journal/cli-start-up.md."""
+    symbols = subprocess.check_output(["nm", BUILD_DIRECTORY / "remora"], text=True)
+    assert "migrate_volume" in symbols
+    assert [name for name in ("rocksdb", "blkid_", "httplib") if name in symbols] == []

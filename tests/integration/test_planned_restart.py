@@ -64,12 +64,13 @@ def test_requests_that_cannot_commit_outlast_a_restart(cluster):
 
 
 def test_reload_runs_the_replaced_program(cluster, tmp_path):
-    program = Path(shutil.copy(BUILD_DIRECTORY / "remora", tmp_path))
-    Cluster(cluster.directory, program).run("dev restart host0")
+    program = Path(shutil.copy(BUILD_DIRECTORY / "remorad", tmp_path))
+    client_program = Path(shutil.copy(BUILD_DIRECTORY / "remora", tmp_path))
+    Cluster(cluster.directory, client_program).run("dev restart host0")
     guest = create_filled_guest(cluster)
     pid = cluster.get_processes()["host0"]["pid"]
     program.unlink()
-    shutil.copy(BUILD_DIRECTORY / "remora", program)
+    shutil.copy(BUILD_DIRECTORY / "remorad", program)
     assert not Path(f"/proc/{pid}/exe").samefile(program)
     cluster.reload("host0")
     assert Path(f"/proc/{pid}/exe").samefile(program)

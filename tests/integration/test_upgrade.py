@@ -24,7 +24,7 @@ pytestmark = pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="REMORA_PREVIOUS_PR
 
 def install_program(program, directory):
     """Replaces the files without changing those of running processes."""
-    for source in (program, *program.parent.glob("remora-http.so")):
+    for source in (program, *program.parent.glob("remorad"), *program.parent.glob("*.so")):
         (directory / source.name).unlink(missing_ok=True)
         shutil.copy(source, directory)
 
@@ -54,7 +54,7 @@ def reload_hosts(cluster, names):
     pids = [cluster.get_processes()[name]["pid"] for name in names]
     for pid in pids:
         os.kill(pid, signal.SIGHUP)
-    program = cluster.directory.parent / "remora"
+    program = cluster.directory.parent / "remorad"
     wait_until(lambda: all(program.samefile(f"/proc/{pid}/exe") for pid in pids),
                description=f"{names} to execute the current program")
 

@@ -140,6 +140,7 @@ def run_cluster(options: str, user: str | None = None) -> Iterator[Cluster]:
         else:
             # The build directory may be closed to that user.
             shutil.chown(directory, user)
+            shutil.copy(BUILD_DIRECTORY / "remorad", directory)
             program = Path(shutil.copy(BUILD_DIRECTORY / "remora", directory))
             cluster = Cluster(cluster_directory, program, user)
         cluster.start(options)

@@ -7,8 +7,8 @@
 
 #include "cli/client/host_commands.h"
 #include "cli/client/volume_commands.h"
-#include "cli/config/config.h"
 #include "cli/dev/dev_setup.h"
+#include "config/config.h"
 #include "network/tls_network.h"
 #include "os/temporary_directory.h"
 #include "proto/host_control.pb.h"

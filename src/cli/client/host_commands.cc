@@ -5,7 +5,7 @@
 #include "base/status_macros.h"
 #include "cli/client/progress_output.h"
 #include "cli/client/waiting.h"
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 #include "proto/host_control.pb.h"
 
 namespace remora::cli {

@@ -11,7 +11,7 @@
 #include "cli/client/image_checks.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qemu_img.h"
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "proto/host_control.pb.h"

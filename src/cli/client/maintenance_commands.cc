@@ -5,7 +5,7 @@
 
 #include "cli/client/progress_output.h"
 #include "cli/client/waiting.h"
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 
 namespace remora::cli {
 namespace {

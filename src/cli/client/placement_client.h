@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/status_macros.h"
-#include "cli/config/config.h"
+#include "config/config.h"
 #include "proto/admin.pb.h"
 #include "reactor/reactor.h"
 #include "rpc/channel.h"

@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <utility>
 
-#include "cli/common/output.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 namespace {

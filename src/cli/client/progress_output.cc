@@ -3,7 +3,7 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 #include "placement/control/conditions.h"
 
 namespace remora::cli {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "cli/common/output.h"
+#include "os/command_output.h"
 #include "proto/maintenance.pb.h"
 
 namespace remora::cli {

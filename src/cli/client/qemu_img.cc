@@ -6,7 +6,7 @@
 #include <sys/wait.h>
 
 #include "base/status_macros.h"
-#include "cli/common/output.h"
+#include "os/command_output.h"
 #include "os/subprocess.h"
 
 namespace remora::cli {

@@ -6,7 +6,7 @@
 #include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/volume_commands.h"
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 #include "network/tls_network.h"
 #include "os/files.h"
 #include "os/interrupt.h"

@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 
 #include "cli/client/progress_output.h"
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 #include "placement/control/conditions.h"
 #include "placement/planning/copy_admission.h"
 

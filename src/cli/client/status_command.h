@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/client/placement_client.h"
-#include "cli/common/output.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 

@@ -8,7 +8,7 @@
 
 #include "base/status_macros.h"
 #include "cli/client/volume_list_commands.h"
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 #include "proto/host_control.pb.h"
 
 namespace remora::cli {

@@ -7,7 +7,7 @@
 
 #include "base/status_macros.h"
 #include "cli/client/progress_output.h"
-#include "cli/common/sizes.h"
+#include "config/sizes.h"
 #include "proto/volumes.pb.h"
 
 namespace remora::cli {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "cli/common/output.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 namespace {

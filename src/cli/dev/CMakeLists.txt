@@ -1,1 +1,1 @@
-remora_library(cli_dev DEPENDS remora_cli_client remora_cli_daemon)
+remora_library(cli_dev DEPENDS remora_cli_client remora_etcd)

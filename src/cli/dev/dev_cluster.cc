@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
-#include "cli/config/config_file.h"
-#include "cli/config/daemon_config.h"
+#include "config/config_file.h"
+#include "config/daemon_config.h"
 
 namespace remora::cli {
 namespace {

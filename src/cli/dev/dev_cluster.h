@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/config/cluster_directory.h"
 #include "cli/dev/launched_process.h"
+#include "config/cluster_directory.h"
 
 namespace remora::cli {
 

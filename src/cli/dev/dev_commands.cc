@@ -8,10 +8,9 @@
 #include <set>
 
 #include "base/status_macros.h"
-#include "cli/config/daemon_config.h"
-#include "cli/daemon/file_data_directory.h"
 #include "cli/dev/dev_supervisor.h"
 #include "cli/dev/status_page_check.h"
+#include "config/daemon_config.h"
 #include "os/files.h"
 
 namespace remora::cli {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/common/output.h"
 #include "cli/dev/dev_setup.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 

@@ -8,9 +8,9 @@
 #include <random>
 
 #include "base/status_macros.h"
-#include "cli/common/addresses.h"
-#include "cli/config/config_templates.h"
-#include "cli/config/daemon_config.h"
+#include "config/addresses.h"
+#include "config/config_templates.h"
+#include "config/daemon_config.h"
 #include "os/files.h"
 
 namespace remora::cli {

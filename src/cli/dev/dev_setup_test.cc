@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "cli/config/daemon_config.h"
+#include "config/daemon_config.h"
 #include "os/temporary_directory.h"
 
 namespace remora::cli {

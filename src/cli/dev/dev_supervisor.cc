@@ -5,10 +5,10 @@
 
 #include "base/status_macros.h"
 #include "cli/client/placement_client.h"
-#include "cli/daemon/supervision.h"
 #include "etcd/access_control.h"
 #include "os/disk_completion_core.h"
 #include "os/files.h"
+#include "os/supervision.h"
 
 namespace remora::cli {
 namespace {
@@ -32,9 +32,8 @@ absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const 
     avoid_disk_completion_core();  // The daemons do this themselves.
     options.arguments = {"etcd", "--config-file", cluster.get_config_path(name)};
   } else {
-    options.arguments = {fs::read_symlink("/proc/self/exe"),
-                         is_host_name(name) ? "node" : "placement", "--config",
-                         cluster.get_config_path(name)};
+    options.arguments = make_daemon_arguments(is_host_name(name) ? "node" : "placement",
+                                              cluster.get_config_path(name));
   }
   fs::create_directories(options.working_directory);
   fs::create_directories(options.log_path.parent_path());

@@ -16,9 +16,9 @@
 #include <span>
 
 #include "base/status_macros.h"
-#include "cli/daemon/supervision.h"
 #include "os/files.h"
 #include "os/subprocess.h"
+#include "os/supervision.h"
 #include "os/system_error.h"
 
 namespace remora::cli {

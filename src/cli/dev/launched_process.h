@@ -11,10 +11,10 @@
 #include <string>
 #include <vector>
 
-#include "cli/daemon/supervision.h"
 #include "io/event_loop.h"
 #include "os/descriptor_passing.h"
 #include "os/process.h"
+#include "os/supervision.h"
 
 namespace remora::cli {
 

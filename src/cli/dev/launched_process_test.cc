@@ -6,8 +6,8 @@
 #include <csignal>
 #include <thread>
 
-#include "cli/daemon/supervision.h"
 #include "os/files.h"
+#include "os/supervision.h"
 #include "os/temporary_directory.h"
 
 namespace remora::cli {

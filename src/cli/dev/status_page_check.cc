@@ -4,7 +4,7 @@
 #include <netdb.h>
 #include <sys/socket.h>
 
-#include "cli/common/addresses.h"
+#include "config/addresses.h"
 #include "os/file_descriptor.h"
 
 namespace remora::cli {

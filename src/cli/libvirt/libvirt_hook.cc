@@ -7,12 +7,12 @@
 #include <iterator>
 #include <thread>
 
-#include "cli/config/daemon_config.h"
 #include "cli/libvirt/guest_exit.h"
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "cli/libvirt/parallel_volumes.h"
 #include "cli/libvirt/start_watcher.h"
+#include "config/daemon_config.h"
 
 namespace remora::cli {
 namespace {

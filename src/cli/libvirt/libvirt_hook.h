@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <string>
 
-#include "cli/common/output.h"
 #include "io/event_loop.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 

@@ -7,8 +7,8 @@
 #include <set>
 
 #include "base/status_macros.h"
-#include "cli/common/addresses.h"
-#include "cli/config/config_templates.h"
+#include "config/addresses.h"
+#include "config/config_templates.h"
 #include "etcd/access_control.h"
 #include "metadata/names.h"
 #include "os/files.h"

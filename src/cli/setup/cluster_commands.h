@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/common/output.h"
-#include "cli/config/config.h"
+#include "config/config.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 

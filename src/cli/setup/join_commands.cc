@@ -11,7 +11,7 @@
 #include <set>
 
 #include "base/status_macros.h"
-#include "cli/config/daemon_config.h"
+#include "config/daemon_config.h"
 #include "network/sockets.h"
 #include "os/files.h"
 #include "os/system_error.h"

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <string>
 
-#include "cli/common/output.h"
-#include "cli/config/config_templates.h"
+#include "config/config_templates.h"
+#include "os/command_output.h"
 
 namespace remora::cli {
 

@@ -1,1 +1,0 @@
-remora_library(cli_common DEPENDS remora_os)

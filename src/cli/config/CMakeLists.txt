@@ -1,1 +1,0 @@
-remora_library(cli_config DEPENDS remora_cli_common remora_monitoring remora_node)

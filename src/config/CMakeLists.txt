@@ -1,0 +1,1 @@
+remora_library(config DEPENDS remora_node remora_placement remora_tls)

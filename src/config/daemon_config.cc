@@ -1,0 +1,162 @@
+#include "config/daemon_config.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+#include <sched.h>
+#include <sys/un.h>
+
+#include "base/status_macros.h"
+#include "config/addresses.h"
+#include "config/config_file.h"
+#include "config/sizes.h"
+#include "metadata/domain_names.h"
+#include "metadata/names.h"
+#include "os/command_output.h"
+#include "os/files.h"
+
+namespace remora {
+namespace {
+
+using enum ConfigFile::Presence;
+
+// Twice what the store reserves for itself on a small disk.
+constexpr uint64_t kMinCapacityBytes = 32 * kMiB;
+constexpr size_t kMaxSocketDirectoryBytes =
+    sizeof(sockaddr_un::sun_path) - sizeof("/0123456789abcdef.sock");
+
+absl::Status validate_log_level(const std::string& level) {
+  if (level == "debug" || level == "info" || level == "warning" || level == "error") {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError("expected debug, info, warning or error, found '" + level +
+                                    "'");
+}
+
+// An ambiguous name is only a warning, so that a host that ran with it starts after an upgrade.
+absl::Status check_configured_domain(const std::string& domain) {
+  absl::Status status = metadata::validate_domain(domain);
+  if (status.ok() || absl::StripAsciiWhitespace(domain).empty()) return status;
+  print_diagnostic("remora: warning: domain: " + std::string(status.message()));
+  return absl::OkStatus();
+}
+
+// Daemons whose listen addresses differ in the port, or in a loopback IP, get different results.
+std::string get_default_http_address(const std::string& listen_address) {
+  constexpr int kPortOffset = 2000;
+  const int port = get_address_port(listen_address);
+  const bool is_loopback = is_loopback_ip(get_address_host(listen_address));
+  return replace_address_port(
+      is_loopback ? listen_address : "127.0.0.1",
+      port == 0 || port + kPortOffset > UINT16_MAX ? 0 : port + kPortOffset);
+}
+
+void read_daemon_config(ConfigFile& file, const std::string& listen_address, DaemonConfig& config) {
+  config.http_address = get_default_http_address(listen_address);
+  file.read_string("http_address", kOptional, config.http_address, validate_bind_address);
+  file.read_strings("etcd_endpoints", config.etcd_endpoints, validate_etcd_endpoint);
+  read_tls_files(file, config.tls);
+  config.etcd_tls = config.tls;
+  read_etcd_tls_files(file, config.etcd_tls);
+  file.read_optional_paths("relayed_clients", config.relayed_client_paths);
+  file.read_string("log_level", kOptional, config.log_level, validate_log_level);
+}
+
+}  // namespace
+
+int choose_io_thread_count(int device_count, int share_count) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::clamp(CPU_COUNT(&cores) / share_count, 1,
+                    std::min(device_count + 4, kMaxIoThreadCount));
+}
+
+absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
+  NodeConfig config;
+  ConfigFile file(path);
+  file.read_string("name", kRequired, config.node.host_name, metadata::validate_host_name);
+  file.read_string("domain", kRequired, config.node.domain, check_configured_domain);
+  config.node.domain = metadata::normalize_domain(config.node.domain);
+  file.read_string("listen_address", kRequired, config.node.listen_address,
+                   validate_listen_address);
+  std::vector<std::string> directories;
+  std::vector<uint64_t> capacities;
+  file.read_paths("data_directory", directories);
+  file.read_sizes("capacity", directories.size(), capacities, validate_capacity);
+  config.store.is_thin = false;
+  file.read_boolean("thin", config.store.is_thin);
+  file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
+  file.read_size("copy_rate_min", kOptional, config.node.copy_rates.min_bytes_per_second);
+  file.read_size("copy_rate_max", kOptional, config.node.copy_rates.max_bytes_per_second);
+  config.io_thread_count = choose_io_thread_count(static_cast<int>(directories.size()), 4);
+  file.read_count("io_thread_count", kOptional, config.io_thread_count, kMaxIoThreadCount);
+  file.read_size("map_cache", kOptional, config.store.map_cache_bytes);
+  file.read_seconds("scrub_period_seconds", config.store.scrub_period);
+  read_daemon_config(file, config.node.listen_address, config.daemon);
+  REMORA_RETURN_IF_ERROR(file.finish());
+  const CopyRates& rates = config.node.copy_rates;
+  if (rates.min_bytes_per_second > rates.max_bytes_per_second) {
+    return absl::InvalidArgumentError(fmt::format("{}: copy_rate_min={} exceeds copy_rate_max={}",
+                                                  path.string(),
+                                                  format_exact_size(rates.min_bytes_per_second),
+                                                  format_exact_size(rates.max_bytes_per_second)));
+  }
+  for (size_t index = 0; index < directories.size(); ++index) {
+    config.devices.push_back({directories[index], capacities[index]});
+  }
+  config.store.host_name = config.node.host_name;
+  return config;
+}
+
+absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path) {
+  PlacementConfig config;
+  ConfigFile file(path);
+  file.read_string("listen_address", kRequired, config.placement.listen_address, validate_endpoint);
+  file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
+  file.read_seconds("step_interval_seconds", config.placement.step_interval);
+  read_daemon_config(file, config.placement.listen_address, config.daemon);
+  REMORA_RETURN_IF_ERROR(file.finish());
+  return config;
+}
+
+absl::Status validate_capacity(uint64_t capacity_bytes) {
+  if (capacity_bytes >= kMinCapacityBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("a capacity of {} is below the minimum of {}",
+                                                format_exact_size(capacity_bytes),
+                                                format_exact_size(kMinCapacityBytes)));
+}
+
+// The capacity cannot change later, and a map that runs out of space fails its store.
+absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t capacity_bytes) {
+  constexpr uint64_t kMaxCapacityPercent = 97;
+  const std::filesystem::path log_path = directory / kStoreLogName;
+  const std::filesystem::file_status log = symlink_status(log_path);
+  // The daemon creates an empty file again.
+  if (exists(log) && (!is_regular_file(log) || file_size(log_path) != 0)) return absl::OkStatus();
+  const uint64_t available_bytes = space(directory).available;
+  if (capacity_bytes <= available_bytes / 100 * kMaxCapacityPercent) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "a capacity of {} exceeds {}% of the {} that are free in {}; the block map needs the rest",
+      format_exact_size(capacity_bytes), kMaxCapacityPercent, format_size(available_bytes),
+      directory.string()));
+}
+
+absl::Status check_host_is_stopped(const NodeConfig& config) {
+  // A killed process holds its locks until its last requests have completed.
+  constexpr Duration kUnlockTimeout = 2s;
+  for (const DeviceConfig& device : config.devices) {
+    absl::Status status =
+        wait_until_unlocked(device.directory + "/" + kStoreLogName, kUnlockTimeout);
+    // Any other error takes only that device out of service.
+    if (absl::IsAborted(status)) return status;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status validate_socket_directory(const std::string& directory) {
+  if (directory.size() <= kMaxSocketDirectoryBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} has {} bytes, but the limit of Unix socket paths leaves at most {}",
+                  directory, directory.size(), kMaxSocketDirectoryBytes));
+}
+
+}  // namespace remora

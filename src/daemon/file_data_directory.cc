@@ -1,0 +1,215 @@
+#include "daemon/file_data_directory.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+
+#include <thread>
+
+#include "base/status_macros.h"
+#include "disk/file_disk.h"
+#include "disk/ring_disk.h"
+#include "os/files.h"
+#include "os/mounts.h"
+#include "os/system_error.h"
+#include "store/format/superblock.h"
+#include "store/rocksdb_store.h"
+
+namespace remora {
+namespace {
+
+namespace fs = std::filesystem;
+
+uint64_t get_log_bytes(const DeviceConfig& device) {
+  return device.capacity_bytes / kBlockBytes * kBlockBytes;
+}
+
+// Returns nothing if the data file has no intact superblock.
+absl::StatusOr<std::optional<proto::Superblock>> read_superblock(const std::string& log_path) {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor log, open_file(log_path, O_RDONLY));
+  std::vector<std::byte> slots(store::kSuperblockSlotCount * kBlockBytes);
+  if (pread(log.get(), slots.data(), slots.size(), 0) < 0) {
+    return absl::UnavailableError(make_errno_status("cannot read {}", log_path).message());
+  }
+  posix_fadvise(log.get(), 0, 0,
+                POSIX_FADV_DONTNEED);  // Cached pages would make direct writes block.
+  absl::StatusOr<proto::Superblock> superblock = store::decode_superblock(slots);
+  if (absl::IsDataLoss(superblock.status())) return std::nullopt;
+  REMORA_RETURN_IF_ERROR(superblock.status());
+  return *std::move(superblock);
+}
+
+class FileDataDirectory final : public DataDirectory {
+ public:
+  FileDataDirectory(Reactor& reactor, const DeviceConfig& device, StoreOptions options)
+      : reactor_(reactor),
+        path_(device.directory),
+        log_path_(path_ + "/" + kStoreLogName),
+        map_path_(path_ + "/map"),
+        revision_path_(path_ + "/watermark-revision"),
+        size_bytes_(get_log_bytes(device)),
+        options_(std::move(options)) {}
+
+  EventLoop& get_loop() const override { return reactor_; }
+  const std::string& get_path() const override { return path_; }
+
+  void inspect(ResultCallback<State> done) override {
+    run_on_thread<absl::StatusOr<State>>([this](const std::stop_token&) { return read_state(); },
+                                         std::move(done));
+  }
+
+  void open_store(OpenMode mode, ResultCallback<Store*> done) override {
+    auto reopen = [this, mode, done = std::move(done)]() mutable {
+      store_.reset();
+      disk_.reset();
+      run_on_thread<absl::StatusOr<Files>>(
+          std::bind_front(&FileDataDirectory::open_files, this, mode),
+          [this, mode, done = std::move(done)](absl::StatusOr<Files> files) mutable {
+            files.ok() ? recover_store(mode, *std::move(files), std::move(done))
+                       : done(files.status());
+          });
+    };
+    // A store must not be destroyed inside its own completion.
+    auto defer_reopen = [this, reopen = lifetime_.guard(std::move(reopen))]() mutable {
+      reactor_.defer(std::move(reopen));
+    };
+    // Unlike the destructor, close() leaves the waiting for RocksDB to another thread.
+    store_ ? store_->close(std::move(defer_reopen)) : defer_reopen();
+  }
+
+  void write_watermark_revision(Revision revision, StatusCallback done) override {
+    const auto write_file = [this, revision](const std::stop_token&) {
+      return replace_file(revision_path_, fmt::format("{}\n", revision), S_IRUSR | S_IWUSR);
+    };
+    run_on_thread<absl::Status>(write_file, std::move(done));
+  }
+
+ private:
+  struct Files {
+    FileDescriptor log;
+    std::unique_ptr<MapDatabase> database;
+  };
+
+  template <class Result, class Function>
+  void run_on_thread(Function function, Callback<void(Result)> done) {
+    thread_ = std::jthread(
+        [this, function, previous = std::move(thread_),
+         done = lifetime_.guard(std::move(done))](const std::stop_token& stop) mutable {
+          if (previous.joinable()) previous.join();
+          Result result;
+          try {
+            result = function(stop);
+          } catch (const fs::filesystem_error& error) {
+            result = absl::UnavailableError(error.what());
+          }
+          reactor_.post([done = std::move(done), result = std::move(result)]() mutable {
+            done(std::move(result));
+          });
+        });
+  }
+
+  bool has_log() const { return fs::exists(fs::symlink_status(log_path_)); }
+  // Without this file, RocksDB would create a new database and delete the tables.
+  bool has_map() const { return fs::exists(map_path_ + "/CURRENT"); }
+
+  absl::StatusOr<State> read_state() const {
+    State state{.mount_point = find_mount_point(map_path_)};
+    if (has_map()) {
+      state.is_incomplete = !has_log();
+      std::error_code error;  // The size of a device, or of a deleted file, is a constant.
+      state.file_bytes = fs::file_size(log_path_, error);
+      for (const auto& file : fs::directory_iterator(map_path_))
+        state.file_bytes += file.file_size(error);
+    } else if (const auto mount_point = find_absent_mount(map_path_)) {
+      return absl::NotFoundError(fmt::format(
+          "/etc/fstab lists mount point {}, where nothing is mounted", mount_point->string()));
+    } else {
+      if (has_log()) {
+        REMORA_ASSIGN_OR_RETURN(const auto superblock, read_superblock(log_path_));
+        state.is_incomplete = superblock && store::is_format_complete(*superblock);
+      }
+      state.is_empty = !state.is_incomplete;
+    }
+    if (!absl::SimpleAtoi(read_file(revision_path_).value_or(""), &state.watermark_revision)) {
+      state.watermark_revision = 0;
+    }
+    return state;
+  }
+
+  // Creates nothing, so that an absent part can be moved back.
+  absl::Status check_files(OpenMode mode) const {
+    if (has_log()) {
+      REMORA_ASSIGN_OR_RETURN(const auto superblock, read_superblock(log_path_));
+      if (superblock) {
+        REMORA_RETURN_IF_ERROR(
+            store::check_host_name("data file", superblock->host_name(), options_.host_name));
+      } else if (fs::is_symlink(log_path_) || fs::is_block_file(log_path_)) {
+        REMORA_RETURN_IF_ERROR(check_no_foreign_signature(log_path_));
+      }
+    }
+    REMORA_ASSIGN_OR_RETURN(const State state, read_state());
+    if (mode == OpenMode::kFormat || !state.is_incomplete) return absl::OkStatus();
+    return absl::DataLossError(
+        fmt::format("{} does not exist", has_log() ? map_path_ + "/CURRENT" : log_path_));
+  }
+
+  absl::StatusOr<Files> open_files(OpenMode mode, const std::stop_token& stop) const {
+    fs::create_directories(path_);
+    // Without the lock, the partial file could be one that another process still writes.
+    REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(path_));
+    fs::remove(log_path_ + kPartialFileSuffix);
+    REMORA_RETURN_IF_ERROR(check_files(mode));
+    if (!options_.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(path_, size_bytes_));
+    const Allocation allocation = options_.is_thin ? Allocation::kSparse : Allocation::kWritten;
+    Files files;
+    REMORA_ASSIGN_OR_RETURN(files.log, open_disk_file(log_path_, size_bytes_, allocation, stop));
+    if (mode == OpenMode::kFormat) REMORA_RETURN_IF_ERROR(destroy_rocksdb_map_database(map_path_));
+    const auto post = [&reactor = reactor_](Callback<void()> callback) {
+      reactor.post(std::move(callback));
+    };
+    REMORA_ASSIGN_OR_RETURN(files.database,
+                            open_rocksdb_map_database(map_path_, size_bytes_, post));
+    return files;
+  }
+
+  void recover_store(OpenMode mode, Files files, ResultCallback<Store*> done) {
+    auto disk = RingDisk::create(reactor_, std::move(files.log), log_path_, size_bytes_);
+    if (!disk.ok()) return done(disk.status());
+    disk_ = *std::move(disk);
+    StoreOptions options = options_;
+    options.is_format_requested = mode == OpenMode::kFormat;
+    store_ = remora::open_store(reactor_, *disk_, std::move(files.database), std::move(options),
+                                [this, done = std::move(done)](absl::Status status) mutable {
+                                  status.ok() ? done(store_.get()) : done(std::move(status));
+                                });
+  }
+
+  Reactor& reactor_;
+  const std::string path_;
+  const std::string log_path_;
+  const std::string map_path_;
+  const std::string revision_path_;
+  const uint64_t size_bytes_;
+  const StoreOptions options_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Store> store_;
+  Lifetime lifetime_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<DataDirectory> create_file_data_directory(Reactor& reactor,
+                                                          const DeviceConfig& device,
+                                                          StoreOptions options) {
+  return std::make_unique<FileDataDirectory>(reactor, device, std::move(options));
+}
+
+absl::Status check_capacities(const NodeConfig& config) {
+  for (const DeviceConfig& device : config.devices) {
+    REMORA_RETURN_IF_ERROR(
+        check_disk_size(device.directory + "/" + kStoreLogName, get_log_bytes(device)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace remora

@@ -1,0 +1,67 @@
+#include "daemon/reactor_threads.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "network/tls_network.h"
+
+namespace remora {
+
+absl::StatusOr<std::unique_ptr<ReactorThreads>> ReactorThreads::create(Reactor& control,
+                                                                       Network& network,
+                                                                       size_t io_thread_count) {
+  std::unique_ptr<ReactorThreads> result(new ReactorThreads(control, network));
+  for (size_t index = 0; index <= io_thread_count; ++index) {
+    const ReactorOptions options = index < io_thread_count
+                                       ? ReactorOptions{.name = fmt::format("io{}", index)}
+                                       : ReactorOptions{.poll_duration = {}, .name = "bulk"};
+    REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(options));
+    auto shared_network = share_network(network, *reactor);
+    result->threads_.push_back({options.name, std::move(reactor), std::move(shared_network), {}});
+  }
+  return result;
+}
+
+ReactorThreads::~ReactorThreads() {
+  stop_handshakes(network_);
+  for (bool has_dropped = true; std::exchange(has_dropped, false);) {
+    for (const Thread& thread : threads_) has_dropped |= thread.reactor->drop_callbacks();
+    has_dropped |= control_.drop_callbacks();
+  }
+}
+
+NodeThreads ReactorThreads::get_node_threads() const {
+  NodeThreads result{.control = {control_, network_},
+                     .bulk = {*threads_.back().reactor, *threads_.back().network}};
+  for (size_t index = 0; index + 1 < threads_.size(); ++index) {
+    result.io.push_back({*threads_[index].reactor, *threads_[index].network});
+  }
+  return result;
+}
+
+std::vector<Reactor*> ReactorThreads::get_io_reactors() const {
+  std::vector<Reactor*> reactors;
+  for (size_t index = 0; index + 1 < threads_.size(); ++index)
+    reactors.push_back(threads_[index].reactor.get());
+  return reactors;
+}
+
+void ReactorThreads::start_threads(const std::function<void(size_t)>& on_exit) {
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    Thread& thread = threads_[index];
+    thread.thread =
+        std::thread([&thread, on_exit, index, is_io_thread = index + 1 < threads_.size()] {
+          pthread_setname_np(pthread_self(), thread.name.c_str());
+          if (is_io_thread) request_short_time_slice();
+          thread.reactor->run();
+          if (is_io_thread) on_exit(index);
+        });
+  }
+}
+
+void ReactorThreads::stop_threads() {
+  for (const Thread& thread : threads_) thread.reactor->stop();
+  for (Thread& thread : threads_) thread.thread.join();
+}
+
+}  // namespace remora
