@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: The p99 {{ $labels.operation }} latency on {{ $labels.host }} exceeds 20 ms.
           runbook: docs/monitoring.md#remoralatencyhigh
+      - alert: RemoraMemberSlow
+        expr: sum by (member) (remora_slow_members) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Writes to {{ $labels.member }} are far slower than to other members.
+          runbook: docs/monitoring.md#remoramemberslow
 
   - name: remora-hosts
     rules:

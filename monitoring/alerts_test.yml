@@ -168,6 +168,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'remora_slow_members{host="a",member="slow"}', values: 2x5 stale}
+      - {series: 'remora_slow_members{host="b",member="slow"}', values: _x4 1x10}
+      - {series: 'remora_slow_members{host="a",member="a"}', values: 1x3 0 1x10}
+    alert_rule_test:
+      - {alertname: RemoraMemberSlow, eval_time: 9m}
+      - alertname: RemoraMemberSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, member: slow}
+            exp_annotations:
+              summary: "Writes to slow are far slower than to other members."
+              runbook: docs/monitoring.md#remoramemberslow
+
+  - interval: 1m
+    input_series:
       - {series: 'remora_store_cleaning_pressure{host="h",store="/a"}', values: 1x30}
       - {series: 'remora_store_cleaning_pressure{host="h",store="/b"}', values: 0.5x30}
     alert_rule_test:

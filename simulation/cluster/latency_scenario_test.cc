@@ -105,6 +105,31 @@ class LatencyScenarioTest : public ScenarioFixture {
   }
 };
 
+TEST_P(LatencyScenarioTest, StatisticsNameTwoSlowMembersUntilTheyRecover) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_volumes({}, 5));
+  const std::vector<Host*> slow_hosts = list_hosts(proto::ROLE_FULL);
+  ASSERT_EQ(slow_hosts.size(), 2);
+  for (const bool is_fault_active : {true, false}) {
+    for (Host* host : slow_hosts) {
+      get_disk(*host).get_options() =
+          is_fault_active ? DiskOptions{.latency = {24ms, 24ms}} : DiskOptions();
+    }
+    run_load({.volume = volume, .mean_interval = 20ms}, 11s);
+    const auto attachments = fetch_statistics(get_owner())->attachments();
+    const auto attachment =
+        std::ranges::find(attachments, volume->record.name(), &proto::AttachmentStatistics::volume);
+    ASSERT_EQ(attachment->members_size(), 4);
+    for (const proto::MemberStatistics& member : attachment->members()) {
+      const Host& host = cluster->get_host(member.host());
+      const bool is_slow = is_fault_active && std::ranges::count(slow_hosts, &host) != 0;
+      const proto::StoreLoad store = fetch_statistics(host)->stores(0).load();
+      EXPECT_EQ(member.is_slow(), is_slow) << member.host();
+      EXPECT_EQ(Duration(member.write_latency().recent_mean_ns()) > 20ms, is_slow);
+      EXPECT_EQ(Duration(store.write_latency().recent_mean_ns()) > 20ms, is_slow);
+    }
+  }
+}
+
 TEST_P(LatencyScenarioTest, ReadsAvoidASlowLocalDiskAndReturnToItLater) {
   ASSERT_NO_FATAL_FAILURE(start_idle_volumes({}));
   SimulatedDisk& disk = get_disk(get_owner());

@@ -10,6 +10,7 @@
 #include "base/status_macros.h"
 #include "cli/client/event_commands.h"
 #include "cli/client/status_command.h"
+#include "cli/client/top_command.h"
 #include "cli/command_definition.h"
 #include "cli/dev_command_line.h"
 #include "cli/host_command_line.h"
@@ -30,6 +31,7 @@ struct Arguments : CommonArguments {
   VolumeCommandArguments volume;
   HostArguments host;
   EventArguments events;
+  TopArguments top;
   DevArguments dev;
   LibvirtHookArguments libvirt_hook;
 };
@@ -37,6 +39,22 @@ struct Arguments : CommonArguments {
 void add_status_command(CLI::App& app, Arguments& arguments) {
   add_command(app, arguments, "status", "Show the cluster's health, copies and drains",
               [&arguments] { return run_client_command(show_status, arguments); });
+}
+
+void add_top_command(CLI::App& app, Arguments& arguments) {
+  TopArguments& top = arguments.top;
+  CLI::App& command =
+      add_command(app, arguments, "top", "Rank the attached volumes by requests, bytes or latency",
+                  [&] { return run_client_command(rank_volumes, arguments, top); });
+  add_parsed_option(command, "--host", "HOST", top.host, parse_host_name,
+                    "Only the volumes that are attached to this host");
+  add_parsed_option(command, "--sort", "KEY", top.key, parse_ranking_key,
+                    "requests (default), bytes or latency");
+  add_parsed_option(command, "--limit", "N", top.limit, parse_count,
+                    "Show the first N volumes (default 20)")
+      ->check(CLI::Range(1, 1000));
+  add_parsed_option(command, "--interval", "SECONDS", top.interval, parse_seconds,
+                    "How long to measure, from 0.1 to 60 (default 1)");
 }
 
 void add_events_command(CLI::App& app, Arguments& arguments) {
@@ -153,6 +171,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   const bool is_volume_command = argument_count > 1 && std::string_view(arguments[1]) == "volume";
   if (!is_volume_command) {
     add_host_commands(app, *values, values->host);
+    add_top_command(app, *values);
     add_events_command(app, *values);
     add_status_command(app, *values);
     add_dev_commands(app, *values, values->dev);

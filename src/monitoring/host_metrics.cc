@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "proto/copy_bottleneck.h"
+
 namespace remora::monitoring {
 namespace {
 
@@ -30,6 +32,32 @@ void add_volume_operation_metrics(MetricSet& metrics, const std::string& volume,
                       convert_to_seconds(statistics.latency().sum_ns()), labels);
 }
 
+void add_member_metrics(MetricSet& metrics, const proto::AttachmentStatistics& attachment) {
+  // Labels must be unique. Of two members on one host, the later one has replaced the other.
+  std::map<std::string, const proto::MemberStatistics*> members;
+  for (const auto& member : attachment.members()) members[member.host()] = &member;
+  for (const auto& [host, member] : members) {
+    if (member->write_latency().count() == 0) continue;
+    metrics.add_summary("volume_member_write_latency_seconds",
+                        "A sample of the writes to a member, the round trip included.",
+                        member->write_latency(),
+                        {{"volume", attachment.volume()}, {"member", host}});
+  }
+}
+
+void add_slow_member_metrics(MetricSet& metrics, const proto::HostStatistics& host) {
+  std::map<std::string, int> slow_counts;
+  for (const auto& attachment : host.attachments()) {
+    for (const auto& member : attachment.members())
+      slow_counts[member.host()] += member.is_slow() ? 1 : 0;
+  }
+  for (const auto& [member_host, count] : slow_counts) {
+    if (count == 0 && member_host != host.name()) continue;
+    metrics.add_gauge("slow_members", "Slow members of this host's volumes, by their host.", count,
+                      {{"member", member_host}});
+  }
+}
+
 void add_volume_metrics(MetricSet& metrics, const proto::AttachmentStatistics& attachment) {
   const std::string& volume = attachment.volume();
   add_volume_operation_metrics(metrics, volume, "read", attachment.guest().read());
@@ -43,6 +71,7 @@ void add_volume_metrics(MetricSet& metrics, const proto::AttachmentStatistics& a
                     attachment.copy_count(), labels);
   metrics.add_gauge("volume_stalled", "1 while writes wait for a takeover or for three members.",
                     attachment.is_stalled(), labels);
+  add_member_metrics(metrics, attachment);
 }
 
 void add_copy_metrics(MetricSet& metrics, const proto::StoreStatistics& store) {
@@ -52,6 +81,12 @@ void add_copy_metrics(MetricSet& metrics, const proto::StoreStatistics& store) {
   metrics.add_gauge("copy_limit_bytes_per_second",
                     "The rate that the guests' latency allows to background copies.",
                     store.copy_limit_bytes_per_second(), labels);
+  for (int index = proto::COPY_BOTTLENECK_NONE + 1; index <= proto::CopyBottleneck_MAX; ++index) {
+    const auto bottleneck = static_cast<proto::CopyBottleneck>(index);
+    metrics.add_gauge("copy_bottleneck", "1 for what keeps the store's copies from running faster.",
+                      store.load().copy_bottleneck() == bottleneck,
+                      {{"store", store.path()}, {"resource", get_bottleneck_name(bottleneck)}});
+  }
   const char* help = "Slices of background copies that wait for the throttle.";
   metrics.add_gauge("copy_throttled_slices", help, store.throttled_receive_count(),
                     {{"store", store.path()}, {"direction", "receive"}});
@@ -82,6 +117,11 @@ void add_store_metrics(MetricSet& metrics, const proto::StoreStatistics& store) 
   add_counter("store_read_bytes_total", "Bytes read from the device.", store.read_bytes());
   add_counter("store_written_bytes_total", "Bytes written to the device.", store.written_bytes());
   add_counter("store_read_errors_total", "Reads that the device failed.", store.read_error_count());
+  const char* help = "Guests' requests, from their arrival at the store to their completion.";
+  metrics.add_summary("store_latency_seconds", help, store.load().read_latency(),
+                      {{"store", store.path()}, {"operation", "read"}});
+  metrics.add_summary("store_latency_seconds", help, store.load().write_latency(),
+                      {{"store", store.path()}, {"operation", "write"}});
 }
 
 }  // namespace
@@ -99,6 +139,7 @@ void add_host_metrics(MetricSet& metrics, const proto::HostStatistics& host) {
     add_copy_metrics(metrics, store);
   }
   for (const auto& attachment : host.attachments()) add_volume_metrics(metrics, attachment);
+  add_slow_member_metrics(metrics, host);
 }
 
 }  // namespace remora::monitoring

@@ -19,6 +19,13 @@ void MetricSet::add_histogram(const char* name, const char* help,
   }
 }
 
+void MetricSet::add_summary(const char* name, const char* help,
+                            const proto::LatencySummary& summary, const Labels& labels) {
+  auto& sample = add_sample(prometheus::MetricType::Summary, name, help, labels).summary;
+  sample.sample_count = summary.count();
+  sample.sample_sum = convert_to_seconds(summary.sum_ns());
+}
+
 prometheus::ClientMetric& MetricSet::add_sample(prometheus::MetricType type, const char* name,
                                                 const char* help, const Labels& labels) {
   const auto [entry, is_new] = family_indexes_.try_emplace(name, families_.size());

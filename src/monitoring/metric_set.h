@@ -31,6 +31,8 @@ class MetricSet {
   }
   void add_histogram(const char* name, const char* help, const proto::LatencyHistogram& histogram,
                      const Labels& labels);
+  void add_summary(const char* name, const char* help, const proto::LatencySummary& summary,
+                   const Labels& labels);
 
   const std::vector<prometheus::MetricFamily>& get_families() const { return families_; }
 

@@ -201,9 +201,9 @@ std::map<std::string_view, const AttachmentTable::Entry*> AttachmentTable::list_
 }
 
 proto::AttachmentStatistics AttachmentTable::describe_entry(const Entry& entry,
-                                                            GuestCounters::Buckets buckets) {
-  auto statistics =
-      describe_owner(*entry.attachment->get_owner(), entry.attachment->get_identity());
+                                                            GuestCounters::Buckets buckets) const {
+  auto statistics = describe_owner(*entry.attachment->get_owner(), entry.attachment->get_identity(),
+                                   host_.loop.get_time());
   *statistics.mutable_guest() = entry.meter->get_counters().make_statistics(buckets);
   return statistics;
 }

@@ -66,8 +66,8 @@ class AttachmentTable {
 
   // Returns the entries of guests' attachments that have an owner, by volume name.
   std::map<std::string_view, const Entry*> list_owning_entries() const;
-  static proto::AttachmentStatistics describe_entry(const Entry& entry,
-                                                    GuestCounters::Buckets buckets);
+  proto::AttachmentStatistics describe_entry(const Entry& entry,
+                                             GuestCounters::Buckets buckets) const;
   void refresh_volume(VolumeId id);
   void start_refresh(VolumeId id);
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 namespace remora {
 namespace {
@@ -20,6 +21,7 @@ void fill_operation(proto::OperationStatistics& statistics, const OperationCount
   statistics.set_byte_count(counters.byte_count);
   proto::LatencyHistogram& latency = *statistics.mutable_latency();
   latency.set_sum_ns(counters.latency_sum_ns);
+  latency.set_count(std::reduce(counters.latency_counts.begin(), counters.latency_counts.end()));
   if (buckets == GuestCounters::Buckets::kOmitted) return;
   for (const Duration bound : kLatencyBounds) latency.add_upper_bounds_ns(bound.count());
   latency.mutable_counts()->Assign(counters.latency_counts.begin(), counters.latency_counts.end());

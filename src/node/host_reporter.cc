@@ -2,6 +2,7 @@
 
 #include "metadata/host_stores.h"
 #include "metadata/report_digest.h"
+#include "node/volume_loads.h"
 
 namespace remora {
 
@@ -10,6 +11,9 @@ HostReporter::HostReporter(const HostContext& host, const StoreSet& stores, Work
     : host_(host), stores_(stores), workers_(workers), last_parts_(workers.get_count()) {
   server.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
     send_report(request.known_digest(), std::move(responder));
+  });
+  server.add_handler(rpc::kMeasureVolumes, [this](const auto& request, rpc::Responder responder) {
+    send_volume_loads(request.interval_ms() * 1ms, std::move(responder));
   });
   server.add_handler(rpc::kGetVolumeActivity,
                      [this](const auto& request, rpc::Responder responder) {
@@ -65,6 +69,24 @@ void HostReporter::send_activity(const std::string& volume_name, rpc::Responder 
         }
         responder.fail(status);
       });
+}
+
+void HostReporter::send_volume_loads(Duration interval, rpc::Responder responder) {
+  collect_statistics([this, interval, responder = std::move(responder)](
+                         absl::StatusOr<proto::HostStatistics> before) mutable {
+    if (!before.ok()) return responder.fail(before.status());
+    const Instant start_time = host_.loop.get_time();
+    auto send_reply = [this, start_time, before = *std::move(before),
+                       responder = std::move(responder)](
+                          const absl::StatusOr<proto::HostStatistics>& after) mutable {
+      if (!after.ok()) return responder.fail(after.status());
+      responder.reply(compute_volume_loads(before, *after, host_.loop.get_time() - start_time));
+    };
+    host_.loop.start_timer(start_time + interval,
+                           lifetime_.guard([this, send_reply = std::move(send_reply)]() mutable {
+                             collect_statistics(std::move(send_reply));
+                           }));
+  });
 }
 
 void HostReporter::collect_statistics(ResultCallback<proto::HostStatistics> done) {

@@ -9,7 +9,8 @@ namespace remora {
 // Thread ownership: the control thread.
 class HostReporter {
  public:
-  // Answers kGetHostReport and kGetVolumeActivity on `server`. The arguments outlive this object.
+  // Answers kGetHostReport and the monitoring methods on `server`. The arguments outlive this
+  // object.
   HostReporter(const HostContext& host, const StoreSet& stores, WorkerSet& workers,
                rpc::Server& server);
 
@@ -19,12 +20,14 @@ class HostReporter {
  private:
   void send_report(uint64_t known_digest, rpc::Responder responder);
   proto::HostReport join_reports(std::vector<std::optional<proto::HostReport>> parts);
+  void send_volume_loads(Duration interval, rpc::Responder responder);
   void send_activity(const std::string& volume_name, rpc::Responder responder);
 
   const HostContext& host_;
   const StoreSet& stores_;
   WorkerSet& workers_;
   std::vector<proto::HostReport> last_parts_;  // By worker.
+  Lifetime lifetime_;
 };
 
 }  // namespace remora

@@ -1,8 +1,45 @@
 #include "node/statistics.h"
 
-namespace remora {
+#include "replication/member/store_load.h"
 
-proto::AttachmentStatistics describe_owner(const Owner& owner, const proto::Attachment& identity) {
+namespace remora {
+namespace {
+
+// A slow member exceeds the fastest one's latency by both. The margin covers the round trip, which
+// the local member lacks.
+constexpr uint64_t kSlowLatencyFactor = 4;
+constexpr uint64_t kSlowLatencyMarginNs = 2ms / 1ns;
+constexpr Duration kUnansweredDelay = 500ms;
+
+proto::MemberStatistics describe_member(const MemberLink& link, Instant now) {
+  proto::MemberStatistics member;
+  member.set_replica_id(link.member.replica_id());
+  member.set_host(link.member.host());
+  proto::LatencySummary& latency = *member.mutable_write_latency() =
+      link.append_latency.make_summary(now);
+  // A member that has stopped answering adds no sample.
+  const Duration wait = now - link.timed_append_time;
+  if (link.session.is_timing_append && wait > kUnansweredDelay) {
+    latency.set_recent_mean_ns(std::max<uint64_t>(latency.recent_mean_ns(), wait.count()));
+  }
+  return member;
+}
+
+void mark_slow_members(proto::AttachmentStatistics& statistics) {
+  for (proto::MemberStatistics& member : *statistics.mutable_members()) {
+    member.set_is_slow(std::ranges::any_of(statistics.members(), [&](const auto& other) {
+      const uint64_t other_ns = other.write_latency().recent_mean_ns();
+      return other.write_latency().has_recent_mean_ns() &&
+             member.write_latency().recent_mean_ns() >
+                 std::max(kSlowLatencyFactor * other_ns, other_ns + kSlowLatencyMarginNs);
+    }));
+  }
+}
+
+}  // namespace
+
+proto::AttachmentStatistics describe_owner(const Owner& owner, const proto::Attachment& identity,
+                                           Instant now) {
   const proto::OwnedVolumeReport report = owner.make_report();
   proto::AttachmentStatistics statistics;
   statistics.set_volume(owner.get_record().name());
@@ -19,6 +56,9 @@ proto::AttachmentStatistics describe_owner(const Owner& owner, const proto::Atta
     statistics.set_copy_count(statistics.copy_count() + 1);
     if (member->host() == identity.host()) statistics.set_is_local(true);
   }
+  for (const auto& link : owner.get_links())
+    *statistics.add_members() = describe_member(*link, now);
+  mark_slow_members(statistics);
   return statistics;
 }
 
@@ -47,6 +87,7 @@ proto::StoreStatistics describe_store(const MemberContext& context) {
       static_cast<uint64_t>(context.copy_rate.get_last_bytes_per_second()));
   statistics.set_throttled_receive_count(context.receive_throttle.get_waiter_count());
   statistics.set_throttled_send_count(context.send_throttle.get_waiter_count());
+  *statistics.mutable_load() = describe_store_load(context);
   return statistics;
 }
 

@@ -8,7 +8,8 @@
 namespace remora {
 
 // Leaves `guest` empty.
-proto::AttachmentStatistics describe_owner(const Owner& owner, const proto::Attachment& identity);
+proto::AttachmentStatistics describe_owner(const Owner& owner, const proto::Attachment& identity,
+                                           Instant now);
 // Leaves `path` and `is_failed` unset.
 proto::StoreStatistics describe_store(const MemberContext& context);
 

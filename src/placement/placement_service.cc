@@ -64,6 +64,7 @@ class PlacementService::Instance {
     add_command(rpc::kAbortMigration, &AttachmentCommands::abort_migration);
     add_command(rpc::kListAttachments, &AttachmentCommands::list_attachments);
     add_command(rpc::kSetHostDraining, &HostCommands::set_draining);
+    add_command(rpc::kRankVolumes, &HostCommands::rank_volumes);
     add_command(rpc::kListHosts, &HostCommands::list_hosts);
     server_.add_handler(rpc::kCheckLeader, [this](const proto::Empty&, rpc::Responder responder) {
       responder.finish(leader_ && leader_->is_ready() ? absl::OkStatus() : make_not_leader_error());

@@ -47,6 +47,7 @@ class NamedVolumeRequest;
 class PlanMaintenanceRequest;
 class PrepareHandoverRequest;
 class PrepareHandoverResponse;
+class RankVolumesRequest;
 class ReadTailRequest;
 class ReadTailResponse;
 class ReleaseRequest;
@@ -62,6 +63,7 @@ class SyncRequest;
 class VerifyVolumeResponse;
 class VolumeActivityRequest;
 class VolumeAttachments;
+class VolumeRanking;
 class VolumeRequest;
 class VolumeStatus;
 class VolumeSummary;
@@ -162,6 +164,9 @@ inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check le
 // Monitoring.
 inline constexpr Method<proto::ListEventsRequest, proto::ListEventsResponse> kListEvents{{136, "events", kReaders}};
 inline constexpr Method<proto::VolumeActivityRequest, proto::AttachmentStatistics> kGetVolumeActivity{{137, "get volume activity", kReaders}};
+inline constexpr Method<proto::RankVolumesRequest, proto::VolumeRanking> kRankVolumes{{138, "top", kReaders}};
+// To a host. Returns all of its volumes, unsorted.
+inline constexpr Method<proto::RankVolumesRequest, proto::VolumeRanking> kMeasureVolumes{{139, "measure volumes", kAdministrators}};
 // clang-format on
 
 }  // namespace remora::rpc

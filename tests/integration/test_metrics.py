@@ -79,9 +79,10 @@ def test_prometheus_fires_and_resolves_alerts(cluster, tmp_path):
     guest = create_filled_guest(cluster, 4 * MIB)
     with run_prometheus(cluster, tmp_path) as prometheus:
         def wait_for_alerts(*names):
-            # A loaded machine may be slow enough for this one.
+            # A loaded machine may be slow enough for these.
+            ignored = {"RemoraLatencyHigh", "RemoraMemberSlow"}
             return wait_until(prometheus.get_firing_alerts,
-                              lambda alerts: alerts.keys() - {"RemoraLatencyHigh"} == set(names),
+                              lambda alerts: alerts.keys() - ignored == set(names),
                               f"alerts {names}")
 
         wait_for_alerts()

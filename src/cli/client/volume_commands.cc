@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/status_macros.h"
+#include "cli/client/diagnosis_output.h"
 #include "cli/client/volume_list_commands.h"
 #include "config/sizes.h"
 #include "proto/host_control.pb.h"
@@ -60,6 +61,7 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
          {"damaged_chunk_count", member.damaged_chunk_count()},
          {"filled_bytes", member.filled_bytes()},
          {"filled_chunk_count", member.filled_chunk_count()}});
+    members.back().update(make_diagnosis_json(member));
   }
   return {{"name", volume.name()},
           {"size_bytes", volume.size_bytes()},
@@ -110,8 +112,10 @@ std::string format_volume(const proto::VolumeStatus& volume) {
   if (volume.has_vm()) fields.push_back({"VM:", volume.vm().name()});
   if (volume.is_importing()) fields.push_back({"Import:", "not finished"});
   if (!volume.wait_reason().empty()) fields.push_back({"Waiting:", volume.wait_reason()});
+  add_diagnosis_rows(volume, fields);
 
-  Table members{{"HOST", "ROLE", "REACHABLE", "COMPLETE", "FILLED", "DAMAGED CHUNKS"}};
+  Table members{{"HOST", "ROLE", "REACHABLE", "COMPLETE", "FILLED", "DAMAGED CHUNKS", "WRITE",
+                 "STORE WRITE", "STORE READ"}};
   for (const auto& member : volume.members()) {
     const bool has_copy = member.is_reachable() && member.role() != proto::ROLE_SPARE;
     members.push_back(
@@ -119,7 +123,10 @@ std::string format_volume(const proto::VolumeStatus& volume) {
          has_copy
              ? format_if_known(member.has_completeness(), format_percentage(member.completeness()))
              : "-",
-         format_size(member.filled_bytes()), std::to_string(member.damaged_chunk_count())});
+         format_size(member.filled_bytes()), std::to_string(member.damaged_chunk_count()),
+         format_latency(member.write_latency_ns()),
+         format_latency(member.store_load().write_latency().recent_mean_ns()),
+         format_latency(member.store_load().read_latency().recent_mean_ns())});
   }
   return format_table(fields) + "\n" + format_table(members);
 }

@@ -3,7 +3,7 @@
 import {
   createElement, createHostLink, createLegend, createNote, getLinkTarget, renderContent,
 } from './dom.js';
-import {formatBytes, formatEnum, formatPercent, sumValues} from './format.js';
+import {formatBytes, formatEnum, formatLatency, formatPercent, sumValues} from './format.js';
 
 function createHeading(name, ...details) {
   return createElement('div.spread', {},
@@ -46,14 +46,21 @@ function createChunkPane(volume) {
 
 function createMember(member) {
   const role = formatEnum(member.role, 'ROLE_');
+  const bottleneck = formatEnum(member.copy_bottleneck, 'COPY_BOTTLENECK_');
+  const storeLatencyNs = member.store_load?.write_latency?.recent_mean_ns;
   const details = [
     role,
     !member.is_reachable && 'unreachable',
     member.is_reachable && role !== 'spare' && member.completeness < 1 &&
         formatPercent(member.completeness),
     member.damaged_chunk_count > 0 && 'damaged',
+    member.is_slow && 'slow',
+    member.write_latency_ns && `writes ${formatLatency(member.write_latency_ns)}`,
+    member.is_slow && storeLatencyNs && `store ${formatLatency(storeLatencyNs)}`,
+    bottleneck !== 'none' && `limited by ${bottleneck} on ${member.copy_bottleneck_host}`,
   ];
-  return createElement(`span.member.${member.is_reachable ? role : 'down'}`, {},
+  const state = member.is_slow ? 'warning' : role;
+  return createElement(`span.member.${member.is_reachable ? state : 'down'}`, {},
                        createHostLink(member.host), ` ${details.filter(Boolean).join(', ')}`);
 }
 

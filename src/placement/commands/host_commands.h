@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "placement/commands/volume_ranking.h"
 #include "placement/control/context.h"
 #include "placement/control/maintenance_registry.h"
 #include "placement/control/reconciler.h"
@@ -31,6 +32,10 @@ class HostCommands {
   }
   void readmit_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
     forward_request(rpc::kReadmitStore, request, std::move(done));
+  }
+  void rank_volumes(const proto::RankVolumesRequest& request,
+                    ResultCallback<proto::VolumeRanking> done) {
+    placement::rank_volumes(context_, lifetime_, request, std::move(done));
   }
   void list_hosts(const proto::ListHostsRequest& request,
                   ResultCallback<proto::ListHostsResponse> done);

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "placement/commands/attachment_commands.h"
+#include "placement/health/volume_diagnosis.h"
 #include "placement/health/volume_health.h"
 #include "placement/state/continuation.h"
 
@@ -13,7 +14,7 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kInspectTimeout = 1s;
-constexpr Duration kReadCountsTimeout = 250ms;
+constexpr Duration kOwnerTimeout = 250ms;
 constexpr int kMaxAttempts = 16;
 // For a member that fails to answer although its host is up.
 constexpr int kMaxSilentAttempts = 3;
@@ -119,7 +120,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
   void finish_if_unchanged() {
     run_in_parallel(
-        std::array{&Inspection::read_final_record, &Inspection::request_owner_report},
+        std::array{&Inspection::read_final_record, &Inspection::request_owner_report,
+                   &Inspection::request_activity},
         [this](auto request, const auto& finish) { (this->*request)(finish); },
         [self = shared_from_this()] { self->handle_final_record(std::move(self->final_record_)); });
   }
@@ -133,11 +135,24 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   }
 
   void request_owner_report(Callback<void()> done) {
+    call_owner(rpc::kGetHostReport, {}, owner_report_, std::move(done));
+  }
+
+  void request_activity(Callback<void()> done) {
+    proto::VolumeActivityRequest request;
+    request.set_volume(name_);
+    call_owner(rpc::kGetVolumeActivity, request, activity_, std::move(done));
+  }
+
+  // `response` is empty after a failure.
+  template <class Request, class Response>
+  void call_owner(const rpc::Method<Request, Response>& method, const Request& request,
+                  Response& response, Callback<void()> done) {
     const std::string& owner = record_.attachment().host();
     if (!has_guest(record_) || !context_.hosts.get_host(owner).is_up) return done();
-    context_.monitor.call_host(owner, rpc::kGetHostReport, {}, kReadCountsTimeout,
-                               [this, done = std::move(done)](auto result) mutable {
-                                 owner_report_ = std::move(result).value_or(proto::HostReport());
+    context_.monitor.call_host(owner, method, request, kOwnerTimeout,
+                               [&response, done = std::move(done)](auto result) mutable {
+                                 response = std::move(result).value_or(Response());
                                  done();
                                });
   }
@@ -224,6 +239,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
         *status.mutable_read_counts() = owned.read_counts();
       }
     }
+    diagnose_members(record_, inspections_, activity_, status);
     done_(std::move(status));
   }
 
@@ -236,6 +252,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   Sequence commit_point_;
   absl::StatusOr<VersionedVolume> final_record_;
   proto::HostReport owner_report_;
+  proto::AttachmentStatistics activity_;
   int attempt_count_ = 0;
   int silent_attempt_count_ = 0;
 };

@@ -40,6 +40,7 @@ class CopyRateController {
   void set_limit(std::optional<uint64_t> bytes_per_second) { limit_ = bytes_per_second; }
   std::optional<uint64_t> get_limit() const { return limit_; }
   Bottleneck get_bottleneck() const;
+  Instant get_last_copy_time() const { return last_copy_time_; }
 
   uint64_t get_bytes_per_second();
   // The last result of get_bytes_per_second(). Changes nothing.

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "proto/conversions.h"
+#include "replication/member/store_load.h"
 #include "replication/protocol/stored_record.h"
 
 namespace remora {
@@ -65,12 +66,14 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
       done =
           lifetime_.guard([this, slot, start_time = context_.host.loop.get_time()](IoError error) {
             context_.copy_rate.record_guest_request(start_time);
-            finish_append(slot, error);
+            const Instant now = context_.host.loop.get_time();
+            context_.write_latency.record_request(start_time, now);
+            finish_append(slot, error, now);
           });
     }
     const IoError error = replica_.append(
         record->make_view(data.first(data.size() - payload.data.size())), std::move(done));
-    if (error != IoError::kNone) return finish_append(slot, error);
+    if (error != IoError::kNone) return finish_append(slot, error, context_.host.loop.get_time());
     // A slow member receives records that the others have already committed.
     if (record->header.sequence <= header.commit_point) {
       replica_.commit(header.sender_epoch, header.commit_point);
@@ -78,13 +81,13 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
   }
 }
 
-void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error) {
+void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error, Instant now) {
   rpc::Responder responder = pending_appends_.remove(slot);
   if (error == IoError::kDamaged) {
     return responder.fail(absl::InvalidArgumentError("record data does not match its checksums"));
   }
   if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-  responder.reply({view_struct(AppendReply{lacks_space(), record_activity()})});
+  responder.reply({view_struct(AppendReply{lacks_space(), record_activity(now)})});
 }
 
 // A spare leaves the same margin as a fill, so that it never stops the store's other volumes.
@@ -93,8 +96,8 @@ bool Member::lacks_space() const {
   return replica_.is_promoted() ? usage.is_nearly_full() : !usage.has_space_for_copies();
 }
 
-bool Member::record_activity() {
-  return context_.sharing.record_request(get_info().id, context_.host.loop.get_time());
+bool Member::record_activity(Instant now) {
+  return context_.sharing.record_request(get_info().id, now);
 }
 
 void Member::handle_read(const RequestHeader& header, Bytes encoded_query,
@@ -117,13 +120,17 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
   const ChunkIndex chunk = get_chunk(query.first_block);
   const Sequence min_version = replica_.get_coverage().find_last_gap(chunk, commit_point);
   if (min_version != Sequence()) fill_target_.prioritize_chunk(chunk);
+  const Instant start_time = context_.host.loop.get_time();
   replica_.read_blocks(
       blocks, min_version, ReadPriority::kGuest,
       lifetime_.guard(
-          [this, start_time = context_.host.loop.get_time(), is_shared = record_activity(),
+          [this, start_time, is_shared = record_activity(start_time),
            responder = std::move(responder)](IoError error, const BlockData& result) mutable {
             if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-            if (result.stored_mask != 0) context_.copy_rate.record_guest_request(start_time);
+            if (result.stored_mask != 0) {
+              context_.copy_rate.record_guest_request(start_time);
+              context_.read_latency.record_request(start_time, context_.host.loop.get_time());
+            }
             responder.reply({view_struct(ReadReply{std::ranges::max(result.versions), is_shared}),
                              result.data});
           }));
@@ -233,6 +240,7 @@ void Member::handle_inspect(rpc::Responder responder) {
   response.set_data_chunks(replica_.get_data_chunks().encode());
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
+  *response.mutable_store_load() = describe_store_load(context_);
   reply_when_durable(std::move(response), std::move(responder));
 }
 

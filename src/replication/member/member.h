@@ -4,6 +4,7 @@
 #include "replication/member/fill_source.h"
 #include "replication/member/fill_target.h"
 #include "replication/member/sharing_detector.h"
+#include "replication/protocol/latency_meter.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/wire.h"
 
@@ -17,6 +18,8 @@ struct MemberContext {
   SharingDetector sharing{};
   CopyThrottle receive_throttle{host.loop, copy_rate};
   CopyThrottle send_throttle{host.loop, copy_rate, CopyThrottle::Direction::kSend};
+  LatencyMeter write_latency{};
+  LatencyMeter read_latency{};
 };
 
 // One replica's side of the protocol. A request with a sender epoch must pass admit_sender() first.
@@ -42,9 +45,9 @@ class Member {
   void handle_inspect(rpc::Responder responder);
 
  private:
-  void finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error);
+  void finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error, Instant now);
   // Returns whether another replica of the store is active too.
-  bool record_activity();
+  bool record_activity(Instant now);
   bool lacks_space() const;
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);

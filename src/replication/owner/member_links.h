@@ -8,6 +8,7 @@
 
 #include "metadata/volume_records.h"
 #include "replication/protocol/host_context.h"
+#include "replication/protocol/latency_meter.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/wire.h"
 
@@ -31,6 +32,7 @@ struct MemberLink {
     Sequence acknowledged_sequence;  // The highest one; a spare skips some below it.
     uint32_t unanswered_count = 0;
     uint64_t unanswered_bytes = 0;
+    bool is_timing_append = false;  // The one sent at `timed_append_time` is unanswered.
 
     std::optional<ReplicaReport> report;
     uint64_t report_round = 0;  // The round in which `report` was requested.
@@ -63,6 +65,8 @@ struct MemberLink {
   State state = State::kNew;
   Instant failure_time{};                // When the state last became kFailed.
   Instant lease_start = Instant::min();  // When the last sync that it accepted was sent.
+  Instant timed_append_time{};
+  LatencyMeter append_latency;
   Session session;
   Lifetime session_lifetime;  // Guards the completions of this session's requests.
 };

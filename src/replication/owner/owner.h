@@ -47,6 +47,7 @@ class Owner final : public BlockReader,
   Revision get_record_revision() const { return writer_.get_volume().revision; }
   uint64_t get_chunk_count() const { return remora::get_chunk_count(record_.size_bytes()); }
   const WriteStream& get_stream() const { return stream_; }
+  const MemberLinks& get_links() const { return links_; }
   proto::OwnedVolumeReport make_report() const;
 
   // Only while serving.

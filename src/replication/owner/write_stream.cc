@@ -20,6 +20,8 @@ constexpr Duration kMaxHedgeDelay = 5ms;
 
 // Small enough that a member works on one frame while the next is in transit.
 constexpr uint64_t kMaxBatchBytes = 64 * kKiB;
+// Per member. Timing a frame takes two readings of the clock.
+constexpr Duration kTimingInterval = 10ms;
 
 // A record without data costs a store about as much for each of its chunks as a block does.
 uint32_t get_cost_bytes(const RecordHeader& header) {
@@ -129,6 +131,11 @@ void WriteStream::send_batch(MemberLink& link) {
   append_to_body(view_struct(make_header(link)));
   MemberLink::Session& session = link.session;
   Batch batch{session.next_sequence};
+  if (get_entry(batch.first_sequence).issue_time >= link.timed_append_time + kTimingInterval &&
+      !session.is_timing_append) {
+    batch.is_timed = session.is_timing_append = true;
+    link.timed_append_time = loop_.get_time();
+  }
   for (; session.next_sequence <= get_last_sequence() && batch.cost_bytes < kMaxBatchBytes;
        ++session.next_sequence) {
     const Entry& entry = get_entry(session.next_sequence);
@@ -157,6 +164,10 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
   const auto reply = consume_struct<AppendReply>(body);
   if (!reply) {
     return listener_.handle_link_failure(link, absl::InvalidArgumentError("truncated reply"));
+  }
+  if (batch.is_timed) {
+    link.session.is_timing_append = false;
+    link.append_latency.record_request(link.timed_append_time, loop_.get_time());
   }
   link.is_nearly_full = reply->is_nearly_full != 0;
   if (reply->is_shared != 0) share_.record_sharing();

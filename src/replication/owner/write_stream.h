@@ -63,9 +63,11 @@ class WriteStream {
   // The records of one frame.
   struct Batch {
     Sequence first_sequence;
-    uint32_t record_count = 0;
+    uint16_t record_count = 0;
+    bool is_timed = false;
     uint32_t cost_bytes = 0;
   };
+  static_assert(sizeof(Batch) == 16, "a larger one would make its completion allocate");
 
   Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
   bool is_receiving(const MemberLink& link) const;

@@ -1,0 +1,41 @@
+#include "replication/member/store_load.h"
+
+namespace remora {
+namespace {
+
+// A store that has neither copied for this long, nor has a waiting slice, is not copying.
+constexpr Duration kCopyIdleDelay = 1s;
+
+proto::CopyBottleneck find_copy_bottleneck(const MemberContext& context, Instant now) {
+  if (context.copy_rate.get_last_copy_time() + kCopyIdleDelay < now &&
+      context.receive_throttle.get_waiter_count() + context.send_throttle.get_waiter_count() == 0) {
+    return proto::COPY_BOTTLENECK_NONE;
+  }
+  switch (context.copy_rate.get_bottleneck()) {
+    using enum CopyRateController::Bottleneck;
+    case kTransfer:
+      break;
+    case kDeviceLatency:
+      return proto::COPY_BOTTLENECK_STORE_LATENCY;
+    case kCommitLatency:
+      return proto::COPY_BOTTLENECK_COMMIT_LATENCY;
+    case kMaxRate:
+      return proto::COPY_BOTTLENECK_MAX_RATE;
+    case kLimit:
+      return proto::COPY_BOTTLENECK_OPERATOR_LIMIT;
+  }
+  return proto::COPY_BOTTLENECK_TRANSFER;
+}
+
+}  // namespace
+
+proto::StoreLoad describe_store_load(const MemberContext& context) {
+  const Instant now = context.host.loop.get_time();
+  proto::StoreLoad load;
+  *load.mutable_write_latency() = context.write_latency.make_summary(now);
+  *load.mutable_read_latency() = context.read_latency.make_summary(now);
+  load.set_copy_bottleneck(find_copy_bottleneck(context, now));
+  return load;
+}
+
+}  // namespace remora
