@@ -67,7 +67,7 @@ struct TestStore {
   absl::Status open() {
     return wait_for<absl::Status>([&](StatusCallback done) {
              store =
-                 open_store(process, *data_file, create_simulated_map_database(process, map_state),
+                 open_store(*loop, *data_file, create_simulated_map_database(process, map_state),
                             options, std::move(done));
            })
         .value_or(absl::AbortedError("the process crashed"));
@@ -137,7 +137,8 @@ struct TestStore {
   sim::Scheduler scheduler;
   sim::Process process;
   sim::SimulatedDisk disk;
-  Disk* data_file = &disk;  // A test may wrap it.
+  EventLoop* loop = &process;  // A test may wrap these two.
+  Disk* data_file = &disk;
   SimulatedMapState map_state;
   StoreOptions options{.host_name = "host1", .segment_bytes = kMinSegmentBytes};
   std::unique_ptr<Store> store;

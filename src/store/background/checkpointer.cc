@@ -6,7 +6,7 @@
 namespace remora::store {
 namespace {
 
-constexpr uint64_t kSliceSize = 48;
+constexpr uint64_t kMinSliceSize = 48;
 constexpr Duration kSlicePause = 20us;
 
 }  // namespace
@@ -123,21 +123,46 @@ absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader,
 void Checkpointer::confirm_checkpoint() {
   durable_ = job_.checkpoint;
   cache_.invalidate_loads();
-  write_superblock(durable_.number(), &Checkpointer::mark_emptied_chunks);
+  write_superblock(durable_.number(), &Checkpointer::update_segments);
+}
+
+// An iteration of the event loop runs one slice, but any number of mutations. With slices of a
+// constant size, a saturated thread would add changes faster than it retires them.
+uint64_t Checkpointer::get_slice_size() const {
+  const double backlog = trigger_.get_backlog() + (1.0 * segments_.get_batch_count() /
+                                                   geometry_.get_cleaning_batch_segments());
+  return static_cast<uint64_t>(kMinSliceSize * std::clamp(4 * backlog, 1.0, 16.0));
+}
+
+// Lookups still apply the frozen deltas, so they return no address in a segment that this frees.
+void Checkpointer::update_segments() {
+  complete_waiters(device_.get_health());
+  LiveBlockCounts& live_counts = job_.result.live_counts;
+  for (uint64_t count = get_slice_size(); count > 0; --count) {
+    if (!live_counts.empty()) {
+      segments_.set_live_blocks(live_counts.back().first, live_counts.back().second);
+      live_counts.pop_back();
+    } else if (!segments_.settle_next_segment()) {
+      segments_.finish_checkpoint();
+      on_finished_();
+      return mark_emptied_chunks();
+    }
+  }
+  slice_timer_.start(kSlicePause, [this] { update_segments(); });
 }
 
 void Checkpointer::mark_emptied_chunks() {
-  complete_waiters(device_.get_health());
   auto& chunks = job_.result.emptied_chunks;
   if (chunks.empty()) return retire_deltas();
-  for (uint64_t count = 0; count < 8 * kSliceSize && !chunks.empty(); ++count, chunks.pop_back()) {
+  for (uint64_t count = 8 * kMinSliceSize; count > 0 && !chunks.empty();
+       --count, chunks.pop_back()) {
     replicas_.find_replica(chunks.back().first)->get_map().mark_emptied(chunks.back().second);
   }
   slice_timer_.start(kSlicePause, [this] { mark_emptied_chunks(); });
 }
 
 void Checkpointer::retire_deltas() {
-  uint64_t remaining_count = kSliceSize;
+  uint64_t remaining_count = get_slice_size();
   for (; !job_.replicas.empty(); job_.replicas.pop_back()) {
     const FrozenReplica& replica = job_.replicas.back();
     BlockMap& map = replicas_.find_replica(replica.key)->get_map();
@@ -149,23 +174,7 @@ void Checkpointer::retire_deltas() {
     map.set_merged_block_count(merger_.get_resident_rows().get_replica_blocks(replica.key));
     if (replica.is_purged) replicas_.remove_replica(replica.key);
   }
-  update_segments();
-}
-
-void Checkpointer::update_segments() {
-  LiveBlockCounts& live_counts = job_.result.live_counts;
-  for (uint64_t count = 0; count < kSliceSize; ++count) {
-    if (!live_counts.empty()) {
-      segments_.set_live_blocks(live_counts.back().first, live_counts.back().second);
-      live_counts.pop_back();
-    } else if (!segments_.settle_next_segment()) {
-      segments_.finish_checkpoint();
-      on_finished_();
-      trigger_.resume();
-      return;
-    }
-  }
-  slice_timer_.start(kSlicePause, [this] { update_segments(); });
+  trigger_.resume();
 }
 
 void Checkpointer::complete_waiters(const absl::Status& status) {

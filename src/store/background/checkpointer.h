@@ -11,7 +11,7 @@ namespace remora::store {
 // afterwards retires them, both in slices; mutations never wait for a checkpoint.
 class Checkpointer {
  public:
-  // `on_finished` runs after each successful checkpoint.
+  // `on_finished` runs when a checkpoint has freed its segments.
   Checkpointer(Device& device, const Geometry& geometry, SegmentTable& segments,
                CheckpointTrigger& trigger, PageCache& cache, MapMerger& merger, LogWriter& log,
                ReplicaTable& replicas, Callback<void()> on_finished);
@@ -43,15 +43,16 @@ class Checkpointer {
   Disk::Completion continue_with(void (Checkpointer::*step)());
   void write_superblock(uint64_t min_checkpoint, void (Checkpointer::*step)());
   void complete_waiters(const absl::Status& status);
+  uint64_t get_slice_size() const;
   // The steps, in order.
   void freeze_replicas();
   void sync_data();
   void announce_checkpoint();
   void write_batch();
   void confirm_checkpoint();
+  void update_segments();
   void mark_emptied_chunks();
   void retire_deltas();
-  void update_segments();
 
   Device& device_;
   Geometry geometry_;

@@ -10,6 +10,7 @@ constexpr uint64_t kMaxRelocatorCount = 4;
 // Between a relocator's reads and writes, at the lowest pressure and at the highest.
 constexpr Duration kLongestPause = 2ms;
 constexpr Duration kShortestPause = 20us;
+constexpr double kMaxRequestsPerStep = 8;
 
 }  // namespace
 
@@ -52,6 +53,15 @@ bool Cleaner::has_space_for_relocator() const {
           segments_.get_free_count() > kDataReserveSegments + (2 * (busy_count_ + 1)));
 }
 
+LiveBlockScan::Pace Cleaner::choose_pace() const {
+  const double pressure = get_pressure();
+  const auto pause = kLongestPause *
+                     std::pow(1.0 * kShortestPause / kLongestPause, std::clamp(pressure, 0.0, 1.0));
+  const double request_count =
+      std::clamp((pressure - 0.5) * kMaxRequestsPerStep + 1, 1.0, kMaxRequestsPerStep);
+  return {std::chrono::round<Duration>(pause), static_cast<uint64_t>(request_count)};
+}
+
 void Cleaner::start_relocators() {
   writer_.close_segments_if_space_is_low();
   // Bounds the moves that wait for a checkpoint.
@@ -66,15 +76,14 @@ void Cleaner::start_relocators() {
     if (!victim || !has_space_for_relocator() || pressure * kMaxRelocatorCount <= busy_count_)
       return;
     set_busy_count(busy_count_ + 1);
-    const auto pause = kLongestPause * std::pow(1.0 * kShortestPause / kLongestPause, pressure);
-    relocator.start(*victim, std::chrono::round<Duration>(pause),
-                    [this] { handle_cleaned_segment(); });
+    relocator.start(*victim, choose_pace(), [this] { handle_cleaned_segment(); });
   }
 }
 
 void Cleaner::set_busy_count(uint64_t busy_count) {
   busy_count_ = busy_count;
-  device_.get_background_queue().set_extra_window(busy_count * kMaxTransferBlocks * kBlockBytes);
+  device_.get_background_queue().set_extra_window(busy_count * choose_pace().requests_per_step *
+                                                  kMaxTransferBlocks * kBlockBytes);
 }
 
 void Cleaner::handle_cleaned_segment() {

@@ -16,11 +16,12 @@ class Cleaner {
 
   // Called when space was allocated or a checkpoint has finished.
   void schedule_cleaning();
-  // Cleaning starts above 0, and runs at full speed from 1.
+  // Cleaning starts above 0, and uses all relocators and the shortest pauses from 1.
   double get_pressure() const;
 
  private:
   bool has_space_for_relocator() const;
+  LiveBlockScan::Pace choose_pace() const;
   void start_relocators();
   void set_busy_count(uint64_t busy_count);
   void handle_cleaned_segment();

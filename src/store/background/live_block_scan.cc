@@ -7,16 +7,18 @@
 namespace remora::store {
 namespace {
 
-constexpr size_t kMaxSliceBlocks = 64;
+constexpr size_t kMaxSliceBlocks = 128;
 constexpr uint64_t kMaxWindowBlocks = 128 * kKiB / kBlockBytes;
+// Reading more garbage than this costs more than another request.
+constexpr uint64_t kMaxGapBlocks = BackgroundQueue::kMinCostBytes / kBlockBytes - 1;
 // The batches of all scans fit in the pool of buffers, so the event loop maps and unmaps nothing.
 constexpr uint64_t kBatchBlocks = 4 * kMiB / kBlockBytes;
 
 }  // namespace
 
-void LiveBlockScan::start(SegmentIndex segment, Duration pause, BatchCallback on_batch,
+void LiveBlockScan::start(SegmentIndex segment, Pace pace, BatchCallback on_batch,
                           Callback<void()> done) {
-  pause_ = pause;
+  pace_ = pace;
   on_batch_ = std::move(on_batch);
   done_ = std::move(done);
   const bool has_old_rows = has_old_summaries(context_.checkpointer.get_durable_checkpoint());
@@ -46,7 +48,6 @@ void LiveBlockScan::scan_next_batch() {
   blocks_.reserve(kBatchBlocks);  // Keeps `blocks_by_offset_` valid.
   blocks_by_offset_.assign(kBatchBlocks, nullptr);
   next_offset_ = 0;
-  retry_end_offset_ = 0;
   look_up_slice();
 }
 
@@ -55,30 +56,41 @@ uint64_t LiveBlockScan::get_batch_index(const BlockReference& reference) const {
 }
 
 void LiveBlockScan::look_up_slice() {
-  slice_blocks_.clear();
-  size_t count = 0;
-  for (const BlockReference& reference : remainder_) {
-    if (reference.replica_key != remainder_.front().replica_key || count == kMaxSliceBlocks ||
-        reference.address >= first_address_ + kBatchBlocks) {
-      break;
-    }
-    ++count;
-    if (!reference.checksum) slice_blocks_.push_back(reference.block);
+  for (size_t count = kMaxSliceBlocks * pace_.requests_per_step; count > 0;) {
+    const auto candidates = remainder_.first(std::min(count, remainder_.size()));
+    const std::span references(
+        candidates.begin(), std::ranges::find_if(candidates, [&](const BlockReference& reference) {
+          return reference.replica_key != candidates.front().replica_key ||
+                 reference.address >= first_address_ + kBatchBlocks;
+        }));
+    if (references.empty()) return read_windows();
+    remainder_ = remainder_.subspan(references.size());
+    count -= references.size();
+    const ReplicaKey key = references.front().replica_key;
+    if (context_.replicas.check_replica(key) != IoError::kNone) continue;
+    if (std::ranges::count(references, std::optional<uint32_t>(), &BlockReference::checksum) != 0)
+      return look_up_pages(references);
+    add_live_blocks(context_.replicas.find_replica(key)->get_map(), references);
   }
-  if (count == 0) return read_window();
-  const auto slice = std::exchange(remainder_, remainder_.subspan(count)).first(count);
-  context_.replicas.load_blocks(
-      slice.front().replica_key, slice_blocks_, [this, slice](IoError, ReplicaState* state) {
-        if (state != nullptr) add_live_blocks(state->get_map(), slice);
-        // A lookup costs less than a read, and a segment of many replicas has many short slices.
-        timer_.start(pause_ * slice.size() / (4 * kMaxSliceBlocks), [this] { look_up_slice(); });
-      });
+  timer_.start(pace_.pause / 2, [this] { look_up_slice(); });
+}
+
+void LiveBlockScan::look_up_pages(std::span<const BlockReference> references) {
+  slice_blocks_.resize(references.size());
+  std::ranges::transform(references, slice_blocks_.begin(), &BlockReference::block);
+  context_.replicas.load_blocks(references.front().replica_key, slice_blocks_,
+                                [this, references](IoError, ReplicaState* state) {
+                                  if (state != nullptr)
+                                    add_live_blocks(state->get_map(), references);
+                                  timer_.start(pace_.pause / 2, [this] { look_up_slice(); });
+                                });
 }
 
 void LiveBlockScan::add_live_blocks(const BlockMap& map,
                                     std::span<const BlockReference> references) {
   for (BlockReference reference : references) {
-    if (map.is_loaded(reference.block)) {
+    if (!reference.checksum ||
+        (map.has_recent_entry(reference.block) && map.is_loaded(reference.block))) {
       const BlockEntry entry = map.get_entry(reference.block);
       if (entry.address != reference.address) continue;
       reference.checksum = entry.checksum;
@@ -88,28 +100,50 @@ void LiveBlockScan::add_live_blocks(const BlockMap& map,
   }
 }
 
-void LiveBlockScan::read_window() {
-  uint64_t first_offset = next_offset_;
-  while (first_offset < kBatchBlocks && blocks_by_offset_[first_offset] == nullptr) ++first_offset;
-  if (first_offset == kBatchBlocks) return report_damage();
-  const uint64_t max_blocks = first_offset < retry_end_offset_ ? 1 : kMaxWindowBlocks;
-  next_offset_ = std::min(first_offset + max_blocks, kBatchBlocks);
-  while (blocks_by_offset_[next_offset_ - 1] == nullptr) --next_offset_;
-  windows_.emplace_back((next_offset_ - first_offset) * kBlockBytes);
+void LiveBlockScan::read_windows() {
+  while (pending_read_count_ < pace_.requests_per_step && read_next_window()) continue;
+  if (pending_read_count_ == 0) report_damage();
+}
+
+bool LiveBlockScan::read_next_window() {
+  if (!retry_offsets_.empty()) {
+    read_extent(retry_offsets_.back(), retry_offsets_.back() + 1);
+    retry_offsets_.pop_back();
+    return true;
+  }
+  while (next_offset_ < kBatchBlocks && blocks_by_offset_[next_offset_] == nullptr) ++next_offset_;
+  if (next_offset_ == kBatchBlocks) return false;
+  const uint64_t first_offset = next_offset_;
+  const uint64_t end_offset = std::min(first_offset + kMaxWindowBlocks, kBatchBlocks);
+  for (uint64_t offset = first_offset;
+       offset < end_offset && offset <= next_offset_ + kMaxGapBlocks; ++offset) {
+    if (blocks_by_offset_[offset] != nullptr) next_offset_ = offset + 1;
+  }
+  read_extent(first_offset, next_offset_);
+  return true;
+}
+
+void LiveBlockScan::read_extent(uint64_t first_offset, uint64_t end_offset) {
+  ++pending_read_count_;
+  const MutableBytes data =
+      windows_.emplace_back((end_offset - first_offset) * kBlockBytes).bytes();
   context_.device.read_in_background(
-      first_address_ + first_offset, windows_.back(), [this, first_offset](IoError error) {
-        if (error != IoError::kNone && first_offset >= retry_end_offset_) {
-          retry_end_offset_ = std::exchange(next_offset_, first_offset);
+      first_address_ + first_offset, windows_.back(), [=, this](IoError error) {
+        if (error == IoError::kNone || data.size() == kBlockBytes) {
+          verify_window(first_offset, data, error);
         } else {
-          verify_window(first_offset, windows_.back().bytes(), error);
+          for (uint64_t offset = first_offset; offset < end_offset; ++offset) {
+            if (blocks_by_offset_[offset] != nullptr) retry_offsets_.push_back(offset);
+          }
         }
-        timer_.start(pause_, [this] { read_window(); });
+        if (--pending_read_count_ == 0) timer_.start(pace_.pause, [this] { read_windows(); });
       });
 }
 
 void LiveBlockScan::verify_window(uint64_t first_offset, MutableBytes data, IoError error) {
   if (error != IoError::kNone) std::memset(data.data(), 0, data.size());
-  for (uint64_t offset = first_offset; offset < next_offset_; ++offset) {
+  for (uint64_t offset = first_offset; offset < first_offset + (data.size() / kBlockBytes);
+       ++offset) {
     if (Block* block = blocks_by_offset_[offset]) {
       block->data = data.subspan((offset - first_offset) * kBlockBytes, kBlockBytes);
       if (compute_checksum(block->data) != block->checksum) damaged_blocks_.push_back(block);

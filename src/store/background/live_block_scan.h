@@ -15,6 +15,12 @@ class LiveBlockScan {
     ReplicaTable& replicas;
     const Checkpointer& checkpointer;
   };
+  // A pause lasts at least one iteration of the event loop, so only larger steps can raise the rate
+  // on a saturated thread.
+  struct Pace {
+    Duration pause{};
+    uint64_t requests_per_step = 1;
+  };
   // It may have been overwritten since the last checkpoint.
   struct Block : BlockReference {
     Bytes data;
@@ -26,20 +32,25 @@ class LiveBlockScan {
 
   // `on_batch` receives blocks by replica and block index, and must lead to a call of
   // scan_next_batch(), until which they are valid. `done` runs after the last batch.
-  void start(SegmentIndex segment, Duration pause, BatchCallback on_batch, Callback<void()> done);
+  void start(SegmentIndex segment, Pace pace, BatchCallback on_batch, Callback<void()> done);
   void scan_next_batch();
 
  private:
   uint64_t get_batch_index(const BlockReference& reference) const;
   void look_up_slice();
+  // For blocks of older summaries, whose checksums are only in their pages.
+  void look_up_pages(std::span<const BlockReference> references);
   void add_live_blocks(const BlockMap& map, std::span<const BlockReference> references);
-  void read_window();
+  void read_windows();
+  // Returns false if no live block is left to read.
+  bool read_next_window();
+  void read_extent(uint64_t first_offset, uint64_t end_offset);
   void verify_window(uint64_t first_offset, MutableBytes data, IoError error);
   void report_damage();
 
   Context context_;
   Timer timer_;
-  Duration pause_{};
+  Pace pace_;
   BatchCallback on_batch_;
   Callback<void()> done_;
   std::vector<BlockReference> references_;  // Belongs to the read job while that is pending.
@@ -51,7 +62,8 @@ class LiveBlockScan {
   std::vector<Block*> blocks_by_offset_;  // Null where the segment has garbage.
   std::vector<const Block*> damaged_blocks_;
   uint64_t next_offset_ = 0;
-  uint64_t retry_end_offset_ = 0;  // Blocks below it are read singly, because their window failed.
+  uint64_t pending_read_count_ = 0;
+  std::vector<uint64_t> retry_offsets_;  // Read singly, because their window failed.
   std::vector<Buffer> windows_;
 };
 

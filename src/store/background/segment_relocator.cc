@@ -10,29 +10,32 @@ SegmentRelocator::SegmentRelocator(const LiveBlockScan::Context& context, Segmen
       scan_(context),
       timer_(context.device.get_loop()) {}
 
-void SegmentRelocator::start(SegmentIndex victim, Duration pause, Callback<void()> done) {
+void SegmentRelocator::start(SegmentIndex victim, LiveBlockScan::Pace pace, Callback<void()> done) {
   victim_ = victim;
-  pause_ = pause;
+  pace_ = pace;
   done_ = std::move(done);
   segments_.hold(victim);
   scan_.start(
-      victim, pause,
+      victim, pace,
       [this](std::span<const LiveBlockScan::Block> blocks) {
         remainder_ = blocks;
-        write_slice();
+        write_slices();
       },
       [this] { finish_segment(); });
 }
 
-void SegmentRelocator::write_slice() {
+void SegmentRelocator::write_slices() {
+  while (pending_write_count_ < pace_.requests_per_step && write_next_slice()) continue;
+  if (pending_write_count_ == 0) scan_.scan_next_batch();
+}
+
+bool SegmentRelocator::write_next_slice() {
   // A write for a deleted replica would open a segment that nothing closes.
   while (!remainder_.empty() &&
          replicas_.check_replica(remainder_.front().replica_key) != IoError::kNone) {
     remainder_ = remainder_.subspan(1);
   }
-  if (remainder_.empty() || !segments_.has_space_for_cleaning()) {
-    return scan_.scan_next_batch();
-  }
+  if (remainder_.empty() || !segments_.has_space_for_cleaning()) return false;
   const ReplicaKey key = remainder_.front().replica_key;
   const Buffer data(kMaxTransferBlocks * kBlockBytes);
   const bool is_shared = writer_.is_space_low();
@@ -42,20 +45,25 @@ void SegmentRelocator::write_slice() {
     std::memcpy(data.data() + size_bytes, block.data.data(), kBlockBytes);
     size_bytes += kBlockBytes;
   }
-  writer_.write_blocks(key, data.slice(0, size_bytes),
-                       [this](const ExtentWriter::Addresses& addresses) { update_map(addresses); });
+  const auto blocks = remainder_.first(size_bytes / kBlockBytes);
+  remainder_ = remainder_.subspan(blocks.size());
+  ++pending_write_count_;
+  writer_.write_blocks(
+      key, data.slice(0, size_bytes),
+      [this, blocks](const ExtentWriter::Addresses& addresses) { update_map(blocks, addresses); });
+  return true;
 }
 
-void SegmentRelocator::update_map(const ExtentWriter::Addresses& addresses) {
+void SegmentRelocator::update_map(std::span<const LiveBlockScan::Block> blocks,
+                                  const ExtentWriter::Addresses& addresses) {
   for (size_t index = 0; index < addresses.size(); ++index) {
-    const LiveBlockScan::Block& block = remainder_[index];
+    const LiveBlockScan::Block& block = blocks[index];
     if (replicas_.check_replica(block.replica_key) != IoError::kNone) continue;
     replicas_.find_replica(block.replica_key)
         ->move_block(block.block, block.address, addresses[index]);
   }
   writer_.release_blocks(addresses);
-  remainder_ = remainder_.subspan(addresses.size());
-  timer_.start(pause_, [this] { write_slice(); });
+  if (--pending_write_count_ == 0) timer_.start(pace_.pause, [this] { write_slices(); });
 }
 
 void SegmentRelocator::finish_segment() {

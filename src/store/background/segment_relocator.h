@@ -15,11 +15,14 @@ class SegmentRelocator {
 
   bool is_busy() const { return static_cast<bool>(done_); }
   // Pauses after each small step. Skips the blocks of a batch while only the log's reserve is free.
-  void start(SegmentIndex victim, Duration pause, Callback<void()> done);
+  void start(SegmentIndex victim, LiveBlockScan::Pace pace, Callback<void()> done);
 
  private:
-  void write_slice();
-  void update_map(const ExtentWriter::Addresses& addresses);
+  void write_slices();
+  // Returns false if no block of the batch is left, or none can be written.
+  bool write_next_slice();
+  void update_map(std::span<const LiveBlockScan::Block> blocks,
+                  const ExtentWriter::Addresses& addresses);
   void finish_segment();
 
   SegmentTable& segments_;
@@ -28,7 +31,8 @@ class SegmentRelocator {
   LiveBlockScan scan_;
   Timer timer_;
   SegmentIndex victim_ = 0;
-  Duration pause_{};
+  LiveBlockScan::Pace pace_;
+  uint64_t pending_write_count_ = 0;
   Callback<void()> done_;
   std::span<const LiveBlockScan::Block> remainder_;  // Of the current batch.
 };

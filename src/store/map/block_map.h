@@ -41,6 +41,10 @@ class BlockMap {
   // Counts calls of drop_chunk(), the only way in which a version can fall.
   uint64_t get_drop_count() const { return drop_count_; }
 
+  // True if the block was written since the last retired checkpoint. Needs no page.
+  bool has_recent_entry(BlockIndex block) const {
+    return active_->blocks.contains(block) || frozen_->blocks.contains(block);
+  }
   bool is_loaded(BlockIndex block) const;
   // Returns nothing if all `blocks` are loaded. Otherwise returns every page that they need, since
   // the cached ones may be evicted during the load.

@@ -25,6 +25,8 @@ class CheckpointTrigger {
   // The checkpoint starts after this call has returned.
   void request_checkpoint() { request_within(Duration::zero()); }
   void resume();
+  // Returns the work since the last start, in intervals.
+  double get_backlog() const { return 1.0 * work_blocks_ / interval_blocks_; }
 
  private:
   void request_within(Duration delay) {
