@@ -24,6 +24,9 @@
 #define ABORT_NEEDS_RELEASE 15       /* An abort takes over only if the source has released. */
 #define FENCED_OWNER_RECLAIMS 16
 #define KEPT_SUCCESSOR_GETS_NEW_EPOCH 17 /* When a source recovers a prepared volume. */
+#define DIRECT_EPOCH_IS_SKIPPED 18   /* A claim's epoch is above the one after the opened one. */
+#define DIRECT_SUCCESSOR_IS_STORED 19 /* The members know a direct successor before it serves. */
+#define SOURCE_RECORDS_DIRECT_SUCCESSOR 20
 
 #ifndef DISABLED_RULE
 #define DISABLED_RULE 0
@@ -70,6 +73,8 @@ typedef VolumeRecord {
 typedef Tail {
   unsigned write : 2;
   unsigned release : 2;
+  unsigned source : 3; /* Of a direct release. */
+  unsigned direct_successor : 2; /* The stored record that names the recipient of a direct release. */
   unsigned recipient : 3 /* The attachment that the release names. NONE is a detach. */
 }
 
@@ -115,6 +120,9 @@ byte ended_attachments;      /* May never serve again. */
 #define IS_RELEASED_TO_SELF                              \
   (tails[record.opened_epoch].release == COMMITTED &&    \
    tails[record.opened_epoch].recipient == self.attachment)
+#define opened_tail tails[record.opened_epoch]
+#define FOLLOWING_EPOCH \
+  (opened_tail.direct_successor != NONE -> record.opened_epoch + 1 : record.successor.epoch)
 #define IS_FENCED (RULE(SEAL_FENCES_WRITES) && promised_epoch > self.epoch)
 #define CAN_COMMAND (command_count < COMMAND_LIMIT && host <= used_host_count)
 #define CAN_SWAP (self.phase == SERVING && self.source_epoch == NONE && record.epoch == self.epoch)
@@ -122,6 +130,13 @@ byte ended_attachments;      /* May never serve again. */
   (IS_OWNER(host) &&                                                      \
    (!self.is_waiting_for_leases || !RULE(RELEASE_WAITS_FOR_LEASES)) &&    \
    (self.source_epoch == NONE || !RULE(RECORD_UPDATE_PRECEDES_RELEASE)))
+#define IS_DIRECT_RELEASE_DONE(index)                                                    \
+  (hosts[index].phase == RELEASING && tails[hosts[index].epoch].release == COMMITTED && \
+   tails[hosts[index].epoch].direct_successor >=                                        \
+       (RULE(DIRECT_SUCCESSOR_IS_STORED) -> COMMITTED : SENT))
+#define CAN_ACCEPT_DIRECT(index)                                             \
+  (IS_DIRECT_RELEASE_DONE(index) && !hosts[index].honoured.has_restarted && \
+   host_of[hosts[index].honoured.attachment] == host)
 #define successor_host hosts[host_of[self.honoured.attachment]]
 
 #define set_successor(target, new_attachment, new_epoch, new_is_abort, new_has_restarted) \
@@ -168,6 +183,7 @@ inline claim_epoch(claimant, new_is_forced) {
   assert(MAX(record.epoch, record.successor.epoch) < EPOCH_LIMIT);
   record.epoch =
       (RULE(RESERVED_EPOCH_IS_SKIPPED) -> MAX(record.epoch, record.successor.epoch) : record.epoch) + 1;
+  record.epoch = MAX(record.epoch, record.opened_epoch + 1 + RULE(DIRECT_EPOCH_IS_SKIPPED));
   if
   :: !RULE(CLAIM_KEEPS_SUCCESSOR) -> clear_successor(record.successor)
   :: else
@@ -184,14 +200,25 @@ inline record_end(has_write) {
     opened_epochs = opened_epochs & ~BIT(other);
     tails[other].write = NONE;
     tails[other].release = NONE;
+    tails[other].source = NONE;
+    tails[other].direct_successor = NONE;
     tails[other].recipient = NONE
   }
   other = 0
 }
 
+inline record_direct_successor() {
+  record.source = opened_tail.source;
+  set_successor(record.successor, opened_tail.recipient, record.opened_epoch + 1, false, true)
+}
+
 inline finish_takeover() {
   owner = (self.has_sealed_release && !record.is_forced && RULE(RELEASE_DECIDES_OWNER) ->
            tails[record.opened_epoch].recipient : record.attachment);
+  if
+  :: self.has_sealed_release && opened_tail.direct_successor != NONE -> record_direct_successor()
+  :: else
+  fi;
   record_end(self.has_sealed_write);
   if
   :: record.is_forced || owner == NONE ->
@@ -232,17 +259,17 @@ inline seal_members() {
   self.phase = SEALED;
   if
   :: tails[record.opened_epoch].release != NONE -> self.has_sealed_release = true
-  :: tails[record.opened_epoch].release != COMMITTED
+  :: tails[record.opened_epoch].release != COMMITTED || opened_tail.direct_successor == SENT
   fi;
   /* A write that precedes a sealed release is sealed too. */
   if
   :: tails[record.opened_epoch].write != NONE ||
-     (self.has_sealed_release && tails[record.successor.epoch].write != NONE) ->
+     (self.has_sealed_release && tails[FOLLOWING_EPOCH].write != NONE) ->
      self.has_sealed_write = true
   :: tails[record.opened_epoch].write == NONE ||
      (tails[record.opened_epoch].write == SENT && !self.has_sealed_release) ->
      self.has_sealed_write = self.has_sealed_release &&
-                             tails[record.successor.epoch].write == COMMITTED
+                             tails[FOLLOWING_EPOCH].write == COMMITTED
   fi
 }
 
@@ -358,6 +385,32 @@ end:
        clear_successor(record.successor);
        reset_host(host) }
 
+  /* A direct handover. A successor that has crashed, or lost the reply, is never told of it again. */
+  :: atomic { CAN_COMMAND && CAN_RELEASE && self.source_epoch == NONE && self.epoch >= record.opened_epoch ->
+       command_count++;
+       select (other : 0 .. HOST_COUNT - 1);
+       other = (other == host || other > used_host_count -> host == 0 : other);
+       create_attachment(other);
+       other = 0;
+       set_successor(self.honoured, attachment_count, self.epoch + 1, false, false);
+       own_tail.source = self.attachment;
+       own_tail.direct_successor = SENT;
+       send_release(attachment_count) }
+  :: d_step { self.phase == RELEASING && own_tail.direct_successor == SENT && !IS_FENCED ->
+       own_tail.direct_successor = COMMITTED }
+  :: d_step { IS_DIRECT_RELEASE_DONE(host) && record.epoch == self.epoch &&
+              record.successor.attachment != own_tail.recipient &&
+              RULE(SOURCE_RECORDS_DIRECT_SUCCESSOR) -> record_direct_successor() }
+  :: atomic { self.phase == IDLE &&
+              (CAN_ACCEPT_DIRECT(0) || CAN_ACCEPT_DIRECT(1) || CAN_ACCEPT_DIRECT(HOST_COUNT - 1)) ->
+       other = (CAN_ACCEPT_DIRECT(0) -> 0 : (CAN_ACCEPT_DIRECT(1) -> 1 : HOST_COUNT - 1));
+       hosts[other].honoured.has_restarted = true;
+       self.attachment = hosts[other].honoured.attachment;
+       self.source_epoch = hosts[other].epoch;
+       self.epoch = hosts[other].epoch + 1;
+       other = 0;
+       open_epoch() }
+
   /* The successor. */
   :: d_step { self.phase == IDLE && record.successor.attachment != NONE &&
               host_of[record.successor.attachment] == host &&
@@ -372,6 +425,7 @@ end:
        if
        :: hosts[other].phase == RELEASING && tails[hosts[other].epoch].release == COMMITTED &&
           tails[hosts[other].epoch].recipient == self.attachment &&
+          tails[hosts[other].epoch].direct_successor == NONE &&
           !(hosts[other].honoured.has_restarted && RULE(SUCCESSOR_IS_BOUND_TO_BOOT)) ->
           self.source_epoch = hosts[other].epoch;
           self.epoch = hosts[other].honoured.epoch;
@@ -381,6 +435,7 @@ end:
        other = 0 }
   :: d_step { self.phase == SERVING && self.source_epoch != NONE &&
               (record.epoch == self.source_epoch || !RULE(RECORD_UPDATE_IS_CONDITIONAL)) ->
+       record.successor.is_abort = record.successor.is_abort && opened_tail.direct_successor == NONE;
        record_end(true);
        record.predecessor = (record.successor.is_abort -> NONE : record.attachment);
        record.is_written = false;

@@ -19,7 +19,11 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
   if (record_.has_successor()) add_attachment(record_.successor().attachment());
   // Nobody knows the URI of a new attachment before its first epoch opens.
   if (record_.has_attachment() && record_.opened_epoch() == record_.epoch()) {
-    add_attachment(record_.attachment()).can_write = true;
+    AttachmentState& owner = add_attachment(record_.attachment());
+    owner.is_published |= record_.epoch() > previous.epoch() ||
+                          (previous.attachment().id() == record_.attachment().id() &&
+                           previous.opened_epoch() < record_.epoch() && !record_.has_deputy());
+    owner.can_write |= owner.is_published;
   }
   if (!is_rebuilt && record_.is_forced() && record_.epoch() > previous.epoch()) {
     forced_claims_.emplace(record_.epoch(), min_writer_rank_);
@@ -64,6 +68,7 @@ bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) co
   const bool is_free = !previous.has_attachment() || previous.attachment().is_internal();
   if (next.id() == 0) return is_free || has_command(kDetach) || has_command(kForcedDetach);
   if (next.is_internal()) return is_free || has_command(kForcedDetach);
+  if (is_direct_successor(AttachmentId(next.id()), previous)) return true;
   if (next.id() == previous.successor().attachment().id()) {
     if (previous.is_forced()) return false;
     if (previous.successor().is_abort()) return has_command(kAbort);
@@ -76,6 +81,27 @@ void OwnershipChecker::observe_release(const RecordHeader& release) {
   last_release_epoch_ = std::max(last_release_epoch_, release.epoch);
 }
 
+void OwnershipChecker::observe_direct_successor(const proto::Successor& successor) {
+  const proto::Attachment& attachment = successor.attachment();
+  if (successor.reserved_epoch() <= direct_successor_.reserved_epoch()) return;
+  if (!has_command(kMigrate, attachment.host())) {
+    environment_.report_violation("direct handover without a command: volume={}", record_.name());
+  }
+  direct_successor_ = successor;
+  // A later attachment that has opened its epoch keeps the higher rank.
+  const size_t rank = successor.reserved_epoch() > record_.opened_epoch()
+                          ? attachments_.size()
+                          : attachments_.at(AttachmentId(successor.source().id())).rank;
+  attachments_.try_emplace(AttachmentId(attachment.id()),
+                           AttachmentState{.rank = rank, .is_published = false});
+}
+
+bool OwnershipChecker::is_direct_successor(AttachmentId id,
+                                           const proto::VolumeRecord& record) const {
+  return id == AttachmentId(direct_successor_.attachment().id()) && !record.is_forced() &&
+         direct_successor_.reserved_epoch() == record.opened_epoch() + 1;
+}
+
 void OwnershipChecker::confirm_owner(AttachmentId id) {
   const auto entry = attachments_.find(id);
   if (entry == attachments_.end()) {
@@ -83,6 +109,7 @@ void OwnershipChecker::confirm_owner(AttachmentId id) {
         "command returned an unrecorded attachment: volume={} attachment={:016x}", record_.name(),
         id);
   }
+  entry->second.is_published = true;
   entry->second.can_write = true;
   entry->second.is_running = true;
   if (!has_command(kAbort)) min_writer_rank_ = std::max(min_writer_rank_, entry->second.rank);
@@ -115,14 +142,15 @@ void OwnershipChecker::handle_success(AttachmentId id, bool is_write, bool was_f
 
 void OwnershipChecker::handle_end(AttachmentId id) {
   const auto entry = attachments_.find(id);
-  if (entry == attachments_.end()) return;
+  if (!can_read(id)) return;
   AttachmentState& attachment = entry->second;
   if (attachment.is_claim_undone || (attachment.was_superseded && has_command(kAbort))) return;
   const bool is_owner = id == AttachmentId(record_.attachment().id());
   const bool is_released =
       last_release_epoch_ >= Epoch(record_.opened_epoch()) && last_release_epoch_ != Epoch();
-  const bool is_unrecorded_owner = id == AttachmentId(record_.successor().attachment().id()) &&
-                                   attachment.is_running && !record_.is_forced();
+  const bool is_successor =
+      id == AttachmentId(record_.successor().attachment().id()) || is_direct_successor(id, record_);
+  const bool is_unrecorded_owner = is_successor && attachment.is_running && !record_.is_forced();
   if ((is_owner && !is_released) || is_unrecorded_owner) {
     environment_.report_violation("guest failed while attached: volume={} attachment={:016x}",
                                   record_.name(), id);

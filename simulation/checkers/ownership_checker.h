@@ -41,6 +41,8 @@ class OwnershipChecker {
   // Lets the attachments that this takeover has ended serve again, unless a later one has written.
   void undo_forced_takeover();
   void observe_release(const RecordHeader& release);
+  // A member has stored the successor of a direct handover.
+  void observe_direct_successor(const proto::Successor& successor);
   Epoch get_last_release_epoch() const { return last_release_epoch_; }
   // An attach or migrate command has returned `id` as the owner.
   void confirm_owner(AttachmentId id);
@@ -49,7 +51,9 @@ class OwnershipChecker {
 
   // A guest reads once its attachment is the successor or has opened an epoch. It writes once that
   // has opened an epoch or allow_writes() was called.
-  bool can_read(AttachmentId id) const { return attachments_.contains(id); }
+  bool can_read(AttachmentId id) const {
+    return attachments_.contains(id) && attachments_.at(id).is_published;
+  }
   bool can_write(AttachmentId id) const { return attachments_.at(id).can_write; }
   void allow_writes(AttachmentId id) { attachments_.at(id).can_write = true; }
 
@@ -62,6 +66,8 @@ class OwnershipChecker {
  private:
   struct AttachmentState {
     size_t rank = 0;  // Ascending in the order in which the record first named them.
+    // False for a direct successor until a command returns its URI, or it records an epoch itself.
+    bool is_published = true;
     bool can_write = false;
     bool is_running = false;  // It has written, or a command returned it as the owner.
     bool was_superseded = false;
@@ -72,6 +78,7 @@ class OwnershipChecker {
   bool has_command(OwnershipCommand command, const std::string& host = "") const {
     return commands_.contains({command, host});
   }
+  bool is_direct_successor(AttachmentId id, const proto::VolumeRecord& record) const;
   void restore_attachment(const proto::Attachment& attachment);
   bool is_change_allowed(const proto::VolumeRecord& previous) const;
 
@@ -79,6 +86,7 @@ class OwnershipChecker {
   const proto::VolumeRecord& record_;
   std::set<std::pair<OwnershipCommand, std::string>> commands_;
   std::map<AttachmentId, AttachmentState> attachments_;
+  proto::Successor direct_successor_;  // The latest.
   Epoch last_release_epoch_;
   size_t min_reader_rank_ = 0;
   size_t min_writer_rank_ = 0;

@@ -25,8 +25,11 @@ class TrackedStore::TrackedReplica final : public Replica {
   const std::string& get_label() const override { return replica_.get_label(); }
   void set_label(std::string_view label) override {
     replica_.set_label(label);
+    const proto::VersionedRecord stored = load_record(replica_);
     volume_.durability.observe_stored_record(
-        store_.process_.get_name(), get_last_writable_epoch(load_record(replica_).record()));
+        store_.process_.get_name(), std::max(get_last_writable_epoch(stored.record()),
+                                             Epoch(stored.direct_successor().reserved_epoch())));
+    volume_.ownership.observe_direct_successor(stored.direct_successor());
   }
   void grow(uint64_t chunk_count) override { replica_.grow(chunk_count); }
   void raise_promised_epoch(Epoch epoch) override { replica_.raise_promised_epoch(epoch); }

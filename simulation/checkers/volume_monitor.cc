@@ -12,6 +12,7 @@ std::string describe_record(const proto::VolumeRecord& record) {
                                  record.epoch(), record.opened_epoch(), record.last_end(),
                                  record.attachment().id(), record.attachment().host());
   if (record.attachment().is_internal()) text += " internal";
+  if (record.has_deputy()) text += " deputy@" + record.deputy().host();
   if (record.is_forced()) text += " forced";
   if (record.has_successor()) {
     const proto::Successor& successor = record.successor();
@@ -54,7 +55,8 @@ std::vector<MonitoredVolume*> VolumeMonitor::list_live_volumes() {
 
 void VolumeMonitor::observe_release(MonitoredVolume& volume, const RecordHeader& release) {
   volume.ownership.observe_release(release);
-  if (on_change_ && volume.record.has_successor()) on_change_(volume);
+  if (on_change_ && (volume.record.has_successor() || release.successor_id != AttachmentId()))
+    on_change_(volume);
 }
 
 void VolumeMonitor::handle_restore() {
@@ -141,6 +143,8 @@ void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,
   const bool is_handover = is_opened && next.epoch() > previous.epoch();
   count_if(is_handover && !previous.successor().is_abort(), "record: handover");
   count_if(is_handover && previous.successor().is_abort(), "record: handover by abort");
+  count_if(is_handover && !previous.has_successor(), "record: direct handover");
+  count_if(is_opened && next.has_deputy(), "record: takeover by a deputy");
   count_if(is_opened && !is_handover, "record: takeover");
   count_if(is_opened && !is_handover && next.attachment().id() != previous.attachment().id(),
            "record: takeover that obeyed a release");

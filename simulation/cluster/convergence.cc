@@ -66,10 +66,14 @@ std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& 
   const proto::VolumeRecord& record = volume.record;
   if (record.has_attachment() && record.opened_epoch() != record.epoch())
     return "takeover is running";
-  if (record.attachment().is_internal()) return "internal attachment remains";
+  if (metadata::get_owner(record).is_internal()) return "internal attachment remains";
   if (volume.has_guest() && cluster.find_guest(volume) == nullptr)
     return "attachment has no export";
   if (record.has_successor()) return "successor remains";
+  if (record.has_attachment() &&
+      volume.ownership.get_last_release_epoch() == Epoch(record.epoch())) {
+    return "handover is unrecorded";
+  }
   int full_count = 0;
   std::set<std::string> hosts;
   bool has_local_copy = false;

@@ -213,7 +213,7 @@ TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsC
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_TRUE(run_command(Command::kMigrate, *first_peer));
   ASSERT_TRUE(simulation->run_for(1s));
-  for (const Command command : {Command::kAbortMigration, Command::kMigrate}) {
+  for (const Command command : {Command::kAbortMigration, Command::kPrepareMigration}) {
     first_peer->get_key_values().set_reachable(false);
     simulation->get_operator().send_command(command, *volume, second_peer->get_name());
     ASSERT_FALSE(wait_for_commands().ok());

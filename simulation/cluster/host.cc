@@ -59,6 +59,8 @@ void Host::start_daemon() {
   NodeOptions options = parameters_.node;
   options.host_name = get_name();
   options.domain = domain_;
+  process_ids_ = {.current = process_.draw_random(), .exited = process_ids_.current};
+  options.process_ids = process_ids_;
   options.listen_address = address_;
   NodeThreads threads{.control = {process_, network_}, .bulk = {bulk_loop_, network_}};
   for (ThreadLoop& loop : io_loops_) threads.io.push_back({loop, network_});
@@ -134,6 +136,7 @@ void Host::lose_host() {
 
 void Host::replace_host() {
   is_lost_ = false;
+  process_ids_ = {};
   for (const auto& device : devices_) device->restore_snapshot({});
   environment_.fabric.reconnect_process(get_name());
   start_daemon();

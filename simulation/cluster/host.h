@@ -67,6 +67,7 @@ class Host {
   SimulatedNetwork network_;
   SimulatedKeyValueStore key_values_;
   GuestExporter exporter_;
+  ProcessIds process_ids_;
   bool is_lost_ = false;
   bool is_ready_ = false;
   absl::Status last_start_status_;

@@ -67,6 +67,13 @@ void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& ho
   add_name_option(remove, "The host")->required();
   add_timeout_option(remove);
 
+  auto& fence = add_host_command(
+      "fence", fence_host,
+      "Detach all volumes of a host that is down, so that their VMs can start elsewhere");
+  add_name_option(fence, "The host")->required();
+  fence.add_flag("--force", host.fences_running_host,
+                 "Even if the host is up; its guests lose their disks");
+
   const auto add_store_options = [&](CLI::App& command, const char* force_description) {
     add_name_option(command, "The host, whose daemon must be running")->required();
     command.add_option("STORE", host.store, "Its path or id, as in `host list HOST`")

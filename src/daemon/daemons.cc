@@ -12,6 +12,7 @@
 #include "daemon/config_check.h"
 #include "daemon/daemon_monitoring.h"
 #include "daemon/file_data_directory.h"
+#include "daemon/process_lock.h"
 #include "daemon/reactor_threads.h"
 #include "etcd/etcd_store.h"
 #include "frontend/exporter/socket_exporter.h"
@@ -193,8 +194,13 @@ absl::Status run_node(const std::filesystem::path& config_path) {
     directories.push_back(create_file_data_directory(store_reactor, device, config.store));
     directory_pointers.push_back(directories.back().get());
   }
-  Node node(threads->get_node_threads(), daemon->get_etcd(), directory_pointers, exporter,
-            config.node);
+  REMORA_ASSIGN_OR_RETURN(const ProcessLock process_lock,
+                          acquire_process_lock(std::filesystem::path(config.socket_directory) /
+                                                   ("." + config.node.host_name + ".lock"),
+                                               reactor.draw_random()));
+  NodeOptions options = config.node;
+  options.process_ids = process_lock.ids;
+  Node node(threads->get_node_threads(), daemon->get_etcd(), directory_pointers, exporter, options);
   threads->start_threads([&](size_t index) { node.destroy_thread_state(index); });
   using enum Node::StartKind;
   node.start(inherited.is_open() ? kPlannedRestart : kBoot, [&](const absl::Status& status) {

@@ -25,7 +25,7 @@ void add_tombstones(const proto::VolumeRecord& current, const proto::VolumeRecor
 // Returns the values of the record's attachment keys, by key.
 std::map<std::string, std::string> make_attachment_entries(const proto::VolumeRecord& record) {
   std::map<std::string, std::string> entries;
-  for (const auto* attachment : {&record.attachment(), &record.successor().attachment()}) {
+  for (const auto* attachment : list_attachments(record)) {
     if (attachment->host().empty()) continue;
     entries.emplace(get_attachment_key(attachment->host(), VolumeId(record.id())),
                     encode_value(*attachment));
@@ -95,6 +95,13 @@ const proto::Member* find_member(const proto::VolumeRecord& record, ReplicaId re
     if (member.replica_id() == replica.value()) return &member;
   }
   return nullptr;
+}
+
+proto::Ownership make_ownership(const proto::VolumeRecord& record) {
+  proto::Ownership ownership;
+  ownership.set_epoch(record.epoch());
+  ownership.set_successor_id(record.successor().attachment().id());
+  return ownership;
 }
 
 proto::ReplicaAddress make_replica_address(VolumeId volume, const proto::Member& member) {

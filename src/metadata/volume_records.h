@@ -1,6 +1,8 @@
 // Reading and swapping a volume's record together with the keys that are derived from it.
 #pragma once
 
+#include <array>
+
 #include "base/types.h"
 #include "io/key_value_store.h"
 #include "metadata/encoding.h"
@@ -21,12 +23,21 @@ void read_volume(KeyValueStore& store, VolumeId volume, ResultCallback<Versioned
 // key does not exist. The transaction also:
 // - adds a tombstone for each member that `next` no longer lists;
 // - if the epoch, attachment, successor, size or limits change, rewrites the attachment key on the
-//   hosts of next's attachment and successor, and deletes it on hosts that are no longer named.
+//   hosts of list_attachments(next), and deletes it on hosts that are no longer named.
 Transaction make_volume_transaction(const VersionedVolume& current,
                                     const proto::VolumeRecord* next);
 
+// Returns the attachment that owns or claims the record's epoch.
+inline const proto::Attachment& get_owner(const proto::VolumeRecord& record) {
+  return record.has_deputy() ? record.deputy() : record.attachment();
+}
+// Returns the attachment, the successor's and the deputy. An absent one has no host.
+inline std::array<const proto::Attachment*, 3> list_attachments(const proto::VolumeRecord& record) {
+  return {&record.attachment(), &record.successor().attachment(), &record.deputy()};
+}
 // Returns null if `record` does not list `replica`.
 const proto::Member* find_member(const proto::VolumeRecord& record, ReplicaId replica);
+proto::Ownership make_ownership(const proto::VolumeRecord& record);
 proto::ReplicaAddress make_replica_address(VolumeId volume, const proto::Member& member);
 
 }  // namespace remora::metadata

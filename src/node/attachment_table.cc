@@ -73,8 +73,7 @@ void AttachmentTable::reconcile_volume(VolumeId id,
                                        const absl::StatusOr<metadata::VersionedVolume>& volume) {
   if (volume.ok()) {
     const proto::VolumeRecord& record = volume->record;
-    for (const proto::Attachment* named :
-         {&record.attachment(), &record.successor().attachment()}) {
+    for (const proto::Attachment* named : metadata::list_attachments(record)) {
       if (named->host() != host_.host_name) continue;
       if (const auto attachment = open_attachment(*named, record); !attachment.ok()) {
         spdlog::error("volume {}: {}", record.name(), attachment.status().ToString());
@@ -99,6 +98,12 @@ void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolu
   if (volume.record.size_bytes() <= entry.attachment->get_size_bytes()) return;
   entry.attachment->set_size_bytes(volume.record.size_bytes());
   entry.guest_export->handle_resize();
+}
+
+void AttachmentTable::adopt_owner_settings(Attachment& attachment) {
+  const Owner& owner = *attachment.get_owner();
+  apply_settings(entries_.at(AttachmentId(attachment.get_identity().id())),
+                 {owner.get_record(), owner.get_record_revision()});
 }
 
 absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attachment& identity,

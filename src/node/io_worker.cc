@@ -26,6 +26,7 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
             .directory = context.control.directory,
             .host_name = context.control.host_name,
             .boot_count = context.control.boot_count,
+            .process_ids = context.control.process_ids,
             .control_loop = context.control.loop,
             .control_channels = context.control.channels,
             .report_metadata_loss =

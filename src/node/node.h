@@ -10,6 +10,7 @@
 #include "node/recovery_service.h"
 #include "proto/statistics.pb.h"
 #include "replication/member/copy_rate_controller.h"
+#include "replication/protocol/host_context.h"
 
 namespace remora {
 
@@ -19,6 +20,7 @@ struct NodeOptions {
   std::string listen_address;
   // Bounds of the rate at which each store sends background copies, and receives them.
   CopyRates copy_rates{.min_bytes_per_second = 64 * kMiB, .max_bytes_per_second = 2 * kGiB};
+  ProcessIds process_ids{};
 };
 
 // One host: its replicas, its attachments and their RPC services. The daemon and the simulator run

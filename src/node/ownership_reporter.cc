@@ -42,8 +42,8 @@ OwnershipReporter::Change* OwnershipReporter::track_change() {
 }
 
 void OwnershipReporter::record_change(const Change& change, const Owner& owner) {
-  if (owner.get_epoch() == last_epoch_) return;
   const proto::VolumeRecord& record = owner.get_record();
+  if (owner.get_epoch() == last_epoch_ || record.has_deputy()) return;
   // After a handover, the destination serves before the record shows its epoch.
   const bool is_switchover = Epoch(record.epoch()) < owner.get_epoch();
   const char* cause = is_switchover ? describe_switchover(record.successor(), change.is_commanded)

@@ -14,19 +14,21 @@ absl::Status make_released_error(const HostContext& host, const proto::VolumeRec
       fmt::format("host {} has already released volume {}", host.host_name, record.name()));
 }
 
-template <class Request>
-absl::Status check_command_is_current(const HostContext& host, const Request& request,
-                                      const proto::VolumeRecord& record) {
-  if (host.loop.get_time() >= get_deadline(host, request)) return make_expired_error();
-  const proto::Ownership& observed = request.observed_ownership();
-  if (!request.has_observed_ownership() ||
-      (observed.epoch() == record.epoch() &&
-       observed.successor_id() == record.successor().attachment().id())) {
-    return absl::OkStatus();
+absl::Status check_migration(const HostContext& host, const proto::HostMigrationRequest& request,
+                             const proto::VolumeRecord& record) {
+  REMORA_RETURN_IF_ERROR(check_command_is_current(host, request, record));
+  if (!record.has_attachment() || record.attachment().is_internal()) {
+    return absl::FailedPreconditionError(fmt::format("volume {} is not attached", record.name()));
   }
-  return absl::AbortedError(
-      fmt::format("the owner or the prepared migration of volume {} changed during the command",
-                  record.name()));
+  if (record.attachment().transfer_id() != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is attached for an import or export", record.name()));
+  }
+  if (record.attachment().host() == host.host_name) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is already attached to host {}", record.name(), host.host_name));
+  }
+  return absl::OkStatus();
 }
 
 // A domain can start on an attachment that a command made.
@@ -62,7 +64,7 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
   add_handler(rpc::kHostUpdateVolume, &VolumeCommands::update_volume);
   server.add_handler(rpc::kHostCommitMigration, [this](const auto& request,
                                                        rpc::Responder responder) {
-    // A prepared migration's pause does not include etcd.
+    // A migration's pause does not include etcd.
     Attachment* prepared = attachments_.find_attachment(
         VolumeId(request.volume_id()), [](const Attachment& other) { return other.is_prepared(); });
     if (prepared != nullptr && !request.is_abort() &&
@@ -70,6 +72,7 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
         host_.loop.get_time() < get_deadline(host_, request)) {
       return commit_handover(*prepared, std::move(responder));
     }
+    if (request.has_record()) return migrate_directly(request, std::move(responder));
     run_with_record(request, std::move(responder), &VolumeCommands::commit_migration);
   });
   server.add_handler(rpc::kChangeMembers, [this](const auto& request, rpc::Responder responder) {
@@ -108,8 +111,8 @@ void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
     const auto opened = attachments_.open_attachment(identity, volume.record);
     if (!opened.ok()) return responder.fail(opened.status());
     attachment = *opened;
-    attachment->start_takeover(volume,
-                               request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach,
+    const ClaimKind kind = request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach;
+    attachment->start_takeover(volume, request.is_deputy() ? ClaimKind::kDeputy : kind,
                                get_deadline(host_, request));
   }
   StatusCallback done = make_attachment_reply(*attachment, std::move(responder));
@@ -155,6 +158,31 @@ void VolumeCommands::commit_migration(const proto::HostMigrationRequest& request
   commit_handover(**attachment, std::move(responder));
 }
 
+// The request's record may be outdated. The source refuses the handover if the owner has changed,
+// and otherwise returns the current settings.
+void VolumeCommands::migrate_directly(const proto::HostMigrationRequest& request,
+                                      rpc::Responder responder) {
+  if (Attachment* repeated = find_direct_successor(request.record())) {
+    return commit_handover(*repeated, std::move(responder));
+  }
+  const absl::Status status = check_migration(host_, request, request.record());
+  if (!status.ok()) return responder.fail(status);
+  const auto opened = attachments_.open_attachment(make_identity(false), request.record());
+  if (!opened.ok()) return responder.fail(opened.status());
+  Attachment& attachment = **opened;
+  attachment.start_direct_handover(request);
+  attachment.await_serving([this, &attachment](const absl::Status& result) {
+    if (result.ok()) attachments_.adopt_owner_settings(attachment);
+  });
+  commit_handover(attachment, std::move(responder));
+}
+
+Attachment* VolumeCommands::find_direct_successor(const proto::VolumeRecord& record) const {
+  return attachments_.find_attachment(VolumeId(record.id()), [&](const Attachment& attachment) {
+    return attachment.is_direct_successor_of(record);
+  });
+}
+
 void VolumeCommands::commit_handover(Attachment& attachment, rpc::Responder responder) {
   attachments_.get_reporter(AttachmentId(attachment.get_identity().id())).handle_migrate_command();
   attachment.request_handover();
@@ -163,18 +191,7 @@ void VolumeCommands::commit_handover(Attachment& attachment, rpc::Responder resp
 
 absl::StatusOr<Attachment*> VolumeCommands::open_destination(
     const proto::HostMigrationRequest& request, const proto::VolumeRecord& record) {
-  REMORA_RETURN_IF_ERROR(check_command_is_current(host_, request, record));
-  if (!record.has_attachment() || record.attachment().is_internal()) {
-    return absl::FailedPreconditionError(fmt::format("volume {} is not attached", record.name()));
-  }
-  if (record.attachment().transfer_id() != 0) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} is attached for an import or export", record.name()));
-  }
-  if (record.attachment().host() == host_.host_name) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} is already attached to host {}", record.name(), host_.host_name));
-  }
+  REMORA_RETURN_IF_ERROR(check_migration(host_, request, record));
   Attachment* successor = find_live_attachment(record.successor().attachment());
   if (successor != nullptr && record.successor().is_abort() == request.is_abort()) return successor;
   if (request.is_abort() && record.predecessor().attachment().host() != host_.host_name) {
@@ -214,7 +231,9 @@ void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
 void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
                                       const metadata::VersionedVolume& volume,
                                       rpc::Responder responder) {
-  Attachment* attachment = find_live_attachment(volume.record.successor().attachment());
+  Attachment* attachment = find_direct_successor(volume.record);
+  if (attachment == nullptr)
+    attachment = find_live_attachment(volume.record.successor().attachment());
   if (attachment == nullptr) return responder.reply();
   attachment->await_switchover(rpc::make_status_reply(std::move(responder)));
 }

@@ -34,6 +34,8 @@ class VolumeCommands {
 
   absl::StatusOr<Attachment*> open_destination(const proto::HostMigrationRequest& request,
                                                const proto::VolumeRecord& record);
+  void migrate_directly(const proto::HostMigrationRequest& request, rpc::Responder responder);
+  Attachment* find_direct_successor(const proto::VolumeRecord& record) const;
   void commit_handover(Attachment& attachment, rpc::Responder responder);
   Attachment* find_live_attachment(const proto::Attachment& identity) const;
   proto::Attachment make_identity(bool is_internal) const;

@@ -141,6 +141,48 @@ def test_guest_io_continues_during_a_metadata_outage(cluster, name):
         volume.wait_until_converged()
 
 
+def test_unprepared_migration_needs_no_etcd_and_survives_a_crash_of_both_sides(cluster):
+    guest = create_filled_guest(cluster)
+    destination = guest.volume.get_hosts_without_copy()[0]
+    cluster.run("dev pause etcd")
+    guest.connect(guest.volume.migrate(destination))
+    guest.write()
+    cluster.kill("host0", destination, "etcd")
+    cluster.restart("etcd", "host0", destination)
+    guest.volume.wait_for_status(lambda status: status["owner"] == destination, "the new owner")
+    guest.connect(guest.uri)
+    guest.check_content()
+
+
+@pytest.mark.cluster(replacement_delay=1)
+def test_volume_is_repaired_while_its_owner_is_down(cluster):
+    guest = create_filled_guest(cluster)
+    cluster.kill("host0")
+    status = guest.volume.wait_for_status(
+        lambda status: "host0" not in status["replica_hosts"] and status["min_durable_copies"] == 3,
+        "three other copies")
+    assert status["owner"] == "host0"
+    cluster.restart("host0")
+    guest.connect(guest.uri)
+    guest.write()
+    guest.check_content()
+    guest.volume.wait_until_converged()
+
+
+def test_host_fence_detaches_all_volumes_of_a_host_that_is_down(cluster):
+    guests = [create_filled_guest(cluster, 4 * MIB, name) for name in ("first", "second")]
+    with pytest.raises(CommandError, match="is up"):
+        cluster.run("host fence host0")
+    cluster.run("dev pause host0")
+    wait_until(lambda: not cluster.get_host("host0")["is_up"])
+    assert cluster.run("host fence host0")["detached_volumes"] == ["first", "second"]
+    cluster.run("dev resume host0")
+    for guest in guests:
+        assert_fenced(guest.handle, guest.uri)
+        guest.connect(guest.volume.attach("host1"))
+        guest.check_content()
+
+
 def test_restarted_owner_serves_the_same_socket(cluster):
     volume = Volume(cluster, "db", 16 * MIB)
     with run_load(volume.attach("host0")) as load:

@@ -110,6 +110,40 @@ CommandResult undrain_host(PlacementClient& client, const HostArguments& argumen
                 fmt::format("Host {} is not draining.\n", arguments.name)};
 }
 
+CommandResult fence_host(PlacementClient& client, const HostArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const auto listing, list_current_hosts(client, arguments.name));
+  const proto::HostStatus& host = listing.hosts(0);
+  if (host.is_up() && !arguments.fences_running_host) {
+    return absl::FailedPreconditionError(fmt::format(
+        "host '{}' is up; migrate its VMs, or use --force to take their disks from them",
+        host.name()));
+  }
+  std::vector<proto::DetachVolumeRequest> requests;
+  for (const std::string& name : host.attached_volumes()) {
+    proto::DetachVolumeRequest& request = requests.emplace_back();
+    request.set_name(name);
+    request.set_host(host.name());
+    request.set_is_forced(true);
+  }
+  REMORA_ASSIGN_OR_RETURN(const auto responses,
+                          client.call_each_once(rpc::kDetachVolume, requests));
+  Output output{{{"name", host.name()}, {"detached_volumes", Json::array()}}, ""};
+  Json& detached_volumes = output.json["detached_volumes"];
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const absl::Status& status = responses[index].status();
+    if (status.ok()) {
+      detached_volumes.push_back(requests[index].name());
+    } else {
+      output.text +=
+          fmt::format("Volume {}: {}\n", requests[index].name(), std::string(status.message()));
+      output.status.Update(status);
+    }
+  }
+  output.text += fmt::format("Detached {} of {} from host {}.\n", detached_volumes.size(),
+                             format_count(requests.size(), "volume"), host.name());
+  return output;
+}
+
 CommandResult discard_store(PlacementClient& client, const HostArguments& arguments) {
   return run_store_command(client, arguments, rpc::kDiscardStore, "declared lost");
 }

@@ -22,6 +22,7 @@ struct HostArguments {
   // For `host discard-store` and `host readmit-store`.
   std::string store;
   bool accepts_data_loss = false;
+  bool fences_running_host = false;  // For `host fence`.
   // For `host plan`.
   std::vector<std::string> planned_hosts;
   int max_batch_size = 0;
@@ -32,6 +33,8 @@ struct HostArguments {
 // the placement service, and fails if the host is undrained meanwhile.
 CommandResult drain_host(PlacementClient& client, const HostArguments& arguments);
 CommandResult undrain_host(PlacementClient& client, const HostArguments& arguments);
+// Runs `volume detach --force` for all volumes that are attached to the host, at once.
+CommandResult fence_host(PlacementClient& client, const HostArguments& arguments);
 CommandResult discard_store(PlacementClient& client, const HostArguments& arguments);
 CommandResult readmit_store(PlacementClient& client, const HostArguments& arguments);
 CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments);

@@ -47,10 +47,26 @@ class PlacementClient {
   template <class Request, class Response>
   absl::StatusOr<Response> call_once(const rpc::Method<Request, Response>& method,
                                      const Request& request) {
+    REMORA_ASSIGN_OR_RETURN(auto responses, call_each_once(method, std::vector{request}));
+    return std::move(responses.front());
+  }
+  // The same for concurrent requests. Returns their responses in order.
+  template <class Request, class Response>
+  absl::StatusOr<std::vector<absl::StatusOr<Response>>> call_each_once(
+      const rpc::Method<Request, Response>& method, const std::vector<Request>& requests) {
     REMORA_RETURN_IF_ERROR(find_leader());
-    absl::StatusOr<Response> response = call_current_endpoint(method, request, kCallTimeout);
-    if (!response.ok()) return annotate_unknown_outcome(response.status());
-    return response;
+    std::vector<absl::StatusOr<Response>> responses(requests.size());
+    size_t pending_count = requests.size();
+    for (size_t index = 0; index < requests.size(); ++index) {
+      endpoints_[current_index_].channel->call(
+          method, requests[index], kCallTimeout, [&, index](absl::StatusOr<Response> reply) {
+            responses[index] =
+                reply.ok() ? std::move(reply) : annotate_unknown_outcome(reply.status());
+            if (--pending_count == 0) reactor_->stop();
+          });
+    }
+    if (pending_count > 0) reactor_->run();
+    return responses;
   }
 
   // Selects the leader's endpoint with a read-only call.

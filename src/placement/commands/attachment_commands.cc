@@ -1,7 +1,6 @@
 #include "placement/commands/attachment_commands.h"
 
 #include "placement/commands/attachment_listing.h"
-#include "placement/health/volume_reasons.h"
 #include "placement/planning/planner.h"
 #include "placement/state/continuation.h"
 
@@ -21,8 +20,7 @@ template <class Request>
 Request bind_request(Context context, const std::string& host, Request request,
                      const proto::VolumeRecord& record, CommandDeadline deadline) {
   request.set_volume_id(record.id());
-  request.mutable_observed_ownership()->set_epoch(record.epoch());
-  request.mutable_observed_ownership()->set_successor_id(record.successor().attachment().id());
+  *request.mutable_observed_ownership() = metadata::make_ownership(record);
   *request.mutable_deadline() = context.monitor.convert_deadline(host, deadline);
   return request;
 }
@@ -92,12 +90,16 @@ absl::Status check_switchover(const proto::MigrateVolumeRequest& request,
   return check_no_running_vm(record);
 }
 
+bool has_guest_on(const proto::VolumeRecord& record, const std::string& host) {
+  return (has_guest(record) && record.attachment().host() == host) ||
+         record.successor().attachment().host() == host;
+}
+
 // A guest that arrived on such a host could be stopped by its reboot. Until the grant, a host may
 // still complete a migration, or take back an aborted one.
 absl::Status check_maintenance(const HostView& host, const proto::VolumeRecord& record,
                                bool is_abort) {
-  const bool has_volume = !describe_guest_on_host(record, host.name).empty();
-  if (host.maintenance == proto::MAINTENANCE_STATE_NONE || has_volume ||
+  if (host.maintenance == proto::MAINTENANCE_STATE_NONE || has_guest_on(record, host.name) ||
       (is_abort && !host.has_grant())) {
     return absl::OkStatus();
   }
@@ -110,7 +112,10 @@ absl::Status check_maintenance(const HostView& host, const proto::VolumeRecord& 
 void read_settled_volume(Context context, const std::string& name,
                          ResultCallback<VersionedVolume> done) {
   auto await_switchover = [context](VersionedVolume volume, ResultCallback<VersionedVolume> done) {
-    const std::string host = volume.record.successor().attachment().host();
+    // The watch may have overtaken the read, and ended the note of a direct handover.
+    const VersionedVolume* cached = context.catalog.find_volume(VolumeId(volume.record.id()));
+    if (cached != nullptr && cached->revision > volume.revision) volume = *cached;
+    const std::string host = context.catalog.get_destination(volume.record);
     if (!context.hosts.get_host(host).is_up) return done(std::move(volume));
     context.monitor.call_host(
         host, rpc::kAwaitSwitchover, make_volume_request(volume.record), kOptionalCallTimeout,
@@ -275,10 +280,10 @@ void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& reque
   const VersionedVolume* cached = context_.catalog.find_volume(request.name());
   const proto::VolumeRecord& record =
       cached != nullptr ? cached->record : proto::VolumeRecord::default_instance();
-  const bool is_plausible =
-      has_guest(record) && context_.monitor.is_registered(request.host()) &&
-      (record.has_successor() ? record.successor().attachment().host() == request.host()
-                              : record.attachment().host() != request.host());
+  const std::string& destination = context_.catalog.get_destination(record);
+  const bool is_plausible = has_guest(record) && context_.monitor.is_registered(request.host()) &&
+                            (destination.empty() ? record.attachment().host() != request.host()
+                                                 : destination == request.host());
   if (!is_plausible || !check_switchover(request, record).ok())
     return read_and_migrate(rpc::kHostCommitMigration, request, deadline, std::move(done));
   call_destination(rpc::kHostCommitMigration, record, request.host(), false, deadline,
@@ -335,6 +340,14 @@ void AttachmentCommands::call_destination(const MigrationMethod& method,
     }
     // The planner's reservation and migrate_volume() find the preparation in the cache.
     done = reread_before(VolumeId(record.id()), std::move(done));
+  }
+  if (method.id == rpc::kHostCommitMigration.id && !is_abort && !has_guest_on(record, host)) {
+    *request.mutable_record() = record;
+    done = [&catalog = context_.catalog, record, host,
+            done = std::move(done)](auto result) mutable {
+      if (result.ok()) catalog.add_direct_handover(record, host);
+      done(std::move(result));
+    };
   }
   request.set_is_abort(is_abort);
   request_ownership(context_, host, method, request, record, deadline, kHandoverTimeout,

@@ -24,7 +24,7 @@ struct Context {
 
   // Returns null if the volume is detached, or its owner's last report lacks it.
   const proto::OwnedVolumeReport* find_owner_report(const proto::VolumeRecord& record) const {
-    return monitor.get_reported_state(record.attachment().host())
+    return monitor.get_reported_state(metadata::get_owner(record).host())
         .find_owned_volume(VolumeId(record.id()));
   }
 

@@ -46,7 +46,7 @@ void Reconciler::call_when_current(Callback<void()> done) {
 
 void Reconciler::handle_record_change(VolumeId volume) {
   if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
-    context_.monitor.request_report(current->record.attachment().host());
+    context_.monitor.request_report(metadata::get_owner(current->record).host());
   }
   request_run(volume);
 }

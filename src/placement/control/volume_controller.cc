@@ -64,6 +64,13 @@ bool lacks_replica(const MemberView& member) {
   return member.is_full() && member.host->is_replica_missing(*member.entry);
 }
 
+// Only an owner can replace a member. The guest's host takes the volume back when it returns.
+bool needs_deputy(const Context& context, const VolumeLayout& layout) {
+  const HostView& host = context.hosts.get_host(layout.get_record().attachment().host());
+  return !host.is_up && (host.is_absent || host.is_retiring) &&
+         layout.count_members(&MemberView::is_live_full) < kCopyCount;
+}
+
 // True if the owner and another member's host are in a mass restart, and a member is not back yet.
 bool is_awaiting_restarts(const Context& context, const VolumeLayout& layout) {
   const auto has_restarted = [&](const std::string& host) {
@@ -124,14 +131,17 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
 Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayout& layout,
                                  const proto::OwnedVolumeReport* report, bool may_start_copy) {
   const proto::VolumeRecord& record = volume.record;
-  const std::string& owner = record.attachment().host();
+  const std::string& owner = metadata::get_owner(record).host();
   if (has_guest(record)) allow_internal_attachment();
-  const bool may_change_attachment =
-      !has_guest(record) && !is_suspended_ && attachment_call_.is_ready(volume.revision);
+  const bool may_attach = !is_suspended_ && attachment_call_.is_ready(volume.revision);
+  const bool may_change_attachment = !has_guest(record) && may_attach;
 
   if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
     wait_reason_ = fmt::format("the owner, host {}, is down", owner);
-    if (may_change_attachment && pacer_.request_slot(id_)) attach_internally(volume);
+    if (may_attach && (!has_guest(record) || needs_deputy(context_, layout)) &&
+        pacer_.request_slot(id_)) {
+      attach_internally(volume);
+    }
     return {};
   }
   if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();
@@ -222,7 +232,7 @@ void VolumeController::change_members(const VersionedVolume& volume, const Volum
     }
   }
   if (member_call_.failure_count == 0) record_step(layout, plan);
-  call_host(member_call_, volume.revision, record.attachment().host(), rpc::kChangeMembers,
+  call_host(member_call_, volume.revision, metadata::get_owner(record).host(), rpc::kChangeMembers,
             request);
 }
 
@@ -232,8 +242,8 @@ void VolumeController::abandon_awaited_members(const VersionedVolume& volume,
   request.set_volume_id(id_.value());
   request.set_record_revision(volume.revision);
   *request.mutable_abandoned_replica_ids() = report.awaited_replica_ids();
-  call_host(member_call_, volume.revision, volume.record.attachment().host(), rpc::kChangeMembers,
-            request);
+  call_host(member_call_, volume.revision, metadata::get_owner(volume.record).host(),
+            rpc::kChangeMembers, request);
 }
 
 // Spares hold no copy, and are not worth an event.
@@ -300,7 +310,7 @@ bool VolumeController::is_settled(const proto::VolumeRecord& record,
          });
 }
 
-// Never forced, so that a stale view cannot fence a guest.
+// Never forced, so that a stale view cannot end a guest's attachment.
 void VolumeController::attach_internally(const VersionedVolume& volume) {
   const HostView* host = choose_internal_owner(volume.record, context_.hosts);
   if (host == nullptr) {
@@ -311,6 +321,10 @@ void VolumeController::attach_internally(const VersionedVolume& volume) {
   proto::HostAttachRequest request;
   request.set_volume_id(id_.value());
   request.set_is_internal(true);
+  if (has_guest(volume.record)) {
+    request.set_is_deputy(true);
+    *request.mutable_observed_ownership() = metadata::make_ownership(volume.record);
+  }
   call_host(attachment_call_, volume.revision, host->name, rpc::kHostAttach, request);
 }
 

@@ -68,7 +68,7 @@ bool check_grant(Context context, const Reconciler& reconciler, const HostView& 
   add_condition(status, kHostInMaintenance, "it has permission to go down").set_host(host.name);
   bool has_local_guest = false;
   for (const auto& [volume, record] : context.catalog.get_volumes_on(host.name)) {
-    has_local_guest |= !describe_guest_on_host(*record, host.name).empty();
+    has_local_guest |= !describe_guest_on_host(context.catalog, *record, host.name).empty();
     const VolumeCondition* condition = reconciler.find_condition(volume);
     if (!host.is_up || condition == nullptr || condition->tolerates_grants) continue;
     add_condition(status, kMaintenanceUnsafe,

@@ -84,7 +84,7 @@ proto::HostReadiness check_downtime(Context context, const HostView& host,
                                     bool allows_attached_volumes) {
   return check_volumes(context, host, [&](const proto::VolumeRecord& record) {
     const std::string reason =
-        allows_attached_volumes ? "" : describe_guest_on_host(record, host.name);
+        allows_attached_volumes ? "" : describe_guest_on_host(context.catalog, record, host.name);
     return reason.empty() ? describe_downtime_risk(context, record, host) : reason;
   });
 }

@@ -86,7 +86,7 @@ proto::DrainStatus ProgressTracker::make_drain_status(const HostView& host,
 
 std::string ProgressTracker::get_drain_wait_reason(const proto::VolumeRecord& record,
                                                    const HostView& host) const {
-  const std::string reason = describe_guest_on_host(record, host.name);
+  const std::string reason = describe_guest_on_host(context_.catalog, record, host.name);
   return reason.empty() ? reconciler_.get_wait_reason(VolumeId(record.id())) : reason;
 }
 

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "placement/state/volume_catalog.h"
 #include "proto/maintenance.pb.h"
 
 namespace remora::placement {
@@ -25,12 +26,13 @@ inline void add_blocking_volume(proto::HostReadiness& readiness, const std::stri
 }
 
 // Returns why a guest of the volume keeps `host` busy, or an empty string.
-inline std::string describe_guest_on_host(const proto::VolumeRecord& record,
+inline std::string describe_guest_on_host(const VolumeCatalog& catalog,
+                                          const proto::VolumeRecord& record,
                                           const std::string& host) {
   if (record.attachment().host() == host && !record.attachment().is_internal()) {
     return "it is still attached to this host; migrate or detach it";
   }
-  if (record.successor().attachment().host() == host) {
+  if (catalog.get_destination(record) == host) {
     return "a migration to this host is prepared; abort it";
   }
   return "";

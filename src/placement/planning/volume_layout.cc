@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "metadata/volume_records.h"
+
 namespace remora::placement {
 namespace {
 
@@ -159,8 +161,9 @@ std::vector<const HostView*> VolumeLayout::list_copy_sources() const {
     if (member.is_online_full()) sources.push_back(member.host);
   }
   if (sources.size() > 1) {
-    std::erase(sources, record_.has_attachment() ? &hosts_.get_host(record_.attachment().host())
-                                                 : choose_internal_owner(record_, hosts_));
+    std::erase(sources, record_.has_attachment()
+                            ? &hosts_.get_host(metadata::get_owner(record_).host())
+                            : choose_internal_owner(record_, hosts_));
   }
   return sources;
 }
@@ -183,7 +186,7 @@ std::vector<Copy> VolumeLayout::list_copies() const {
     if (!member.is_incoming() || member.is_lost) continue;
     // A member that the owner's report does not list yet is about to start.
     const bool is_progressing =
-        hosts_.get_host(record_.attachment().host()).is_up && member.is_reachable &&
+        hosts_.get_host(metadata::get_owner(record_).host()).is_up && member.is_reachable &&
         (member.is_writable || find_member_state(report_, *member.entry) == nullptr);
     copies.push_back({get_copy_purpose(member),
                       is_progressing ? list_copy_sources() : std::vector<const HostView*>(),

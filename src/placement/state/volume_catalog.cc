@@ -7,16 +7,6 @@
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
-namespace {
-
-std::set<std::string> collect_hosts(const proto::VolumeRecord& record) {
-  std::set<std::string> hosts{record.attachment().host(), record.successor().attachment().host()};
-  for (const proto::Member& member : record.members()) hosts.insert(member.host());
-  hosts.erase("");
-  return hosts;
-}
-
-}  // namespace
 
 VolumeCatalog::VolumeCatalog(KeyValueStore& store, HostTable& hosts,
                              Callback<void(VolumeId)> on_change, Callback<void()> on_cache_update)
@@ -28,7 +18,13 @@ VolumeCatalog::VolumeCatalog(KeyValueStore& store, HostTable& hosts,
           [this](const std::string& /*key*/, const auto* previous, const auto* current) {
             if (previous != nullptr) remove_from_indexes(previous->record);
             if (current != nullptr) add_to_indexes(*current);
-            on_change_(VolumeId((current != nullptr ? current : previous)->record.id()));
+            const VolumeId id((current != nullptr ? current : previous)->record.id());
+            if (direct_destinations_.contains(id) &&
+                (current == nullptr ||
+                 current->record.opened_epoch() > direct_destinations_.at(id).source_epoch)) {
+              direct_destinations_.erase(id);
+            }
+            on_change_(id);
           },
           std::move(on_cache_update)) {}
 
@@ -83,6 +79,30 @@ void VolumeCatalog::read_volume(const std::string& name, ResultCallback<Versione
 
 void VolumeCatalog::merge_volume(const VersionedVolume& volume) {
   records_.merge(metadata::get_volume_key(VolumeId(volume.record.id())), volume);
+}
+
+void VolumeCatalog::add_direct_handover(const proto::VolumeRecord& record,
+                                        const std::string& host) {
+  const VersionedVolume* cached = find_volume(VolumeId(record.id()));
+  if (cached == nullptr || cached->record.opened_epoch() > record.epoch()) return;
+  remove_from_indexes(cached->record);
+  direct_destinations_[VolumeId(record.id())] = {host, record.epoch()};
+  add_to_indexes(*cached);
+}
+
+const std::string& VolumeCatalog::get_destination(const proto::VolumeRecord& record) const {
+  const auto entry = direct_destinations_.find(VolumeId(record.id()));
+  return entry != direct_destinations_.end() ? entry->second.host
+                                             : record.successor().attachment().host();
+}
+
+std::set<std::string> VolumeCatalog::collect_hosts(const proto::VolumeRecord& record) const {
+  std::set<std::string> hosts{get_destination(record)};
+  for (const auto* attachment : metadata::list_attachments(record))
+    hosts.insert(attachment->host());
+  for (const proto::Member& member : record.members()) hosts.insert(member.host());
+  hosts.erase("");
+  return hosts;
 }
 
 void VolumeCatalog::read_through_name_key(const std::string& name,

@@ -28,7 +28,7 @@ class VolumeCatalog {
   const VersionedVolume* find_volume(VolumeId volume) const;
   const VersionedVolume* find_volume(const std::string& name) const;
   const std::map<std::string, VolumeId>& get_volumes_by_name() const { return volume_by_name_; }
-  // Returns the volumes that have a member, their attachment or their successor on `host`.
+  // Returns the volumes that have a member, or one of their attachments on `host`.
   const VolumeIndex& get_volumes_on(const std::string& host) const;
   // Returns the hosts that hold a copy of another volume of the same VM.
   std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
@@ -39,8 +39,19 @@ class VolumeCatalog {
   // Records a volume that the caller has just written.
   void merge_volume(const VersionedVolume& volume);
 
+  // Notes that `host` has taken the volume from the owner of `record`, and has yet to record that.
+  void add_direct_handover(const proto::VolumeRecord& record, const std::string& host);
+  // Returns the host of such a handover, or else of the prepared successor, or an empty string.
+  const std::string& get_destination(const proto::VolumeRecord& record) const;
+
  private:
+  struct DirectDestination {
+    std::string host;
+    uint64_t source_epoch = 0;
+  };
+
   void read_through_name_key(const std::string& name, ResultCallback<VersionedVolume> done);
+  std::set<std::string> collect_hosts(const proto::VolumeRecord& record) const;
   void add_to_indexes(const VersionedVolume& volume);
   void remove_from_indexes(const proto::VolumeRecord& record);
 
@@ -49,6 +60,7 @@ class VolumeCatalog {
   Callback<void(VolumeId)> on_change_;
   std::map<std::string, VolumeId> volume_by_name_;
   std::map<std::string, VolumeIndex> volumes_by_host_;
+  std::map<VolumeId, DirectDestination> direct_destinations_;  // Until a later epoch is recorded.
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };

@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
+
 namespace remora {
 namespace {
 
 constexpr Duration kPrepareTimeout = 10s;
 // After this long without an answer, the destination takes the volume over.
 constexpr Duration kReleaseTimeout = 2s;
+// After this long the source records a direct successor, which may have crashed or lost the reply.
+constexpr Duration kSuccessorRecordDelay = 1s;
 
 }  // namespace
 
@@ -19,47 +23,26 @@ Attachment::Attachment(HostContext& host, proto::Attachment identity,
       volume_name_(record.name()),
       size_bytes_(record.size_bytes()),
       request_record_(std::move(request_record)),
-      retry_timer_(host.loop),
-      failure_timer_(host.loop) {}
+      queue_(host.loop),
+      retry_timer_(host.loop) {}
 
 void Attachment::read(uint64_t offset_bytes, Buffer destination, BlockDevice::Completion done) {
-  reads_.read(offset_bytes, destination, std::move(done));
-  fail_requests_if_ended();
+  queue_.read(offset_bytes, destination, std::move(done));
 }
 
 void Attachment::write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) {
-  writes_.write(offset_bytes, data.size(), data, track_initial_write(std::move(done)));
+  queue_.write(offset_bytes, data.size(), data, std::move(done));
   request_handover();
-  fail_requests_if_ended();
 }
 
 void Attachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
                               BlockDevice::Completion done) {
-  writes_.write(offset_bytes, size_bytes, {}, track_initial_write(std::move(done)));
+  queue_.write(offset_bytes, size_bytes, {}, std::move(done));
   request_handover();
-  fail_requests_if_ended();
-}
-
-// After a restart of the daemon, frontends repeat the unanswered writes, which the takeover may
-// also have adopted. Reads wait for them, so that none sees a write take effect twice.
-BlockDevice::Completion Attachment::track_initial_write(BlockDevice::Completion done) {
-  if (has_started_) return done;
-  ++initial_write_count_;
-  return [this, done = std::move(done)](IoError error) mutable {
-    if (--initial_write_count_ == 0 && reader_ != nullptr) reads_.set_reader(reader_);
-    done(error);
-  };
-}
-
-void Attachment::set_reader(Owner* owner) {
-  reader_ = owner;
-  has_started_ |= owner != nullptr;
-  reads_.set_reader(initial_write_count_ == 0 ? owner : nullptr);
 }
 
 void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) {
-  reads_.get_extents(offset_bytes, size_bytes, std::move(done));
-  fail_requests_if_ended();
+  queue_.get_extents(offset_bytes, size_bytes, std::move(done));
 }
 
 void Attachment::handle_guest_event(GuestEvent event) {
@@ -71,34 +54,20 @@ void Attachment::handle_guest_event(GuestEvent event) {
   } else if (event == GuestEvent::kStarted || !was_paused_as_owner_) {
     request_handover();
   } else if (!is_ended()) {
-    is_return_requested_ = !get_serving_owner({}).ok();  // The release may have begun.
+    facts_.is_return_requested = !get_serving_owner({}).ok();  // The release may have begun.
   } else if (released_to_ != AttachmentId()) {
-    is_return_requested_ = true;
+    facts_.is_return_requested = true;
     set_state(State::kResolving);
     request_record_();
   }
 }
 
-void Attachment::fail_requests_if_ended() {
-  if (!is_ended() || failure_timer_.is_running()) return;
-  failure_timer_.start(Duration::zero(), [this] {
-    reads_.fail_requests();
-    writes_.fail_requests();
-  });
-}
-
 void Attachment::set_state(State state) {
-  // Requests that were made to the ended attachment must not run in its next epoch.
-  if (failure_timer_.is_running()) {
-    reads_.fail_requests();
-    writes_.fail_requests();
-    failure_timer_.cancel();
-  }
-  state_ = state;
+  REMORA_CHECK(is_transition_allowed(facts_.state, state));
+  facts_.state = state;
   state_lifetime_.reset();
   retry_timer_.cancel();
-  set_reader(nullptr);
-  writes_.set_owner(nullptr);
+  queue_.set_owner(nullptr);
   forwarding_reader_.reset();
   source_channel_.reset();
   if (state != State::kPrepared) member_channels_.clear();
@@ -109,8 +78,8 @@ void Attachment::set_state(State state) {
 void Attachment::end_attachment(const absl::Status& reason) {
   set_state(State::kEnded);
   last_failure_ = reason;
-  is_handover_requested_ = may_claim_ = is_return_requested_ = false;
-  fail_requests_if_ended();
+  is_handover_requested_ = facts_.may_claim = facts_.is_return_requested = false;
+  queue_.close_queue();
   notify_waiters(preparation_waiters_, reason);
   notify_waiters(serving_waiters_, reason);
 }
@@ -121,33 +90,61 @@ void Attachment::handle_volume_deletion() {
 }
 
 void Attachment::reconcile(const metadata::VersionedVolume& volume) {
-  if (volume.revision < known_revision_ || state_ == State::kPreparing) return;
+  const bool awaits_source =
+      facts_.state == State::kPreparing || facts_.state == State::kSwitchingDirectly;
+  if (volume.revision < known_revision_ || awaits_source) return;
   const proto::VolumeRecord& record = volume.record;
   if (owner_ && (owner_->get_epoch() == Epoch() || Epoch(record.epoch()) <= owner_->get_epoch())) {
     return;
   }
   known_revision_ = volume.revision;
-  const bool is_current = record.attachment().id() == identity_.id();
-  const bool is_successor = record.successor().attachment().id() == identity_.id();
-  is_recorded_ = is_current || is_successor;
-  if (is_current) {
-    // The record shows a released epoch until its successor updates it.
-    if (Epoch(record.epoch()) > released_epoch_) start_takeover(volume, ClaimKind::kRecovery);
-  } else if (is_successor) {
-    if (state_ != State::kPrepared && state_ != State::kCommitting) resume_as_successor(volume);
-  } else if (is_return_requested_ && record.predecessor().attachment().id() == identity_.id()) {
-    spdlog::info("volume {}: the guest has resumed here; aborting its migration", volume_name_);
-    proto::HostMigrationRequest abort;
-    abort.set_is_abort(true);
-    start_preparation(record, abort, StoreId());
-  } else if (!is_ended()) {
-    spdlog::info("volume {}: attachment {:016x} has ended", volume_name_, identity_.id());
-    end_attachment(absl::IsFailedPrecondition(last_failure_)
-                       ? last_failure_
-                       : absl::FailedPreconditionError(fmt::format(
-                             "the attachment of volume {} to host {} was ended by another command",
-                             volume_name_, host_.host_name)));
+  const RecordReaction reaction = choose_reaction(AttachmentId(identity_.id()), facts_, record);
+  is_recorded_ = reaction == RecordReaction::kRecordSuccessor ||
+                 std::ranges::count(metadata::list_attachments(record), identity_.id(),
+                                    &proto::Attachment::id) != 0;
+  if (reaction != RecordReaction::kRecordSuccessor) successor_writer_.reset();
+  switch (reaction) {
+    case RecordReaction::kNone:
+      return;
+    case RecordReaction::kRecordSuccessor:
+      return record_successor(volume);
+    case RecordReaction::kClaim:
+      return start_takeover(volume, ClaimKind::kRecovery);
+    case RecordReaction::kRenewPreparation:
+      return renew_preparation(record);
+    case RecordReaction::kAwaitForcedTakeover:
+      return set_state(State::kResolving);
+    case RecordReaction::kAbortMigration:
+      return abort_migration(record);
+    case RecordReaction::kEnd:
+      spdlog::info("volume {}: attachment {:016x} has ended", volume_name_, identity_.id());
+      return end_attachment(
+          absl::IsFailedPrecondition(last_failure_)
+              ? last_failure_
+              : absl::FailedPreconditionError(fmt::format(
+                    "the attachment of volume {} to host {} was ended by another command",
+                    volume_name_, host_.host_name)));
   }
+}
+
+// The handover then continues as a prepared one would.
+void Attachment::record_successor(const metadata::VersionedVolume& volume) {
+  if (successor_writer_ && !successor_writer_->is_idle()) return;
+  const bool is_source = facts_.last_handover.source().id() == identity_.id();
+  successor_writer_.emplace(host_, volume, [] {})
+      .submit_change(
+          [successor = facts_.last_handover](proto::VolumeRecord& record) {
+            if (lacks_successor(record, successor)) *record.mutable_successor() = successor;
+            return absl::OkStatus();
+          },
+          [this](const absl::Status&) { request_record_(); },
+          is_source ? kSuccessorRecordDelay : Duration::zero());
+}
+
+bool Attachment::is_direct_successor_of(const proto::VolumeRecord& record) const {
+  return facts_.state == State::kSwitchingDirectly ||
+         (facts_.last_handover.attachment().id() == identity_.id() && !is_ended() &&
+          lacks_successor(record, facts_.last_handover));
 }
 
 void Attachment::start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,
@@ -159,10 +156,14 @@ void Attachment::start_takeover(const metadata::VersionedVolume& volume, ClaimKi
   owner_->start_takeover(kind, deadline);
 }
 
-void Attachment::resume_as_successor(const metadata::VersionedVolume& volume) {
-  const proto::VolumeRecord& record = volume.record;
-  if (may_claim_ && !record.is_forced()) return start_takeover(volume, ClaimKind::kRecovery);
-  if (record.is_forced()) return set_state(State::kResolving);
+void Attachment::abort_migration(const proto::VolumeRecord& record) {
+  spdlog::info("volume {}: the guest has resumed here; aborting its migration", volume_name_);
+  proto::HostMigrationRequest abort;
+  abort.set_is_abort(true);
+  start_preparation(record, abort, StoreId());
+}
+
+void Attachment::renew_preparation(const proto::VolumeRecord& record) {
   proto::PrepareHandoverRequest request;
   *request.mutable_successor() = record.successor();
   request.set_is_renewal(true);
@@ -176,7 +177,7 @@ void Attachment::start_preparation(const proto::VolumeRecord& record,
   *request.mutable_successor()->mutable_source() = record.attachment();
   request.mutable_successor()->set_is_abort(command.is_abort());
   if (command.has_source_deadline()) *request.mutable_deadline() = command.source_deadline();
-  request.mutable_successor()->set_is_automatic(is_return_requested_);
+  request.mutable_successor()->set_is_automatic(facts_.is_return_requested);
   if (store_id != StoreId()) {
     proto::Member& member = *request.mutable_member();
     member.set_replica_id(host_.loop.draw_random() | 1);
@@ -201,6 +202,10 @@ void Attachment::send_preparation(const proto::VolumeRecord& record,
       state_lifetime_.guard([this, is_renewal = request.is_renewal()](const auto& response) {
         handle_preparation(is_renewal, response);
       }));
+  connect_members(record);
+}
+
+void Attachment::connect_members(const proto::VolumeRecord& record) {
   for (const proto::Member& member : record.members()) {
     member_channels_.emplace_back(host_.share_channel(member))->connect();
   }
@@ -210,7 +215,7 @@ void Attachment::handle_preparation(
     bool is_renewal, const absl::StatusOr<proto::PrepareHandoverResponse>& response) {
   if (!response.ok()) {
     const bool is_refused = absl::IsFailedPrecondition(response.status());
-    if (is_renewal || (is_return_requested_ && !is_refused))
+    if (is_renewal || (facts_.is_return_requested && !is_refused))
       return handle_source_failure(response.status());
     end_attachment(response.status());
     return request_record_();
@@ -225,41 +230,55 @@ void Attachment::handle_preparation(
   forwarding_reader_.emplace(host_.loop, *source_channel_, volume_id_, successor_, [this] {
     retry_timer_.start(Duration::zero(), [this] { handle_source_failure(absl::AbortedError("")); });
   });
-  has_started_ = true;
-  reads_.set_reader(&*forwarding_reader_);
+  queue_.forward_reads(*forwarding_reader_);
   notify_waiters(preparation_waiters_, absl::OkStatus());
 }
 
 void Attachment::request_handover() {
-  if (state_ == State::kOwning || is_ended()) return;
+  if (facts_.state == State::kOwning || is_ended()) return;
   is_handover_requested_ = true;
-  if (state_ == State::kPrepared) send_release_request();
+  if (facts_.state == State::kPrepared) send_release_request();
 }
 
-void Attachment::send_release_request() {
-  const std::shared_ptr<rpc::Channel> channel = source_channel_;
-  set_state(State::kCommitting);
+void Attachment::start_direct_handover(const proto::HostMigrationRequest& command) {
+  *successor_.mutable_source() = command.record().attachment();
   proto::ReleaseRequest request;
+  proto::ReleaseRequest::Direct& direct = *request.mutable_direct();
+  *direct.mutable_attachment() = identity_;
+  *direct.mutable_observed_ownership() = command.observed_ownership();
+  if (command.has_source_deadline()) *direct.mutable_deadline() = command.source_deadline();
+  send_release_request(std::move(request));
+  connect_members(command.record());  // The handshakes overlap the release's two round trips.
+}
+
+void Attachment::send_release_request(proto::ReleaseRequest request) {
+  const std::shared_ptr<rpc::Channel> channel = source_channel_;
+  set_state(request.has_direct() ? State::kSwitchingDirectly : State::kSwitching);
   request.set_volume_id(volume_id_.value());
   request.set_source_id(successor_.source().id());
   request.set_successor_id(identity_.id());
   request.set_boot_count(host_.boot_count);
-  auto handle_release =
-      state_lifetime_.guard([this](absl::StatusOr<proto::ReleaseResponse> response) {
-        if (!response.ok()) return handle_source_failure(response.status());
-        set_state(State::kOwning);
-        may_claim_ = true;  // If this epoch is fenced, it is never opened again.
-        released_to_ = {};
-        owner_ = std::make_unique<Owner>(
-            host_, identity_,
-            metadata::VersionedVolume{response->record(), response->record_revision()},
-            static_cast<Owner::Listener&>(*this));
-        owner_->start_after_handover(*response);
-      });
-  if (channel)
-    return channel->call(rpc::kRelease, request, kReleaseTimeout, std::move(handle_release));
-  host_.call_through_control(successor_.source().host(), rpc::kRelease, request, kReleaseTimeout,
-                             std::move(handle_release));
+  auto done = state_lifetime_.guard([this](const auto& response) { handle_release(response); });
+  const Duration timeout = request.has_direct() ? kPrepareTimeout : kReleaseTimeout;
+  if (channel) return channel->call(rpc::kRelease, request, timeout, std::move(done));
+  host_.call_through_control(successor_.source().host(), rpc::kRelease, request, timeout,
+                             std::move(done));
+}
+
+void Attachment::handle_release(const absl::StatusOr<proto::ReleaseResponse>& response) {
+  if (!response.ok()) {
+    if (facts_.state == State::kSwitching) return handle_source_failure(response.status());
+    end_attachment(response.status());
+    return request_record_();
+  }
+  set_state(State::kOwning);
+  facts_.may_claim = true;  // If this epoch is fenced, it is never opened again.
+  facts_.last_handover = get_successor(*response);
+  released_to_ = {};
+  owner_ = std::make_unique<Owner>(
+      host_, identity_, metadata::VersionedVolume{response->record(), response->record_revision()},
+      static_cast<Owner::Listener&>(*this));
+  owner_->start_after_handover(*response);
 }
 
 void Attachment::handle_source_failure(const absl::Status& status) {
@@ -269,31 +288,31 @@ void Attachment::handle_source_failure(const absl::Status& status) {
   last_failure_ = status;
   // kAborted proves that the source has released. Without that proof an abort must not take over,
   // because the source may have written.
-  may_claim_ |= absl::IsAborted(status) || (is_handover_requested_ && !successor_.is_abort());
-  retry_timer_.start(may_claim_ || absl::IsFailedPrecondition(status) ? 1ms : kRetryDelay,
+  facts_.may_claim |= absl::IsAborted(status) || (is_handover_requested_ && !successor_.is_abort());
+  retry_timer_.start(facts_.may_claim || absl::IsFailedPrecondition(status) ? 1ms : kRetryDelay,
                      [this] { request_record_(); });
 }
 
 void Attachment::handle_serving_change() {
   Owner* owner = owner_->is_serving() ? owner_.get() : nullptr;
-  set_reader(owner);
-  writes_.set_owner(owner);
+  queue_.set_owner(owner);
   if (owner == nullptr) return;
   last_failure_ = absl::OkStatus();
-  is_return_requested_ = false;
+  facts_.is_return_requested = false;
   notify_waiters(preparation_waiters_, absl::OkStatus());
   notify_waiters(serving_waiters_, absl::OkStatus());
 }
 
 void Attachment::handle_write_progress() {
-  writes_.handle_progress(owner_->get_stream().get_commit_point());
+  queue_.handle_write_progress(owner_->get_stream().get_commit_point());
 }
 
-void Attachment::handle_epoch_end(const absl::Status& status, AttachmentId successor_id) {
+void Attachment::handle_epoch_end(const absl::Status& status, const proto::Successor& successor) {
   if (status.ok()) {
-    released_epoch_ = owner_->get_epoch();
-    released_to_ = successor_id;
-    if (is_return_requested_) {
+    facts_.released_epoch = owner_->get_epoch();
+    facts_.last_handover = successor;
+    released_to_ = AttachmentId(successor.attachment().id());
+    if (facts_.is_return_requested) {
       set_state(State::kResolving);
     } else {
       end_attachment(absl::FailedPreconditionError(
@@ -319,7 +338,7 @@ absl::StatusOr<Owner*> Attachment::get_serving_owner(AttachmentId successor_id) 
 }
 
 void Attachment::await_preparation(StatusCallback done) {
-  if (state_ == State::kPrepared) return done(absl::OkStatus());
+  if (facts_.state == State::kPrepared) return done(absl::OkStatus());
   if (is_ended() || get_serving_owner({}).ok()) return await_serving(std::move(done));
   preparation_waiters_.push_back(std::move(done));
 }
@@ -331,7 +350,7 @@ void Attachment::await_serving(StatusCallback done) {
 }
 
 void Attachment::await_switchover(StatusCallback done) {
-  if (is_ended() || (!is_handover_requested_ && !may_claim_)) return done(absl::OkStatus());
+  if (is_ended() || (!is_handover_requested_ && !facts_.may_claim)) return done(absl::OkStatus());
   await_serving([this, done = std::move(done)](const absl::Status& status) mutable {
     status.ok() && owner_ ? owner_->await_record(std::move(done)) : done(absl::OkStatus());
   });

@@ -3,9 +3,9 @@
 #include <memory>
 #include <vector>
 
+#include "replication/attachment/attachment_state.h"
 #include "replication/attachment/forwarding_reader.h"
-#include "replication/attachment/read_path.h"
-#include "replication/attachment/write_path.h"
+#include "replication/attachment/guest_queue.h"
 
 namespace remora {
 
@@ -34,6 +34,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
                       Instant deadline = Instant::max());
   void start_preparation(const proto::VolumeRecord& record,
                          const proto::HostMigrationRequest& command, StoreId store_id);
+  // Takes the volume from the owner of the command's record, without etcd. The attachment must be
+  // new.
+  void start_direct_handover(const proto::HostMigrationRequest& command);
   // Takes the volume over as soon as the handover is prepared.
   void request_handover();
   // Acts on what the record says about this attachment. Ignores records older than it has seen.
@@ -50,42 +53,38 @@ class Attachment final : public BlockDevice, private Owner::Listener {
 
   const proto::Attachment& get_identity() const { return identity_; }
   VolumeId get_volume_id() const { return volume_id_; }
-  bool is_prepared() const { return state_ == State::kPrepared && !successor_.is_abort(); }
-  bool is_ended() const { return state_ == State::kEnded; }
+  bool is_prepared() const { return facts_.state == State::kPrepared && !successor_.is_abort(); }
+  // True from start_direct_handover() until the record shows the result, or the attachment ends.
+  bool is_direct_successor_of(const proto::VolumeRecord& record) const;
+  bool is_ended() const { return facts_.state == State::kEnded; }
   // True if the attachment has ended and no peer or record can refer to it any more.
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
   // Null unless an epoch is being claimed or is open.
   Owner* get_owner() { return owner_.get(); }
   // False until it can first serve a request.
-  bool has_started() const { return has_started_; }
+  bool has_started() const { return queue_.has_started(); }
   // Fails with kAborted if the volume was released to `successor_id`.
   absl::StatusOr<Owner*> get_serving_owner(AttachmentId successor_id);
 
  private:
-  enum class State : uint8_t {
-    kResolving,   // Waits for a record that says what to do.
-    kPreparing,   // Has asked the source to record it as the successor.
-    kPrepared,    // Reads through the source.
-    kCommitting,  // Has asked the source to release the volume.
-    kOwning,
-    kEnded,
-  };
+  using State = AttachmentState;
 
   bool has_started_guest() const override { return started_guest_count_ > 0; }
   void handle_serving_change() override;
   void handle_write_progress() override;
-  void handle_epoch_end(const absl::Status& status, AttachmentId successor_id) override;
+  void handle_epoch_end(const absl::Status& status, const proto::Successor& successor) override;
 
   void set_state(State state);
   void end_attachment(const absl::Status& reason);
-  void fail_requests_if_ended();
-  void resume_as_successor(const metadata::VersionedVolume& volume);
+  void record_successor(const metadata::VersionedVolume& volume);
+  void renew_preparation(const proto::VolumeRecord& record);
+  void abort_migration(const proto::VolumeRecord& record);
+  void connect_members(const proto::VolumeRecord& record);
   void send_preparation(const proto::VolumeRecord& record, proto::PrepareHandoverRequest request);
   void handle_preparation(bool is_renewal,
                           const absl::StatusOr<proto::PrepareHandoverResponse>& response);
-  void send_release_request();
-  BlockDevice::Completion track_initial_write(BlockDevice::Completion done);
-  void set_reader(Owner* owner);
+  void send_release_request(proto::ReleaseRequest request = {});
+  void handle_release(const absl::StatusOr<proto::ReleaseResponse>& response);
   void handle_source_failure(const absl::Status& status);
   void notify_waiters(std::vector<StatusCallback>& waiters, const absl::Status& status);
 
@@ -97,7 +96,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   Callback<void()> request_record_;
 
   int started_guest_count_ = 0;  // Connections between kStarted and kDisconnected.
-  State state_ = State::kResolving;
+  AttachmentFacts facts_;
   Revision known_revision_ = 0;
   bool is_recorded_ = true;
   absl::Status last_failure_;
@@ -105,7 +104,6 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // As a destination.
   proto::Successor successor_;
   bool is_handover_requested_ = false;
-  bool may_claim_ = false;  // The handover cannot finish as planned, so a takeover must.
   // Connected in advance, which keeps the TLS handshakes out of the pause.
   std::vector<std::shared_ptr<rpc::Channel>> member_channels_;
   std::shared_ptr<rpc::Channel> source_channel_;
@@ -113,20 +111,14 @@ class Attachment final : public BlockDevice, private Owner::Listener {
 
   // As an owner, and as a former one.
   std::unique_ptr<Owner> owner_;
-  Epoch released_epoch_;
   AttachmentId released_to_;
   bool was_paused_as_owner_ = false;
-  bool is_return_requested_ = false;  // The guest has resumed, so a release must be aborted.
 
-  bool has_started_ = false;
-  size_t initial_write_count_ = 0;  // Pending writes that arrived before the start.
-  Owner* reader_ = nullptr;         // For `reads_`, once those have completed.
-  ReadPath reads_;
-  WritePath writes_;
+  std::optional<RecordWriter> successor_writer_;
+  GuestQueue queue_;
   std::vector<StatusCallback> preparation_waiters_;
   std::vector<StatusCallback> serving_waiters_;
   Timer retry_timer_;
-  Timer failure_timer_;
   Lifetime state_lifetime_;  // Guards the request that the current state waits for.
 };
 

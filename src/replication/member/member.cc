@@ -33,6 +33,7 @@ Member::Member(MemberContext& context, Replica& replica, bool is_unconfirmed)
     : context_(context),
       replica_(replica),
       is_unconfirmed_(is_unconfirmed),
+      direct_successor_(load_record(replica).direct_successor()),
       fill_source_(replica, context.send_throttle),
       fill_target_(context.host, context.store, replica, context.receive_throttle) {}
 
@@ -168,7 +169,7 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
   }
   if (request.has_record()) {
     const proto::VolumeRecord& record = request.record().record();
-    if (get_last_writable_epoch(record) < Epoch(load_record(replica_).record().opened_epoch())) {
+    if (is_outdated_record(record, load_record(replica_))) {
       if (++outdated_sync_count_ == kOutdatedSyncWarningCount) {
         spdlog::warn(
             "volume {}: its owner keeps sending an outdated record; if etcd has lost data, run "
@@ -179,7 +180,8 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
           absl::UnavailableError("the sender's record is older than an opened epoch"));
     }
     outdated_sync_count_ = 0;
-    store_record(replica_, record, request.record().revision());
+    store_record(replica_, request.record());
+    direct_successor_ = load_record(replica_).direct_successor();
   }
   close_epochs(request);
   replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));
@@ -254,7 +256,8 @@ ReplicaReport Member::make_report() const {
           .is_unconfirmed = is_unconfirmed_,
           .is_nearly_full = lacks_space(),
           .needs_hot_chunks = fill_target_.needs_hot_chunks(),
-          .boot_count = context_.host.boot_count};
+          .boot_count = context_.host.boot_count,
+          .direct_successor = direct_successor_};
 }
 
 template <class Message>

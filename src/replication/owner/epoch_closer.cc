@@ -1,5 +1,6 @@
 #include "replication/owner/epoch_closer.h"
 
+#include "base/status_macros.h"
 #include "replication/owner/record_changes.h"
 #include "replication/protocol/command_deadline.h"
 
@@ -16,6 +17,11 @@ constexpr Duration kDetachPollInterval = 5ms;
 
 absl::Status make_released_error() {
   return absl::AbortedError("the owner has begun to release the volume");
+}
+
+absl::Status check_identity(const proto::Attachment& attachment) {
+  if (attachment.id() != 0 && !attachment.host().empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError("the successor needs an attachment id and a host");
 }
 
 }  // namespace
@@ -44,9 +50,7 @@ absl::Status EpochCloser::check_abort(const proto::Successor& successor,
 absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest& request,
                                             const proto::VolumeRecord& record) const {
   const proto::Attachment& attachment = request.successor().attachment();
-  if (attachment.id() == 0 || attachment.host().empty()) {
-    return absl::InvalidArgumentError("the successor needs an attachment id and a host");
-  }
+  REMORA_RETURN_IF_ERROR(check_identity(attachment));
   if (release_) return absl::UnavailableError(make_released_error().message());
   if (request.is_renewal() && record.successor().attachment().id() != attachment.id()) {
     return absl::FailedPreconditionError("the migration is no longer prepared");
@@ -100,6 +104,7 @@ void EpochCloser::cancel_handover(StatusCallback done) {
 void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
                                        ResultCallback<proto::ReleaseResponse> done) {
   if (release_) return done(absl::UnavailableError(make_released_error().message()));
+  if (request.has_direct()) return release_directly(request, std::move(done));
   // A destination that restarted may already have opened the reserved epoch in its earlier boot.
   if (!successor_ || successor_->attachment().id() != request.successor_id() ||
       successor_->boot_count() != request.boot_count()) {
@@ -117,7 +122,28 @@ void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
     return;
   }
   on_handover_ = std::move(done);
-  append_release(AttachmentId(request.successor_id()));
+  append_release(*successor_);
+}
+
+void EpochCloser::release_directly(const proto::ReleaseRequest& request,
+                                   ResultCallback<proto::ReleaseResponse> done) {
+  const proto::VolumeRecord& record = writer_.get_volume().record;
+  // A takeover follows only one handover that the record does not show.
+  if (Epoch(record.epoch()) != stream_.get_epoch()) {
+    return writer_.await_changes(
+        [this, request, done = std::move(done)](const absl::Status& status) mutable {
+          status.ok() ? release_to_successor(request, std::move(done)) : done(status);
+        });
+  }
+  const proto::Attachment& attachment = request.direct().attachment();
+  absl::Status status = check_command_is_current(host_, request.direct(), record);
+  status.Update(check_identity(attachment));
+  if (!status.ok()) return done(status);
+  on_handover_ = std::move(done);
+  is_release_direct_ = true;
+  append_release(make_direct_successor(record, attachment, request.boot_count()));
+  sync_.set_direct_successor(released_successor_);
+  sync_.start_round();
 }
 
 void EpochCloser::retry_waiting_release() {
@@ -134,11 +160,13 @@ void EpochCloser::detach(Instant deadline, StatusCallback done) {
         if (release_) return done(make_released_error());
         if (loop_.get_time() >= deadline) return done(make_expired_error());
         on_detach_ = std::move(done);
-        append_release(AttachmentId());
+        append_release({});
       });
 }
 
-void EpochCloser::append_release(AttachmentId successor_id) {
+void EpochCloser::append_release(const proto::Successor& successor) {
+  released_successor_ = successor;
+  const AttachmentId successor_id(successor.attachment().id());
   listener_.handle_release_start();
   const Sequence sequence =
       stream_.append_new({.kind = RecordKind::kRelease, .successor_id = successor_id}, {});
@@ -146,7 +174,10 @@ void EpochCloser::append_release(AttachmentId successor_id) {
 }
 
 void EpochCloser::advance() {
-  if (!release_ || is_release_committed_ || stream_.get_commit_point() < release_->sequence) return;
+  if (!release_ || is_release_committed_ || stream_.get_commit_point() < release_->sequence ||
+      !sync_.is_direct_successor_stored()) {
+    return;
+  }
   is_release_committed_ = true;
   if (on_handover_) {
     finish_handover(loop_.get_time() + kHandoverDrainTimeout);
@@ -170,13 +201,14 @@ void EpochCloser::finish_handover(Instant deadline) {
   }
   proto::ReleaseResponse response;
   *response.mutable_record() = writer_.get_volume().record;
+  if (is_release_direct_) *response.mutable_direct_successor() = released_successor_;
   response.set_record_revision(writer_.get_volume().revision);
   response.set_release_sequence(release_->sequence.value());
   for (const auto& link : links_) {
     if (!link->is_counted()) response.add_uncounted_replica_ids(link->address.replica_id.value());
   }
   on_handover_(std::move(response));
-  listener_.handle_release_end(release_->successor_id);
+  listener_.handle_release_end(released_successor_);
 }
 
 void EpochCloser::finish_detach(Instant deadline) {
@@ -194,7 +226,7 @@ void EpochCloser::finish_detach(Instant deadline) {
       },
       [this](const absl::Status& status) {
         on_detach_(status);
-        listener_.handle_release_end(AttachmentId());
+        listener_.handle_release_end({});
       });
 }
 

@@ -5,8 +5,8 @@
 
 namespace remora {
 
-// Ends a serving owner's epoch on purpose, with a release record: by handover to a prepared
-// successor, or by detach.
+// Ends a serving owner's epoch on purpose, with a release record: by handover to a prepared or
+// a direct successor, or by detach.
 class EpochCloser {
  public:
   class Listener {
@@ -15,19 +15,19 @@ class EpochCloser {
     virtual bool has_started_guest() const = 0;
     // All I/O must stop now: the release record is appended when this call returns.
     virtual void handle_release_start() = 0;
-    // The owner has nothing left to do. `successor_id` is zero after a detach.
-    virtual void handle_release_end(AttachmentId successor_id) = 0;
+    // The owner has nothing left to do. `successor` is empty after a detach.
+    virtual void handle_release_end(const proto::Successor& successor) = 0;
   };
 
-  EpochCloser(EventLoop& loop, RecordWriter& writer, const MemberLinks& links, WriteStream& stream,
-              MemberSync& sync, Listener& listener)
-      : loop_(loop),
+  EpochCloser(const HostContext& host, RecordWriter& writer, const MemberLinks& links,
+              WriteStream& stream, MemberSync& sync, Listener& listener)
+      : host_(host),
         writer_(writer),
         links_(links),
         stream_(stream),
         sync_(sync),
         listener_(listener),
-        timer_(loop) {}
+        timer_(host.loop) {}
 
   void prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
                         StatusCallback done);
@@ -35,13 +35,14 @@ class EpochCloser {
   void adopt_preparation();
   // Fails with kAborted once a release has begun.
   void cancel_handover(StatusCallback done);
-  // The owner keeps serving until three hosts have stored the preparation.
+  // The owner keeps serving until three hosts have stored the preparation. A direct handover has
+  // none: the members store its successor while they store the release, and `done` waits for both.
   void release_to_successor(const proto::ReleaseRequest& request,
                             ResultCallback<proto::ReleaseResponse> done);
   // Call after every report, while serving.
   void retry_waiting_release();
   void detach(Instant deadline, StatusCallback done);
-  // Call after every commit.
+  // Call after every commit and report.
   void advance();
 
  private:
@@ -54,11 +55,14 @@ class EpochCloser {
                                  const proto::VolumeRecord& record) const;
   absl::Status check_abort(const proto::Successor& successor,
                            const proto::VolumeRecord& record) const;
-  void append_release(AttachmentId successor_id);
+  void release_directly(const proto::ReleaseRequest& request,
+                        ResultCallback<proto::ReleaseResponse> done);
+  void append_release(const proto::Successor& successor);
   void finish_handover(Instant deadline);
   void finish_detach(Instant deadline);
 
-  EventLoop& loop_;
+  const HostContext& host_;
+  EventLoop& loop_ = host_.loop;
   RecordWriter& writer_;
   const MemberLinks& links_;
   WriteStream& stream_;
@@ -69,10 +73,16 @@ class EpochCloser {
   Revision preparation_revision_ = 0;
   std::optional<WaitingRelease> waiting_release_;  // A later request replaces it.
   std::optional<Release> release_;
+  proto::Successor released_successor_;
+  bool is_release_direct_ = false;
   bool is_release_committed_ = false;
   ResultCallback<proto::ReleaseResponse> on_handover_;
   StatusCallback on_detach_;
   Timer timer_;
 };
+
+inline const proto::Successor& get_successor(const proto::ReleaseResponse& release) {
+  return release.has_direct_successor() ? release.direct_successor() : release.record().successor();
+}
 
 }  // namespace remora

@@ -36,6 +36,18 @@ bool MemberSync::is_opening_stored() const {
          }) == 0;
 }
 
+bool MemberSync::lacks_direct_successor(const MemberLink& link) const {
+  const auto& report = link.session.report;
+  return direct_successor_ && (!report || report->direct_successor.reserved_epoch() !=
+                                              direct_successor_->reserved_epoch());
+}
+
+bool MemberSync::is_direct_successor_stored() const {
+  return !direct_successor_ || links_.has_quorum([this](const MemberLink& link) {
+    return !lacks_direct_successor(link) && (links_.get_unannounced_members() & link.bit) == 0;
+  });
+}
+
 void MemberSync::request_sync(MemberLink& link) {
   link.session.is_sync_requested = link.session.is_sync_running;
   if (std::exchange(link.session.is_sync_running, true)) return;
@@ -64,9 +76,11 @@ proto::SyncRequest MemberSync::make_request(const MemberLink& link) const {
   request.set_opened_epoch(record_.opened_epoch());
   *request.mutable_ends() = record_.ends();
   request.set_role(link.member.role());
-  if (link.session.stored_revision != record_revision_) {
+  if (link.session.stored_revision != record_revision_ || lacks_direct_successor(link)) {
     *request.mutable_record()->mutable_record() = record_;
     request.mutable_record()->set_revision(record_revision_);
+    if (direct_successor_)
+      *request.mutable_record()->mutable_direct_successor() = *direct_successor_;
   }
   // A takeover only seals. It cannot know yet what a member should have.
   if (Epoch(record_.opened_epoch()) != header.sender_epoch) return request;

@@ -30,6 +30,12 @@ class MemberSync {
   // Syncs every member as soon as possible. Returns the round's number: a report with at least
   // that MemberLink::Session::report_round was requested after this call.
   uint64_t start_round();
+  // Members store `successor` with the record, so that a takeover finds it without etcd.
+  void set_direct_successor(std::optional<proto::Successor> successor) {
+    direct_successor_ = std::move(successor);
+  }
+  // True if three hosts have stored it, or there is none.
+  bool is_direct_successor_stored() const;
 
   // Returns the sequence through which three full members are durably complete.
   Sequence get_complete_through() const;
@@ -39,6 +45,7 @@ class MemberSync {
   bool is_opening_stored() const;
 
  private:
+  bool lacks_direct_successor(const MemberLink& link) const;
   void request_sync(MemberLink& link);
   proto::SyncRequest make_request(const MemberLink& link) const;
   proto::FillOrder make_fill_order(const MemberLink& target) const;
@@ -52,6 +59,7 @@ class MemberSync {
   const ReadHeat& heat_;
   Listener& listener_;
   uint64_t round_ = 0;
+  std::optional<proto::Successor> direct_successor_;
 };
 
 }  // namespace remora

@@ -37,7 +37,7 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       lease_(host.loop),
       membership_(host.loop, writer_, links_, stream_, sync_),
       exclusion_(host, writer_, links_, stream_),
-      closer_(host.loop, writer_, links_, stream_, sync_, *this),
+      closer_(host, writer_, links_, stream_, sync_, *this),
       sync_interval_(kActiveSyncInterval),
       sync_timer_(host.loop),
       lease_expiry_timer_(host.loop) {}
@@ -53,6 +53,10 @@ void Owner::start_takeover(ClaimKind kind, Instant deadline) {
               fmt::format("the owner of volume {} changed during the command", record.name()));
         }
         can_earlier_epoch_hold_lease_ = can_epoch_hold_lease(record);
+        has_previous_owner_exited_ = record.epoch() == record.opened_epoch() &&
+                                     record.owner_process_id() != 0 &&
+                                     record.owner_process_id() == host_.process_ids.exited;
+        record.set_owner_process_id(host_.process_ids.current);
         return claim_epoch(record, attachment_, kind);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
@@ -74,7 +78,16 @@ void Owner::record_end_if_finished() {
   set_phase(Phase::kRecordingEnd);
   writer_.submit_change(
       [this](proto::VolumeRecord& record) {
-        record_takeover(record, takeover_->get_end().get_end(), takeover_->get_end().release);
+        const StreamEnd& end = takeover_->get_end();
+        const bool is_released = end.release.epoch != Epoch();
+        // An epoch that has written has outlasted all earlier leases, so only its own could remain.
+        if (has_previous_owner_exited_ && !is_released &&
+            end.get_end() > Sequence(record.last_end())) {
+          can_earlier_epoch_hold_lease_ = false;
+        }
+        if (is_released && end.successor.has_attachment())
+          *record.mutable_successor() = end.successor;
+        record_takeover(record, end.get_end(), end.release);
         return absl::OkStatus();
       },
       [this](const absl::Status& status) { status.ok() ? open_epoch() : end_epoch(status); });
@@ -82,7 +95,7 @@ void Owner::record_end_if_finished() {
 
 void Owner::open_epoch() {
   if (phase_ == Phase::kEnded) return;
-  if (record_.attachment().id() != attachment_.id()) {
+  if (metadata::get_owner(record_).id() != attachment_.id()) {
     return end_epoch(absl::AbortedError("the volume had already been released"));
   }
   closer_.adopt_preparation();
@@ -107,7 +120,10 @@ void Owner::start_serving_if_ready() {
 void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   const Sequence release_sequence(release.release_sequence());
   const uint64_t source_epoch = record_.epoch();
+  const proto::Successor& successor = get_successor(release);
+  *record_.mutable_successor() = successor;
   record_handover(record_, release_sequence);
+  if (release.has_direct_successor()) sync_.set_direct_successor(successor);
   const Epoch epoch(record_.epoch());
   links_.update(record_, record_revision_);
   for (const uint64_t id : release.uncounted_replica_ids()) {
@@ -119,8 +135,10 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   for (const auto& link : links_) stream_.start_link(*link);
   sync_members();
   writer_.submit_change(
-      [source_epoch, release_sequence](proto::VolumeRecord& record) {
+      [this, source_epoch, release_sequence, successor](proto::VolumeRecord& record) {
         if (record.epoch() != source_epoch) return absl::AbortedError("a takeover has begun");
+        *record.mutable_successor() = successor;
+        record.set_owner_process_id(host_.process_ids.current);
         record_handover(record, release_sequence);
         return absl::OkStatus();
       },
@@ -129,6 +147,7 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
         if (!status.ok()) return end_epoch(status);
         // No swap of the source can be applied any more, so the record says who counts.
         for (const auto& link : links_) link->is_suspended = false;
+        sync_.set_direct_successor(std::nullopt);
         adopt_record();
       },
       kHandoverRecordDelay);
@@ -169,13 +188,13 @@ void Owner::set_phase(Phase phase) {
   listener_.handle_serving_change();
 }
 
-void Owner::end_epoch(const absl::Status& status, AttachmentId successor_id) {
+void Owner::end_epoch(const absl::Status& status, const proto::Successor& successor) {
   if (phase_ == Phase::kEnded) return;
   spdlog::info("volume {}: epoch {} ended: {}", record_.name(), get_epoch(),
                status.ok() ? "released" : status.ToString());
   set_phase(Phase::kEnded);
   host_.loop.defer(lifetime_.guard(
-      [this, status, successor_id] { listener_.handle_epoch_end(status, successor_id); }));
+      [this, status, successor] { listener_.handle_epoch_end(status, successor); }));
 }
 
 void Owner::handle_release_start() {
@@ -183,8 +202,8 @@ void Owner::handle_release_start() {
   set_phase(Phase::kReleasing);
 }
 
-void Owner::handle_release_end(AttachmentId successor_id) {
-  end_epoch(absl::OkStatus(), successor_id);
+void Owner::handle_release_end(const proto::Successor& successor) {
+  end_epoch(absl::OkStatus(), successor);
 }
 
 void Owner::read(const ReadQuery& query, Completion done) {
@@ -223,6 +242,7 @@ void Owner::handle_report() {
     exclusion_.exclude_failed_members();
     membership_.advance();
   }
+  closer_.advance();
   if (!is_serving()) return;
   reads_->retry_waiting_reads();
   listener_.handle_write_progress();

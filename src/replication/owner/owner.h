@@ -28,8 +28,9 @@ class Owner final : public BlockReader,
     // The commit point advanced, or can_append() may have become true.
     virtual void handle_write_progress() = 0;
     // The epoch is over. Only this call may destroy the owner. `status` is ok if it ended by a
-    // release, which names `successor_id`.
-    virtual void handle_epoch_end(const absl::Status& status, AttachmentId successor_id) = 0;
+    // release, which passes the volume to `successor` unless that is empty.
+    virtual void handle_epoch_end(const absl::Status& status,
+                                  const proto::Successor& successor) = 0;
   };
 
   // One of the two start methods must follow.
@@ -85,7 +86,7 @@ class Owner final : public BlockReader,
   void handle_link_failure(MemberLink& link, const absl::Status& status) override;
   bool has_started_guest() const override { return listener_.has_started_guest(); }
   void handle_release_start() override;
-  void handle_release_end(AttachmentId successor_id) override;
+  void handle_release_end(const proto::Successor& successor) override;
 
   bool is_sealed() const;
   void handle_record_change();
@@ -95,7 +96,7 @@ class Owner final : public BlockReader,
   void open_epoch();
   void start_serving_if_ready();
   void set_phase(Phase phase);
-  void end_epoch(const absl::Status& status, AttachmentId successor_id = {});
+  void end_epoch(const absl::Status& status, const proto::Successor& successor = {});
   void record_guest_request();
   void renew_lease_from_etcd();
 
@@ -104,6 +105,7 @@ class Owner final : public BlockReader,
   Listener& listener_;
   Phase phase_ = Phase::kClaiming;
   bool can_earlier_epoch_hold_lease_ = true;
+  bool has_previous_owner_exited_ = false;
 
   // Equals the stored record, except between a handover and the swap that records it.
   proto::VolumeRecord record_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
 #include "metadata/volume_records.h"
 
 namespace remora {
@@ -13,6 +14,42 @@ uint64_t get_unused_epoch(const proto::VolumeRecord& record) {
 
 bool is_epoch_closed(const proto::VolumeRecord& record, uint64_t epoch) {
   return epoch == 0 || std::ranges::count(record.ends(), epoch, &proto::EpochEnd::epoch) != 0;
+}
+
+uint64_t get_claim_epoch(const proto::VolumeRecord& record) {
+  const uint64_t direct_epoch = is_opened_epoch_closed(record) ? 0 : record.opened_epoch() + 1;
+  return std::max(get_unused_epoch(record), direct_epoch + 1);
+}
+
+absl::Status claim_as_deputy(proto::VolumeRecord& record, const proto::Attachment& deputy) {
+  if (!record.has_attachment() || record.attachment().is_internal()) {
+    return absl::AbortedError(fmt::format("volume {} has no guest", record.name()));
+  }
+  *record.mutable_deputy() = deputy;
+  return absl::OkStatus();
+}
+
+absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachment& attachment,
+                              ClaimKind kind) {
+  if (record.attachment().id() != attachment.id()) {
+    if (kind == ClaimKind::kRecovery) {
+      if (record.successor().attachment().id() != attachment.id() || record.is_forced()) {
+        return absl::AbortedError(fmt::format("volume {} is no longer attached to host {}",
+                                              record.name(), attachment.host()));
+      }
+    } else if (kind == ClaimKind::kAttach && record.has_attachment() &&
+               !record.attachment().is_internal()) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume {} is attached to host {}; use --force to fence that host",
+                      record.name(), record.attachment().host()));
+    } else {
+      // Survives a restart of the claimant, so that its next takeover also ignores any release.
+      record.set_is_forced(true);
+    }
+    *record.mutable_attachment() = attachment;
+  }
+  record.clear_deputy();
+  return absl::OkStatus();
 }
 
 void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {
@@ -34,6 +71,7 @@ void pass_to_successor(proto::VolumeRecord& record, Sequence release_sequence) {
 
 void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
   record.clear_attachment();
+  record.clear_deputy();
   record.clear_predecessor();
   record.set_needs_repair(needs_repair);
 }
@@ -50,24 +88,10 @@ bool can_epoch_hold_lease(const proto::VolumeRecord& record) {
 
 absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
                          ClaimKind kind) {
-  if (record.attachment().id() != attachment.id()) {
-    if (kind == ClaimKind::kRecovery) {
-      if (record.successor().attachment().id() != attachment.id() || record.is_forced()) {
-        return absl::AbortedError(fmt::format("volume {} is no longer attached to host {}",
-                                              record.name(), attachment.host()));
-      }
-    } else if (kind == ClaimKind::kAttach && record.has_attachment() &&
-               !record.attachment().is_internal()) {
-      return absl::FailedPreconditionError(
-          fmt::format("volume {} is attached to host {}; use --force to fence that host",
-                      record.name(), record.attachment().host()));
-    } else {
-      // Survives a restart of the claimant, so that its next takeover also ignores any release.
-      record.set_is_forced(true);
-    }
-    *record.mutable_attachment() = attachment;
-  }
-  record.set_epoch(get_unused_epoch(record));
+  const bool is_deputy = kind == ClaimKind::kDeputy || record.deputy().id() == attachment.id();
+  REMORA_RETURN_IF_ERROR(is_deputy ? claim_as_deputy(record, attachment)
+                                   : claim_attachment(record, attachment, kind));
+  record.set_epoch(get_claim_epoch(record));
   return absl::OkStatus();
 }
 
@@ -108,6 +132,21 @@ absl::Status record_preparation(proto::VolumeRecord& record, proto::Successor su
   // A full member list must not prevent a migration. The planner adds the replica later.
   if (member == nullptr || record.members_size() == metadata::kMaxMembers) return absl::OkStatus();
   return add_member(record, *member);
+}
+
+proto::Successor make_direct_successor(const proto::VolumeRecord& record,
+                                       const proto::Attachment& attachment, uint64_t boot_count) {
+  proto::Successor successor;
+  *successor.mutable_attachment() = attachment;
+  *successor.mutable_source() = record.attachment();
+  successor.set_boot_count(boot_count);
+  successor.set_reserved_epoch(record.opened_epoch() + 1);
+  return successor;
+}
+
+bool lacks_successor(const proto::VolumeRecord& record, const proto::Successor& successor) {
+  return record.opened_epoch() + 1 == successor.reserved_epoch() && !record.is_forced() &&
+         record.successor().attachment().id() != successor.attachment().id();
 }
 
 void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {

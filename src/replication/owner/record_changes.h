@@ -13,6 +13,7 @@ enum class ClaimKind : uint8_t {
   kAttach,        // From no attachment, or an internal one.
   kForcedAttach,  // From any attachment.
   kRecovery,      // From itself, or as the recorded successor.
+  kDeputy,        // From a guest's attachment, which stays recorded and may claim the volume back.
 };
 
 // True for a new volume, and from a detach until the next epoch opens.
@@ -20,7 +21,7 @@ bool is_opened_epoch_closed(const proto::VolumeRecord& record);
 
 // Returns whether a takeover that starts from `record` must wait for a read lease to expire.
 bool can_epoch_hold_lease(const proto::VolumeRecord& record);
-// Step 1 of a takeover: names `attachment`, with an epoch above every recorded and reserved one.
+// Step 1 of a takeover: names `attachment`, with an epoch above every one that a handover can open.
 absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
                          ClaimKind kind);
 // Step 4 of a takeover. `release` is the last opened epoch's release, or has epoch zero. Unless the
@@ -31,6 +32,12 @@ void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& r
 // Names `successor`, and gives `member`'s host an incoming replica if `member` is not null.
 absl::Status record_preparation(proto::VolumeRecord& record, proto::Successor successor,
                                 const proto::Member* member);
+// Returns the successor of a direct handover from the owner of `record`. Every owner has the next
+// epoch reserved for that.
+proto::Successor make_direct_successor(const proto::VolumeRecord& record,
+                                       const proto::Attachment& attachment, uint64_t boot_count);
+// True if `record` predates the release to a direct successor, which should take the volume over.
+bool lacks_successor(const proto::VolumeRecord& record, const proto::Successor& successor);
 // Opens the reserved epoch for the successor.
 void record_handover(proto::VolumeRecord& record, Sequence release_sequence);
 void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool needs_repair);

@@ -19,6 +19,7 @@ struct StreamEnd {
   Sequence committed;               // Everything up to it is known to be committed.
   std::vector<TailRecord> adopted;  // The consecutive records after `committed`.
   Release release;                  // Of the last opened epoch, if the stream includes it.
+  proto::Successor successor{};     // To which `release` passes the volume, unless it is a detach.
 
   Sequence get_end() const { return committed + adopted.size(); }
 };

@@ -11,6 +11,7 @@ class StreamEndTest : public testing::Test {
     record.set_opened_epoch(2);
     record.set_last_end(10);
     record.mutable_successor()->set_reserved_epoch(3);
+    record.mutable_successor()->mutable_attachment()->set_id(7);
   }
 
   static EpochTail make_tail(uint64_t epoch, uint64_t first, uint64_t last) {
@@ -54,6 +55,17 @@ TEST_F(StreamEndTest, ContinuesInTheReservedEpochAfterTheRelease) {
   EXPECT_EQ(end.get_end(), Sequence(14));
   EXPECT_EQ(end.adopted.back().epoch, Epoch(3));
   EXPECT_EQ(end.release.successor_id, AttachmentId(7));
+}
+
+TEST_F(StreamEndTest, ObeysADirectReleaseOnlyIfAMemberNamesItsSuccessor) {
+  const proto::Successor successor = record.successor();
+  record.clear_successor();
+  first_report.tails = {make_tail(2, 11, 12), make_tail(3, 13, 14)};
+  first_report.release = {Epoch(2), Sequence(12), AttachmentId(7)};
+  EXPECT_EQ(find_end().release.epoch, Epoch());
+  second_report.direct_successor = successor;
+  EXPECT_EQ(find_end().successor.attachment().id(), 7);
+  EXPECT_EQ(find_end().get_end(), Sequence(14));
 }
 
 TEST_F(StreamEndTest, IgnoresAReleaseBeyondAGapOrOfAnotherEpoch) {

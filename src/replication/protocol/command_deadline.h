@@ -19,4 +19,20 @@ inline absl::Status make_expired_error() {
   return absl::AbortedError("the command expired before it began");
 }
 
+// Fails with kAborted if `request` has expired, or was decided for another owner than `record` has.
+template <class Request>
+absl::Status check_command_is_current(const HostContext& host, const Request& request,
+                                      const proto::VolumeRecord& record) {
+  if (host.loop.get_time() >= get_deadline(host, request)) return make_expired_error();
+  const proto::Ownership& observed = request.observed_ownership();
+  if (!request.has_observed_ownership() ||
+      (observed.epoch() == record.epoch() &&
+       observed.successor_id() == record.successor().attachment().id())) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(
+      fmt::format("the owner or the prepared migration of volume {} changed during the command",
+                  record.name()));
+}
+
 }  // namespace remora

@@ -19,6 +19,12 @@ struct StoreCondition {
 // A host's stores that are not lost.
 using StoreConditions = std::map<StoreId, StoreCondition>;
 
+// Random identities of a host's daemons. Zero is unknown.
+struct ProcessIds {
+  uint64_t current = 0;
+  uint64_t exited = 0;  // Has provably exited, and so holds no read lease.
+};
+
 // What the replication state machines of one thread use of their host. It outlives all of them.
 struct HostContext {
   // Returns this thread's channel to the thread of the member's store.
@@ -46,6 +52,7 @@ struct HostContext {
   const metadata::HostDirectory& directory;
   std::string host_name;
   uint64_t boot_count = 0;
+  ProcessIds process_ids{};
   EventLoop& control_loop = loop;
   rpc::HostChannels& control_channels = channels;  // Only `control_loop` may use it.
   StoreConditions stores{};                        // As of the last command.

@@ -14,7 +14,8 @@ absl::StatusOr<ReplicaReport> ReplicaReport::decode(const proto::ReplicaReport& 
                        .is_unconfirmed = message.is_unconfirmed(),
                        .is_nearly_full = message.is_nearly_full(),
                        .needs_hot_chunks = message.needs_hot_chunks(),
-                       .boot_count = message.boot_count()};
+                       .boot_count = message.boot_count(),
+                       .direct_successor = message.direct_successor()};
   for (const proto::EpochTail& tail : message.tails()) {
     REMORA_ASSIGN_OR_RETURN(auto sequences, decode_intervals<Sequence>(tail.sequences()));
     report.tails.push_back({Epoch(tail.epoch()), std::move(sequences)});
@@ -38,6 +39,8 @@ proto::ReplicaReport ReplicaReport::encode() const {
   message.set_is_nearly_full(is_nearly_full);
   message.set_needs_hot_chunks(needs_hot_chunks);
   message.set_boot_count(boot_count);
+  if (direct_successor.reserved_epoch() != 0)
+    *message.mutable_direct_successor() = direct_successor;
   return message;
 }
 

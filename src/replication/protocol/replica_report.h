@@ -21,6 +21,7 @@ struct ReplicaReport {
   bool is_nearly_full = false;
   bool needs_hot_chunks = false;
   uint64_t boot_count = 0;
+  proto::Successor direct_successor{};  // Has no reserved epoch if there is none.
 
   static absl::StatusOr<ReplicaReport> decode(const proto::ReplicaReport& message);
   proto::ReplicaReport encode() const;

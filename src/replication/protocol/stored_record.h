@@ -12,13 +12,17 @@ bool is_newer_record(const proto::VersionedRecord& first, const proto::Versioned
 
 // Returns the highest epoch in which records can exist, as far as `record` knows.
 Epoch get_last_writable_epoch(const proto::VolumeRecord& record);
+// True if `stored` shows an opened epoch that a takeover from `record` would miss.
+bool is_outdated_record(const proto::VolumeRecord& record, const proto::VersionedRecord& stored);
 
 // Has revision zero if the replica has no copy.
 proto::VersionedRecord decode_label(const std::string& label);
 inline proto::VersionedRecord load_record(const Replica& replica) {
   return decode_label(replica.get_label());
 }
-// Replaces an older copy, and grows the replica to the record's size.
+// Replaces an older copy, and grows the replica to the record's size. A direct successor stays
+// until a copy without one has reached its epoch.
+void store_record(Replica& replica, const proto::VersionedRecord& copy);
 void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
 
 }  // namespace remora

@@ -1,0 +1,46 @@
+#include "replication/attachment/attachment_state.h"
+
+#include <array>
+
+#include "replication/owner/record_changes.h"
+
+namespace remora {
+
+using enum AttachmentState;
+
+bool is_transition_allowed(AttachmentState from, AttachmentState to) {
+  // A record can end or revive an attachment in any state, and a command can prepare one anew.
+  static constexpr std::array<std::string_view, 7> kTransitions{
+      // To the states in the order of the rows.
+      "xx..xxx",  // From kResolving
+      "xxx...x",  // From kPreparing
+      "xx.x.xx",  // From kPrepared
+      "xx...xx",  // From kSwitching
+      ".....xx",  // From kSwitchingDirectly
+      "xx...xx",  // From kOwning
+      "xx...xx",  // From kEnded
+  };
+  return kTransitions.at(static_cast<size_t>(from)).at(static_cast<size_t>(to)) == 'x';
+}
+
+RecordReaction choose_reaction(AttachmentId id, const AttachmentFacts& facts,
+                               const proto::VolumeRecord& record) {
+  using enum RecordReaction;
+  const auto is_named = [id](const proto::Attachment& named) { return named.id() == id.value(); };
+  // The record shows a released epoch until its successor updates it.
+  const bool is_current = is_named(record.attachment());
+  if (is_named(record.deputy()) || (is_current && Epoch(record.epoch()) > facts.released_epoch))
+    return kClaim;
+  if (lacks_successor(record, facts.last_handover)) return kRecordSuccessor;
+  if (is_current) return kNone;
+  if (is_named(record.successor().attachment())) {
+    if (facts.state == kPrepared || facts.state == kSwitching) return kNone;
+    if (record.is_forced()) return kAwaitForcedTakeover;
+    return facts.may_claim ? kClaim : kRenewPreparation;
+  }
+  if (facts.is_return_requested && is_named(record.predecessor().attachment()))
+    return kAbortMigration;
+  return facts.state == kEnded ? kNone : kEnd;
+}
+
+}  // namespace remora

@@ -1,0 +1,44 @@
+// The states of an attachment, and its reactions to the volume record. Performs no I/O.
+#pragma once
+
+#include "base/types.h"
+#include "proto/records.pb.h"
+
+namespace remora {
+
+enum class AttachmentState : uint8_t {
+  kResolving,          // Waits for a record that says what to do.
+  kPreparing,          // Has asked the source to record it as the successor.
+  kPrepared,           // Reads through the source.
+  kSwitching,          // Was prepared, and has asked the source to release the volume.
+  kSwitchingDirectly,  // Has asked for that without a preparation.
+  kOwning,             // Claims an epoch, or has opened one.
+  kEnded,              // Fails every request, until an abort or a record revives it.
+};
+
+bool is_transition_allowed(AttachmentState from, AttachmentState to);
+
+// What an attachment knows that the record may not show.
+struct AttachmentFacts {
+  AttachmentState state = AttachmentState::kResolving;
+  bool may_claim = false;            // The handover cannot finish as planned, so a takeover must.
+  bool is_return_requested = false;  // The guest has resumed, so a release must be aborted.
+  Epoch released_epoch;              // The last one that it ended by a release.
+  proto::Successor last_handover;    // From or to this attachment.
+};
+
+enum class RecordReaction : uint8_t {
+  kNone,
+  kRecordSuccessor,  // Of `last_handover`, which neither side has recorded.
+  kClaim,
+  kRenewPreparation,
+  kAwaitForcedTakeover,
+  kAbortMigration,
+  kEnd,
+};
+
+// `record` is newer than any epoch that the attachment with `id` owns.
+RecordReaction choose_reaction(AttachmentId id, const AttachmentFacts& facts,
+                               const proto::VolumeRecord& record);
+
+}  // namespace remora

@@ -1,0 +1,69 @@
+#include "replication/attachment/guest_queue.h"
+
+namespace remora {
+
+void GuestQueue::read(uint64_t offset_bytes, const Buffer& destination,
+                      BlockDevice::Completion done) {
+  reads_.read(offset_bytes, destination, std::move(done));
+  schedule_failures();
+}
+
+void GuestQueue::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
+                       BlockDevice::Completion done) {
+  writes_.write(offset_bytes, size_bytes, data, track_initial_write(std::move(done)));
+  schedule_failures();
+}
+
+void GuestQueue::get_extents(uint64_t offset_bytes, uint64_t size_bytes,
+                             BlockDevice::ExtentsCompletion done) {
+  reads_.get_extents(offset_bytes, size_bytes, std::move(done));
+  schedule_failures();
+}
+
+// After a restart of the daemon, frontends repeat the unanswered writes, which the takeover may
+// also have adopted. Reads wait for them, so that none sees a write take effect twice.
+BlockDevice::Completion GuestQueue::track_initial_write(BlockDevice::Completion done) {
+  if (has_started_) return done;
+  ++initial_write_count_;
+  return [this, done = std::move(done)](IoError error) mutable {
+    if (--initial_write_count_ == 0 && owner_ != nullptr) reads_.set_reader(owner_);
+    done(error);
+  };
+}
+
+void GuestQueue::set_owner(Owner* owner) {
+  // Requests that were made to the closed queue must not run in the next epoch.
+  if (failure_timer_.is_running()) {
+    fail_requests();
+    failure_timer_.cancel();
+  }
+  is_closed_ = false;
+  owner_ = owner;
+  has_started_ |= owner != nullptr;
+  reads_.set_reader(initial_write_count_ == 0 ? owner : nullptr);
+  writes_.set_owner(owner);
+}
+
+void GuestQueue::forward_reads(BlockReader& reader) {
+  set_owner(nullptr);
+  has_started_ = true;
+  reads_.set_reader(&reader);
+}
+
+void GuestQueue::close_queue() {
+  set_owner(nullptr);
+  is_closed_ = true;
+  schedule_failures();
+}
+
+void GuestQueue::schedule_failures() {
+  if (!is_closed_ || failure_timer_.is_running()) return;
+  failure_timer_.start(Duration::zero(), [this] { fail_requests(); });
+}
+
+void GuestQueue::fail_requests() {
+  reads_.fail_requests();
+  writes_.fail_requests();
+}
+
+}  // namespace remora

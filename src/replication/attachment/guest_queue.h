@@ -1,0 +1,42 @@
+#pragma once
+
+#include "replication/attachment/read_path.h"
+#include "replication/attachment/write_path.h"
+
+namespace remora {
+
+// A guest's requests. They wait while nothing serves them, and fail while the queue is closed.
+class GuestQueue {
+ public:
+  explicit GuestQueue(EventLoop& loop) : failure_timer_(loop) {}
+
+  void read(uint64_t offset_bytes, const Buffer& destination, BlockDevice::Completion done);
+  // An empty `data` writes zeros.
+  void write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
+             BlockDevice::Completion done);
+  void get_extents(uint64_t offset_bytes, uint64_t size_bytes, BlockDevice::ExtentsCompletion done);
+
+  // Each of these three replaces the effect of the others. `owner` is null or has begun to serve.
+  void set_owner(Owner* owner);
+  void forward_reads(BlockReader& reader);
+  void close_queue();
+
+  void handle_write_progress(Sequence commit_point) { writes_.handle_progress(commit_point); }
+  // False until a request can first be served.
+  bool has_started() const { return has_started_; }
+
+ private:
+  BlockDevice::Completion track_initial_write(BlockDevice::Completion done);
+  void schedule_failures();
+  void fail_requests();
+
+  Owner* owner_ = nullptr;
+  bool is_closed_ = false;
+  bool has_started_ = false;
+  size_t initial_write_count_ = 0;  // Pending writes that arrived before the start.
+  ReadPath reads_;
+  WritePath writes_;
+  Timer failure_timer_;
+};
+
+}  // namespace remora
