@@ -8,7 +8,7 @@ namespace remora {
 
 enum class DirectoryState : uint8_t {
   kOpening,    // Its store is being opened, checked or formatted.
-  kUnmounted,  // Its file system or device is absent. Opening is repeated.
+  kUnmounted,  // Its file system or device is absent, or full. Opening is repeated.
   kUnusable,   // An I/O error or a refusal, which lasts until the daemon restarts.
   kDamaged,    // Its store does not open, and reveals neither its id nor its replicas.
   kOutdated,   // Its store opens, but is lost or was rolled back.

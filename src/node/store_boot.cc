@@ -297,7 +297,9 @@ void StoreBoot::finish_boot() {
 
 void StoreBoot::fail_boot(const absl::Status& failure) {
   store_ = nullptr;
-  on_event_(absl::IsNotFound(failure) ? kMountAbsent : kOpenFailed, failure);
+  on_event_(
+      absl::IsNotFound(failure) || absl::IsResourceExhausted(failure) ? kMountAbsent : kOpenFailed,
+      failure);
 }
 
 }  // namespace remora

@@ -24,6 +24,7 @@ constexpr size_t kMinKeysPerLookupThread = 4;
 
 absl::Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
+  if (status.IsNoSpace()) return absl::ResourceExhaustedError("map database: " + status.ToString());
   const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
   return {is_damaged ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable,
           "map database: " + status.ToString()};
@@ -140,6 +141,7 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
           MapBatch batch;
           REMORA_RETURN_IF_ERROR(job(reader, batch));
           if (batch.clears_database) REMORA_RETURN_IF_ERROR(recreate_database());
+          environment_->get_reserve().replenish_space();
           return convert_status(write_batch(batch));
         },
         std::move(done));
@@ -268,7 +270,7 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
                                                                        uint64_t capacity_bytes,
                                                                        PostFunction post) {
-  auto environment = std::make_unique<RocksDbEnvironment>();
+  auto environment = std::make_unique<RocksDbEnvironment>(directory, capacity_bytes);
   rocksdb::Options options = make_rocksdb_options(capacity_bytes);
   options.env = &environment->get_env();
   REMORA_ASSIGN_OR_RETURN(auto database, open_database(directory, options));

@@ -36,10 +36,10 @@ void Device::notify_if_closed() {
 }
 
 IoError Device::record_result(IoError error) {
-  if (error != IoError::kNone) {
-    record_status(
-        absl::UnavailableError(fmt::format("a write or sync of the data file failed{}",
-                                           error == IoError::kNoSpace ? " with ENOSPC" : "")));
+  if (error == IoError::kNoSpace) {
+    record_status(absl::ErrnoToStatus(ENOSPC, "a write or sync of the data file failed"));
+  } else if (error != IoError::kNone) {
+    record_status(absl::UnavailableError("a write or sync of the data file failed"));
   }
   return get_error();
 }

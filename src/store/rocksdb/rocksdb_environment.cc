@@ -77,8 +77,9 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
   RocksDbEnvironment& environment_;
 };
 
-RocksDbEnvironment::RocksDbEnvironment()
-    : env_(rocksdb::NewCompositeEnv(std::make_shared<PacedFileSystem>(*this))) {
+RocksDbEnvironment::RocksDbEnvironment(const std::string& directory, uint64_t capacity_bytes)
+    : reserve_(directory + "/reserve", std::clamp(capacity_bytes / 32768, 2 * kMiB, 64 * kMiB)),
+      env_(rocksdb::NewCompositeEnv(std::make_shared<PacedFileSystem>(*this))) {
   const int database_count = ++environment_count;
   env_->IncBackgroundThreadsIfNeeded(database_count, rocksdb::Env::HIGH);
   env_->IncBackgroundThreadsIfNeeded(database_count * kMaxCompactionCount, rocksdb::Env::LOW);
@@ -90,16 +91,19 @@ RocksDbEnvironment::~RocksDbEnvironment() { --environment_count; }
 
 rocksdb::IOStatus RocksDbEnvironment::retry_while_full(
     absl::FunctionRef<rocksdb::IOStatus()> operation) {
-  const auto must_wait = [this](const rocksdb::IOStatus& status) {
-    return waits_for_space_ && (status.IsNoSpace() || (status.IsIOError() && errno == EDQUOT));
+  rocksdb::IOStatus status;
+  const auto must_wait = [&] {
+    do {
+      status = operation();
+      if (!status.IsNoSpace() && (!status.IsIOError() || errno != EDQUOT)) return false;
+    } while (reserve_.release_space());
+    return waits_for_space_.load();
   };
-  rocksdb::IOStatus status = operation();
-  if (!must_wait(status)) return status;
+  if (!must_wait()) return status;
   ++waiting_count_;
   do {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    status = operation();
-  } while (must_wait(status));
+  } while (must_wait());
   --waiting_count_;
   return status;
 }

@@ -7,6 +7,8 @@
 #include <atomic>
 #include <memory>
 
+#include "store/rocksdb/space_reserve.h"
+
 namespace remora {
 
 // The files and background threads of one map database, which it outlives. Thread-safe.
@@ -18,12 +20,13 @@ class RocksDbEnvironment {
  public:
   // Adds as many threads to RocksDB's pools as one database can occupy, so that a database whose
   // device hangs stops no other.
-  RocksDbEnvironment();
+  RocksDbEnvironment(const std::string& directory, uint64_t capacity_bytes);
   RocksDbEnvironment(const RocksDbEnvironment&) = delete;
   RocksDbEnvironment& operator=(const RocksDbEnvironment&) = delete;
   ~RocksDbEnvironment();
 
   rocksdb::Env& get_env() { return *env_; }
+  SpaceReserve& get_reserve() { return reserve_; }
   // While this is set, writes wait for space. RocksDB cannot recover from every failed write.
   void set_waits_for_space(bool waits_for_space) { waits_for_space_ = waits_for_space; }
   bool is_waiting_for_space() const { return waiting_count_ > 0; }
@@ -35,6 +38,7 @@ class RocksDbEnvironment {
   // `operation` is idempotent.
   rocksdb::IOStatus retry_while_full(absl::FunctionRef<rocksdb::IOStatus()> operation);
 
+  SpaceReserve reserve_;
   std::atomic<bool> waits_for_space_ = false;
   std::atomic<int> waiting_count_ = 0;
   std::unique_ptr<rocksdb::Env> env_;
