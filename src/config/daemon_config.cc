@@ -84,6 +84,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_sizes("capacity", directories.size(), capacities, validate_capacity);
   config.store.is_thin = false;
   file.read_boolean("thin", config.store.is_thin);
+  std::string fault_path;
+  file.read_optional_path("disk_fault_file", fault_path);
   file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
   file.read_size("copy_rate_min", kOptional, config.node.copy_rates.min_bytes_per_second);
   file.read_size("copy_rate_max", kOptional, config.node.copy_rates.max_bytes_per_second);
@@ -101,7 +103,7 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
                                                   format_exact_size(rates.max_bytes_per_second)));
   }
   for (size_t index = 0; index < directories.size(); ++index) {
-    config.devices.push_back({directories[index], capacities[index]});
+    config.devices.push_back({directories[index], capacities[index], fault_path});
   }
   config.store.host_name = config.node.host_name;
   return config;

@@ -29,6 +29,7 @@ struct DaemonConfig {
 struct DeviceConfig {
   std::string directory;
   uint64_t capacity_bytes = 0;
+  std::string fault_path = {};  // For inject_disk_faults(). Empty in production.
 };
 
 struct NodeConfig {

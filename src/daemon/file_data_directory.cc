@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/status_macros.h"
+#include "disk/faulty_disk.h"
 #include "disk/file_disk.h"
 #include "disk/ring_disk.h"
 #include "os/files.h"
@@ -46,6 +47,7 @@ class FileDataDirectory final : public DataDirectory {
         log_path_(path_ + "/" + kStoreLogName),
         map_path_(path_ + "/map"),
         revision_path_(path_ + "/watermark-revision"),
+        fault_path_(device.fault_path),
         size_bytes_(get_log_bytes(device)),
         options_(std::move(options)) {}
 
@@ -175,6 +177,7 @@ class FileDataDirectory final : public DataDirectory {
     auto disk = RingDisk::create(reactor_, std::move(files.log), log_path_, size_bytes_);
     if (!disk.ok()) return done(disk.status());
     disk_ = *std::move(disk);
+    if (!fault_path_.empty()) disk_ = inject_disk_faults(reactor_, std::move(disk_), fault_path_);
     StoreOptions options = options_;
     options.is_format_requested = mode == OpenMode::kFormat;
     store_ = remora::open_store(reactor_, *disk_, std::move(files.database), std::move(options),
@@ -188,6 +191,7 @@ class FileDataDirectory final : public DataDirectory {
   const std::string log_path_;
   const std::string map_path_;
   const std::string revision_path_;
+  const std::string fault_path_;
   const uint64_t size_bytes_;
   const StoreOptions options_;
   std::unique_ptr<Disk> disk_;

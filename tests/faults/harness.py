@@ -26,6 +26,7 @@ from tests.faults.hypervisor import Hypervisor
 from tests.faults.injector import Injector
 from tests.faults.network import Firewall, enter_network_namespace
 from tests.support.cluster import MIB, Cluster, CommandError, run_cluster
+from tests.support.disk_faults import enable_disk_faults
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -120,6 +121,7 @@ def return_hosts_to_service(cluster: Cluster) -> str:
 
 def run_rounds(cluster: Cluster, has_partitions: bool, first_seed: int, duration_s: float,
                output_directory: Path) -> None:
+    enable_disk_faults(cluster)
     firewall = None
     if has_partitions:
         names = list(cluster.get_processes())

@@ -13,7 +13,7 @@ from contextlib import ExitStack, suppress
 from tests.faults.maintenance import find_unsafe_grants
 from tests.faults.network import Firewall
 from tests.support.cluster import Cluster, CommandError
-from tests.support.disk_faults import fail_disk_writes
+from tests.support.disk_faults import fail_disk_writes, inject_disk_fault
 from tests.support.waiting import wait_until
 
 # A round ends with three full copies, so each may destroy two disks and roll back one of them.
@@ -54,7 +54,7 @@ class Injector:
             (self._wipe_device, self._killable_hosts), (self._swap_devices, self._killable_hosts),
             (self._restart_host, self._restarted_hosts), (self._reload_host, self._restarted_hosts),
             (self._drain_host, self._hosts), (self._reboot_in_maintenance, self._killable_hosts),
-            (self._erase_etcd, ["etcd"])]
+            (self._degrade_disk, self._hosts), (self._erase_etcd, ["etcd"])]
         if self._firewall is not None:
             choices += [(self._partition_process, self._names)] * 2
         while not self._is_finished.wait(generator.uniform(0, 2)):
@@ -138,6 +138,11 @@ class Injector:
             fail_disk_writes(self._cluster, host)
             self._hold_fault("disk error", host, generator)
             self._cluster.restart(host)
+
+    def _degrade_disk(self, host: str, generator: random.Random) -> None:
+        fault = generator.choice(["slow", "throttled", "hung", "full"])
+        with inject_disk_fault(self._cluster, host, fault):
+            self._hold_fault(f"{fault} disk", host, generator)
 
     def _roll_back_disk(self, host: str, generator: random.Random) -> None:
         """The snapshot is of the same boot, so a recent one is not behind the watermark."""

@@ -4,8 +4,29 @@ import errno
 import os
 import subprocess
 from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
 
 from tests.support.cluster import MIB, Cluster
+
+
+def enable_disk_faults(cluster: Cluster) -> None:
+    """Restarts every host with a `disk_fault_file`."""
+    for host in cluster.get_host_names():
+        with Path(cluster.get_processes()[host]["config_path"]).open("a") as file:
+            file.write(f'disk_fault_file = "{_get_fault_path(cluster, host)}"\n')
+        cluster.restart(host)
+
+
+@contextmanager
+def inject_disk_fault(cluster: Cluster, host: str, fault: str) -> Iterator[None]:
+    """Requires enable_disk_faults(). docs/dev-clusters.md lists the faults."""
+    path = _get_fault_path(cluster, host)
+    path.write_text(fault)
+    try:
+        yield
+    finally:
+        path.unlink()
 
 
 def fail_disk_writes(cluster: Cluster, host: str) -> None:
@@ -27,6 +48,10 @@ def corrupt_stored_data(cluster: Cluster, host: str, data: bytes) -> None:
                 corrupted_count += 1
         os.fsync(file.fileno())
     assert corrupted_count > 0, f"{path} does not contain the data"
+
+
+def _get_fault_path(cluster: Cluster, host: str) -> Path:
+    return cluster.directory / f"{host}.disk-fault"
 
 
 def _read_data_extents(descriptor: int) -> Iterator[tuple[int, bytes]]:
