@@ -16,6 +16,7 @@ namespace remora {
 namespace {
 
 constexpr Duration kSubmitRetryDelay = 1ms;
+constexpr uint64_t kAllocationSliceBytes = kMiB;
 
 }  // namespace
 
@@ -100,6 +101,12 @@ void RingDisk::start_operation(Operation operation) {
   prepare_request(slot_index);
 }
 
+// tmpfs allocates the pages under the file's lock, which the event loop's writes need.
+bool RingDisk::is_sliced(const Operation& operation) const {
+  return is_in_memory_ && operation.type == OperationType::kAllocate &&
+         operation.size_bytes > kAllocationSliceBytes;
+}
+
 void RingDisk::prepare_request(uint32_t slot_index) {
   if (is_in_memory_ && slots_[slot_index].buffer.size() > 0) {
     ++scheduled_copy_count_;
@@ -133,7 +140,8 @@ void RingDisk::prepare_request(uint32_t slot_index) {
       io_uring_prep_fallocate(
           request, file_.get(),
           (type == OperationType::kAllocate ? 0 : FALLOC_FL_PUNCH_HOLE) | FALLOC_FL_KEEP_SIZE,
-          static_cast<off_t>(offset_bytes), static_cast<off_t>(size_bytes));
+          static_cast<off_t>(offset_bytes),
+          static_cast<off_t>(is_sliced(slots_[slot_index]) ? kAllocationSliceBytes : size_bytes));
       break;
   }
   io_uring_sqe_set_data64(request, slot_index);
@@ -176,6 +184,7 @@ void RingDisk::handle_result(uint32_t slot_index, int result) {
   Operation& operation = slots_[slot_index];
   // Linux 6.1 passes these on when it cannot repeat the request itself, as in an interrupt handler.
   if (result == -EAGAIN || result == -EINTR) return prepare_request(slot_index);
+  if (result == 0 && is_sliced(operation)) result = kAllocationSliceBytes;
   if (result > 0 && std::cmp_less(result, operation.size_bytes)) {
     operation.offset_bytes += result;
     operation.size_bytes -= result;

@@ -47,6 +47,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
            const io_uring& ring);
 
   void start_operation(Operation operation);
+  bool is_sliced(const Operation& operation) const;
   void prepare_request(uint32_t slot_index);
   void copy_data(uint32_t slot_index);
   void submit_requests();

@@ -16,12 +16,17 @@ class SparseFile final : public Disk {
   }
   void write(uint64_t offset_bytes, Buffer buffer, Durability durability,
              Completion done) override {
+    const uint64_t change_count = metadata_change_count;
     if (set_state(offset_bytes, buffer.size(), State::kWritten, done)) {
+      if (durability == Durability::kSynced && offset_bytes >= kMinSegmentBytes &&
+          metadata_change_count != change_count)
+        ++unwritten_batch_count;
       disk_.write(offset_bytes, std::move(buffer), durability, std::move(done));
     }
   }
   void sync(Completion done) override { disk_.sync(std::move(done)); }
   void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
+    ++allocation_count;
     if (!reserves_space || set_state(offset_bytes, size_bytes, State::kAllocated, done)) {
       disk_.allocate(offset_bytes, size_bytes, std::move(done));
     }
@@ -33,7 +38,9 @@ class SparseFile final : public Disk {
 
   uint64_t free_block_count = kGiB;
   uint64_t metadata_change_count = 0;  // Of blocks.
-  bool reserves_space = true;          // A copy-on-write file system does not.
+  uint64_t unwritten_batch_count = 0;  // Synced writes into holes or unwritten extents.
+  uint64_t allocation_count = 0;
+  bool reserves_space = true;  // A copy-on-write file system does not.
 
  private:
   enum class State : uint8_t { kHole, kAllocated, kWritten };
@@ -62,7 +69,9 @@ class SparseFile final : public Disk {
 
 class SegmentPoolTest : public StoreFixture {
  protected:
-  SegmentPoolTest() : StoreFixture(256) { data_file = &file; }
+  explicit SegmentPoolTest(uint64_t segment_count = 256) : StoreFixture(segment_count) {
+    data_file = &file;
+  }
   ~SegmentPoolTest() override { store.reset(); }
 
   // Returns the number of blocks written from block zero on.
@@ -110,6 +119,43 @@ TEST_F(SegmentPoolTest, SteadyOverwritesChangeNoFileSystemMetadata) {
   overwrite();
   EXPECT_LT(file.metadata_change_count, 1000);  // The peak may still rise; the log wrote 50,000.
 }
+
+// The parameter is the disk's latency.
+class GrowingFileTest : public SegmentPoolTest, public testing::WithParamInterface<Duration> {
+ protected:
+  GrowingFileTest() : SegmentPoolTest(8 * kGiB / kMinSegmentBytes) {
+    options.segment_bytes = 8 * kMiB;
+  }
+};
+
+// 20,000 writes/s and a fill of 200 MiB/s.
+TEST_P(GrowingFileTest, BatchesGoToWrittenExtentsBesideAFill) {
+  Replica& copy = store->create_replica({ReplicaId(2), VolumeId(2), 1024}, kEpoch);
+  scheduler.run_for(3s);
+  disk.get_options() = {.latency = {GetParam() / 2, GetParam()}, .bytes_per_second = kGiB};
+  file.allocation_count = file.unwritten_batch_count = 0;
+  const auto expect_success = [](IoError error) { EXPECT_EQ(error, IoError::kNone); };
+  for (uint64_t step = 0; step < 2000; ++step) {
+    for (int index = 0; index < 25; ++index, ++last_sequence) {
+      ASSERT_EQ(
+          append_record(get_replica(), make_header(last_sequence.value(), 1, RecordKind::kData),
+                        expect_success),
+          IoError::kNone);
+    }
+    get_replica().commit(kEpoch, last_sequence);
+    for (const uint64_t block : {step * 64, (step * 64) + 32}) {
+      const BlockRun run{BlockIndex(block), 32, Sequence(1), false};
+      TestBlocks blocks;
+      blocks.add_blocks(ReplicaId(2), run.first_block, run.block_count, run.version);
+      copy.write_blocks(std::span(&run, 1), blocks.checksums, blocks.data, expect_success);
+    }
+    scheduler.run_for(1250us);
+  }
+  EXPECT_EQ(file.unwritten_batch_count, 0);
+  EXPECT_LT(file.allocation_count, 50);  // Each blocks the log. The file grew by 90 segments.
+}
+
+INSTANTIATE_TEST_SUITE_P(Latency, GrowingFileTest, testing::Values<Duration>(300us, 3ms));
 
 TEST_F(SegmentPoolTest, FullFileSystemPausesWritesUntilSpaceIsFreed) {
   file.free_block_count = 4000;

@@ -6,8 +6,11 @@ namespace remora::store {
 namespace {
 
 constexpr uint64_t kSliceBlocks = 256 * kKiB / kBlockBytes;
-// Allocation and deallocation block every write to the file while they run.
-constexpr uint64_t kAllocationSliceBlocks = kMiB / kBlockBytes;
+constexpr uint64_t kUrgentSliceBlocks = 2 * kSliceBlocks;
+// Allocation and deallocation wait for the writes to the file, and block further ones. The duration
+// of an allocation hardly depends on its size.
+constexpr uint64_t kDeallocationSliceBlocks = kMiB / kBlockBytes;
+constexpr uint64_t kMaxReservationSegments = 8;
 constexpr Duration kPause = 1ms;
 constexpr Duration kWindow = 1s;
 constexpr Duration kRetryDelay = 1s;
@@ -19,7 +22,7 @@ SegmentPool::SegmentPool(Device& device, const Geometry& geometry, SegmentTable&
       geometry_(geometry),
       segments_(segments),
       free_(segments.get_free_segments()),
-      zeros_(kSliceBlocks * kBlockBytes),
+      zeros_(kUrgentSliceBlocks * kBlockBytes),
       pause_timer_(device.get_loop()),
       retry_timer_(device.get_loop()),
       window_timer_(device.get_loop()) {
@@ -31,13 +34,18 @@ void SegmentPool::prewrite(Address begin, Address end, Duration pause, Disk::Com
     device_.sync(std::move(done));
     return;
   }
-  const uint64_t block_count = std::min(kSliceBlocks, end - begin);
+  // The log has taken a second segment since the pool was complete.
+  const bool is_urgent =
+      free_.count_backed(Backing::kWritten) + 1 < geometry_.get_pool_segments() &&
+      count_recent_allocations() > 0;
+  const uint64_t block_count = std::min(is_urgent ? kUrgentSliceBlocks : kSliceBlocks, end - begin);
   auto write_remainder = [=, this, done = std::move(done)]() mutable {
     prewrite(begin + block_count, end, pause, std::move(done));
   };
   device_.write(begin, zeros_.slice(0, block_count * kBlockBytes), Disk::Durability::kVolatile,
-                [this, pause, write_remainder = std::move(write_remainder)](IoError) mutable {
-                  pause_timer_.start(pause, std::move(write_remainder));
+                [=, this, write_remainder = std::move(write_remainder)](IoError) mutable {
+                  pause_timer_.start(is_urgent ? Duration::zero() : pause,
+                                     std::move(write_remainder));
                 });
 }
 
@@ -84,27 +92,39 @@ void SegmentPool::reserve_segment() {
           : std::nullopt;
   if (!segment) return segments_.set_growth_blocked(false);
   is_reserving_ = true;
-  reserve_slices(*segment, 0);
+  reserve_range(*segment, take_adjacent_holes(*segment));
 }
 
-void SegmentPool::reserve_slices(SegmentIndex segment, uint64_t offset_blocks) {
-  const uint64_t end = std::min(offset_blocks + kAllocationSliceBlocks, geometry_.segment_blocks);
-  device_.allocate(geometry_.get_address(segment, offset_blocks), end - offset_blocks,
-                   [=, this](IoError error) {
-                     if (error == IoError::kNone && end < geometry_.segment_blocks)
-                       return reserve_slices(segment, end);
-                     segments_.set_growth_blocked(error == IoError::kNoSpace);
-                     if (error != IoError::kNoSpace)
-                       return finish_reservation(segment, Backing::kAllocated);
-                     retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
-                     device_.deallocate(
-                         geometry_.get_address(segment), geometry_.segment_blocks,
-                         [this, segment](IoError) { finish_reservation(segment, Backing::kHole); });
-                   });
+// Returns the end of a range that lasts for at least 1/8 s.
+SegmentIndex SegmentPool::take_adjacent_holes(SegmentIndex begin) {
+  static constexpr std::array kHoles{Backing::kHole};
+  const uint64_t max_count = std::min(count_recent_allocations() / 8, kMaxReservationSegments);
+  SegmentIndex end = begin + 1;
+  for (; end - begin < max_count && !segments_.is_growth_blocked() &&
+         !segments_.is_free_space_below(SpaceLevel::kSharedExtentSegment);
+       ++end) {
+    const std::optional<SegmentIndex> segment = free_.take_lowest(kHoles);
+    if (segment == end) continue;
+    if (segment) free_.add(*segment, Backing::kHole);
+    break;
+  }
+  return end;
 }
 
-void SegmentPool::finish_reservation(SegmentIndex segment, Backing backing) {
-  free_.add(segment, backing);
+void SegmentPool::reserve_range(SegmentIndex begin, SegmentIndex end) {
+  const Address address = geometry_.get_address(begin);
+  const uint64_t block_count = geometry_.get_address(end) - address;
+  device_.allocate(address, block_count, [=, this](IoError error) {
+    segments_.set_growth_blocked(error == IoError::kNoSpace);
+    if (error != IoError::kNoSpace) return finish_reservation(begin, end, Backing::kAllocated);
+    if (end == begin + 1) retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
+    device_.deallocate(address, block_count,
+                       [=, this](IoError) { finish_reservation(begin, end, Backing::kHole); });
+  });
+}
+
+void SegmentPool::finish_reservation(SegmentIndex begin, SegmentIndex end, Backing backing) {
+  for (SegmentIndex segment = begin; segment < end; ++segment) free_.add(segment, backing);
   is_reserving_ = false;
   schedule_maintenance();
 }
@@ -138,7 +158,7 @@ void SegmentPool::prewrite_segment() {
 void SegmentPool::deallocate_slices(SegmentIndex segment, uint64_t offset_blocks) {
   if (offset_blocks == geometry_.segment_blocks) return finish_operation(segment, Backing::kHole);
   const uint64_t block_count =
-      std::min(kAllocationSliceBlocks, geometry_.segment_blocks - offset_blocks);
+      std::min(kDeallocationSliceBlocks, geometry_.segment_blocks - offset_blocks);
   device_.deallocate(geometry_.get_address(segment, offset_blocks), block_count,
                      [this, segment, end = offset_blocks + block_count](IoError) {
                        pause_timer_.start(kPause, [=, this] { deallocate_slices(segment, end); });

@@ -25,8 +25,9 @@ class SegmentPool {
   uint64_t count_recent_allocations() const { return window_count_ + previous_window_count_; }
   bool can_take_segment() const;
   void reserve_segment();
-  void reserve_slices(SegmentIndex segment, uint64_t offset_blocks);
-  void finish_reservation(SegmentIndex segment, Backing backing);
+  SegmentIndex take_adjacent_holes(SegmentIndex begin);
+  void reserve_range(SegmentIndex begin, SegmentIndex end);
+  void finish_reservation(SegmentIndex begin, SegmentIndex end, Backing backing);
   // These run one paced operation at a time.
   void run_maintenance();
   void prewrite_segment();

@@ -70,6 +70,7 @@ class SegmentTable {
   bool has_space_for_data() const { return get_usable_count() > kDataReserveSegments; }
   // Whether the pool's last attempt to reserve a segment found the file system full.
   void set_growth_blocked(bool is_blocked) { is_growth_blocked_ = is_blocked; }
+  bool is_growth_blocked() const { return is_growth_blocked_; }
   // The remaining reserved segments are left to cleaning and to log records without data.
   bool is_file_system_full() const {
     return is_growth_blocked_ && free_.count_reserved() < geometry_.get_pool_segments();
@@ -84,6 +85,7 @@ class SegmentTable {
     return nearly_full_blocks_ - std::min(get_live_blocks(), nearly_full_blocks_);
   }
   bool is_nearly_full() const { return get_available_blocks() == 0; }
+  bool has_space_for_catch_up() const;  // See StoreUsage.
   // Blocks of settled segments that are not live.
   uint64_t get_garbage_blocks() const { return garbage_blocks_; }
   // Returns the settled segment with the fewest live blocks, if cleaning it is worthwhile.
