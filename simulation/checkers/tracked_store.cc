@@ -125,6 +125,7 @@ StoreUsage TrackedStore::get_usage() const {
   if (is_full_) {
     usage.live_bytes = usage.capacity_bytes;
     usage.available_bytes = 0;
+    usage.has_space_for_catch_up = false;
   }
   return usage;
 }

@@ -200,6 +200,18 @@ TEST_F(CleanerTest, FillStopsWhileAppendsStillHaveSpace) {
   }
 }
 
+TEST_F(CleanerTest, NearlyFullStoreAcceptsTheCatchUpOfOverwrites) {
+  uint64_t block_count = 0;
+  for (; !store->get_usage().is_nearly_full(); block_count += 8) write_with_retries(block_count, 8);
+  for (uint64_t block = 0; block < block_count; block += 8) {
+    scheduler.run_for(1s);
+    ASSERT_TRUE(store->get_usage().has_space_for_catch_up);
+    ASSERT_EQ(fill(get_replica(), {BlockIndex(block), 8, last_sequence + 1, false}),
+              IoError::kNone);
+  }
+  EXPECT_TRUE(store->get_usage().is_nearly_full());
+}
+
 TEST_F(CleanerTest, FullStoreServesReadsAndMetadataAndRecoversByDiscard) {
   const uint64_t block_count = write_until_refused_permanently();
   EXPECT_GT(block_count, kCapacityBlocks * 85 / 100);

@@ -35,7 +35,8 @@ class LogStore final : public Store {
     return {.capacity_bytes = parts_->geometry.get_block_count() * kBlockBytes,
             .live_bytes = parts_->segments.get_live_blocks() * kBlockBytes,
             .available_bytes = is_full ? 0 : parts_->segments.get_available_blocks() * kBlockBytes,
-            .is_file_system_full = is_full};
+            .is_file_system_full = is_full,
+            .has_space_for_catch_up = !is_full && parts_->segments.has_space_for_catch_up()};
   }
 
   StoreActivity get_activity() const override {

@@ -1,12 +1,16 @@
+import random
 import re
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from tests.integration.test_devices import requires_root, run_or_skip
-from tests.support.cluster import CHUNK_BYTES, MIB
-from tests.support.guest import Guest, create_filled_guest, is_command_complete
+from tests.integration.test_devices import requires_root, run_or_skip, wait_for_failure
+from tests.support.cluster import CHUNK_BYTES, KIB, MIB
+from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -24,6 +28,53 @@ def write_until_stalled(guest):
             if not guest.handle.poll(2000) and guest.volume.get_status()["wait_reason"]:
                 return offset, cookie
     raise AssertionError("the volume never stalled")
+
+
+def write_beside_reads_and_discards(guest, offset, length):
+    """While the write waits, reads and discards of the last block must complete."""
+    last_offset = guest.volume.size_bytes - BLOCK_BYTES
+    cookie = guest.start_write(offset, length)
+
+    def poll_write():
+        while not guest.handle.aio_command_completed(cookie):
+            if not guest.handle.poll(200):
+                for request in (guest.handle.aio_trim(BLOCK_BYTES, last_offset),
+                                guest.handle.aio_pread(bytearray(BLOCK_BYTES), 0)):
+                    wait_until(lambda: is_command_complete(guest.handle, request),
+                               description="a read or a discard")
+                return False
+        return True
+    wait_until(poll_write, description=f"a write to {guest.volume.name}")
+
+
+def wait_for_three_copies(volume):
+    """Unlike wait_until_converged(), requires empty spares and no local copy."""
+    volume.wait_for_status(
+        lambda status: [(member["role"], member["completeness"]) for member in status["members"]
+                        if member["role"] != "spare"] == [("full", 1)] * 3, "three full copies")
+    volume.wait_for_trimmed_spare()
+    volume.run("verify")
+
+
+@contextmanager
+def mount_small_file_systems(cluster):
+    """Gives each host an empty tmpfs of 256 MiB, and yields the path of a file on each."""
+    directories = {host: cluster.get_data_directory(host) for host in cluster.get_host_names()}
+    try:
+        for host, directory in directories.items():
+            cluster.kill(host)
+            cluster.run(f"dev wipe {host}")
+            run_or_skip("mount", "--types", "tmpfs", "--options", "size=256m", "tmpfs", directory)
+            cluster.restart(host)
+        yield [directory / "filler" for directory in directories.values()]
+    finally:
+        subprocess.run(["umount", "--lazy", "--quiet", *directories.values()])
+
+
+def fill_file_systems(filler_paths):
+    for path in filler_paths:
+        with path.open("ab") as file:
+            subprocess.run(["cat", "/dev/zero"], stdout=file, stderr=subprocess.DEVNULL)
 
 
 @pytest.mark.cluster(nodes=8)
@@ -84,32 +135,60 @@ def test_discarded_chunks_are_not_allocated(cluster):
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="4GiB")
 def test_full_file_systems_pause_writes_until_they_are_freed(cluster):
-    directories = {host: cluster.get_data_directory(host) for host in cluster.get_host_names()}
-    try:
-        for host, directory in directories.items():
-            cluster.kill(host)
-            cluster.run(f"dev wipe {host}")
-            run_or_skip("mount", "--types", "tmpfs", "--options", "size=256m", "tmpfs", directory)
-            cluster.restart(host)
+    with mount_small_file_systems(cluster) as filler_paths:
         other_guest = create_filled_guest(cluster, 8 * MIB, "other")
         guest = Guest(Volume(cluster, "db", 96 * MIB))
-        for directory in directories.values():
-            subprocess.run(["cp", "/dev/zero", directory / "filler"], capture_output=True)
+        fill_file_systems(filler_paths)
         other_guest.trim(0, MIB)  # Starts a checkpoint, for which the map has no space either.
         offset, cookie = write_until_stalled(guest)
         guest.check_range(offset - MIB, MIB)
         other_guest.trim(MIB, MIB)
         other_guest.check_content()
-        assert any("No space left on device" in cluster.read_log(host) for host in directories)
+        assert any("No space left on device" in cluster.read_log(host)
+                   for host in cluster.get_host_names())
 
-        for directory in directories.values():
-            (directory / "filler").unlink()
+        for path in filler_paths:
+            path.unlink()
         wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")
         guest.fill()
         guest.check_content()
         guest.volume.wait_until_converged()
-    finally:
-        subprocess.run(["umount", "--lazy", "--quiet", *directories.values()])
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="4GiB")
+def test_stores_open_on_full_file_systems(cluster):
+    hosts = cluster.get_host_names()
+    with mount_small_file_systems(cluster) as filler_paths:
+        guest = create_filled_guest(cluster, 16 * MIB)
+        for restart_index in range(3):
+            cluster.kill(*hosts)
+            fill_file_systems(filler_paths)
+            cluster.restart(*hosts)
+            guest.volume.wait_for_status(lambda status: status["min_durable_copies"] == 3,
+                                         "three copies")
+            guest.connect(guest.uri)
+            guest.trim(restart_index * MIB, MIB)
+            guest.check_content()
+        for path in filler_paths:
+            path.unlink()
+        guest.fill()
+        guest.volume.wait_until_converged()
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="4GiB")
+def test_store_without_its_reserve_opens_once_space_is_freed(cluster):
+    with mount_small_file_systems(cluster) as filler_paths:
+        guest = create_filled_guest(cluster, 4 * MIB)
+        cluster.kill("host1")
+        (cluster.get_data_directory("host1") / "map/reserve").unlink(missing_ok=True)
+        fill_file_systems(filler_paths[1:2])
+        cluster.restart("host1")
+        wait_for_failure(cluster, "host1", "No space left on device")
+        filler_paths[1].unlink()
+        guest.fill()
+        guest.volume.wait_until_converged()
 
 
 @pytest.mark.cluster(nodes=4, capacity="1GiB", replacement_delay=1)
@@ -195,3 +274,94 @@ def test_spare_leaves_space_in_its_store(cluster):
     assert cluster.get_host(spare_host)["stores"][0]["available_bytes"] > MIB
     guest.volume.wait_for_status(
         lambda status: "no other host has space" in status["wait_reason"], "the cause")
+
+
+@pytest.mark.parametrize("used_percent, absent_host", [
+    pytest.param(76, "host5", marks=pytest.mark.cluster(nodes=6, capacity="256MiB")),
+    pytest.param(76, "host5", id="76-host5-replaced",
+                 marks=pytest.mark.cluster(nodes=6, capacity="256MiB", replacement_delay=2)),
+    pytest.param(83, None,
+                 marks=pytest.mark.cluster(nodes=6, capacity="512MiB", replacement_delay=2))])
+def test_overfull_cluster_converges_under_overwrites_and_migrations(cluster, used_percent,
+                                                                    absent_host):
+    hosts = cluster.get_host_names()
+    guest_hosts = [host for host in hosts if host != absent_host]
+    # Twelve volumes give each host six copies.
+    data_bytes = cluster.get_host("host0")["capacity_bytes"] * used_percent // 600 // MIB * MIB
+    guests = [Guest(Volume(cluster, f"v{index}", data_bytes + MIB, host),
+                    host if host in guest_hosts else guest_hosts[0])
+              for index, host in enumerate(hosts * 2)]
+    is_finished = threading.Event()
+
+    def fill_volume(guest):
+        for offset in range(0, data_bytes, MIB):
+            write_beside_reads_and_discards(guest, offset, MIB)
+
+    def overwrite_and_migrate(guest):
+        generator = random.Random(guest.volume.name)
+        migration_count = 0
+        while migration_count < 3 or not is_finished.is_set():
+            for _ in range(100):
+                write_beside_reads_and_discards(
+                    guest, generator.randrange(0, data_bytes, 64 * KIB), 64 * KIB)
+            owner = guest.volume.get_status()["owner"]
+            guest.connect(guest.volume.migrate(
+                generator.choice([host for host in guest_hosts if host != owner])))
+            migration_count += 1
+
+    with ThreadPoolExecutor(len(guests)) as executor:
+        list(executor.map(fill_volume, guests))
+        results = executor.map(overwrite_and_migrate, guests)
+        try:
+            if absent_host:
+                cluster.kill(absent_host)
+                wait_until(lambda: [cluster.get_host(host)["stores"][0]["available_bytes"]
+                                    for host in guest_hosts],
+                           lambda sizes: sorted(sizes)[2] <= 8 * MIB, "three full stores")
+                wait_until(lambda: "no other host has space" in cluster.run_as_text("status"))
+                cluster.restart(absent_host)
+        finally:
+            is_finished.set()
+        list(results)
+    for guest in guests:
+        wait_for_three_copies(guest.volume)
+        guest.check_content()
+
+
+@pytest.mark.cluster(nodes=6, capacity="256MiB")
+def test_copies_leave_the_stores_that_a_thin_volume_outgrows(cluster):
+    guest = Guest(Volume(cluster, "db", 160 * MIB))
+    guests = [guest]
+    for host in cluster.get_host_names():
+        guests.append(Guest(Volume(cluster, f"on-{host}", 24 * MIB, host), host))
+        guests[-1].fill()
+    for index in range(2):
+        guests.append(create_filled_guest(cluster, 24 * MIB, f"neighbour{index}"))
+    guest.fill()
+    wait_until(lambda: cluster.run("host list")["hosts"],
+               lambda hosts: all(host["stores"][0]["available_bytes"] > 0 for host in hosts),
+               "space in every store")
+    for each_guest in guests:
+        wait_for_three_copies(each_guest.volume)
+        each_guest.write(0, MIB)
+        each_guest.check_content()
+
+
+@pytest.mark.cluster(nodes=5, devices=2, capacity="128MiB", replacement_delay=2)
+def test_volume_that_no_store_can_hold_waits_with_the_true_reason(cluster):
+    other_guest = create_filled_guest(cluster, 8 * MIB, "other")
+    guest = Guest(Volume(cluster, "db", 512 * MIB))
+    offset, cookie = write_until_stalled(guest)
+    while not wait_until(
+            lambda: (is_command_complete(guest.handle, cookie),
+                     "no other host has space" in cluster.run_as_text("status")),
+            any, "the write or the cause") == (False, True):
+        offset += MIB
+        cookie = guest.start_write(offset, MIB)
+    assert re.search(r"\d+% used and 4\d\d% provisioned", cluster.run_as_text("status"))
+    other_guest.fill()
+    guest.trim(0, offset - 8 * MIB)
+    wait_until(lambda: is_command_complete(guest.handle, cookie), description="the stalled write")
+    for each_guest in (guest, other_guest):
+        wait_for_three_copies(each_guest.volume)
+        each_guest.check_content()

@@ -79,15 +79,16 @@ void Balancer::relieve_store(const HostView& source, const StoreView& store) {
   }
 }
 
-// Prefers far copies, and of those the largest that another store admits.
+// Prefers far copies, and of those the smallest that another store admits: it frees its space
+// soonest, and a volume that has outgrown one store would soon fill the next.
 bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
   uint64_t leaving_bytes = 0;
   std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
   const bool stays_nearly_full =
       store.is_nearly_full && leaving_bytes * 100 < store.capacity_bytes * kNearlyFullPercent;
   if (!store.is_overfull(leaving_bytes) && !stays_nearly_full) return false;
-  std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
-    return std::tuple(!candidate.is_local, candidate.bytes, candidate.volume);
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tuple(candidate.is_local, candidate.bytes, candidate.volume);
   });
   return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
     return candidate.store == &store && (!candidate.is_local || stays_nearly_full) &&

@@ -253,8 +253,12 @@ class Planner {
   // The owner refuses a removal unless three other full members are complete. In addition, a
   // removal must not leave them in fewer than three domains if that can be avoided.
   bool can_remove(const MemberView& removed) const {
+    // Members on full stores would otherwise each wait for the other's removal to free space.
+    const bool frees_space = removed.is_reachable && !removed.is_writable && removed.lacks_space();
     const auto is_remaining = [&](const MemberView& member) {
-      return &member != &removed && member.is_complete &&
+      const bool is_current =
+          member.is_online_full() && member.is_reported_complete && !member.host->has_grant();
+      return &member != &removed && (member.is_complete || (frees_space && is_current)) &&
              (member.is_kept || !member.is_destination);
     };
     if (layout_.count_members(is_remaining) < kCopyCount) return false;
@@ -293,11 +297,6 @@ class Planner {
     if (!can_move_copy(layout_, move) || !admission_.admits_copy(copy)) return;
     plan_.copy = std::move(copy);
     start_copy(*move.target, move.replica);
-    // The promotion of a spare would not record the replaced replica.
-    if (const MemberView* spare = layout_.find_member_on(*move.target)) {
-      plan_.additions.clear();
-      plan_.removal = spare->id;
-    }
   }
 
   bool has_room() const {
@@ -330,7 +329,8 @@ const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& h
   if (member == nullptr) return host.choose_store(layout.get_copy_bytes(), max_percent);
   if (!member->is_spare() || member->is_dead) return nullptr;
   const StoreView* store = host.find_store(*member->entry);
-  return host.admits_bytes(*store, layout.get_copy_bytes(), max_percent) ? store : nullptr;
+  const uint64_t added_bytes = layout.get_copy_bytes() - member->live_bytes;
+  return host.admits_bytes(*store, added_bytes, max_percent) ? store : nullptr;
 }
 
 Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
@@ -340,7 +340,9 @@ Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
 
 bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
   const auto permits_move = [&](const MemberView& member) {
-    if (!member.is_kept || !member.is_reachable || member.is_incoming() ||
+    // A volume on full stores has surplus spares until a move has freed space.
+    const bool is_surplus = !member.is_kept && !member.is_spare();
+    if (is_surplus || !member.is_reachable || member.is_incoming() ||
         member.host->maintenance != proto::MAINTENANCE_STATE_NONE) {
       return false;
     }

@@ -161,6 +161,7 @@ const std::vector<Scenario> kScenarios = {
     {"PromotesSpareForAbsentHost", "E A B C:absent D", "A B C D?", "A", "+D"},
     {"ReplacesFailedStore", "A B C:failed D", "A B C D?", "A", "+D"},
     {"ReplacesUnwritableMember", "A B C D", "A B C:unwritable D?", "A", "+D"},
+    {"PromotionCountsTheBytesOfTheSpareOnce", "A B C:absent D:tight", "A B C D?:huge", "A", "+D"},
     {"ReplacesPromotedSpareDuringRepair", "A B C:absent D E", "A B C D+", "A", "?E"},
     {"KeepsDeadMemberUntilRepairEnds", "A B C:absent D", "A B C D+", "A", ""},
     {"RemovesDeadMemberAfterRepair", "A B C:absent D", "A B C D", "A", "-C"},
@@ -185,6 +186,8 @@ const std::vector<Scenario> kScenarios = {
     {"StallAddsTwoSpares", "A B:down C:down D:down E F G", "A B C D?", "A", "?E ?F"},
     {"StallThatTheOwnerHasNotNoticed", "A B:down C:down D E", "A B:accepting C:accepting D?", "A", "?E"},
     {"StallNamesItsCauses", "A B:full C:down", "A B:unwritable C", "A", "", "", "B is full; C is down"},
+    {"StallFreesAFourthCopyOnAFullStore", "A B:full C:full D", "A B:unwritable C:unwritable D", "A", "-B"},
+    {"CopyOnAFullStoreLeavesBeforeAReplacedOne", "A B C:full D E", "A B C:partitioned D:replaces-B E?", "A", "-C"},
     {"StallCountsConnectingMember", "A B:down C:down D E F", "A B C D? E?:connecting", "A", ""},
     {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
     {"StallUsesDrainingHostLast", "A B:down C:down D:draining E:full", "A B C", "A", "?E ?D"},
@@ -292,7 +295,7 @@ TEST(PlannerTest, MovesOnlyAFarCopyAndKeepsThreeDomains) {
   EXPECT_EQ(move_copy(2, "E"), "+E");
   EXPECT_EQ(move_copy(2, "G"), "+G");
   EXPECT_EQ(move_copy(2, "F"), "");
-  EXPECT_EQ(move_copy(2, "D"), "-D");
+  EXPECT_EQ(move_copy(2, "D"), "+D");
   EXPECT_EQ(move_copy(1, "E"), "");
 }
 

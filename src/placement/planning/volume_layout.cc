@@ -24,9 +24,12 @@ const char* MemberView::describe_outage() const {
   const StoreView& store = *host->find_store(*entry);
   if (store.is_unresponsive) return "has an unresponsive store";
   if (!is_reachable) return "has a failed store";
-  return store.is_nearly_full || !host->admits_bytes(store, 0, kAdmissionPercent)
-             ? "is full"
-             : "is unreachable from the owner";
+  return lacks_space() ? "is full" : "is unreachable from the owner";
+}
+
+bool MemberView::lacks_space() const {
+  const StoreView& store = *host->find_store(*entry);
+  return store.is_nearly_full || !host->admits_bytes(store, 0, kAdmissionPercent);
 }
 
 VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& hosts,
@@ -63,7 +66,10 @@ MemberView VolumeLayout::make_view(const proto::Member& member) const {
 
 void VolumeLayout::mark_replaced_members() {
   for (const MemberView& replacement : members_) {
-    if (replacement.is_dead || replacement.host->is_draining) continue;
+    if (replacement.is_dead || replacement.host->is_draining ||
+        replacement.host->is_copy_blocked(*replacement.entry)) {
+      continue;
+    }
     const auto replaced = std::ranges::find(
         members_, ReplicaId(replacement.entry->replaced_replica_id()), &MemberView::id);
     if (replaced != members_.end()) replaced->is_replaced = true;
@@ -74,12 +80,18 @@ void VolumeLayout::mark_replaced_members() {
 // first spare whose domains differ. The destination of a prepared migration comes last, so that it
 // displaces nothing before the switchover. A local copy is replaced only if its store lacks space.
 void VolumeLayout::select_kept_members() {
-  std::ranges::sort(members_, {}, [](const MemberView& member) {
+  const bool has_three_copies = count_members([](const MemberView& member) {
+                                  return member.is_complete && !member.is_destination;
+                                }) >= kCopyCount;
+  std::ranges::sort(members_, {}, [&](const MemberView& member) {
+    // If it were kept, no other copy could be removed.
+    const bool is_overflowing = has_three_copies && member.is_online_full() &&
+                                !member.is_complete && !member.is_writable && member.lacks_space();
     const StoreView* store = member.is_replaced ? member.host->find_store(*member.entry) : nullptr;
     const bool is_evicted = store != nullptr && (store->is_overfull() || store->is_nearly_full);
-    return std::tuple(member.is_spare(), !member.is_local || is_evicted, member.is_destination,
-                      member.is_replaced, !member.is_full(), !member.is_complete,
-                      !member.is_reachable, member.host->load, member.id);
+    return std::tuple(member.is_spare(), is_overflowing, !member.is_local || is_evicted,
+                      member.is_destination, member.is_replaced, !member.is_full(),
+                      !member.is_complete, !member.is_reachable, member.host->load, member.id);
   });
   int copy_count = 0;
   bool has_spare = false;

@@ -49,6 +49,7 @@ struct MemberView {
   bool may_return_intact() const { return is_full() && !is_lost && !host->is_retiring; }
   bool is_kept_copy() const { return is_kept && !is_spare(); }
   bool is_kept_spare() const { return is_kept && is_spare(); }
+  bool lacks_space() const;  // Requires `is_reachable`.
   // Returns why a member is not reachable or not accepting, as in "is down".
   const char* describe_outage() const;
 };

@@ -9,6 +9,8 @@ namespace {
 
 // Volumes are thin, so live bytes alone would send every new volume to the same stores.
 constexpr uint64_t kProvisionedBytesDivisor = 2;
+// As in StoreUsage::has_space_for_copies().
+constexpr uint64_t kCopyMarginDivisor = 32;
 // Spreads spares and small volumes.
 constexpr uint64_t kMemberWeightBytes = 256 * kMiB;
 
@@ -107,6 +109,9 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
     store.is_nearly_full = is_store_nearly_full(reported);
     store.capacity_bytes = reported.capacity_bytes();
     store.live_bytes = reported.live_bytes();
+    const uint64_t usable_bytes = reported.live_bytes() + reported.available_bytes();
+    store.copy_limit_bytes =
+        usable_bytes - std::min(usable_bytes, store.capacity_bytes / kCopyMarginDivisor);
   }
 }
 
@@ -185,6 +190,7 @@ bool HostView::admits_bytes(const StoreView& store, uint64_t added_bytes,
                             uint64_t max_percent) const {
   const uint64_t bytes = get_committed_bytes(store);
   return store.is_in_service() && !store.is_copy_blocked &&
+         bytes + added_bytes <= store.copy_limit_bytes &&
          bytes * 100 < store.capacity_bytes * kAdmissionPercent &&
          (bytes + added_bytes) * 100 <= store.capacity_bytes * max_percent;
 }

@@ -33,6 +33,8 @@ struct StoreView {
   bool is_copy_blocked = false;          // Its incoming members are not filled, for lack of space.
   uint64_t capacity_bytes = 0;
   uint64_t live_bytes = 0;
+  // The live bytes at which copies are blocked. In a small store, that precedes the percentages.
+  uint64_t copy_limit_bytes = UINT64_MAX;
   bool is_nearly_full = false;   // See is_store_nearly_full().
   bool is_unresponsive = false;  // Also counts as missing, because it may return intact.
 

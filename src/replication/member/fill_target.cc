@@ -83,7 +83,9 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
 
 bool FillTarget::has_space() const {
   const StoreUsage usage = store_.get_usage();
-  return role_ == proto::ROLE_INCOMING ? usage.has_space_for_copies() : !usage.is_nearly_full();
+  if (role_ == proto::ROLE_INCOMING) return usage.has_space_for_copies();
+  return !usage.is_nearly_full() || (usage.has_space_for_catch_up &&
+                                     replica_.get_coverage().get_complete_through() != Sequence());
 }
 
 BlockSet FillTarget::find_damaged_blocks(const Pass& pass) const {

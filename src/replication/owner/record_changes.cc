@@ -171,7 +171,9 @@ absl::Status add_member(proto::VolumeRecord& record, const proto::Member& member
   }
   for (proto::Member& listed : *record.mutable_members()) {
     if (listed.store_id() == member.store_id()) {
-      if (listed.role() == proto::ROLE_SPARE) listed.set_role(member.role());
+      if (listed.role() != proto::ROLE_SPARE) return absl::OkStatus();
+      listed.set_role(member.role());
+      listed.set_replaced_replica_id(member.replaced_replica_id());
       return absl::OkStatus();
     }
   }

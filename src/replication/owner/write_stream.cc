@@ -108,7 +108,11 @@ void WriteStream::handle_link_change() {
 }
 
 bool WriteStream::is_receiving(const MemberLink& link) const {
-  return link.is_streaming() && (!link.is_spare() || is_member_missing_ || is_member_late_);
+  if (!link.is_streaming() || !link.is_spare()) return link.is_streaming();
+  // Without a quorum that has space, no data is appended, but discards must still commit.
+  return (is_member_missing_ || is_member_late_) &&
+         (!link.is_nearly_full ||
+          !links_.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)));
 }
 
 void WriteStream::send_records(MemberLink& link) {

@@ -123,6 +123,21 @@ TEST_F(WriteStreamTest, UsesTheSpareOnlyWhileAMemberIsLate) {
   EXPECT_THAT(members[3].get_sequences(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(WriteStreamTest, UsesASpareWithoutSpaceOnlyIfNoQuorumHasSpace) {
+  proto::Member& member = *record.add_members() = record.members(3);
+  member.set_replica_id(5);
+  member.set_host("member4");
+  members.emplace_back(fabric, member.host());
+  start_stream();
+  links.find_link(ReplicaId(1))->state = MemberLink::State::kFailed;
+  links.find_link(ReplicaId(4))->is_nearly_full = true;
+  stream.handle_link_change();
+  EXPECT_EQ(append_records(1), 1);
+  EXPECT_THAT(members[3].get_sequences(), IsEmpty());
+  links.find_link(ReplicaId(5))->is_nearly_full = true;
+  EXPECT_EQ(append_records(1), 2);
+}
+
 TEST_F(WriteStreamTest, DoesNotUseTheSpareWhileEveryMemberIsSlow) {
   start_stream();
   for (int round = 1; round <= 3; ++round) {

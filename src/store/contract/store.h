@@ -158,8 +158,11 @@ struct StoreUsage {
   uint64_t available_bytes = 0;  // The live data that may be added before it is nearly full.
   // The data file or the map cannot grow (ENOSPC). Nothing is available until space is freed.
   bool is_file_system_full = false;
+  // A replica that has been complete mostly lacks overwrites, and its catch-up frees the spares'
+  // space. So its fills continue in a nearly full store, until this is false.
+  bool has_space_for_catch_up = false;
 
-  // Appends with data will soon be refused. Owners stop sequencing them, and fills stop.
+  // Appends with data will soon be refused. Owners stop sequencing them, and copies stop.
   bool is_nearly_full() const { return available_bytes == 0; }
   // A new replica leaves a margin, so that it never stops the writes of the store's other volumes.
   bool has_space_for_copies() const { return available_bytes > capacity_bytes / 32; }

@@ -83,8 +83,10 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
                                std::span<const uint32_t> checksums, Bytes data,
                                Replica::Completion done) {
   const ReplicaKey key = state.get_key();
-  const bool is_space_low =
-      segments_.is_nearly_full() || segments_.is_free_space_below(SpaceLevel::kNoFills);
+  const bool can_catch_up = state.get_coverage().get_complete_through() != Sequence() &&
+                            segments_.has_space_for_catch_up();
+  const bool is_space_low = (segments_.is_nearly_full() && !can_catch_up) ||
+                            segments_.is_free_space_below(SpaceLevel::kNoFills);
   const IoError error =
       !data.empty() && is_space_low ? IoError::kNoSpace : admit_record(checksums, data);
   if (error != IoError::kNone || data.empty()) {

@@ -12,14 +12,17 @@ constexpr uint64_t kOverheadSegments = 4;
 // Slows a volume with its whole window in flight to less than cleaning frees.
 constexpr Duration kMaxBackpressureDelay = 250ms;
 
-uint64_t compute_nearly_full_blocks(const Geometry& geometry) {
+// Cleaning slows down sharply above this utilization.
+uint64_t compute_max_live_blocks(const Geometry& geometry) {
   const uint64_t usable_segments =
       geometry.segment_count - kOverheadSegments - kDataReserveSegments;
-  // Cleaning slows down sharply above this utilization.
-  const uint64_t max_live_blocks = usable_segments * geometry.segment_blocks * 15 / 16;
+  return usable_segments * geometry.segment_blocks * 15 / 16;
+}
+
+uint64_t compute_nearly_full_blocks(const Geometry& geometry) {
   const uint64_t block_count = geometry.get_block_count();
   const uint64_t margin_blocks = std::max(24 * kMiB / kBlockBytes, block_count / 200);
-  return max_live_blocks - std::min(margin_blocks, block_count / 8);
+  return compute_max_live_blocks(geometry) - std::min(margin_blocks, block_count / 8);
 }
 
 }  // namespace
@@ -158,6 +161,10 @@ Duration SegmentTable::get_backpressure_delay() const {
 uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {
   return kDataReserveSegments +
          (static_cast<uint64_t>(level) * geometry_.get_checkpoint_interval_segments());
+}
+
+bool SegmentTable::has_space_for_catch_up() const {
+  return get_live_blocks() < compute_max_live_blocks(geometry_);
 }
 
 bool SegmentTable::has_live_blocks(SegmentIndex index) const {
