@@ -28,6 +28,8 @@ constexpr double kMaxScale = 16;
 constexpr double kMinFullness = 0.01;
 constexpr double kMaxFullness = 0.9;
 constexpr int kShapeMigrationCount = 8;
+constexpr Seconds kShapeFaultDuration{10};
+constexpr double kShapeFaultFullness = 0.6;  // Leaves space to replace a host during the drain.
 constexpr double kMaxZipfExponent = 10;
 
 int count_usable_cores() {
@@ -245,13 +247,24 @@ void add_scenario_options(CLI::App& app, MigrateOptions& options, SessionOptions
 }
 
 void add_scenario_options(CLI::App& app, FaultOptions& options, SessionOptions& session) {
-  add_instance_options(app, options, options.warm_up, session);
-  add_seconds_option(app, "--duration", options.duration,
-                     "Length of the phases without and with the fault");
+  add_scenario_options(app, options.drain, session);
+  app.remove_option(app.get_option("--destination"));
+  app.get_option("--duration")->description("Length of the phases without and with the fault");
+  app.get_option("--shape")
+      ->description("Inject each fault during a drain of this shape")
+      ->each([&options](const std::string&) {
+        options.has_shape = true;
+        options.drain.duration = kShapeFaultDuration;
+        options.drain.dev_cluster.fullness = kShapeFaultFullness;
+      });
+  for (const char* name :
+       {"--scale", "--databases", "--concurrent-migrations", "--age-stores", "--dev-up", "--mode",
+        "--memory-copy-time", "--neighbours", "--neighbour-size", "--neighbour-rate"}) {
+    app.get_option(name)->needs("--shape");
+  }
   add_seconds_option(app, "--absence", options.absence, "Downtime in member-return");
   app.add_option("--faults", options.fault_names, "Faults to inject (default: all)")
-      ->delimiter(',')
-      ->check(CLI::IsMember(get_fault_names()));
+      ->delimiter(',');
 }
 
 void add_scenario_options(CLI::App& app, MaintenanceOptions& options, SessionOptions& session) {

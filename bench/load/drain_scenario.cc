@@ -3,29 +3,15 @@
 #include <algorithm>
 #include <future>
 #include <numeric>
-#include <span>
 
 #include "base/status_macros.h"
-#include "bench/load/parallel.h"
-#include "bench/load/store_aging.h"
+#include "bench/load/shape_instances.h"
 
 namespace remora::bench {
 namespace {
 
-// Three copies must fit on the hosts other than the source.
-constexpr size_t kMinHostCount = kCopyCount + 1;
-// Preallocation writes every store in full.
-constexpr Seconds kDevUpTimeout{1800};
-constexpr size_t kConcurrentSweepCount = 8;
 // Outside the drain, so that `volume show` hardly affects the phases that it is compared with.
 constexpr Seconds kIdlePollInterval{2};
-
-// Lowest for a host without any member of `volume`, then for one that holds only its spare.
-int rank_destination(const std::string& host, const VolumeStatus& volume) {
-  const MemberStatus* member = volume.find_member(host);
-  if (member == nullptr) return 0;
-  return member->role == "spare" ? 1 : 2;
-}
 
 double compute_mib_per_s(uint64_t size_bytes, Seconds duration) {
   return round_to_thousandths(static_cast<double>(size_bytes) / kMiB / duration.count());
@@ -38,114 +24,29 @@ class DrainScenario {
         cluster_(session.get_cluster()),
         options_(options),
         result_(session.get_result()),
-        source_plans_(plan_source_instances(options.shape)) {}
+        instances_(session, options) {}
 
   absl::Status run() {
-    REMORA_RETURN_IF_ERROR(prepare_instances());
-    REMORA_ASSIGN_OR_RETURN(const std::vector<Move> moves, plan_moves());
-    session_.prefault_heaps();
-    for (const Instance& instance : instances_) {
-      REMORA_RETURN_IF_ERROR(instance.machine->start_workload(instance.workload));
-    }
+    REMORA_RETURN_IF_ERROR(instances_.prepare_instances());
+    source_ = instances_.get_source();
+    destination_ = instances_.get_destination();
+    REMORA_ASSIGN_OR_RETURN(const std::vector<Move> moves, instances_.plan_moves());
+    REMORA_RETURN_IF_ERROR(instances_.start_workloads());
     VolumeWatcher& watcher = session_.watch_volume(get_database().volume_name);
     const absl::Status status = run_phases(moves, watcher);
     result_.update(watcher.summarize());
     REMORA_RETURN_IF_ERROR(status);
-    REMORA_RETURN_IF_ERROR(session_.stop_workloads());
-    return run_in_parallel(instances_, kConcurrentSweepCount, [&](const Instance& instance) {
-      return session_.read_back(*instance.machine, instance.workload);
-    });
+    return instances_.read_back();
   }
 
  private:
-  const Instance& get_database() const { return instances_.front(); }
-
-  absl::Status prepare_instances() {
-    REMORA_ASSIGN_OR_RETURN(other_hosts_, cluster_.list_usable_hosts(kMinHostCount));
-    session_.get_monitor().start_unmeasured_phase("prefill");
-    std::vector<Instance> fillers;
-    if (options_.is_aging_stores) {
-      REMORA_ASSIGN_OR_RETURN(fillers, attach_fillers(session_, other_hosts_));
-    }
-    source_ = other_hosts_.front();
-    std::erase(other_hosts_, source_);
-    REMORA_RETURN_IF_ERROR(attach_instances());
-    REMORA_RETURN_IF_ERROR(
-        run_in_parallel(instances_, kConcurrentSweepCount, [&](const Instance& instance) {
-          return session_.prefill(*instance.machine, instance.workload);
-        }));
-    if (options_.is_aging_stores) {
-      session_.get_monitor().start_unmeasured_phase("aging");
-      REMORA_RETURN_IF_ERROR(age_stores(session_, fillers));
-    }
-    // A member may have fallen behind, and its catch-up would distort the phase `before`.
-    return run_in_parallel(instances_, kConcurrentSweepCount, [&](const Instance& instance) {
-      return session_.wait_for_copies(instance.volume_name);
-    });
-  }
-
-  absl::Status attach_instances() {
-    REMORA_RETURN_IF_ERROR(attach_first_database());
-    REMORA_RETURN_IF_ERROR(attach_to_host(source_, std::span(source_plans_).subspan(1)));
-    for (size_t index = 0; index < other_hosts_.size(); ++index) {
-      const std::string& host = other_hosts_[index];
-      if (!options_.shape.is_full_host && host != destination_) continue;
-      REMORA_RETURN_IF_ERROR(
-          attach_to_host(host, plan_destination_instances(options_.shape, index)));
-    }
-    return absl::OkStatus();
-  }
-
-  // A destination that the user chose is drained meanwhile, so that it gets no member.
-  absl::Status attach_first_database() {
-    destination_ = options_.destination;
-    if (!destination_.empty()) {
-      if (std::ranges::count(other_hosts_, destination_) == 0) {
-        return absl::InvalidArgumentError(fmt::format(
-            "destination={} is not a host in service other than {}", destination_, source_));
-      }
-      session_.add_cleanup_command({"host", "undrain", destination_});
-      REMORA_RETURN_IF_ERROR(cluster_.run_command({"host", "drain", destination_}));
-    }
-    REMORA_RETURN_IF_ERROR(attach_to_host(source_, std::span(source_plans_).first(1)));
-    if (!destination_.empty()) return cluster_.run_command({"host", "undrain", destination_});
-    REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
-                            cluster_.get_volume(get_database().volume_name));
-    destination_ = std::ranges::min(
-        other_hosts_, {}, [&](const std::string& host) { return rank_destination(host, status); });
-    return absl::OkStatus();
-  }
-
-  absl::Status attach_to_host(const std::string& host, std::span<const InstancePlan> plans) {
-    for (const InstancePlan& plan : plans) {
-      REMORA_ASSIGN_OR_RETURN(instances_.emplace_back(), session_.attach_instance(host, plan));
-    }
-    return absl::OkStatus();
-  }
-
-  // Each VM goes to the host that receives the least data, among those without a full copy of it.
-  absl::StatusOr<std::vector<Move>> plan_moves() {
-    std::vector<Move> moves;
-    std::map<std::string, uint64_t> incoming_bytes;
-    for (const InstancePlan& plan : source_plans_) {
-      Instance& instance = instances_[moves.size()];
-      REMORA_ASSIGN_OR_RETURN(const VolumeStatus status, cluster_.get_volume(instance.volume_name));
-      const auto get_cost = [&](const std::string& host) {
-        const int rank = rank_destination(host, status);
-        return std::tuple(rank > 1, incoming_bytes[host], rank);
-      };
-      moves.push_back(
-          {&instance, moves.empty() ? destination_ : std::ranges::min(other_hosts_, {}, get_cost)});
-      incoming_bytes[moves.back().destination] += estimate_data_bytes(plan);
-    }
-    return moves;
-  }
+  const Instance& get_database() const { return instances_.get_database(); }
 
   absl::Status run_phases(const std::vector<Move>& moves, VolumeWatcher& watcher) {
     result_ = {{"source", source_},
                {"destination", destination_},
                {"mode", get_mode_name(options_.migration.mode)},
-               {"migration_count", source_plans_.size()}};
+               {"migration_count", moves.size()}};
     watcher.set_poll_interval(kIdlePollInterval);
     REMORA_RETURN_IF_ERROR(session_.warm_up(options_.warm_up));
     DaemonMeter meter(cluster_);
@@ -289,11 +190,9 @@ class DrainScenario {
   const Cluster& cluster_;
   const DrainOptions& options_;
   Json& result_;
-  const std::vector<InstancePlan> source_plans_;
+  ShapeInstances instances_;
   std::string source_;
   std::string destination_;  // Of the first database.
-  std::vector<std::string> other_hosts_;
-  std::vector<Instance> instances_;  // Those of source_plans_, then those of the destinations.
   Clock::time_point drain_start_time_;
   std::future<absl::StatusOr<Json>> resume_reads_;  // Last, because its thread uses the others.
 };
@@ -301,17 +200,7 @@ class DrainScenario {
 }  // namespace
 
 absl::Status run_drain(Session& session, const DrainOptions& options) {
-  if (options.dev_cluster.provisioning == Provisioning::kExistingCluster) {
-    return DrainScenario(session, options).run();
-  }
-  const Cluster cluster = session.get_cluster().copy_with_timeout(kDevUpTimeout);
-  REMORA_RETURN_IF_ERROR(create_dev_cluster(cluster, options.shape, options.dev_cluster));
-  absl::Status status = cluster.run_command({"dev", "up"});
-  if (status.ok()) status = DrainScenario(session, options).run();
-  // An overloaded cluster would take a timeout for each volume's deletion.
-  session.clear_cleanup_commands();
-  session.add_cleanup_command({"dev", "down"});
-  return status;
+  return run_on_cluster(session, options, [&] { return DrainScenario(session, options).run(); });
 }
 
 }  // namespace remora::bench

@@ -1,9 +1,12 @@
 #include "bench/load/fault_scenario.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
 #include "base/status_macros.h"
+#include "bench/load/drain_fault_scenario.h"
 #include "bench/load/text_report.h"
 
 namespace remora::bench {
@@ -20,7 +23,8 @@ class FaultTrial {
   FaultTrial(Session& session, const FaultOptions& options, std::string name)
       : session_(session),
         cluster_(session.get_cluster()),
-        options_(options),
+        options_(options.drain),
+        absence_(options.absence),
         name_(std::move(name)) {}
 
   absl::Status run(Injector injector) {
@@ -36,7 +40,7 @@ class FaultTrial {
     REMORA_RETURN_IF_ERROR(status);
     get_result()["baseline_max_write_ms"] = get_max_write_ms("/baseline");
     get_result()["max_write_ms"] = get_max_write_ms("/fault");
-    REMORA_RETURN_IF_ERROR(session_.read_back(*instance_.machine, options_.workload));
+    REMORA_RETURN_IF_ERROR(session_.read_back(*instance_.machine, options_.shape.workload));
     REMORA_RETURN_IF_ERROR(wait_until_host_is_up());
     return session_.release_resources();
   }
@@ -65,7 +69,7 @@ class FaultTrial {
   absl::Status return_member() {
     instance_.machine->start_change_tracking();
     REMORA_RETURN_IF_ERROR(kill_member());
-    REMORA_RETURN_IF_ERROR(session_.sleep_for(options_.absence));
+    REMORA_RETURN_IF_ERROR(session_.sleep_for(absence_));
     REMORA_RETURN_IF_ERROR(restore_host());
     const uint64_t changed_bytes = instance_.machine->count_changed_bytes();
     REMORA_ASSIGN_OR_RETURN(const uint64_t copied_bytes, wait_for_catch_up());
@@ -101,9 +105,9 @@ class FaultTrial {
                             cluster_.list_usable_hosts(kMinHostCount));
     session_.get_monitor().start_unmeasured_phase("prefill");
     REMORA_ASSIGN_OR_RETURN(
-        instance_, session_.create_instance(kDatabaseGroup, hosts.front(), options_.size_bytes,
-                                            options_.workload));
-    REMORA_RETURN_IF_ERROR(instance_.machine->start_workload(options_.workload));
+        instance_, session_.create_instance(kDatabaseGroup, hosts.front(),
+                                            options_.shape.size_bytes, options_.shape.workload));
+    REMORA_RETURN_IF_ERROR(instance_.machine->start_workload(options_.shape.workload));
     REMORA_RETURN_IF_ERROR(session_.warm_up(options_.warm_up));
     return session_.wait_until("a remote member is complete", [&]() -> absl::StatusOr<bool> {
       REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
@@ -166,7 +170,8 @@ class FaultTrial {
 
   Session& session_;
   const Cluster& cluster_;
-  const FaultOptions& options_;
+  const DrainOptions& options_;
+  const Seconds absence_;
   const std::string name_;
   Instance instance_;
   std::string member_host_;  // Of a full member other than the owner's.
@@ -187,8 +192,6 @@ constexpr std::array kFaults = {Fault{"member-kill", &FaultTrial::kill_member},
                                 Fault{"member-return", &FaultTrial::return_member},
                                 Fault{"member-wipe", &FaultTrial::wipe_member}};
 
-}  // namespace
-
 std::vector<std::string> get_fault_names() {
   std::vector<std::string> names;
   names.reserve(kFaults.size());
@@ -196,9 +199,20 @@ std::vector<std::string> get_fault_names() {
   return names;
 }
 
+}  // namespace
+
 absl::Status run_faults(Session& session, const FaultOptions& options) {
+  const auto known_names = options.has_shape ? get_drain_fault_names() : get_fault_names();
+  const auto& names = options.fault_names.empty() ? known_names : options.fault_names;
+  for (const std::string& name : names) {
+    if (std::ranges::count(known_names, name) != 0) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("--faults: {} is not one of the faults {} --shape: {}", name,
+                    options.has_shape ? "with" : "without", fmt::join(known_names, ", ")));
+  }
+  if (options.has_shape) return run_drain_faults(session, options.drain, names);
   for (const auto& [name, injector] : kFaults) {
-    if (std::ranges::find(options.fault_names, name) == options.fault_names.end()) continue;
+    if (std::ranges::count(names, name) == 0) continue;
     REMORA_RETURN_IF_ERROR(FaultTrial(session, options, std::string(name)).run(injector));
   }
   return absl::OkStatus();

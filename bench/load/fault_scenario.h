@@ -4,19 +4,16 @@
 #include <string>
 #include <vector>
 
-#include "bench/load/session.h"
+#include "bench/load/drain_scenario.h"
 
 namespace remora::bench {
 
-std::vector<std::string> get_fault_names();
-
 struct FaultOptions {
-  uint64_t size_bytes = 512 * kMiB;
-  WorkloadOptions workload;
-  Seconds warm_up{3};
-  Seconds duration{5};
+  bool has_shape = false;
+  // Without a shape, only the database's size and workload and the two durations apply.
+  DrainOptions drain{.shape = {.size_bytes = 512 * kMiB}, .duration = Seconds(5)};
   Seconds absence{10};
-  std::vector<std::string> fault_names = get_fault_names();  // A subset of the default.
+  std::vector<std::string> fault_names;  // Empty selects all.
 };
 
 absl::Status run_faults(Session& session, const FaultOptions& options);

@@ -38,6 +38,7 @@ Guest::Guest(Connection connection, VolumeModel& model, Seconds timeout,
 void Guest::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   last_blocked_time_ = Clock::now();
+  if (is_paused) switchover_end_time_ = Clock::time_point::max();
 }
 
 void Guest::insert_write() {
@@ -197,8 +198,12 @@ void Guest::record_success(const Request& request, Clock::time_point now) {
       *statistics_.*kOperationStatistics[static_cast<size_t>(request.operation)];
   statistics.latency.record(now - request.intended_time);
   statistics.total_bytes += length_bytes;
+  if (request.intended_time > switchover_end_time_ || is_paused_) {
+    statistics_->max_latency = std::max(statistics_->max_latency, now - request.intended_time);
+  }
   if (request.operation == Operation::kRead) counters_.read_bytes += length_bytes;
   if (request.operation != Operation::kWrite) return;
+  if (!is_paused_) switchover_end_time_ = std::min(switchover_end_time_, now);
   if (!first_write_time_) first_write_time_ = now;
   if (changed_blocks_ == nullptr) return;
   const uint64_t end_block = divide_rounding_up(offset_bytes + length_bytes, kBlockBytes);

@@ -87,6 +87,8 @@ class Guest {
   bool is_paused_ = false;
   // Until then, a pause, the connection or a full queue kept arrivals from being sent.
   Clock::time_point last_blocked_time_;
+  // When the first write after the last pause completed.
+  Clock::time_point switchover_end_time_;
 
   // Each request is free, unsent or in flight. The last two are the pending ones.
   std::array<Request, kMaxDepth> requests_;

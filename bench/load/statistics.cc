@@ -43,6 +43,7 @@ void Statistics::merge(const Statistics& other) {
   merge_operation(flushes, other.flushes);
   send_delay.merge(other.send_delay);
   lateness.merge(other.lateness);
+  max_latency = std::max(max_latency, other.max_latency);
 }
 
 Json Statistics::summarize(Seconds duration) const {
@@ -50,6 +51,7 @@ Json Statistics::summarize(Seconds duration) const {
           {"read", summarize_operation(reads, duration)},
           {"discard", summarize_operation(discards, duration)},
           {"flush", summarize_operation(flushes, duration)},
+          {"max_outside_switchovers_us", to_microseconds(max_latency)},
           {"send_delay_p99_us", to_microseconds(send_delay.get_percentile(99))},
           {"lateness_p99_us", to_microseconds(lateness.get_percentile(99))},
           {"lateness_max_us", to_microseconds(lateness.get_maximum())}};

@@ -22,6 +22,8 @@ struct Statistics {
   OperationStatistics flushes;
   Histogram send_delay;
   Histogram lateness;  // The send delay of requests that only the generator delayed.
+  // Without the requests that arrived during a switchover.
+  std::chrono::nanoseconds max_latency{0};
 
   void merge(const Statistics& other);
   // One element of `guests` in docs/bench.md.
