@@ -36,6 +36,11 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
         fmt::format("volume '{}' has {} bytes and cannot shrink to {} bytes", record.name(),
                     record.size_bytes(), size_bytes));
   }
+  const bool starts_restore = update.restore_transfer_id() != 0;
+  if (starts_restore && update.restore_transfer_id() != record.attachment().transfer_id()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume '{}' is no longer attached for this restore", record.name()));
+  }
   proto::IoLimits limits = record.limits();
   if (update.has_iops()) limits.set_iops(update.iops());
   if (update.has_bytes_per_second()) limits.set_bytes_per_second(update.bytes_per_second());
@@ -43,6 +48,7 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
 
   record.set_size_bytes(size_bytes);
   if (sets_limits(update)) *record.mutable_limits() = limits;
+  if (starts_restore) record.set_is_importing(true);
   if (update.finishes_import()) record.set_is_importing(false);
   return absl::OkStatus();
 }

@@ -3,6 +3,7 @@
 #include "metadata/keys.h"
 #include "node/handover_service.h"
 #include "node/statistics.h"
+#include "node/tap_service.h"
 #include "rpc/stream_pair.h"
 
 namespace remora {
@@ -39,6 +40,7 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
       attachments_(host_, context.exporter, std::move(events.on_attachments_loaded)),
       commands_(host_, attachments_, volume_server_) {
   add_handover_handlers(host_, attachments_, volume_server_);
+  add_tap_handler(host_.loop, attachments_, volume_server_);
 }
 
 std::unique_ptr<Stream> IoWorker::connect_to_host(const std::string& name,

@@ -1,6 +1,7 @@
 #include "node/request_router.h"
 
 #include "proto/attachments.pb.h"
+#include "proto/backup.pb.h"
 #include "proto/volumes.pb.h"
 #include "rpc/stream_pair.h"
 
@@ -71,7 +72,7 @@ void RequestRouter::add_volume_handlers(rpc::Server& server) {
   add_methods(rpc::kHostAttach, rpc::kHostDetach, rpc::kHostPrepareMigration,
               rpc::kHostCommitMigration, rpc::kHostCancelMigration, rpc::kAwaitSwitchover,
               rpc::kHostUpdateVolume, rpc::kChangeMembers, rpc::kCountConnections,
-              rpc::kPrepareHandover, rpc::kRelease, rpc::kForwardRead);
+              rpc::kPrepareHandover, rpc::kRelease, rpc::kForwardRead, rpc::kReadTap);
 }
 
 Network::AcceptCallback RequestRouter::find_destination(const rpc::Route& route) {

@@ -52,10 +52,12 @@ class PlacementService::Instance {
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
     add_command(rpc::kResizeVolume, &VolumeCommands::update_volume);
     add_command(rpc::kLimitVolume, &VolumeCommands::update_volume);
+    add_command(rpc::kStartRestore, &VolumeCommands::update_volume);
     add_command(rpc::kFinishImport, &VolumeCommands::update_volume);
     add_command(rpc::kListVolumes, &VolumeCommands::list_volumes);
     add_command(rpc::kShowVolume, &VolumeCommands::show_volume);
     add_command(rpc::kVerifyVolume, &VolumeCommands::verify_volume);
+    add_command(rpc::kFindVolumeSources, &VolumeCommands::find_volume_sources);
     add_command(rpc::kFindSalvageSources, &VolumeCommands::find_salvage_sources);
     add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);
     add_command(rpc::kDetachVolume, &AttachmentCommands::detach_volume);

@@ -50,10 +50,11 @@ class PrepareHandoverResponse;
 class RankVolumesRequest;
 class ReadTailRequest;
 class ReadTailResponse;
+class ReadTapRequest;
+class ReadTapResponse;
 class ReleaseRequest;
 class ReleaseResponse;
 class ReplicaReport;
-class SalvageSources;
 class SetHostDrainingRequest;
 class StartMaintenanceRequest;
 class StoreCopyActivity;
@@ -65,6 +66,8 @@ class VolumeActivityRequest;
 class VolumeAttachments;
 class VolumeRanking;
 class VolumeRequest;
+class VolumeSources;
+class VolumeSourcesRequest;
 class VolumeStatus;
 class VolumeSummary;
 class VolumeUpdate;
@@ -128,6 +131,8 @@ inline constexpr Method<proto::StoreCopyLimits, proto::StoreCopyActivity> kLimit
 inline constexpr Method<proto::InventoryRequest, proto::Inventory> kGetInventory{{161, "get inventory", kAdministrators}};
 // From `remora volume salvage`. Like kReadTail, but ignores sender_epoch and promises nothing.
 inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kInspectTail{{216, "inspect tail", kAdministrators}};
+// From `remora volume export`, to the owner.
+inline constexpr Method<proto::ReadTapRequest, proto::ReadTapResponse> kReadTap{{218, "read tap", kAdministrators}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kAdministrators}};
@@ -153,8 +158,10 @@ inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> k
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{{153, "volume resize", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{{154, "volume limit", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kAdministrators}};
-inline constexpr Method<proto::NamedVolumeRequest, proto::SalvageSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
 inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{{240, "copies limit", kAdministrators}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
+inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{{219, "volume export", kAdministrators}};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{{220, "volume restore", kAdministrators}};
 // The placement service forwards these two to the host.
 inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{{200, "host discard-store", kAdministrators}};
 inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{{201, "host readmit-store", kAdministrators}};

@@ -58,7 +58,8 @@ class ServerConnection final : public StreamHandler,
     }
     if (frame->code == kRouteMethodId) {
       Bytes body = frame->payload.body;
-      if (server_.router_ && stream_->get_peer().role == PeerRole::kHost)
+      const PeerRole role = stream_->get_peer().role;
+      if (server_.router_ && (role == PeerRole::kHost || role == PeerRole::kAdministrator))
         route_ = consume_struct<Route>(body);
       return true;
     }

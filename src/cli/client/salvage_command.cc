@@ -12,7 +12,7 @@
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "os/system_error.h"
-#include "proto/salvage.pb.h"
+#include "proto/backup.pb.h"
 #include "recovery/chunk_merger.h"
 #include "rpc/host_channels.h"
 
@@ -27,7 +27,7 @@ constexpr size_t kMaxPrintedRangeCount = 20;
 
 class HostReplicaReader final : public recovery::ReplicaReader {
  public:
-  HostReplicaReader(Reactor& reactor, Network& network, const proto::SalvageSources& sources)
+  HostReplicaReader(Reactor& reactor, Network& network, const proto::VolumeSources& sources)
       : reactor_(reactor), channels_(reactor, network, [&sources](const std::string& name) {
           const auto host = std::ranges::find(sources.hosts(), name, &proto::HostRecord::name);
           return host == sources.hosts().end() ? "" : host->address();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "placement/commands/attachment_commands.h"
+#include "placement/commands/volume_sources.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -59,20 +60,14 @@ void check_unserved(Context context, const proto::VolumeRecord& record, StatusCa
 }
 
 void find_salvage_sources(Context context, const std::string& name,
-                          ResultCallback<proto::SalvageSources> done) {
-  auto reply_if_unserved = [context](const VersionedVolume& volume, auto done) {
-    proto::SalvageSources sources;
-    *sources.mutable_record() = volume.record;
-    for (const proto::Member& member : volume.record.members()) {
-      if (!context.monitor.is_registered(member.host())) continue;
-      *sources.add_hosts() = context.monitor.get_record(member.host());
-    }
-    check_unserved(context, volume.record,
+                          ResultCallback<proto::VolumeSources> done) {
+  auto reply_if_unserved = [context](const proto::VolumeSources& sources, auto done) {
+    check_unserved(context, sources.record(),
                    [sources, done = std::move(done)](const absl::Status& status) mutable {
-                     status.ok() ? done(std::move(sources)) : done(status);
+                     status.ok() ? done(sources) : done(status);
                    });
   };
-  read_settled_volume(context, name, on_success(std::move(done), reply_if_unserved));
+  find_volume_sources(context, name, on_success(std::move(done), reply_if_unserved));
 }
 
 }  // namespace remora::placement

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "placement/control/context.h"
-#include "proto/salvage.pb.h"
+#include "proto/backup.pb.h"
 
 namespace remora::placement {
 
@@ -12,6 +12,6 @@ void check_unserved(Context context, const proto::VolumeRecord& record, StatusCa
 
 // Fails like check_unserved().
 void find_salvage_sources(Context context, const std::string& name,
-                          ResultCallback<proto::SalvageSources> done);
+                          ResultCallback<proto::VolumeSources> done);
 
 }  // namespace remora::placement

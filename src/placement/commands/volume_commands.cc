@@ -9,6 +9,7 @@
 #include "placement/commands/unserved_volumes.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_listing.h"
+#include "placement/commands/volume_sources.h"
 #include "placement/commands/volume_update.h"
 #include "placement/commands/volume_verification.h"
 #include "placement/health/volume_health.h"
@@ -229,8 +230,13 @@ void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
                       }));
 }
 
+void VolumeCommands::find_volume_sources(const proto::VolumeSourcesRequest& request,
+                                         ResultCallback<proto::VolumeSources> done) {
+  placement::find_volume_sources(context_, request.name(), std::move(done));
+}
+
 void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& request,
-                                          ResultCallback<proto::SalvageSources> done) {
+                                          ResultCallback<proto::VolumeSources> done) {
   placement::find_salvage_sources(context_, request.name(), std::move(done));
 }
 

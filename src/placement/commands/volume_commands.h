@@ -7,7 +7,7 @@
 #include "placement/control/reconciler.h"
 #include "placement/planning/planner.h"
 #include "proto/admin.pb.h"
-#include "proto/salvage.pb.h"
+#include "proto/backup.pb.h"
 #include "proto/volumes.pb.h"
 
 namespace remora::placement {
@@ -30,8 +30,10 @@ class VolumeCommands {
   void show_volume(const proto::NamedVolumeRequest& request, StatusReply done);
   void verify_volume(const proto::NamedVolumeRequest& request,
                      ResultCallback<proto::VerifyVolumeResponse> done);
+  void find_volume_sources(const proto::VolumeSourcesRequest& request,
+                           ResultCallback<proto::VolumeSources> done);
   void find_salvage_sources(const proto::NamedVolumeRequest& request,
-                            ResultCallback<proto::SalvageSources> done);
+                            ResultCallback<proto::VolumeSources> done);
 
  private:
   struct Deletion {

@@ -55,6 +55,9 @@ class Owner final : public BlockReader,
   void read(const ReadQuery& query, Completion done) override;
   bool can_append(RecordKind kind);
   Sequence append(const RecordHeader& header, Buffer data);
+  void set_commit_observer(WriteStream::CommitObserver observer) {
+    stream_.set_commit_observer(std::move(observer));
+  }
   EpochCloser& get_closer() { return closer_; }
 
   // Starts a round of syncs before the periodic one, because a failed member may have returned.

@@ -193,6 +193,7 @@ void WriteStream::advance_commit_point() {
     const Entry& entry = get_entry(++commit_point_);
     uncommitted_bytes_ -= get_cost_bytes(entry.record.header);
     issue_time = entry.issue_time;
+    if (commit_observer_) commit_observer_(entry.record, entry.data);
   }
   discard_entries();
   if (!issue_time) return;

@@ -22,6 +22,9 @@ class WriteStream {
     virtual void handle_link_failure(MemberLink& link, const absl::Status& status) = 0;
   };
 
+  // Receives each record as it commits, before the guest's write completes. Calls nothing here.
+  using CommitObserver = Callback<void(const RecordDescriptor&, const Buffer& data)>;
+
   WriteStream(EventLoop& loop, MemberLinks& links, FairShare& share, Listener& listener)
       : loop_(loop), links_(links), share_(share), listener_(listener), hedge_timer_(loop) {}
 
@@ -29,6 +32,7 @@ class WriteStream {
   // because a takeover's copies are not final before it has recorded its end.
   void start(Epoch epoch, Sequence commit_point);
   void publish_commits() { is_publishing_commits_ = true; }
+  void set_commit_observer(CommitObserver observer) { commit_observer_ = std::move(observer); }
 
   Epoch get_epoch() const { return epoch_; }
   Sequence get_commit_point() const { return commit_point_; }
@@ -84,6 +88,7 @@ class WriteStream {
   MemberLinks& links_;
   FairShare& share_;
   Listener& listener_;
+  CommitObserver commit_observer_;
   Epoch epoch_;
   bool is_publishing_commits_ = false;
   Sequence commit_point_;

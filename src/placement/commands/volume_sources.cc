@@ -1,0 +1,26 @@
+#include "placement/commands/volume_sources.h"
+
+#include <set>
+
+#include "placement/commands/attachment_commands.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+
+void find_volume_sources(Context context, const std::string& name,
+                         ResultCallback<proto::VolumeSources> done) {
+  auto add_hosts = [context](const VersionedVolume& volume, auto done) {
+    proto::VolumeSources sources;
+    *sources.mutable_record() = volume.record;
+    std::set<std::string> hosts{volume.record.attachment().host()};
+    for (const proto::Member& member : volume.record.members()) hosts.insert(member.host());
+    for (const std::string& host : hosts) {
+      if (!context.monitor.is_registered(host)) continue;
+      *sources.add_hosts() = context.monitor.get_record(host);
+    }
+    done(std::move(sources));
+  };
+  read_settled_volume(context, name, on_success(std::move(done), add_hosts));
+}
+
+}  // namespace remora::placement
