@@ -28,6 +28,7 @@ add_subdirectory(src/frontend/nbd)
 add_subdirectory(src/node)
 add_subdirectory(src/placement)
 add_subdirectory(src/recovery)
+add_subdirectory(src/backup)
 
 # The real world: system calls, threads and clocks.
 add_subdirectory(src/os)

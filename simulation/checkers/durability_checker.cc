@@ -75,6 +75,26 @@ void DurabilityChecker::observe_record(const RecordView& record) {
   }
 }
 
+std::map<uint64_t, WriteId> DurabilityChecker::replay_stream(Epoch epoch, Sequence through) const {
+  std::map<Sequence, const ObservedRecord*> stream;
+  for (const ObservedRecord& record : observed_records_) {
+    if (record.header.epoch > epoch || record.header.sequence > through) continue;
+    const ObservedRecord*& chosen = stream[record.header.sequence];
+    if (chosen == nullptr || chosen->header.epoch < record.header.epoch) chosen = &record;
+  }
+  std::map<uint64_t, WriteId> sectors;
+  for (const auto& [sequence, record] : stream) {
+    uint64_t sector = record->header.first_block.value() * kSectorsPerBlock;
+    sectors.erase(sectors.lower_bound(sector),
+                  sectors.lower_bound(sector + record->header.block_count * kSectorsPerBlock));
+    for (const WriteId id : record->write_ids) {
+      if (id != 0) sectors[sector] = id;
+      ++sector;
+    }
+  }
+  return sectors;
+}
+
 void DurabilityChecker::observe_commit_point(Sequence commit_point) {
   observed_commit_point_ = std::max(observed_commit_point_, commit_point);
   if (commit_point <= commit_point_) return;

@@ -55,6 +55,8 @@ class DurabilityChecker {
   // Checks that a recovered store has what it reported as durable. `recovered` may be null.
   void check_recovery(ReplicaId id, const Replica* recovered);
 
+  // Returns the value of each nonzero sector after a sequence that `epoch` knows to be committed.
+  std::map<uint64_t, WriteId> replay_stream(Epoch epoch, Sequence through) const;
   Sequence get_commit_point() const { return commit_point_; }
 
  private:

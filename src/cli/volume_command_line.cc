@@ -36,6 +36,11 @@ void add_list_command(CLI::App& group, CommonArguments& common, VolumeFilter& fi
   list.add_flag("--degraded", filter.is_degraded, "Has fewer than three online copies");
 }
 
+void add_format_option(CLI::App& command, std::string& format) {
+  command.add_option("--format", format, "Default: qcow2 for FILE.qcow2, otherwise raw")
+      ->check(CLI::IsMember({"raw", "qcow2"}));
+}
+
 void add_image_commands(CLI::App& group, CommonArguments& common, ImageArguments& image) {
   const auto add_image_command = [&](const char* name, auto run, const char* description) -> auto& {
     CLI::App& command = add_command(group, common, name, description,
@@ -45,13 +50,36 @@ void add_image_commands(CLI::App& group, CommonArguments& common, ImageArguments
     add_parsed_option(command, "--host", "HOST", image.host, parse_host_name,
                       "The host on whose machine this command runs")
         ->required();
-    command.add_option("--format", image.format, "Default: qcow2 for FILE.qcow2, otherwise raw")
-        ->check(CLI::IsMember({"raw", "qcow2"}));
+    add_format_option(command, image.format);
     return command;
   };
   add_image_command("import", import_volume, "Create a volume from a raw or qcow2 image");
-  add_image_command("export", export_volume, "Copy a detached volume to a sparse image")
-      .add_flag("--overwrite", image.may_overwrite, "Replace FILE once the new image is complete");
+  add_image_command("restore", restore_volume,
+                    "Create or overwrite a volume from a full or incremental export")
+      .add_flag("--overwrite", image.may_overwrite, "Replace the content of a detached volume");
+}
+
+void add_export_command(CLI::App& group, CommonArguments& common, ExportArguments& arguments) {
+  CLI::App& command = add_command(
+      group, common, "export", "Copy volumes to images as of one instant, also while in use", [&] {
+        return run_client_command(export_volumes, common, common.get_directory_or_default(),
+                                  arguments);
+      });
+  command
+      .add_option("NAME_AND_FILE", arguments.names_and_paths,
+                  "A volume and its image, for each of a VM's disks")
+      ->type_name("")
+      ->required();
+  command
+      .add_option("--base", arguments.base_paths,
+                  "An earlier export: its volume's image becomes a qcow2 overlay of it. Repeatable")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  add_format_option(command, arguments.format);
+  command.add_flag("--overwrite", arguments.may_overwrite,
+                   "Replace FILE once the new image is complete");
+  add_parsed_option(command, "--host", "HOST", arguments.host, parse_host_name,
+                    "Attach a single detached volume to this machine's host for a full export");
 }
 
 void add_salvage_command(CLI::App& group, CommonArguments& common, SalvageArguments& salvage) {
@@ -108,6 +136,7 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   add_limit_options(add_volume_command("limit", limit_volume, "Change the IOPS or bandwidth limit"),
                     volume);
   add_image_commands(group, common, arguments.image);
+  add_export_command(group, common, arguments.exports);
   add_salvage_command(group, common, arguments.salvage);
 
   auto& attach =

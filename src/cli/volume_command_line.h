@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/client/export_command.h"
 #include "cli/client/image_commands.h"
 #include "cli/client/salvage_command.h"
 #include "cli/client/volume_list_commands.h"
@@ -11,6 +12,7 @@ struct VolumeCommandArguments {
   VolumeArguments volume;
   VolumeFilter filter;
   ImageArguments image;
+  ExportArguments exports;
   SalvageArguments salvage;
 };
 

@@ -29,6 +29,7 @@ class TapService {
     response.set_epoch(owner.get_epoch().value());
     response.set_commit_point(commit_point.value());
     response.set_size_bytes(owner.get_record().size_bytes());
+    response.set_is_importing(owner.get_record().is_importing());
     response.set_time_ns(loop_.get_time().time_since_epoch().count());
     if (request.epoch() == 0) {
       tap.add_reader(request.reader_id(), commit_point);

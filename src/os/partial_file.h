@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/bytes.h"
 #include "os/file_descriptor.h"
 
 namespace remora {
@@ -24,6 +25,13 @@ class PartialFile {
   // Absolute.
   const std::string& get_temporary_path() const { return temporary_path_; }
   absl::Status write(std::string_view content);
+  absl::Status write_at(uint64_t offset_bytes, Bytes data);
+  // The part beyond the end of the file reads as zeros.
+  absl::Status read_at(uint64_t offset_bytes, MutableBytes data) const;
+  // Frees the range's space if the file system can, and otherwise needs as much memory.
+  absl::Status zero_range(uint64_t offset_bytes, uint64_t length_bytes);
+  absl::Status set_size(uint64_t size_bytes);
+  absl::Status sync_content();
   // Without `may_overwrite`, also refuses a file that has appeared since create().
   absl::Status publish();
 

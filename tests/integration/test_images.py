@@ -196,8 +196,9 @@ def test_suspended_import_keeps_a_later_volume_of_the_same_name(cluster, tmp_pat
 def test_export_disturbs_no_guest_and_replaces_no_file_silently(cluster, tmp_path):
     guest = create_filled_guest(cluster)
     target = tmp_path / "db.raw"
-    with pytest.raises(CommandError, match="detach it first"):
-        transfer_image(cluster, "export", "db", target)
+    transfer_image(cluster, "export", "db", target)
+    assert target.read_bytes() == guest.expected
+    target.unlink()
     guest.write()
     guest.volume.run("detach")
     guest.volume.run("limit", "--bandwidth 1MiB")

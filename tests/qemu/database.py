@@ -40,11 +40,11 @@ def run_query(guest: GuestShell, query: str) -> list[list[int]]:
     return [[int(field) for field in line.split("|")] for line in output.splitlines()]
 
 
-def create_database(guest: GuestShell, scale: int) -> None:
+def create_database(guest: GuestShell, scale: int, initdb_options: str = "") -> None:
     """Leaves the server running."""
     guest.run_command("mkfs.ext4 -q /dev/vdb; mount /dev/vdb /mnt; chown postgres /mnt\n"
                       + as_postgres(f"""
-        initdb --data-checksums --no-locale --no-sync --pgdata /mnt/data
+        initdb --data-checksums --no-locale --no-sync --pgdata /mnt/data {initdb_options}
         sync
         {START_SERVER}
         pgbench --initialize --quiet --scale {scale}
@@ -103,6 +103,10 @@ def verify_commits(guest: GuestShell, run_index: int, acknowledged_counts: Count
         assert row_count == last_sequence and 0 <= row_count - acknowledged_counts[client] <= 1, (
             f"client={client} has row_count={row_count} last_sequence={last_sequence}, and "
             f"acknowledged_count={acknowledged_counts[client]}")
+    verify_balances(guest)
+
+
+def verify_balances(guest: GuestShell) -> None:
     [sums] = run_query(guest, """SELECT (SELECT sum(abalance) FROM pgbench_accounts),
         (SELECT sum(tbalance) FROM pgbench_tellers), (SELECT sum(bbalance) FROM pgbench_branches),
         (SELECT sum(delta) FROM pgbench_history)""")

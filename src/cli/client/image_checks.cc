@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/status_macros.h"
 #include "base/types.h"
+#include "cli/client/export_chain.h"
 #include "os/files.h"
 #include "os/system_error.h"
 
@@ -46,9 +47,9 @@ absl::StatusOr<ImageFile> open_image(const std::string& path) {
   return ImageFile{path, std::move(descriptor), static_cast<uint64_t>(size_bytes)};
 }
 
-template <class Integer>
-Integer load_integer(std::string_view data, size_t offset_bytes) {
-  Integer value;
+template <class Value>
+Value load_value(std::string_view data, size_t offset_bytes) {
+  Value value;
   copy_bytes(view_text(data.substr(offset_bytes, sizeof value)), view_mutable_struct(value).data());
   return value;
 }
@@ -96,7 +97,7 @@ constexpr auto kSignatures = std::to_array<Signature>({
 // `header` holds the first two sectors.
 absl::Status check_partitions(const ImageFile& file, std::string_view header) {
   if (header.substr(kSectorBytes).starts_with("EFI PART")) {
-    const auto backup_sector = load_integer<uint64_t>(header, kSectorBytes + 32);
+    const auto backup_sector = load_value<uint64_t>(header, kSectorBytes + 32);
     return file.check_end("the backup of its GPT", (backup_sector + 1) * kSectorBytes);
   }
   if (header.substr(510, 2) != "\x55\xaa") return absl::OkStatus();
@@ -105,9 +106,9 @@ absl::Status check_partitions(const ImageFile& file, std::string_view header) {
     // An invalid boot flag shows a file system's boot sector, which has the signature of an MBR.
     if ((header[entry_offset] & 0x7f) != 0) return absl::OkStatus();
     if (header[entry_offset + 4] == 0) continue;  // The entry is unused.
-    const uint64_t first_sector = load_integer<uint32_t>(header, entry_offset + 8);
+    const uint64_t first_sector = load_value<uint32_t>(header, entry_offset + 8);
     end_sector =
-        std::max(end_sector, first_sector + load_integer<uint32_t>(header, entry_offset + 12));
+        std::max(end_sector, first_sector + load_value<uint32_t>(header, entry_offset + 12));
   }
   return file.check_end("a partition", end_sector * kSectorBytes);
 }
@@ -116,15 +117,13 @@ absl::Status check_partitions(const ImageFile& file, std::string_view header) {
 // accepts a file that ends inside its last cluster.
 class Qcow2Check {
  public:
-  static constexpr size_t kHeaderBytes = 80;
-
-  Qcow2Check(const ImageFile& file, std::string_view header)
+  Qcow2Check(const ImageFile& file, const Qcow2Header& header)
       : file_(file),
-        cluster_bits_(be32toh(load_integer<uint32_t>(header, 20))),
-        virtual_size_bytes_(load_entry(header, 24)),
-        l1_entry_count_(be32toh(load_integer<uint32_t>(header, 36))),
-        l1_offset_(load_entry(header, 40)),
-        incompatible_features_(header[7] >= 3 ? load_entry(header, 72) : 0) {}
+        cluster_bits_(header.cluster_bits),
+        virtual_size_bytes_(header.size),
+        l1_entry_count_(header.l1_size),
+        l1_offset_(header.l1_table_offset),
+        incompatible_features_(header.version >= 3 ? uint64_t{header.incompatible_features} : 0) {}
 
   absl::Status check_l1_table() const {
     REMORA_ASSIGN_OR_RETURN(const std::string table, read_table(l1_offset_, l1_entry_count_ * 8));
@@ -139,11 +138,9 @@ class Qcow2Check {
   static constexpr uint64_t kOffsetMask = 0x00ff'ffff'ffff'fe00;
   static constexpr uint64_t kZeroFlag = 1;
   static constexpr uint64_t kCompressedFlag = uint64_t{1} << 62;
-  static constexpr uint64_t kZstdFeature = 1 << 3;
-  static constexpr uint64_t kExtendedL2Feature = 1 << 4;
 
   static uint64_t load_entry(std::string_view data, size_t offset_bytes) {
-    return be64toh(load_integer<uint64_t>(data, offset_bytes));
+    return be64toh(load_value<uint64_t>(data, offset_bytes));
   }
 
   uint64_t get_cluster_bytes() const { return uint64_t{1} << cluster_bits_; }
@@ -155,7 +152,7 @@ class Qcow2Check {
 
   absl::Status check_l2_table(uint64_t l1_index, uint64_t offset_bytes) const {
     REMORA_ASSIGN_OR_RETURN(const std::string table, read_table(offset_bytes, get_cluster_bytes()));
-    const bool has_subclusters = (incompatible_features_ & kExtendedL2Feature) != 0;
+    const bool has_subclusters = (incompatible_features_ & Qcow2Header::kExtendedL2Feature) != 0;
     const uint64_t entry_bytes = has_subclusters ? 16 : 8;
     const uint64_t entry_count = table.size() / entry_bytes;
     for (uint64_t index = 0; index < entry_count; ++index) {
@@ -191,7 +188,7 @@ class Qcow2Check {
   }
 
   bool is_complete_stream(std::string data) const {
-    if ((incompatible_features_ & kZstdFeature) != 0) {
+    if ((incompatible_features_ & Qcow2Header::kZstdFeature) != 0) {
       return ZSTD_isError(ZSTD_findFrameCompressedSize(data.data(), data.size())) == 0;
     }
     std::vector<Bytef> cluster(get_cluster_bytes());
@@ -235,9 +232,9 @@ absl::Status check_raw_image(const std::string& path) {
 
 absl::Status check_qcow2_image(const std::string& path) {
   REMORA_ASSIGN_OR_RETURN(const ImageFile file, open_image(path));
-  REMORA_RETURN_IF_ERROR(file.check_end("the header", Qcow2Check::kHeaderBytes));
-  REMORA_ASSIGN_OR_RETURN(const std::string header, file.read_range(0, Qcow2Check::kHeaderBytes));
-  return Qcow2Check(file, header).check_l1_table();
+  REMORA_RETURN_IF_ERROR(file.check_end("the header", sizeof(Qcow2Header)));
+  REMORA_ASSIGN_OR_RETURN(const std::string header, file.read_range(0, sizeof(Qcow2Header)));
+  return Qcow2Check(file, load_value<Qcow2Header>(header, 0)).check_l1_table();
 }
 
 }  // namespace remora::cli

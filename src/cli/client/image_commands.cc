@@ -6,9 +6,12 @@
 
 #include <csignal>
 #include <random>
+#include <ranges>
 
 #include "base/status_macros.h"
+#include "cli/client/export_chain.h"
 #include "cli/client/image_checks.h"
+#include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qemu_img.h"
 #include "config/sizes.h"
@@ -29,13 +32,6 @@ struct Transfer {
   uint64_t volume_id;
 };
 
-// Returns an empty string if neither the option nor the extension names a format.
-std::string get_stated_format(const ImageArguments& arguments) {
-  if (!arguments.format.empty()) return arguments.format;
-  const fs::path extension = fs::path(arguments.path).extension();
-  return extension == ".qcow2" || extension == ".raw" ? extension.string().substr(1) : "";
-}
-
 // A guest can write any header to its raw image, so the content never selects another format.
 absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
   const fs::file_status file = fs::status(arguments.path);
@@ -54,7 +50,8 @@ absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
   }
   if (!image.referenced_file.empty()) {
     return absl::InvalidArgumentError(
-        fmt::format("{} refers to the file '{}'; if you trust it, merge them with qemu-img convert",
+        fmt::format("{} refers to the file '{}'; use `volume restore` for an incremental export, "
+                    "or merge a trusted chain with qemu-img convert",
                     arguments.path, absl::CHexEscape(image.referenced_file)));
   }
   if (image.format == "qcow2") {
@@ -66,6 +63,21 @@ absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
                                         ". To import its bytes unchanged, pass --format raw");
     }
     REMORA_RETURN_IF_ERROR(status);
+  }
+  return image;
+}
+
+// Any other image than a qcow2 export has the checks of an import.
+absl::StatusOr<ImageInfo> inspect_backup(const ImageArguments& arguments) {
+  if (get_stated_format(arguments) != "qcow2" ||
+      absl::IsInvalidArgument(read_export_header(arguments.path).status())) {
+    return inspect_source(arguments);
+  }
+  REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(arguments.path));
+  ImageInfo image;
+  for (const ExportFile& file : std::views::reverse(chain)) {
+    REMORA_ASSIGN_OR_RETURN(image, inspect_image(file.path, "qcow2"));
+    REMORA_RETURN_IF_ERROR(check_qcow2_image(file.path));
   }
   return image;
 }
@@ -102,6 +114,13 @@ absl::Status copy_image(const std::string& title, const ImageArguments& argument
   return describe_connection_failure(status, arguments.host);
 }
 
+absl::Status copy_to_zeroed_volume(const std::string& title, const ImageArguments& arguments,
+                                   const ImageInfo& image, const std::string& uri) {
+  return copy_image(title, arguments,
+                    {"-f", image.format, "-O", "raw", "-n", "--target-is-zero", "-W",
+                     fs::canonical(arguments.path), uri});
+}
+
 absl::Status fill_volume(PlacementClient& client, const ImageArguments& arguments,
                          const Transfer& transfer, ContentWriter write_volume) {
   REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
@@ -132,6 +151,58 @@ absl::Status finish_transfer(PlacementClient& client, const std::string& name,
                   std::string(status.message())));
 }
 
+Transfer make_transfer(const proto::VolumeStatus& volume) {
+  std::random_device device;
+  return {std::uniform_int_distribution<uint64_t>(1)(device), volume.volume_id()};
+}
+
+absl::Status replace_content(PlacementClient& client, const ImageArguments& arguments,
+                             const proto::VolumeStatus& volume, uint64_t size_bytes,
+                             ContentWriter write_volume) {
+  if (!arguments.may_overwrite) {
+    return absl::AlreadyExistsError(fmt::format(
+        "volume '{}' already exists; pass --overwrite to replace its content", arguments.name));
+  }
+  if (!volume.owner().empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "volume '{}' is attached to host '{}'; stop its guest, and restore it once it is detached",
+        arguments.name, volume.owner()));
+  }
+  defer_termination_signals();
+  const Transfer transfer = make_transfer(volume);
+  bool is_modified = false;
+  absl::Status status = fill_volume(client, arguments, transfer, [&](const std::string& uri) {
+    // A command on the wrong machine must fail before it changes the volume.
+    if (const auto writer = NbdWriter::open_export(uri, arguments.name); !writer.ok()) {
+      return describe_connection_failure(writer.status(), arguments.host);
+    }
+    proto::VolumeUpdate update;
+    update.set_name(arguments.name);
+    update.set_restore_transfer_id(transfer.id);
+    if (size_bytes > volume.size_bytes()) update.set_size_bytes(size_bytes);
+    REMORA_ASSIGN_OR_RETURN(const auto summary, client.call_idempotent(rpc::kStartRestore, update));
+    is_modified = true;
+    REMORA_ASSIGN_OR_RETURN(NbdWriter writer, NbdWriter::open_export(uri, arguments.name));
+    REMORA_RETURN_IF_ERROR(writer.zero_prefix(summary.size_bytes()));
+    return write_volume(uri);
+  });
+  if (status.ok()) return finish_transfer(client, arguments.name, transfer);
+  const bool is_detached = detach_transfer(client, arguments.name, transfer.id).ok();
+  if (is_modified) {
+    print_diagnostic(fmt::format("remora: volume {} is incomplete; {}repeat the restore",
+                                 arguments.name, is_detached ? "" : "detach it and "));
+  }
+  return status;
+}
+
+}  // namespace
+
+std::string get_stated_format(const ImageArguments& arguments) {
+  if (!arguments.format.empty()) return arguments.format;
+  const fs::path extension = fs::path(arguments.path).extension();
+  return extension == ".qcow2" || extension == ".raw" ? extension.string().substr(1) : "";
+}
+
 Output describe_transfer(const ImageArguments& arguments, const std::string& format,
                          uint64_t size_bytes, const char* pattern) {
   return {{{"name", arguments.name},
@@ -141,13 +212,6 @@ Output describe_transfer(const ImageArguments& arguments, const std::string& for
           fmt::format(fmt::runtime(pattern), arguments.name, format_size(size_bytes), format,
                       arguments.path)};
 }
-
-Transfer make_transfer(const proto::VolumeStatus& volume) {
-  std::random_device device;
-  return {std::uniform_int_distribution<uint64_t>(1)(device), volume.volume_id()};
-}
-
-}  // namespace
 
 void defer_termination_signals() { install_interrupt_handler({SIGINT, SIGTERM, SIGHUP, SIGPIPE}); }
 
@@ -180,45 +244,39 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
 
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_source(arguments));
-  const auto write_volume = [&](const std::string& uri) {
-    return copy_image("Importing", arguments,
-                      {"-f", image.format, "-O", "raw", "-n", "--target-is-zero", "-W",
-                       fs::absolute(arguments.path), uri});
-  };
+  const auto write_volume = std::bind_front(copy_to_zeroed_volume, "Importing", arguments, image);
   REMORA_RETURN_IF_ERROR(import_content(client, arguments, image.size_bytes, write_volume));
   return describe_transfer(arguments, image.format, image.size_bytes,
                            "Imported volume {} ({}) from the {} image {}.\n");
 }
 
-CommandResult export_volume(PlacementClient& client, const ImageArguments& arguments) {
-  std::string format = get_stated_format(arguments);
-  if (format.empty()) format = "raw";
-  defer_termination_signals();
-  REMORA_ASSIGN_OR_RETURN(const auto file,
-                          PartialFile::create(arguments.path, arguments.may_overwrite));
+CommandResult restore_volume(PlacementClient& client, const ImageArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_backup(arguments));
+  const auto write_volume = std::bind_front(copy_to_zeroed_volume, "Restoring", arguments, image);
   proto::NamedVolumeRequest request;
   request.set_name(arguments.name);
-  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kShowVolume, request));
-  if (volume.is_importing() || !volume.owner().empty()) {
-    return absl::FailedPreconditionError(
-        volume.is_importing()
-            ? fmt::format("the import of volume '{}' has not finished", arguments.name)
-            : fmt::format("volume '{}' is attached to host '{}'; detach it first, so that the "
-                          "image is consistent",
-                          arguments.name, volume.owner()));
-  }
+  const auto volume = client.call_idempotent(rpc::kShowVolume, request);
+  if (!volume.ok() && !absl::IsNotFound(volume.status())) return volume.status();
+  REMORA_RETURN_IF_ERROR(
+      volume.ok() ? replace_content(client, arguments, *volume, image.size_bytes, write_volume)
+                  : import_content(client, arguments, image.size_bytes, write_volume));
+  return describe_transfer(arguments, image.format, image.size_bytes,
+                           "Restored volume {} ({}) from the {} image {}.\n");
+}
 
+absl::Status export_through_socket(PlacementClient& client, const ImageArguments& arguments,
+                                   const proto::VolumeStatus& volume) {
+  REMORA_ASSIGN_OR_RETURN(const auto file,
+                          PartialFile::create(arguments.path, arguments.may_overwrite));
   const Transfer transfer = make_transfer(volume);
   const absl::StatusOr<std::string> uri = attach_for_transfer(client, arguments, transfer);
   absl::Status status =
       uri.ok() ? copy_image("Exporting", arguments,
-                            {"-f", "raw", "-O", format, *uri, file->get_temporary_path()})
+                            {"-f", "raw", "-O", arguments.format, *uri, file->get_temporary_path()})
                : uri.status();
   if (status.ok()) status = file->publish();
   status.Update(finish_transfer(client, arguments.name, transfer));
-  REMORA_RETURN_IF_ERROR(status);
-  return describe_transfer(arguments, format, volume.size_bytes(),
-                           "Exported volume {} ({}) to the {} image {}.\n");
+  return status;
 }
 
 }  // namespace remora::cli

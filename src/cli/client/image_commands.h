@@ -1,5 +1,5 @@
-// `remora volume import` and `export`. They attach the volume to `host`, so they run on that host's
-// machine. docs/volumes.md describes what a failure leaves behind.
+// The commands that attach a volume to `host` and run qemu-img on its socket, so they run on that
+// host's machine. docs/volumes.md describes what a failure leaves behind.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -21,6 +21,11 @@ struct ImageArguments {
 
 using ContentWriter = absl::FunctionRef<absl::Status(const std::string& nbd_uri)>;
 
+// Returns an empty string if neither the option nor the extension names a format.
+std::string get_stated_format(const ImageArguments& arguments);
+// `pattern` formats the name, the size, the format and the path.
+Output describe_transfer(const ImageArguments& arguments, const std::string& format,
+                         uint64_t size_bytes, const char* pattern);
 // Makes them set is_interrupted(), so that the command can clean up.
 void defer_termination_signals();
 // Adds advice to a failure to connect to an NBD socket of `host`.
@@ -31,6 +36,10 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
                             uint64_t size_bytes, ContentWriter write_volume);
 
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments);
-CommandResult export_volume(PlacementClient& client, const ImageArguments& arguments);
+// Like an import, but follows an export's backing files, and can overwrite a volume.
+CommandResult restore_volume(PlacementClient& client, const ImageArguments& arguments);
+// Exports a detached volume, which a hypervisor's certificate permits.
+absl::Status export_through_socket(PlacementClient& client, const ImageArguments& arguments,
+                                   const proto::VolumeStatus& volume);
 
 }  // namespace remora::cli

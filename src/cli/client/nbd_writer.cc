@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 
 #include "base/status_macros.h"
-#include "frontend/nbd/protocol.h"
 #include "network/sockets.h"
 #include "os/interrupt.h"
 #include "os/system_error.h"
@@ -44,12 +43,25 @@ absl::StatusOr<NbdWriter> NbdWriter::open_export(const std::string& uri, const s
 }
 
 absl::Status NbdWriter::start_write(uint64_t offset_bytes, std::string_view data) {
-  const nbd::RequestHeader header{.command = nbd::Command::kWrite,
+  return start_request(nbd::Command::kWrite, offset_bytes, data.size(), view_text(data));
+}
+
+absl::Status NbdWriter::zero_prefix(uint64_t size_bytes) {
+  for (uint64_t offset_bytes = 0; offset_bytes < size_bytes; offset_bytes += kGiB) {
+    REMORA_RETURN_IF_ERROR(start_request(nbd::Command::kWriteZeroes, offset_bytes,
+                                         std::min(kGiB, size_bytes - offset_bytes), {}));
+  }
+  return wait_for_writes();
+}
+
+absl::Status NbdWriter::start_request(nbd::Command command, uint64_t offset_bytes,
+                                      uint64_t length_bytes, Bytes data) {
+  const nbd::RequestHeader header{.command = command,
                                   .cookie = offset_bytes,
                                   .offset_bytes = offset_bytes,
-                                  .length_bytes = static_cast<uint32_t>(data.size())};
+                                  .length_bytes = static_cast<uint32_t>(length_bytes)};
   REMORA_RETURN_IF_ERROR(send_bytes(view_struct(header)));
-  REMORA_RETURN_IF_ERROR(send_bytes(view_text(data)));
+  REMORA_RETURN_IF_ERROR(send_bytes(data));
   ++pending_count_;
   return wait_for_writes(kMaxPendingCount);
 }

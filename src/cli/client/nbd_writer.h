@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "frontend/nbd/protocol.h"
 #include "os/file_descriptor.h"
 
 namespace remora::cli {
@@ -21,12 +22,16 @@ class NbdWriter {
 
   // May return before the write completes, so the ranges must be disjoint.
   absl::Status start_write(uint64_t offset_bytes, std::string_view data);
+  // Returns once the first `size_bytes` are durably zero.
+  absl::Status zero_prefix(uint64_t size_bytes);
   // Completed writes are durable.
   absl::Status wait_for_writes(int max_pending_count = 0);
 
  private:
   explicit NbdWriter(FileDescriptor socket) : socket_(std::move(socket)) {}
 
+  absl::Status start_request(nbd::Command command, uint64_t offset_bytes, uint64_t length_bytes,
+                             Bytes data);
   absl::Status wait_for_socket(short events);
   absl::Status send_bytes(Bytes bytes);
   absl::Status receive_bytes(MutableBytes bytes);

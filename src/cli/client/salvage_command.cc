@@ -1,17 +1,13 @@
 #include "cli/client/salvage_command.h"
 
-#include <fcntl.h>
-
 #include "cli/client/image_commands.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/volume_commands.h"
 #include "config/sizes.h"
 #include "network/tls_network.h"
-#include "os/files.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
-#include "os/system_error.h"
 #include "proto/backup.pb.h"
 #include "recovery/chunk_merger.h"
 #include "rpc/host_channels.h"
@@ -106,14 +102,9 @@ class Salvage {
     if (exists(std::filesystem::symlink_status(path)))
       return absl::AlreadyExistsError(path + " exists");
     REMORA_ASSIGN_OR_RETURN(const auto output, PartialFile::create(path, /*may_overwrite=*/false));
-    REMORA_ASSIGN_OR_RETURN(const auto file, open_file(output->get_temporary_path(), O_WRONLY));
-    if (ftruncate(file.get(), survey_.record.size_bytes()) != 0) {
-      return make_errno_status("cannot extend {} to {} bytes", path, survey_.record.size_bytes());
-    }
+    REMORA_RETURN_IF_ERROR(output->set_size(survey_.record.size_bytes()));
     REMORA_RETURN_IF_ERROR(copy_chunks([&](uint64_t offset_bytes, std::string_view data) {
-      if (lseek(file.get(), offset_bytes, SEEK_SET) < 0)
-        return make_errno_status("cannot seek in {}", path);
-      return write_content(file, path, data);
+      return output->write_at(offset_bytes, view_text(data));
     }));
     return output->publish();
   }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "metadata/volume_records.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/state/continuation.h"
 
@@ -12,7 +13,7 @@ void find_volume_sources(Context context, const std::string& name,
   auto add_hosts = [context](const VersionedVolume& volume, auto done) {
     proto::VolumeSources sources;
     *sources.mutable_record() = volume.record;
-    std::set<std::string> hosts{volume.record.attachment().host()};
+    std::set<std::string> hosts{metadata::get_owner(volume.record).host()};
     for (const proto::Member& member : volume.record.members()) hosts.insert(member.host());
     for (const std::string& host : hosts) {
       if (!context.monitor.is_registered(host)) continue;

@@ -1,0 +1,1 @@
+remora_library(backup DEPENDS remora_protocol)

@@ -1,0 +1,105 @@
+#include "backup/slice_reader.h"
+
+#include "metadata/volume_records.h"
+#include "proto/conversions.h"
+
+namespace remora::backup {
+namespace {
+
+constexpr size_t kCursorCount = 16;
+// Bounds the requests for an empty or unchanged volume of any size.
+constexpr uint64_t kMaxPartCount = 1024;
+// Long, because a host serves repairs and guests first.
+constexpr Duration kSliceTimeout = 30s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kFailedSourceDelay = 10s;
+constexpr Duration kBacklogDelay = 2ms;
+
+}  // namespace
+
+SliceReader::SliceReader(ExportContext& context, Listener& listener)
+    : context_(context), listener_(listener) {
+  while (cursors_.size() < kCursorCount) cursors_.emplace_back(context.loop);
+}
+
+void SliceReader::read_range(BlockSet::Interval range, Sequence known_through,
+                             Callback<void()> done) {
+  unassigned_blocks_ = range;
+  range_bytes_ = (range.end - range.begin) * kBlockBytes;
+  part_block_count_ =
+      divide_rounding_up(get_chunk_count(range_bytes_), kMaxPartCount) * kBlocksPerChunk;
+  scanned_bytes_ = 0;
+  known_through_ = known_through;
+  done_ = std::move(done);
+  for (Cursor& cursor : cursors_) advance_cursor(cursor);
+}
+
+void SliceReader::advance_cursor(Cursor& cursor) {
+  if (cursor.blocks.begin == cursor.blocks.end) {
+    auto& [begin, end] = unassigned_blocks_;
+    if (begin == end) return;
+    cursor.blocks = {begin, std::min(end, begin + part_block_count_)};
+    begin = cursor.blocks.end;
+  }
+  request_slice(cursor);
+}
+
+void SliceReader::request_slice(Cursor& cursor) {
+  if (!context_.lagging_volumes.empty()) {
+    return cursor.timer.start(kBacklogDelay, [this, &cursor] { request_slice(cursor); });
+  }
+  const proto::Member* member = choose_member();
+  if (member == nullptr) return retry_slice(cursor);
+  proto::FillRequest request;
+  *request.mutable_source() = metadata::make_replica_address(VolumeId(record_.id()), *member);
+  request.set_first_block(cursor.blocks.begin.value());
+  request.set_end_block(cursor.blocks.end.value());
+  request.set_chunk_count(get_chunk_count(record_.size_bytes()));
+  *request.mutable_known_versions() =
+      encode_intervals(SequenceSet(Sequence(1), known_through_ + 1));
+  Source& source = sources_[member->replica_id()];
+  ++source.pending_count;
+  auto handle_reply = [this, &cursor, &source](const absl::StatusOr<proto::FillResponse>& slice,
+                                               Bytes data) {
+    --source.pending_count;
+    const BlockIndex end_block(slice.ok() ? slice->end_block() : 0);
+    if (end_block <= cursor.blocks.begin || end_block > cursor.blocks.end ||
+        !listener_.handle_slice(*slice, data)) {
+      context_.stall_cause = fmt::format(
+          "cannot read block {} of volume '{}': {}", cursor.blocks.begin, record_.name(),
+          slice.ok() ? "the member lacks committed writes" : slice.status().ToString());
+      source.retry_time =
+          context_.loop.get_time() + (slice.ok() ? kRetryDelay : kFailedSourceDelay);
+      return retry_slice(cursor);
+    }
+    context_.stall_duration = {};
+    scanned_bytes_ += (end_block - std::exchange(cursor.blocks.begin, end_block)) * kBlockBytes;
+    scanned_bytes_ == range_bytes_ ? std::exchange(done_, {})() : advance_cursor(cursor);
+  };
+  const auto route = rpc::Route::to_store(StoreId(member->store_id()), rpc::TrafficClass::kCopy);
+  context_.channels.share_channel(member->host(), route)
+      ->call_with_data(rpc::kFill, request, kSliceTimeout, lifetime_.guard(handle_reply));
+}
+
+void SliceReader::retry_slice(Cursor& cursor) {
+  cursor.timer.start(kRetryDelay / 2, [this, &cursor] { request_slice(cursor); });
+  const proto::Member* member = choose_member();
+  if (member == nullptr || sources_[member->replica_id()].retry_time > context_.loop.get_time()) {
+    listener_.handle_missing_sources();
+  }
+}
+
+const proto::Member* SliceReader::choose_member() {
+  const auto get_cost = [this, now = context_.loop.get_time()](const proto::Member& member) {
+    const Source& source = sources_[member.replica_id()];
+    return std::pair(std::max(source.retry_time, now), source.pending_count);
+  };
+  const proto::Member* chosen = nullptr;
+  for (const proto::Member& member : record_.members()) {
+    if (member.role() != proto::ROLE_FULL) continue;
+    if (chosen == nullptr || get_cost(member) < get_cost(*chosen)) chosen = &member;
+  }
+  return chosen;
+}
+
+}  // namespace remora::backup

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "backup/export_context.h"
+#include "base/interval_set.h"
+#include "proto/peer.pb.h"
+
+namespace remora::backup {
+
+// Reads block ranges of one volume with fill requests, spread over its full members. Repeats a
+// slice that fails or is rejected, on another member if there is one.
+class SliceReader {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Returns false to reject the slice.
+    virtual bool handle_slice(const proto::FillResponse& slice, Bytes data) = 0;
+    // Every member has failed recently, so the record may have changed.
+    virtual void handle_missing_sources() = 0;
+  };
+
+  SliceReader(ExportContext& context, Listener& listener);
+
+  void set_record(const proto::VolumeRecord& record) { record_ = record; }
+  // Reads the blocks of the non-empty `range` whose version is above `known_through`. One call runs
+  // at a time.
+  void read_range(BlockSet::Interval range, Sequence known_through, Callback<void()> done);
+  // Of the running or last range.
+  uint64_t get_scanned_bytes() const { return scanned_bytes_; }
+
+ private:
+  // Reads a part of the range, one slice at a time.
+  struct Cursor {
+    explicit Cursor(EventLoop& loop) : timer(loop) {}
+
+    BlockSet::Interval blocks;
+    Timer timer;
+  };
+  struct Source {
+    Instant retry_time;
+    int pending_count = 0;
+  };
+
+  void advance_cursor(Cursor& cursor);
+  void request_slice(Cursor& cursor);
+  void retry_slice(Cursor& cursor);
+  const proto::Member* choose_member();
+
+  ExportContext& context_;
+  Listener& listener_;
+  proto::VolumeRecord record_;
+  std::map<uint64_t, Source> sources_;  // By replica id.
+  std::deque<Cursor> cursors_;
+
+  BlockSet::Interval unassigned_blocks_;
+  uint64_t part_block_count_ = 0;
+  uint64_t range_bytes_ = 0;
+  uint64_t scanned_bytes_ = 0;
+  Sequence known_through_;
+  Callback<void()> done_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::backup

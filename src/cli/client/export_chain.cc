@@ -1,0 +1,143 @@
+#include "cli/client/export_chain.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+
+#include "base/status_macros.h"
+#include "os/files.h"
+#include "os/system_error.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kBackingFormatExtension = 0xe279'2aca;
+constexpr uint32_t kExportExtension = 0x726d'7261;  // "rmra": ExportFile's `point` and `base`.
+// QEMU clears the autoclear bits that it does not know when it opens an image for writing.
+constexpr uint64_t kUnmodifiedFeature = uint64_t{1} << 63;
+constexpr size_t kExtensionAlignment = 8;
+constexpr size_t kMaxBackingNameBytes = 1023;
+constexpr size_t kMaxHeaderBytes = 4096;
+constexpr std::string_view kBackingFormat = "qcow2";
+
+struct ExtensionHeader {
+  nbd::BigEndian<uint32_t> type;
+  nbd::BigEndian<uint32_t> length_bytes;
+};
+
+size_t get_padded_size(size_t size_bytes) {
+  return divide_rounding_up(size_bytes, kExtensionAlignment) * kExtensionAlignment;
+}
+
+void append_extension(uint32_t type, Bytes content, std::string& extensions) {
+  append_bytes(view_struct(ExtensionHeader{type, static_cast<uint32_t>(content.size())}),
+               extensions);
+  append_bytes(content, extensions);
+  extensions.resize(get_padded_size(extensions.size()));
+}
+
+// Returns the content of the last extension of that type, as QEMU uses it, or an empty view.
+Bytes find_extension(Bytes extensions, uint32_t type) {
+  Bytes content;
+  while (const auto header = consume_struct<ExtensionHeader>(extensions)) {
+    const size_t padded_bytes = get_padded_size(header->length_bytes);
+    if (header->type == 0 || padded_bytes > extensions.size()) break;
+    if (header->type == type) content = extensions.first(header->length_bytes);
+    extensions = extensions.subspan(padded_bytes);
+  }
+  return content;
+}
+
+bool has_protocol_prefix(const std::string& name) { return name.find(':') < name.find('/'); }
+
+std::optional<ExportFile> decode_export_header(const Qcow2Header& header, std::string_view start) {
+  if (header.magic != Qcow2Header::kMagic || header.version != 3 ||
+      (header.incompatible_features & Qcow2Header::kDataFileFeature) != 0 ||
+      header.header_length > start.size() || header.backing_file_size > kMaxBackingNameBytes ||
+      header.backing_file_offset > start.size() - kMaxBackingNameBytes) {
+    return std::nullopt;
+  }
+  const Bytes extensions = view_text(start.substr(header.header_length));
+  Bytes content = find_extension(extensions, kExportExtension);
+  const auto points = consume_struct<std::array<backup::ExportPoint, 2>>(content);
+  if (!points) return std::nullopt;
+  ExportFile file{.point = points->front(), .base = points->back()};
+  if (header.backing_file_offset == 0) return file;
+  file.backing_name = start.substr(header.backing_file_offset, header.backing_file_size);
+  if (file.backing_name.empty() || has_protocol_prefix(file.backing_name) ||
+      file.backing_name.find('\0') != std::string::npos ||
+      !std::ranges::equal(find_extension(extensions, kBackingFormatExtension),
+                          view_text(kBackingFormat))) {
+    return std::nullopt;
+  }
+  return file;
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> encode_export_header(Qcow2Header header, const ExportFile& file) {
+  const std::string name = (has_protocol_prefix(file.backing_name) ? "./" : "") + file.backing_name;
+  if (name.size() > kMaxBackingNameBytes) {
+    return absl::InvalidArgumentError(fmt::format("the path from {} to its base exceeds {} bytes",
+                                                  file.path.string(), kMaxBackingNameBytes));
+  }
+  std::string extensions;
+  if (!name.empty())
+    append_extension(kBackingFormatExtension, view_text(kBackingFormat), extensions);
+  append_extension(kExportExtension, view_struct(std::array{file.point, file.base}), extensions);
+  append_extension(0, {}, extensions);
+  header.autoclear_features = kUnmodifiedFeature;
+  header.backing_file_offset = name.empty() ? 0 : sizeof header + extensions.size();
+  header.backing_file_size = static_cast<uint32_t>(name.size());
+  std::string encoded;
+  append_bytes(view_struct(header), encoded);
+  return encoded + extensions + name;
+}
+
+absl::StatusOr<ExportFile> read_export_header(const fs::path& path) {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(path, O_RDONLY | O_NONBLOCK));
+  std::string start(kMaxHeaderBytes, '\0');
+  if (pread(descriptor.get(), start.data(), start.size(), 0) < 0) {
+    return make_errno_status("cannot read {}", path.string());
+  }
+  Bytes bytes = view_text(start);
+  const Qcow2Header header = consume_struct<Qcow2Header>(bytes).value_or(Qcow2Header());
+  std::optional<ExportFile> file = decode_export_header(header, start);
+  if (!file) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} is not a qcow2 image that `volume export` wrote without --host", path.string()));
+  }
+  if ((header.autoclear_features & kUnmodifiedFeature) == 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has been opened for writing since its export; to use its content, convert "
+                    "it with qemu-img",
+                    path.string()));
+  }
+  file->path = path;
+  return *std::move(file);
+}
+
+absl::StatusOr<std::vector<ExportFile>> read_export_chain(const fs::path& path) {
+  std::vector<ExportFile> chain;
+  REMORA_ASSIGN_OR_RETURN(chain.emplace_back(),
+                          read_export_header(fs::weakly_canonical(fs::absolute(path))));
+  while (!chain.back().backing_name.empty()) {
+    const ExportFile& overlay = chain.back();
+    const auto base = read_export_header(overlay.path.parent_path() / overlay.backing_name);
+    const auto is_base = [&](const ExportFile& file) {
+      return fs::equivalent(file.path, base->path);
+    };
+    if (!base.ok() || base->point != overlay.base || std::ranges::any_of(chain, is_base)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} needs its base, the export with sequence={}: {}", overlay.path.string(),
+          overlay.base.sequence,
+          absl::Utf8SafeCHexEscape(base.ok() ? base->path.string() + " is another export"
+                                             : std::string(base.status().message()))));
+    }
+    chain.push_back(*base);
+  }
+  return chain;
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,200 @@
+#include "cli/client/export_command.h"
+
+#include "backup/export_job.h"
+#include "cli/client/image_commands.h"
+#include "cli/client/progress_bar.h"
+#include "cli/client/qcow2_writer.h"
+#include "cli/client/raw_writer.h"
+#include "metadata/names.h"
+#include "network/tls_network.h"
+#include "os/interrupt.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+using ExportResults = absl::StatusOr<std::vector<backup::ExportResult>>;
+
+constexpr Duration kProgressInterval = 100ms;
+
+struct VolumeExport {
+  ImageArguments image;
+  proto::VolumeStatus volume;
+  ExportFile description;
+  std::string base_path;
+  std::unique_ptr<PartialFile> file;
+  std::unique_ptr<backup::ImageWriter> writer;
+};
+
+absl::Status add_volume(PlacementClient& client, ImageArguments image,
+                        std::vector<VolumeExport>& exports) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(image.name));
+  const fs::path path = fs::weakly_canonical(fs::absolute(image.path));
+  for (const VolumeExport& other : exports) {
+    if (other.image.name != image.name && other.description.path != path) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "{} is named twice", other.image.name == image.name ? "volume " + image.name : image.path));
+  }
+  image.format = get_stated_format(image);
+  if (image.format.empty()) image.format = "raw";
+  proto::NamedVolumeRequest request;
+  request.set_name(image.name);
+  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kShowVolume, request));
+  if (volume.is_importing()) return backup::make_importing_error(image.name);
+  exports.push_back(
+      {.image = std::move(image),
+       .volume = volume,
+       .description = {.path = path, .base = {.volume_id = VolumeId(volume.volume_id())}}});
+  return absl::OkStatus();
+}
+
+absl::Status add_base(const std::string& path, std::vector<VolumeExport>& exports) {
+  REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(path));
+  for (const ExportFile& file : chain) {
+    for (const VolumeExport& entry : exports) {
+      if (entry.description.path != fs::canonical(file.path)) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("cannot replace {}, which is part of the base {}", entry.image.path, path));
+    }
+  }
+  const ExportFile& base = chain.front();
+  const auto entry =
+      std::ranges::find(exports, base.point.volume_id,
+                        [](const VolumeExport& other) { return other.description.base.volume_id; });
+  if (entry == exports.end()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the base {} is an export of another volume, with id {:016x}", path, base.point.volume_id));
+  }
+  if (!entry->base_path.empty()) {
+    return absl::InvalidArgumentError(fmt::format("volume '{}' has two bases: {} and {}",
+                                                  entry->image.name, entry->base_path, path));
+  }
+  if (entry->image.format != "qcow2") {
+    return absl::InvalidArgumentError(
+        fmt::format("{} would be raw, but an incremental export is a qcow2 overlay; name it "
+                    "*.qcow2, or pass --format qcow2",
+                    entry->image.path));
+  }
+  entry->base_path = path;
+  entry->description.base = base.point;
+  entry->description.backing_name =
+      base.path.lexically_relative(entry->description.path.parent_path());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
+  REMORA_ASSIGN_OR_RETURN(entry.file,
+                          PartialFile::create(entry.image.path, entry.image.may_overwrite));
+  if (entry.image.format == "raw") {
+    entry.writer = std::make_unique<RawWriter>(*entry.file);
+  } else {
+    entry.writer = std::make_unique<Qcow2Writer>(*entry.file, entry.description);
+  }
+  return backup::ExportTarget{entry.image.name, entry.description.base, entry.writer.get()};
+}
+
+ExportResults run_export_job(PlacementClient& client, const fs::path& cluster_directory,
+                             const std::vector<backup::ExportTarget>& targets) {
+  REMORA_ASSIGN_OR_RETURN(const auto config,
+                          load_client_config(cluster_directory / kClientConfigName));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, config.tls));
+  // `client` blocks, so its calls run between the runs of `reactor`.
+  std::vector<std::pair<std::string, ResultCallback<proto::VolumeSources>>> lookups;
+  std::set<std::string> requested_names;
+  std::optional<ExportResults> results;
+  backup::ExportJob job(
+      *reactor, *network,
+      [&](const std::string& name, ResultCallback<proto::VolumeSources> done) {
+        lookups.emplace_back(name, std::move(done));
+        reactor->stop();
+      },
+      targets,
+      [&](ExportResults job_results) {
+        results = std::move(job_results);
+        reactor->stop();
+      });
+  ProgressBar bar("Exporting");
+  Timer progress_timer(*reactor);
+  while (!results) {
+    if (is_interrupted()) return absl::CancelledError("interrupted");
+    for (auto& [name, done] : std::exchange(lookups, {})) {
+      proto::VolumeSourcesRequest request;
+      request.set_name(name);
+      request.set_is_repeated(!requested_names.insert(name).second);
+      done(client.call_idempotent(rpc::kFindVolumeSources, request));
+    }
+    bar.set_fraction(job.get_completed_fraction());
+    progress_timer.start(kProgressInterval, [&] { reactor->stop(); });
+    reactor->run();
+  }
+  if (results->ok()) bar.set_fraction(1);
+  return *std::move(results);
+}
+
+Output describe_export(const VolumeExport& entry, uint64_t size_bytes) {
+  return describe_transfer(entry.image, entry.image.format, size_bytes,
+                           entry.base_path.empty()
+                               ? "Exported volume {} ({}) to the {} image {}.\n"
+                               : "Exported the changes of volume {} ({}) to the {} overlay {}.\n");
+}
+
+Output describe_exports(const std::vector<VolumeExport>& exports,
+                        const std::vector<backup::ExportResult>& results) {
+  Json volumes = Json::array();
+  std::string text;
+  for (size_t index = 0; index < exports.size(); ++index) {
+    const backup::ExportResult& result = results[index];
+    Output output = describe_export(exports[index], result.point.size_bytes);
+    output.json.update({{"base_path", make_string_or_null(exports[index].base_path)},
+                        {"sequence", result.point.sequence.value()},
+                        {"copied_bytes", result.copied_bytes},
+                        {"streamed_bytes", result.streamed_bytes},
+                        {"pass_count", result.pass_count}});
+    volumes.push_back(output.json);
+    text += output.text;
+  }
+  Json json = volumes.front();
+  json["volumes"] = volumes;
+  return {json, text};
+}
+
+}  // namespace
+
+CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_directory,
+                             const ExportArguments& arguments) {
+  const std::vector<std::string>& words = arguments.names_and_paths;
+  if (words.size() % 2 != 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("expected pairs of NAME and FILE, but '{}' has no FILE", words.back()));
+  }
+  std::vector<VolumeExport> exports;
+  for (size_t index = 0; index < words.size(); index += 2) {
+    REMORA_RETURN_IF_ERROR(add_volume(
+        client,
+        {words[index], words[index + 1], arguments.host, arguments.format, arguments.may_overwrite},
+        exports));
+  }
+  for (const std::string& path : arguments.base_paths)
+    REMORA_RETURN_IF_ERROR(add_base(path, exports));
+
+  defer_termination_signals();
+  if (const VolumeExport& first = exports.front(); !arguments.host.empty() && exports.size() == 1 &&
+                                                   first.base_path.empty() &&
+                                                   first.volume.owner().empty()) {
+    REMORA_RETURN_IF_ERROR(export_through_socket(client, first.image, first.volume));
+    return describe_export(first, first.volume.size_bytes());
+  }
+  std::vector<backup::ExportTarget> targets;
+  for (VolumeExport& entry : exports) {
+    REMORA_ASSIGN_OR_RETURN(targets.emplace_back(), create_image(entry));
+  }
+  REMORA_ASSIGN_OR_RETURN(const auto results, run_export_job(client, cluster_directory, targets));
+  // No image replaces an earlier one unless all are durable.
+  for (const VolumeExport& entry : exports) REMORA_RETURN_IF_ERROR(entry.file->sync_content());
+  for (const VolumeExport& entry : exports) REMORA_RETURN_IF_ERROR(entry.file->publish());
+  return describe_exports(exports, results);
+}
+
+}  // namespace remora::cli
