@@ -70,6 +70,7 @@ def test_shows_a_drain_and_the_chunks_becoming_local(cluster, browser):
     failed_host = guest.volume.get_remote_hosts()[0]
     cluster.kill(failed_host)
     wait_for_texts(browser, "#hosts .host.down b", [failed_host])
+    assert get_texts(browser, "#host-table .offline") == []
     wait_for_text(browser, "#risks", "db2 of 3")
     assert get_texts(browser, "#health .badge") != ["Healthy"]
     urls = browser.execute_script(

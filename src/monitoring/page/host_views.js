@@ -15,7 +15,7 @@ const HOST_STATES = [
   ['unsafe', 'must not go down', hasCondition('maintenance_unsafe')],
   ['failed', 'store out of service', hasCondition('store_failed', 'store_unresponsive')],
   ['nearly-full', 'store nearly full', hasCondition('store_nearly_full', 'store_space_low')],
-  ['offline', 'down as planned', host => !host.is_up],
+  ['offline', 'down as planned', host => !host.is_up && !host.codes.has('host_down')],
   ['safe', 'safe to reboot', host => host.is_up && host.is_safe_to_reboot],
   ['maintenance', 'maintenance granted', hasCondition('host_in_maintenance')],
   ['requested', 'maintenance requested',
