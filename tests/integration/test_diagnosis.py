@@ -1,20 +1,15 @@
 """`remora top`, and what `volume show` and the metrics say about slow members and copies."""
 
-import os
-import tempfile
-from contextlib import ExitStack
-from pathlib import Path
-
 import pytest
 
-from tests.support.cluster import MIB, Cluster, CommandError
-from tests.support.guest import create_filled_guest, run_load
+from tests.support.cluster import MIB, CommandError
+from tests.support.disk_faults import enable_disk_faults, inject_disk_fault
+from tests.support.guest import Guest, create_filled_guest, run_load
 from tests.support.monitoring import Metrics, get_http_url, run_browser
-from tests.support.volatile_disk import VolatileDisk
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
-WRITE_DELAY_MS = 100
+MIN_SLOW_LATENCY_MS = 100  # Half of the delay that the fault "slow" adds.
 
 
 def list_top_names(cluster, options=""):
@@ -26,10 +21,14 @@ def list_top_names(cluster, options=""):
 def test_top_ranks_the_volumes_of_the_cluster_or_a_host(cluster):
     Volume(cluster, "detached", 4 * MIB)
     Volume(cluster, "idle", 4 * MIB).attach("host0")
-    with run_load(Volume(cluster, "loaded", 4 * MIB).attach("host1"), "--write-rate 200"):
-        for key in ("requests", "bytes", "latency"):
-            wait_until(lambda: list_top_names(cluster, f"--sort {key}"),
-                       lambda names: names == ["loaded", "idle"], f"the order by {key}")
+    with run_load(Volume(cluster, "small", 4 * MIB).attach("host1"), "--write-rate 200"):
+        with run_load(Volume(cluster, "large", 16 * MIB).attach("host2"),
+                      "--write-rate 0 --block-size 1MiB", read_rate=20):
+            for key, expected in [("requests", ["small", "large", "idle"]),
+                                  ("bytes", ["large", "small", "idle"]), ("latency", ["idle"])]:
+                wait_until(lambda: list_top_names(cluster, f"--sort {key}")[-len(expected):],
+                           lambda names: names == expected, f"the order by {key}")
+        cluster.run("volume detach large")
         top = wait_until(lambda: cluster.run("top --limit 1"),
                          lambda top: top["volumes"][0]["write"]["latency_us"], "a write latency")
         assert (len(top["volumes"]), top["volume_count"], top["unmeasured_hosts"]) == (1, 2, [])
@@ -67,60 +66,43 @@ def test_names_the_limit_of_a_copy_while_it_runs(cluster):
 
 
 @pytest.fixture
-def slow_cluster():
-    """Has three hosts. The devices of host1 and host2 delay each write."""
-    if os.geteuid() != 0 or not all(map(os.path.exists, ["/dev/fuse", "/dev/loop-control"])):
-        pytest.skip("requires root, FUSE and loop devices")
-    with ExitStack() as cleanup:
-        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="remora-test-")))
-        cluster = Cluster(directory / "cluster")
-        cluster.run("dev init --nodes 3 --capacity 128MiB")
-        for host in ("host1", "host2"):
-            disk = VolatileDisk(directory / host, 128 * MIB, WRITE_DELAY_MS)
-            cleanup.callback(disk.detach)
-            disk.attach()
-            cluster.get_data_directory(host).mkdir(parents=True, exist_ok=True)
-            (cluster.get_data_directory(host) / "log").symlink_to(disk.device)
-        cleanup.callback(cluster.stop)
-        cleanup.callback(cluster.print_log_tails)
-        cluster.start()
-        yield cluster
+def slow_guest(cluster):
+    enable_disk_faults(cluster)
+    guest = Guest(Volume(cluster, "db", MIB))
+    with inject_disk_fault(cluster, "host1", "slow"), inject_disk_fault(cluster, "host2", "slow"):
+        yield guest
 
 
-def test_names_two_slow_members_and_their_stores(slow_cluster):
-    cluster = slow_cluster
-    guest = create_filled_guest(cluster, MIB)
+@pytest.mark.cluster(nodes=3)
+def test_names_two_slow_members_and_their_stores(cluster, slow_guest):
+    def wait_for_slow_hosts(is_slow):
+        def write_and_list_hosts():
+            slow_guest.write()
+            return [host for host in ("host0", "host1", "host2") if is_slow(host)]
+        wait_until(write_and_list_hosts, lambda hosts: hosts == ["host1", "host2"], "slow members")
 
-    def wait_for_slow_hosts(list_slow_hosts):
-        def write_and_list():
-            guest.write()
-            return sorted(list_slow_hosts())
-        wait_until(write_and_list, lambda hosts: hosts == ["host1", "host2"], "the slow members")
+    def get_mean_ms(host, name, **labels):
+        metrics = Metrics(cluster, host)
+        sum_s, count = (sum(metrics.get_values(f"{name}_latency_seconds_{part}", **labels))
+                        for part in ("sum", "count"))
+        return 1000 * sum_s / max(count, 1)
 
-    def filter_hosts(predicate):
-        return filter(predicate, cluster.get_host_names())
-
-    wait_for_slow_hosts(lambda: filter_hosts(lambda host: guest.volume.get_member(host)["is_slow"]))
-    wait_for_slow_hosts(lambda: filter_hosts(
-        lambda host: f"{host} takes " in cluster.run_as_text("volume show db")))
-    wait_for_slow_hosts(lambda: cluster.run("top --interval 0.1")["volumes"][0]["slow_hosts"])
-    wait_for_slow_hosts(lambda: filter_hosts(
-        lambda host: Metrics(cluster, "host0").get_values("slow_members", member=host) == [1]))
+    get_member = slow_guest.volume.get_member
+    wait_for_slow_hosts(lambda host: get_member(host)["is_slow"])
+    for field in ("write_latency_us", "store_write_latency_us"):
+        wait_for_slow_hosts(
+            lambda host: (get_member(host)[field] or 0) > 1000 * MIN_SLOW_LATENCY_MS)
+    wait_for_slow_hosts(lambda host: f"its store {cluster.get_host(host)['stores'][0]['id']} takes"
+                        in cluster.run_as_text("volume show db"))
+    wait_for_slow_hosts(
+        lambda host: host in cluster.run("top --interval 0.1")["volumes"][0]["slow_hosts"])
+    wait_for_slow_hosts(
+        lambda host: Metrics(cluster, "host0").get_values("slow_members", member=host) == [1])
+    wait_for_slow_hosts(
+        lambda host: get_mean_ms("host0", "volume_member_write", member=host) > MIN_SLOW_LATENCY_MS)
+    wait_for_slow_hosts(
+        lambda host: get_mean_ms(host, "store", operation="write") > MIN_SLOW_LATENCY_MS)
     with run_browser() as browser:
         browser.get(get_http_url(cluster, "placement") + "/#volume=db")
-        wait_for_slow_hosts(lambda: browser.execute_script(
+        wait_for_slow_hosts(lambda host: host in browser.execute_script(
             "return [...document.querySelectorAll('.member.warning a')].map(link => link.text)"))
-
-    for host in ("host1", "host2"):
-        guest.write()
-        member = guest.volume.get_member(host)
-        assert member["store_id"] == cluster.get_host(host)["stores"][0]["id"]
-        for field in ("write_latency_us", "store_write_latency_us"):
-            assert member[field] >= 1000 * WRITE_DELAY_MS
-        for metrics, name, labels in [
-                (Metrics(cluster, "host0"), "volume_member_write", {"member": host}),
-                (Metrics(cluster, host), "store", {"operation": "write"})]:
-            [sum_s] = metrics.get_values(f"{name}_latency_seconds_sum", **labels)
-            [count] = metrics.get_values(f"{name}_latency_seconds_count", **labels)
-            assert 1000 * sum_s / count >= WRITE_DELAY_MS
-    print(cluster.run_as_text("volume show db"), cluster.run_as_text("top"))

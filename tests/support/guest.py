@@ -137,10 +137,10 @@ class Load:
 
 
 @contextmanager
-def run_load(uri: str, options: str = "--write-rate 1000") -> Iterator[Load]:
+def run_load(uri: str, options: str = "--write-rate 1000", read_rate: int = 500) -> Iterator[Load]:
     """Prefills the volume and loads it. At the end, reads it back; any error or mismatch fails."""
     arguments = (f"load --uri {uri} --interactive --prefill --json --quiet --polling off "
-                 f"--timeout {TIMEOUT_S} --distribution uniform --read-rate 500 {options}")
+                 f"--timeout {TIMEOUT_S} --distribution uniform --read-rate {read_rate} {options}")
     with subprocess.Popen([BUILD_DIRECTORY / "remora-bench", *arguments.split()], text=True,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         try:

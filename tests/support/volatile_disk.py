@@ -12,9 +12,8 @@ from tests.support.guest import run_tool
 class VolatileDisk:
     """A loop device over nbdfuse over nbdkit's cache filter. Only a flush writes to the image."""
 
-    def __init__(self, directory: Path, size_bytes: int, write_delay_ms: int = 0) -> None:
+    def __init__(self, directory: Path, size_bytes: int) -> None:
         self.device = ""
-        self._write_delay_ms = write_delay_ms
         self._directory = directory
         self._cache_pid = 0
         self._cleanup = ExitStack()
@@ -24,9 +23,8 @@ class VolatileDisk:
     def attach(self) -> None:
         socket_path, fuse_directory = f"{self._directory}/socket", f"{self._directory}/fuse"
         self._cache_pid = self._start_server(
-            "nbdkit", "--foreground", "--unix", socket_path, "--filter=delay", "--filter=cache",
-            "file", f"{self._directory}/image", "cache=writeback", "cache-min-block-size=4096",
-            f"wdelay={self._write_delay_ms}ms")
+            "nbdkit", "--foreground", "--unix", socket_path, "--filter=cache", "file",
+            f"{self._directory}/image", "cache=writeback", "cache-min-block-size=4096")
         self._cleanup.callback(Path(socket_path).unlink, missing_ok=True)
         self._start_server("nbdfuse", f"{fuse_directory}/disk", "--unix", socket_path)
         self._cleanup.callback(run_tool, "umount", "--lazy", fuse_directory)

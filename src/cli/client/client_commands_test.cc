@@ -166,8 +166,12 @@ TEST_F(ClientCommandsTest, ShowsADetachedVolumeWithoutItsSpareAmongReplicaHosts)
   EXPECT_EQ(output.json["size_bytes"].dump(), "17592186044416");
   EXPECT_EQ(output.json["replica_hosts"].dump(), R"(["a","b"])");
   EXPECT_EQ(output.json["members"][3]["role"], "spare");
-  EXPECT_THAT(output.text, HasSubstr("HOST  ROLE      REACHABLE  COMPLETE  FILLED  DAMAGED CHUNKS\n"
-                                     "a     full      yes        99.9%     0 B     0\n"));
+  EXPECT_THAT(
+      output.text,
+      HasSubstr(
+          "HOST  ROLE      REACHABLE  COMPLETE  FILLED  DAMAGED CHUNKS  WRITE  STORE WRITE  STORE "
+          "READ\n"
+          "a     full      yes        99.9%     0 B     0               -      -            -\n"));
 }
 
 TEST_F(ClientCommandsTest, VerificationFailsWithItsProblems) {

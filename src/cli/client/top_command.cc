@@ -58,8 +58,11 @@ CommandResult rank_volumes(PlacementClient& client, const TopArguments& argument
   }
   std::string text = fmt::format("{}\n{} of {}.\n", format_table(table, 2), ranking.volumes_size(),
                                  format_count(ranking.volume_count(), "attached volume"));
-  if (!ranking.unmeasured_hosts().empty()) {
-    text += fmt::format("No answer from {}.\n", absl::StrJoin(ranking.unmeasured_hosts(), ", "));
+  if (const auto& hosts = ranking.unmeasured_hosts(); !hosts.empty()) {
+    constexpr int kMaxNamedHostCount = 10;
+    text += fmt::format("No answer from {}.\n", hosts.size() > kMaxNamedHostCount
+                                                    ? format_count(hosts.size(), "host")
+                                                    : absl::StrJoin(hosts, ", "));
   }
   return Output{{{"volumes", std::move(volumes)},
                  {"volume_count", ranking.volume_count()},
