@@ -1,6 +1,7 @@
 #include "cli/host_command_line.h"
 
 #include "cli/client/maintenance_commands.h"
+#include "cli/setup/revocation_commands.h"
 
 namespace remora::cli {
 namespace {
@@ -9,6 +10,25 @@ absl::StatusOr<int> parse_positive_count(const std::string& text) {
   REMORA_ASSIGN_OR_RETURN(const int count, parse_count(text));
   if (count > 0) return count;
   return absl::InvalidArgumentError("expected at least 1, found '" + text + "'");
+}
+
+// The host keeps its credentials until its replicas are replaced, since they may be needed for
+// that.
+CommandResult remove_and_revoke_host(const CommonArguments& common, const HostArguments& host) {
+  const std::filesystem::path directory = common.get_directory_or_default();
+  if (const absl::Status status = AuthorityDirectory::open(directory).status(); !status.ok()) {
+    return absl::Status(
+        status.code(),
+        fmt::format("cannot revoke the credentials of '{}', which --keep-credentials skips: {}",
+                    host.name, std::string(status.message())));
+  }
+  REMORA_ASSIGN_OR_RETURN(Output output, run_client_command(remove_host, common, host));
+  if (!output.status.ok()) return output;
+  REMORA_ASSIGN_OR_RETURN(const Output revocation,
+                          revoke_certificates(directory, {.names = {host.name}}));
+  output.json.update(revocation.json);
+  output.text += revocation.text;
+  return output;
 }
 
 }  // namespace
@@ -62,8 +82,15 @@ void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& ho
                     parse_positive_count,
                     "Attached volumes on a destination (default: 25% above the mean)");
 
-  auto& remove =
-      add_host_command("remove", remove_host, "Replace a host's replicas, and retire it for good");
+  const auto keeps_credentials = std::make_shared<bool>();
+  auto& remove = add_command(
+      group, common, "remove", "Replace a host's replicas, retire it and revoke its credentials",
+      [&, keeps_credentials] {
+        return *keeps_credentials ? run_client_command(remove_host, common, host)
+                                  : remove_and_revoke_host(common, host);
+      });
+  remove.add_flag("--keep-credentials", *keeps_credentials,
+                  "Leave them valid, until `cluster revoke HOST`");
   add_name_option(remove, "The host")->required();
   add_timeout_option(remove);
 

@@ -6,7 +6,10 @@
 
 #include "base/status_macros.h"
 #include "cli/setup/cluster_commands.h"
+#include "cli/setup/install_command.h"
 #include "cli/setup/join_commands.h"
+#include "cli/setup/revocation_commands.h"
+#include "cli/setup/rotation_commands.h"
 #include "config/addresses.h"
 #include "config/daemon_config.h"
 #include "config/sizes.h"
@@ -89,7 +92,12 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
   };
   const auto add_validity_option = [&](CLI::App& command) {
     add_parsed_option(command, "--days", "N", arguments->validity, parse_validity,
-                      "The certificates' validity (default 3653)");
+                      "The certificates' validity (default: as before, or 3653 for a new name)");
+  };
+  const auto add_output_option = [&](CLI::App& command) {
+    command.add_option("--output", arguments->output_directory, "An absent or empty directory")
+        ->type_name("DIR")
+        ->required();
   };
 
   CLI::App& group = *app.add_subcommand("cluster", "Create a cluster and manage its certificates");
@@ -101,9 +109,7 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
       *group.add_subcommand("issue", "Write the credentials of a machine or a client");
   const auto add_issue_command = [&](const char* name, auto run, const char* description) -> auto& {
     CLI::App& command = add_cluster_command(issue, name, run, description);
-    command.add_option("--output", arguments->output_directory, "An absent or empty directory")
-        ->type_name("DIR")
-        ->required();
+    add_output_option(command);
     add_validity_option(command);
     return command;
   };
@@ -128,11 +134,39 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
               "List the certificates in the cluster directory, with their expiry",
               [&common] { return list_certificates(common.get_directory_or_default()); });
   auto& renew = add_cluster_command(group, "renew", renew_certificates,
-                                    "Extend certificates, and keep their keys");
+                                    "Give certificates new keys and a new expiry");
   renew.add_option("NAME", arguments->names, "Certificates (default: all)")->type_name("");
   add_validity_option(renew);
+  auto& export_command = add_cluster_command(group, "export", export_credentials,
+                                             "Write the newest credentials for `cluster install`");
+  export_command.add_option("NAME", arguments->names, "The certificates of one machine or client")
+      ->type_name("")
+      ->required();
+  add_output_option(export_command);
+  auto& install =
+      add_command(group, common, "install", "Update the credentials of this machine or client",
+                  [&common, arguments] {
+                    return install_credentials(common.get_directory_or_default(), *arguments);
+                  });
+  install
+      .add_option("CREDENTIALS", arguments->credentials_directory, "The output of `cluster export`")
+      ->type_name("")
+      ->required();
+  install.add_flag("--force", arguments->is_forced, "Even if that skips a step of a rotation");
+  auto& revoke = add_cluster_command(group, "revoke", revoke_certificates,
+                                     "Make every daemon refuse the certificates of a name");
+  revoke.add_option("NAME", arguments->names, "Certificates (default with --superseded: all)")
+      ->type_name("");
+  revoke.add_flag("--superseded", arguments->keeps_newest, "Keep each name's newest certificate");
+  CLI::App& rotate = *group.add_subcommand("rotate-authority",
+                                           "Replace the certificate authority, in three steps");
+  add_cluster_command(rotate, "prepare", prepare_rotation,
+                      "Create a new authority, and trust both");
+  add_cluster_command(rotate, "switch", switch_authority,
+                      "Renew every certificate under the new authority");
+  add_cluster_command(rotate, "finish", finish_rotation, "Stop trusting the previous authority");
   add_cluster_command(group, "grant-etcd-access", restore_etcd_access,
-                      "Create the etcd users of all daemons again, as in a new etcd");
+                      "Restore the etcd users and the revocations, as in a new etcd");
 }
 
 void add_daemon_options(CLI::App& command, JoinArguments& arguments) {
@@ -182,7 +216,9 @@ void add_join_commands(CLI::App& app, CommonArguments& common) {
         ->type_name("IP:PORT")
         ->check(make_validator(validate_endpoint))
         ->required();
-    command.add_option("--user", arguments->user, "Who runs the daemon (default remora)")
+    command
+        .add_option("--user", arguments->user,
+                    "Who runs the daemon (default: as in its systemd unit)")
         ->type_name("NAME");
     return command;
   };

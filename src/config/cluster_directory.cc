@@ -1,18 +1,19 @@
 #include "config/cluster_directory.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/status_macros.h"
 #include "config/addresses.h"
+#include "os/durable_file.h"
 #include "os/files.h"
+#include "os/system_error.h"
 
 namespace remora {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr mode_t kCertificateMode = 0644;
-constexpr mode_t kKeyMode = 0600;
 
 absl::Status copy_file(const std::string& source_path, const std::string& path, mode_t mode) {
   REMORA_ASSIGN_OR_RETURN(const std::string content, read_file(source_path));
@@ -59,27 +60,58 @@ absl::Status ClusterDirectory::create_authority() const {
   return create_certificate_authority(get_authority_files());
 }
 
-absl::Status ClusterDirectory::issue_certificate(const CertificateRequest& request) const {
-  const TlsFiles tls = get_tls_files(request.name);
-  return remora::issue_certificate(get_authority_files(), request, tls.certificate_path,
-                                   tls.key_path)
-      .status();
+bool ClusterDirectory::is_revoked(const std::string& name) const {
+  const auto info = read_certificate(get_tls_files(name).certificate_path);
+  return info.ok() && fs::exists(get_revoked_directory() / info->key_id);
 }
 
-absl::Status ClusterDirectory::renew_certificate(const std::string& name,
-                                                 std::chrono::seconds validity) const {
-  return remora::renew_certificate(get_authority_files(), get_tls_files(name).certificate_path,
-                                   validity);
+absl::Status ClusterDirectory::issue_certificate(CertificateRequest request) const {
+  const bool uses_etcd = request.role == PeerRole::kHost || request.name == kEtcdName ||
+                         request.name == kPlacementName || request.name == kAdministratorName;
+  if (!uses_etcd) request.serial_number = kClientSerialNumber;
+  const TlsFiles tls = get_tls_files(request.name);
+  const std::string certificate_path = tls.certificate_path + ".new";
+  const std::string key_path = tls.key_path + ".new";
+  // An interrupted call may have left them.
+  fs::remove(certificate_path);
+  fs::remove(key_path);
+  REMORA_RETURN_IF_ERROR(
+      remora::issue_certificate(get_authority_files(), request, certificate_path, key_path)
+          .status());
+  if (fs::exists(tls.certificate_path) && !is_revoked(request.name)) {
+    REMORA_RETURN_IF_ERROR(archive_certificate(request.name, get_superseded_directory()));
+  }
+  fs::rename(key_path, tls.key_path);
+  return rename_durably(certificate_path, tls.certificate_path);
+}
+
+absl::Status ClusterDirectory::archive_certificate(const std::string& name,
+                                                   const fs::path& archive_directory) const {
+  const std::string path = get_tls_files(name).certificate_path;
+  REMORA_ASSIGN_OR_RETURN(const CertificateInfo info, read_certificate(path));
+  return copy_file(path, (archive_directory / info.key_id).string(), kCertificateMode);
 }
 
 absl::Status ClusterDirectory::copy_credentials(const ClusterDirectory& source,
-                                                const std::string& name) const {
+                                                const std::string& name,
+                                                std::optional<uid_t> key_owner) const {
   const TlsFiles original = source.get_tls_files(name);
   const TlsFiles copy = get_tls_files(name);
-  REMORA_RETURN_IF_ERROR(copy_file(original.key_path, copy.key_path, kKeyMode));
-  REMORA_RETURN_IF_ERROR(
-      copy_file(original.certificate_path, copy.certificate_path, kCertificateMode));
-  return copy_file(original.ca_path, copy.ca_path, kCertificateMode);
+  if (name == kEtcdName) {
+    REMORA_RETURN_IF_ERROR(
+        copy_file(source.get_crl_path().string(), get_crl_path().string(), kCertificateMode));
+  }
+  REMORA_RETURN_IF_ERROR(copy_file(original.ca_path, copy.ca_path, kCertificateMode));
+  // Both are staged, so that a daemon finds a mismatched pair only between two renames.
+  const std::string certificate_path = copy.certificate_path + ".staged";
+  const std::string key_path = copy.key_path + ".staged";
+  REMORA_RETURN_IF_ERROR(copy_file(original.certificate_path, certificate_path, kCertificateMode));
+  REMORA_RETURN_IF_ERROR(copy_file(original.key_path, key_path, kKeyMode));
+  if (key_owner && lchown(key_path.c_str(), *key_owner, -1) != 0) {
+    return make_errno_status("cannot give {} to uid {}", key_path, *key_owner);
+  }
+  fs::rename(key_path, copy.key_path);
+  return rename_durably(certificate_path, copy.certificate_path);
 }
 
 absl::Status ClusterDirectory::copy_etcd_authority(ClusterConfig& config) const {

@@ -5,6 +5,7 @@
 #include <absl/status/statusor.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,8 +18,11 @@ namespace remora {
 inline constexpr const char* kAuthorityName = "ca";
 inline constexpr const char* kEtcdName = "etcd";
 inline constexpr const char* kAdministratorName = "administrator";
-// Follows a host's name in that of the certificate with which it relays commands.
-inline constexpr std::string_view kHypervisorSuffix = ".hypervisor";
+using metadata::kHypervisorSuffix;
+// The serial number of every certificate that must not use etcd. etcd's CRL always lists it,
+// because etcd 3.4.23 checks no permission inside a nested transaction. See
+// journal/access-control.md.
+inline constexpr uint64_t kClientSerialNumber = 1;
 
 class ClusterDirectory {
  public:
@@ -32,23 +36,34 @@ class ClusterDirectory {
   // Sorted, with the authority's.
   std::vector<std::string> list_certificates() const;
   absl::StatusOr<std::vector<std::string>> list_certificates_with_role(PeerRole role) const;
-  // The name in the authority's certificate, which is unique and survives renewals.
+  // The name in the authority's certificate, which is unique and survives rotations.
   absl::StatusOr<std::string> read_cluster_name() const;
 
-  // These fail with kAlreadyExists instead of overwriting a file.
+  AuthorityFiles get_authority_files() const;
+  // The certificate revocation list, which only etcd reads.
+  std::filesystem::path get_crl_path() const { return get_certificate_directory() / "etcd.crl"; }
+  // Beside the authority, these hold earlier certificates, each in a file named after its key id.
+  std::filesystem::path get_superseded_directory() const { return directory_ / "superseded"; }
+  std::filesystem::path get_revoked_directory() const { return directory_ / "revoked"; }
+  // Whether the newest certificate of `name` is revoked.
+  bool is_revoked(const std::string& name) const;
+
+  // Fails with kAlreadyExists instead of overwriting a file.
   absl::Status create_authority() const;
-  absl::Status issue_certificate(const CertificateRequest& request) const;
+  // Creates a new key. An existing certificate of that name becomes superseded, and stays valid.
+  absl::Status issue_certificate(CertificateRequest request) const;
+  // Copies the certificate of `name` to the superseded or the revoked directory.
+  absl::Status archive_certificate(const std::string& name,
+                                   const std::filesystem::path& archive_directory) const;
 
-  absl::Status renew_certificate(const std::string& name, std::chrono::seconds validity) const;
-
-  // Copies one certificate, its key and the authority's certificate, replacing existing files.
-  absl::Status copy_credentials(const ClusterDirectory& source, const std::string& name) const;
+  // Copies one certificate, its key and the authority's certificate, and for etcd the CRL. Replaces
+  // existing files. The key belongs to `key_owner`, if given, from the moment that it appears.
+  absl::Status copy_credentials(const ClusterDirectory& source, const std::string& name,
+                                std::optional<uid_t> key_owner = {}) const;
   // If `config` has an external etcd, copies its authority's file and makes `config` use the copy.
   absl::Status copy_etcd_authority(ClusterConfig& config) const;
 
  private:
-  AuthorityFiles get_authority_files() const;
-
   std::filesystem::path directory_;
 };
 

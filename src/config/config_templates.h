@@ -46,5 +46,7 @@ absl::StatusOr<std::string> format_etcd_environment(const ClusterDirectory& dire
                                                     const ClusterConfig& cluster,
                                                     const std::string& address,
                                                     const std::filesystem::path& data_directory);
+// The last lines of that environment.
+std::string format_etcd_crl_settings(const ClusterDirectory& directory);
 
 }  // namespace remora

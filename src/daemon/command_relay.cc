@@ -9,14 +9,15 @@
 namespace remora {
 
 absl::StatusOr<std::unique_ptr<CommandRelay>> CommandRelay::start(
-    const std::filesystem::path& config_path) {
+    const std::filesystem::path& config_path, std::shared_ptr<RevocationList> revocations) {
   REMORA_ASSIGN_OR_RETURN(const ClientConfig config, load_relayed_client_config(config_path));
   std::error_code error;  // listen_unix() reports the failure.
   std::filesystem::create_directories(std::filesystem::path(config.socket_path).parent_path(),
                                       error);
   REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
   auto self = std::make_unique<CommandRelay>(std::move(reactor));
-  REMORA_ASSIGN_OR_RETURN(self->network_, create_network(*self->reactor_, config.tls));
+  REMORA_ASSIGN_OR_RETURN(self->network_,
+                          create_network(*self->reactor_, config.tls, std::move(revocations)));
 
   std::vector<std::unique_ptr<rpc::Channel>> channels;
   channels.reserve(config.placement_endpoints.size());

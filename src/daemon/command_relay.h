@@ -7,6 +7,7 @@
 
 #include "reactor/reactor.h"
 #include "rpc/relay.h"
+#include "tls/revocation_list.h"
 
 namespace remora {
 
@@ -17,7 +18,7 @@ class CommandRelay {
  public:
   // Listens on the `socket` of the client configuration at `config_path`.
   static absl::StatusOr<std::unique_ptr<CommandRelay>> start(
-      const std::filesystem::path& config_path);
+      const std::filesystem::path& config_path, std::shared_ptr<RevocationList> revocations);
 
   explicit CommandRelay(std::unique_ptr<Reactor> reactor) : reactor_(std::move(reactor)) {}
   ~CommandRelay();

@@ -16,6 +16,7 @@
 #include "daemon/reactor_threads.h"
 #include "etcd/etcd_store.h"
 #include "frontend/exporter/socket_exporter.h"
+#include "metadata/keys.h"
 #include "monitoring/host_content.h"
 #include "monitoring/placement_content.h"
 #include "network/tls_network.h"
@@ -60,6 +61,17 @@ class SignalHandler {
   static inline std::atomic<bool> has_termination_signal;
 };
 
+// A key that disappears from etcd, as after the loss of its data, stays revoked.
+std::unique_ptr<KeyValueStore::Watch> watch_revocations(
+    KeyValueStore& etcd, const std::shared_ptr<RevocationList>& revocations) {
+  return etcd.watch(metadata::kRevocationPrefix, [revocations](const WatchUpdate& update) {
+    for (const KeyValue& change : update.changes) {
+      revocations->revoke_key(std::string(metadata::get_trailing_name(change.key)));
+    }
+    revocations->mark_loaded();
+  });
+}
+
 // What every daemon has. Objects that use it are destroyed first.
 class Daemon {
  public:
@@ -78,11 +90,14 @@ class Daemon {
     REMORA_ASSIGN_OR_RETURN(auto reactor,
                             Reactor::create({.poll_duration = {}, .name = thread_name}));
     auto daemon = std::make_unique<Daemon>(std::move(reactor));
-    REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls));
+    const auto revocations = std::make_shared<RevocationList>();
+    REMORA_ASSIGN_OR_RETURN(daemon->network_,
+                            create_network(*daemon->reactor_, config.tls, revocations));
     daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls);
+    daemon->revocation_watch_ = watch_revocations(*daemon->etcd_, revocations);
     for (const std::string& path : config.relayed_client_paths) {
       // Without a relay, commands connect to the placement service themselves.
-      if (auto relay = CommandRelay::start(path); relay.ok()) {
+      if (auto relay = CommandRelay::start(path, revocations); relay.ok()) {
         daemon->relays_.push_back(*std::move(relay));
       } else {
         spdlog::error("cannot relay the commands of {}: {}", path,
@@ -125,6 +140,7 @@ class Daemon {
   SignalHandler signal_handler_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<KeyValueStore> etcd_;
+  std::unique_ptr<KeyValueStore::Watch> revocation_watch_;
   std::vector<std::unique_ptr<CommandRelay>> relays_;
   absl::Status start_status_;
 };

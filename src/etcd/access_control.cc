@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
+#include <set>
 #include <thread>
 
 #include "base/status_macros.h"
@@ -21,6 +22,8 @@ using AuthStub = api::Auth::Stub;
 
 constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kRetryDelay = 20ms;
+// Below etcd's default for --max-txn-ops.
+constexpr int kMaxPutCount = 100;
 // etcd requires a user of this name that has the role of this name.
 constexpr const char* kRootName = "root";
 using metadata::kPlacementName;
@@ -115,6 +118,38 @@ class AccessEditor {
     if (owner == cluster_name) return;
     status_ = absl::FailedPreconditionError(
         fmt::format("etcd holds the keys of {}, and can serve only one remora cluster", owner));
+  }
+
+  // The role is last, because check_name_is_available() refuses a user without one.
+  void delete_user_and_role(const std::string& name) {
+    if (has_user(name)) {
+      api::AuthUserDeleteRequest request;
+      request.set_name(name);
+      call(&AuthStub::PrepareAsyncUserDelete, request);
+    }
+    if (has_role(name)) {
+      api::AuthRoleDeleteRequest request;
+      request.set_role(name);
+      call(&AuthStub::PrepareAsyncRoleDelete, request);
+    }
+  }
+
+  // Skips the existing keys, because each put reaches every daemon.
+  void add_revocations(const std::vector<std::string>& key_ids) {
+    std::set<std::string> keys;
+    for (const std::string& key_id : key_ids) keys.insert(metadata::kRevocationPrefix + key_id);
+    api::RangeRequest range;
+    range.set_key(metadata::kRevocationPrefix);
+    range.set_range_end(get_prefix_end(metadata::kRevocationPrefix));
+    const api::RangeResponse existing = call(&api::KV::Stub::PrepareAsyncRange, range);
+    for (const auto& entry : existing.kvs()) keys.erase(entry.key());
+    while (!keys.empty()) {
+      api::TxnRequest request;
+      while (!keys.empty() && request.success_size() < kMaxPutCount) {
+        request.add_success()->mutable_request_put()->set_key(keys.extract(keys.begin()).value());
+      }
+      call(&api::KV::Stub::PrepareAsyncTxn, request);
+    }
   }
 
  private:
@@ -217,6 +252,36 @@ absl::Status grant_external_etcd_access(const std::vector<std::string>& endpoint
                        editor.claim_keys(cluster_name);
                        add_daemons(editor, host_names);
                      });
+}
+
+absl::Status revoke_etcd_access(const std::vector<std::string>& endpoints,
+                                const TlsFiles& administrator,
+                                const std::vector<std::string>& key_ids,
+                                const std::vector<std::string>& host_names) {
+  return edit_access(endpoints, administrator, host_names,
+                     [&](AccessEditor& editor, const std::string& /*administrator_name*/) {
+                       editor.add_revocations(key_ids);
+                       for (const std::string& host : host_names) {
+                         editor.check_name_is_available(host);
+                         editor.delete_user_and_role(host);
+                       }
+                     });
+}
+
+absl::Status check_etcd_connection(const std::string& endpoint, const TlsFiles& files) {
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  EtcdClient client(*reactor, {endpoint}, files);
+  api::RangeRequest request;
+  request.set_key(metadata::kClusterNameKey);
+  request.set_serializable(true);
+  absl::Status status;
+  client.call(&api::KV::Stub::PrepareAsyncRange, request,
+              [&](const absl::StatusOr<api::RangeResponse>& response) {
+                if (!absl::IsPermissionDenied(response.status())) status = response.status();
+                reactor->stop();
+              });
+  reactor->run();
+  return status;
 }
 
 }  // namespace remora

@@ -27,4 +27,14 @@ absl::Status grant_external_etcd_access(const std::vector<std::string>& endpoint
                                         const std::string& cluster_name,
                                         const std::vector<std::string>& host_names);
 
+// Adds `key_ids` to the revoked keys that the daemons watch, and deletes the users and roles of
+// `host_names`, which etcd checks at each request. Idempotent.
+absl::Status revoke_etcd_access(const std::vector<std::string>& endpoints,
+                                const TlsFiles& administrator,
+                                const std::vector<std::string>& key_ids,
+                                const std::vector<std::string>& host_names);
+
+// Succeeds if the member at `endpoint` answers a client with `files`, whatever its permissions.
+absl::Status check_etcd_connection(const std::string& endpoint, const TlsFiles& files);
+
 }  // namespace remora

@@ -15,6 +15,7 @@
 //   copy-limits                          CopyLimits      placement
 //   last-deletion                        (empty)         placement
 //   cluster                              (its name)      set-up, in an external etcd
+//   revocations/KEY_ID                   (empty)         set-up
 //   leader                               Leader          placement
 //
 // Ids are 16 hexadecimal digits. Names satisfy metadata/names.h, so they contain no '/'.
@@ -42,6 +43,7 @@ inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
 inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
+inline constexpr const char* kRevocationPrefix = "/remora/v1/revocations/";
 inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
 inline constexpr const char* kCopyLimitsKey = "/remora/v1/copy-limits";
 inline constexpr const char* kLeaderKey = "/remora/v1/leader";

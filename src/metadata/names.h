@@ -10,6 +10,8 @@ namespace remora::metadata {
 
 // The name in the placement service's certificate.
 inline constexpr const char* kPlacementName = "placement";
+// Follows a host's name in that of the certificate with which it relays commands.
+inline constexpr std::string_view kHypervisorSuffix = ".hypervisor";
 
 // Fail with kInvalidArgument and a message that states the rule.
 absl::Status validate_volume_name(std::string_view name);

@@ -3,6 +3,7 @@
 #include "io/network.h"
 #include "os/file_descriptor.h"
 #include "tls/openssl.h"
+#include "tls/revocation_list.h"
 
 namespace remora {
 
@@ -11,6 +12,7 @@ struct Connection {
   FileDescriptor socket;
   OpenSslPointer<SSL> ssl;  // Null for a Unix socket.
   PeerIdentity peer;
+  RevocationList::Registration registration;
 };
 
 }  // namespace remora

@@ -35,6 +35,17 @@ std::string describe_handshake_error(const SSL* ssl, int ssl_error, int error_nu
   return std::generic_category().message(error_number);
 }
 
+// A failure inside the handshake tells the peer its cause, in a TLS alert.
+int verify_key_is_not_revoked(int is_verified, X509_STORE_CTX* store) {
+  if (is_verified == 0 || X509_STORE_CTX_get_error_depth(store) != 0) return is_verified;
+  const auto* ssl = static_cast<const SSL*>(
+      X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  const auto* revocations = static_cast<const RevocationList*>(SSL_get_app_data(ssl));
+  if (!revocations->is_revoked(get_key_id(X509_STORE_CTX_get0_cert(store)))) return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+  return 0;
+}
+
 }  // namespace
 
 // Thread ownership: the handshake thread. Removes itself from handshakes_ when it finishes.
@@ -66,6 +77,10 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
     connection_.ssl = owner_.context_.create_connection();
     SSL* ssl = connection_.ssl.get();
     REMORA_CHECK(ssl != nullptr && SSL_set_fd(ssl, connection_.socket.get()) == 1);
+    if (owner_.revocations_) {
+      SSL_set_app_data(ssl, owner_.revocations_.get());
+      SSL_set_verify(ssl, SSL_get_verify_mode(ssl), verify_key_is_not_revoked);
+    }
     if (request_.expected_peer_name) {
       SSL_set_connect_state(ssl);
     } else {
@@ -93,11 +108,18 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
   }
 
   void verify_peer() {
-    connection_.peer = get_certificate_identity(SSL_get0_peer_certificate(connection_.ssl.get()));
+    const X509* certificate = SSL_get0_peer_certificate(connection_.ssl.get());
+    connection_.peer = get_certificate_identity(certificate);
     if (request_.expected_peer_name && *request_.expected_peer_name != connection_.peer.name) {
       fail(fmt::format(R"(the peer's certificate names "{}", but "{}" was expected)",
                        connection_.peer.name, *request_.expected_peer_name));
       return;
+    }
+    if (owner_.revocations_) {
+      auto registration =
+          owner_.revocations_->register_socket(get_key_id(certificate), connection_.socket.get());
+      if (!registration.ok()) return fail(std::string(registration.status().message()));
+      connection_.registration = *std::move(registration);
     }
     stop_watching_socket();
     finish(std::move(connection_));
@@ -126,8 +148,11 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
   Timer timer_;
 };
 
-HandshakeThread::HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context)
-    : reactor_(std::move(reactor)), context_(std::move(context)) {
+HandshakeThread::HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context,
+                                 std::shared_ptr<RevocationList> revocations)
+    : reactor_(std::move(reactor)),
+      context_(std::move(context)),
+      revocations_(std::move(revocations)) {
   // The thread inherits a full signal mask: it must not take the process's signals, and OpenSSL's
   // socket writes raise SIGPIPE.
   sigset_t all_signals;
@@ -171,6 +196,8 @@ void HandshakeThread::accept(Reactor& caller, FileDescriptor socket,
         if (handshakes_.size() >= kMaxPendingHandshakes) {
           admitted = absl::UnavailableError(
               fmt::format("{} TLS handshakes are already pending", handshakes_.size()));
+        } else if (revocations_ && !revocations_->is_loaded()) {
+          admitted = absl::UnavailableError("the revoked keys have not been read from etcd yet");
         }
         Handshake::start(*this, std::move(admitted), std::move(request));
       });

@@ -19,8 +19,9 @@ class HandshakeThread {
   // Further incoming connections are closed, which bounds what unauthenticated peers can hold.
   static constexpr size_t kMaxPendingHandshakes = 512;
 
-  // `reactor` is for the new thread alone.
-  HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context);
+  // `reactor` is for the new thread alone. `revocations` may be null.
+  HandshakeThread(std::unique_ptr<Reactor> reactor, TlsContext context,
+                  std::shared_ptr<RevocationList> revocations);
   ~HandshakeThread();
 
   // Drops the pending handshakes. No caller is used afterwards.
@@ -35,6 +36,7 @@ class HandshakeThread {
 
   std::unique_ptr<Reactor> reactor_;
   TlsContext context_;
+  std::shared_ptr<RevocationList> revocations_;
   std::list<Handshake> handshakes_;
   std::thread thread_;
 };

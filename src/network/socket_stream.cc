@@ -90,6 +90,7 @@ void SocketStream::resume_input() {
 
 void SocketStream::adopt_connection(Connection connection) {
   socket_ = std::move(connection.socket);
+  registration_ = std::move(connection.registration);
   peer_ = std::move(connection.peer);
   if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl));
   watch_socket();
@@ -277,6 +278,7 @@ void SocketStream::discard_output() {
 
 void SocketStream::close_socket() {
   if (socket_.is_open()) reactor_->remove_descriptor(socket_.get(), *this);
+  registration_.reset();
   socket_ = {};
 }
 

@@ -90,6 +90,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   StreamQuotas* quotas_ = nullptr;
   StreamHandler* handler_ = nullptr;
   FileDescriptor socket_;
+  RevocationList::Registration registration_;
   PeerIdentity peer_;
   uint32_t watched_events_ = 0;
 

@@ -53,15 +53,16 @@ class TlsNetwork final : public Network {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const TlsFiles& files) {
+absl::StatusOr<std::unique_ptr<Network>> create_network(
+    Reactor& reactor, const TlsFiles& files, std::shared_ptr<RevocationList> revocations) {
   absl::StatusOr<TlsContext> context = TlsContext::load(files);
   if (!context.ok()) return context.status();
   absl::StatusOr<std::unique_ptr<Reactor>> handshake_reactor =
       Reactor::create({.poll_duration = Duration::zero()});
   if (!handshake_reactor.ok()) return handshake_reactor.status();
   return std::make_unique<TlsNetwork>(
-      reactor,
-      std::make_shared<HandshakeThread>(*std::move(handshake_reactor), *std::move(context)));
+      reactor, std::make_shared<HandshakeThread>(*std::move(handshake_reactor), *std::move(context),
+                                                 std::move(revocations)));
 }
 
 std::unique_ptr<Network> share_network(const Network& network, Reactor& reactor) {

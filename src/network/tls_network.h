@@ -6,12 +6,14 @@
 #include "io/network.h"
 #include "reactor/reactor.h"
 #include "tls/certificates.h"
+#include "tls/revocation_list.h"
 
 namespace remora {
 
 // Fails if `files` are unusable, and follows their changes: see tls/tls_context.h.
 // Handshakes run on a thread that the network owns, so they never delay `reactor`.
-absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const TlsFiles& files);
+absl::StatusOr<std::unique_ptr<Network>> create_network(
+    Reactor& reactor, const TlsFiles& files, std::shared_ptr<RevocationList> revocations = nullptr);
 
 // Returns a network for another reactor, with the certificate and the handshake thread of
 // `network`, which create_network() returned.

@@ -103,6 +103,28 @@ TEST_F(NetworkTest, IdentifiesBothPeersAndSendsEarlyOutput) {
   EXPECT_THAT(client.stream->get_peer(), FieldsAre("server", PeerRole::kHost, false));
 }
 
+TEST_F(NetworkTest, AcceptsPeerOnlyAfterRevocationsAreLoadedAndUntilItsKeyIsRevoked) {
+  const auto revocations = std::make_shared<RevocationList>();
+  network = create_network(*reactor, authority.issue({.name = "daemon"}), revocations).value();
+  listener = network->listen("127.0.0.1:0", make_acceptor()).value();
+  Endpoint early_client;
+  early_client.attach_stream(client_network->connect(listener->get_address(), "daemon"));
+  wait_for_close(early_client);
+  EXPECT_EQ(server.stream, nullptr);
+
+  revocations->mark_loaded();
+  client.attach_stream(client_network->connect(listener->get_address(), "daemon"));
+  client.write_text("request");
+  ASSERT_TRUE(wait_for_input(server, "request"));
+
+  revocations->revoke_key(read_certificate(client_files.certificate_path)->key_id);
+  wait_for_close(server);
+  wait_for_close(client);
+  Endpoint late_client;
+  late_client.attach_stream(client_network->connect(listener->get_address(), "daemon"));
+  EXPECT_THAT(wait_for_close(late_client), HasSubstr("certificate revoked"));
+}
+
 TEST_F(NetworkTest, KeepsWorkingAcrossKeyUpdates) {
   const std::string text = make_random_text(TlsSession::kRecordsPerKey + 10);
   client.attach_stream(client_network->connect(listener->get_address(), "server"));

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <openssl/types.h>
+#include <sys/types.h>
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,11 +21,13 @@ struct TlsFiles {
 };
 
 struct AuthorityFiles {
-  std::string certificate_path;
+  std::string certificate_path;  // During a rotation, it also holds the other authority.
   std::string key_path;
 };
 
 inline constexpr std::chrono::seconds kDefaultCertificateValidity = std::chrono::days(3653);
+inline constexpr mode_t kKeyMode = 0600;
+inline constexpr mode_t kCertificateMode = 0644;
 
 struct CertificateRequest {
   std::string name;                 // Also the etcd user name. At most 64 bytes.
@@ -31,6 +35,14 @@ struct CertificateRequest {
   // IP addresses and DNS names. Only etcd's certificates need them: its clients verify the address.
   std::vector<std::string> alternative_names{};
   std::chrono::seconds validity = kDefaultCertificateValidity;
+  std::optional<uint64_t> serial_number{};  // Random by default.
+};
+
+struct CertificateInfo {
+  PeerIdentity identity;
+  std::string key_id;
+  std::chrono::sys_seconds expiry;
+  std::chrono::seconds validity{};  // As requested.
 };
 
 // These two create keys with mode 0600, make their files durable, and fail with kAlreadyExists
@@ -42,13 +54,13 @@ absl::StatusOr<TlsFiles> issue_certificate(const AuthorityFiles& authority,
                                            const std::string& certificate_path,
                                            const std::string& key_path);
 
-// Atomically replaces a certificate of `authority`, or the authority's own, by one that differs
-// only in its serial number and validity. The key stays, so old and new certificates work together.
-absl::Status renew_certificate(const AuthorityFiles& authority, const std::string& certificate_path,
-                               std::chrono::seconds validity);
+absl::StatusOr<CertificateInfo> read_certificate(const std::string& certificate_path);
+absl::StatusOr<uint64_t> read_serial_number(const std::string& certificate_path);
 absl::StatusOr<std::chrono::sys_seconds> read_certificate_expiry(
     const std::string& certificate_path);
 
+// The SHA-256 of the public key, in hexadecimal.
+std::string get_key_id(const X509* certificate);
 // An unknown or missing OU gives role kNone. Neither function verifies the certificate.
 PeerIdentity get_certificate_identity(const X509* certificate);
 absl::StatusOr<PeerIdentity> read_certificate_identity(const std::string& certificate_path);

@@ -8,13 +8,14 @@ import stat
 import subprocess
 import time
 import tomllib
+from datetime import datetime
 
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
 from tests.support.deployment import create_deployment, start_cluster
 from tests.support.etcd import run_etcdctl
-from tests.support.guest import create_filled_guest, run_load, run_tool
+from tests.support.guest import create_filled_guest, run_load
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S
 
@@ -23,13 +24,6 @@ from tests.support.waiting import TIMEOUT_S
 def deployment():
     with create_deployment() as new_deployment:
         yield new_deployment
-
-
-def distribute_certificates(deployment):
-    """Runs the command of docs/deployment.md for each machine."""
-    for target in deployment.directory.glob("*/etc/certificates"):
-        run_tool("rsync", "--existing", "--checksum",
-                 *deployment.administrator.directory.glob("certificates/*.crt"), target)
 
 
 def read_served_certificate(deployment, host):
@@ -51,6 +45,7 @@ def test_cluster_grows_under_load_and_survives_the_loss_of_a_metadata_machine(de
         # Without its key, a host's client can only use the socket.
         hypervisor = deployment.get_machine("host3")
         (hypervisor.directory / "certificates/host3.hypervisor.key").unlink()
+        volume.prepare_migration("host3")
         load.send_command("pause")
         load.resume_on(hypervisor.run("volume migrate db --to host3")["nbd_uri"])
         load.wait_for_writes()
@@ -72,8 +67,9 @@ def test_renewal_reaches_every_new_connection_without_a_restart(deployment):
     with run_load(volume.attach("host0")) as load:
         path.write_text(original[:100])
         assert read_served_certificate(deployment, "host0") == original
+        path.write_text(original)
         deployment.administrator.run("cluster renew")
-        distribute_certificates(deployment)
+        deployment.install_credentials()
         assert read_served_certificate(deployment, "host0") == path.read_text() != original
         # host0 must now connect to each of its peers again.
         for name in ("etcd0", "placement0", "host1"):
@@ -84,11 +80,29 @@ def test_renewal_reaches_every_new_connection_without_a_restart(deployment):
     volume.wait_until_converged()
 
 
+def test_renewal_and_reissue_create_new_keys_and_keep_the_validity(deployment):
+    administrator = deployment.administrator
+    administrator.run(f"cluster init --etcd {deployment.reserve_address()} "
+                      f"--placement {deployment.reserve_address()}")
+    directories = [deployment.issue("client alice --role administrator --days 1"),
+                   deployment.issue("client alice --role administrator")]
+    administrator.run("cluster renew")
+    directories.append(deployment.export("alice"))
+    assert len({(path / "certificates/alice.key").read_text() for path in directories}) == 3
+    for path in directories:
+        expiry = Cluster(path).run("cluster certificates")["certificates"][0]["expires"]
+        assert 23 < (datetime.fromisoformat(expiry).timestamp() - time.time()) / 3600 <= 24
+    assert administrator.run("cluster certificates")["certificates"][1]["superseded_count"] == 2
+
+
 def test_expired_certificate_is_refused_with_its_cause(deployment):
     start_cluster(deployment)
     deployment.administrator.run("cluster renew administrator host0 --days 0.00001")
-    distribute_certificates(deployment)
+    credentials = deployment.export("host0")
     time.sleep(2)
+    with pytest.raises(CommandError, match="host0.crt has expired"):
+        deployment.get_machine("host0").run(f"cluster install {credentials}")
+    shutil.copytree(credentials, deployment.get_machine("host0").directory, dirs_exist_ok=True)
     with pytest.raises(CommandError, match="administrator.crt has expired.*cluster renew"):
         deployment.administrator.run("host list")
     assert re.search(r"host0 .*\(expired\)",
@@ -99,8 +113,8 @@ def test_expired_certificate_is_refused_with_its_cause(deployment):
                             capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 1 and "host0.crt has expired" in result.stderr
 
-    deployment.administrator.run("cluster renew")
-    distribute_certificates(deployment)
+    deployment.administrator.run("cluster renew --days 1")
+    deployment.install_credentials()
     deployment.start("host0")
     deployment.wait_until_up("host0")
     create_filled_guest(deployment.administrator, MIB).check_content()
@@ -226,6 +240,13 @@ def test_cluster_commands_refuse_bad_input_and_change_nothing(deployment):
             ("cluster renew host0 host9", "no certificate named 'host9'"),
             (f"metadata backup {deployment.directory}/backup", "machine of the placement service"),
             (f"metadata recover --backup {deployment.directory}/none", "cannot access '.*/none'"),
+            ("cluster revoke host0 host9", "no certificate named 'host9'"),
+            ("cluster revoke", "expected the names"),
+            ("cluster revoke host0 placement", "pass --superseded"),
+            ("cluster revoke ca", "rotate-authority"),
+            (f"cluster export ca {output}", "must stay"),
+            (f"cluster install {credentials}", "holds a certificate authority"),
+            ("cluster rotate-authority switch", "no rotation"),
             ("cluster renew --days 0", "number of days"),
             (f"join placement {credentials} --address {placement}", "certificate authority")]:
         with pytest.raises(CommandError, match=cause):
@@ -252,6 +273,11 @@ def test_join_refuses_bad_input(deployment):
     assert tomllib.loads(path.read_text())["http_address"] == "0.0.0.0:9400"
     with pytest.raises(CommandError, match="node.toml exists"):
         deployment.join("host0", "host", credentials, options)
+    with pytest.raises(CommandError, match="must not share its user"):
+        deployment.join("host0", "placement", deployment.issue("placement"),
+                        f"--address {placement}")
+    with pytest.raises(CommandError, match="no credentials for 'placement'"):
+        deployment.get_machine("host0").run(f"cluster install {deployment.export('placement')}")
 
     other = Cluster(deployment.directory / "other")
     other.run(f"cluster init --etcd {etcd} --placement {placement}")

@@ -105,7 +105,7 @@ def test_maintenance_waits_for_the_guest_and_admits_no_other(cluster):
 
 
 @pytest.mark.parametrize("is_dead", [False, True])
-def test_removed_host_stays_empty(cluster, is_dead):
+def test_removed_host_stays_empty(cluster, is_dead, tmp_path):
     guest = create_filled_guest(cluster)
     host = guest.volume.get_remote_hosts()[0]
     if is_dead:
@@ -115,7 +115,10 @@ def test_removed_host_stays_empty(cluster, is_dead):
     wait_until(lambda: cluster.run("status"),
                lambda status: status["host_count"] == 4 and status["health"] == "ok")
     guest.volume.wait_until_converged(excluded_host=host)
-    cluster.restart(host)
+    with pytest.raises(CommandError, match="is revoked"):
+        cluster.run(f"dev restart {host}")
+    cluster.run(f"cluster issue host {host} --output {tmp_path / 'credentials'}")
+    cluster.run(f"dev restart {host}")
     cluster.wait_until_empty(host)
     assert cluster.get_host(host)["is_retiring"]
     guest.check_content()

@@ -79,7 +79,7 @@ def test_cycle_ends_only_its_own_drains(cluster):
 
 
 def test_cycle_keeps_a_retirement(cluster):
-    cluster.run("host remove host1")
+    cluster.run("host remove host1 --keep-credentials")
     cluster.run("dev restart host1")
     wait_until(lambda: len(cluster.run("host list")["hosts"]) == 5)
     result = run_orchestrator(cluster, "--method drain --batch-size 1 host1", "true")

@@ -10,6 +10,7 @@ from tests.support.cluster import MIB, Cluster, CommandError
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import Guest, create_filled_guest
 from tests.support.volume import Volume
+from tests.support.waiting import wait_until
 
 pytestmark = [pytest.mark.sanitized, pytest.mark.cluster(nodes=3)]
 
@@ -51,6 +52,22 @@ def test_cli_and_etcdctl_with_a_foreign_certificate_are_refused(cluster, foreign
         foreign_cluster.run("volume create db --size 1GiB")
     with pytest.raises(CommandError, match="db"):
         cluster.run("volume show db")
+
+
+@pytest.mark.cluster(nodes=4)
+def test_daemons_refuse_a_removed_host_also_after_their_restart(cluster):
+    def is_accepted(process_name):
+        return peer.send_frame(cluster, process_name, peer.get_certificate_path(cluster, "host3"),
+                               peer.encode_frame(peer.KEEPALIVE_METHOD_ID)) is not None
+
+    assert is_accepted("host0") and is_accepted("placement")
+    cluster.run("host remove host3")
+    wait_until(lambda: not is_accepted("host0") and not is_accepted("placement"))
+    cluster.kill("host3")
+    cluster.run("dev down")
+    cluster.run("dev up")
+    assert not is_accepted("host0") and not is_accepted("placement")
+    assert "permission denied" in run_dev_etcdctl(cluster, "host3", f"get {KEY_PREFIX}").stderr
 
 
 def test_placement_service_enforces_roles(cluster):

@@ -2,7 +2,9 @@
 
 import getpass
 import os
+import pwd
 import shlex
+import shutil
 import signal
 import socket
 import subprocess
@@ -25,6 +27,7 @@ class Deployment:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self.host_user = getpass.getuser()  # Only root can select another one.
         self.administrator = Cluster(directory / "administrator")
         self._commands: dict[str, list[str | Path]] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -57,10 +60,22 @@ class Deployment:
         self.administrator.run(f"cluster issue {subject} --output {output_directory}")
         return output_directory
 
-    def join(self, name: str, kind: str, credentials: Path, options: str) -> Path:
+    def export(self, certificate_name: str) -> Path:
+        output_directory = Path(tempfile.mkdtemp(prefix="credentials-", dir=self.directory))
+        self.administrator.run(f"cluster export {certificate_name} --output {output_directory}")
+        return output_directory
+
+    def install_credentials(self, *names: str) -> None:
+        """Updates the named machines, or all."""
+        for name in names or self._commands:
+            certificate_name = name if name.startswith("host") else name.rstrip("0123456789")
+            self.get_machine(name).run(f"cluster install {self.export(certificate_name)}")
+
+    def join(self, name: str, kind: str, credentials: Path, options: str,
+             user: str = getpass.getuser()) -> Path:
         """Returns the daemon's configuration file."""
         return Path(self.get_machine(name).run(
-            f"join {kind} {credentials} --user {getpass.getuser()} {options}")["config_path"])
+            f"join {kind} {credentials} --user {user} {options}")["config_path"])
 
     def add_etcd_member(self, name: str, address: str) -> None:
         path = self.join(name, "etcd", self.issue("etcd"),
@@ -79,8 +94,18 @@ class Deployment:
 
     def start_host(self, name: str, options: str = "") -> None:
         path = self.join(name, "host", self.issue(f"host {name}"),
-                         f"{self.get_host_options(name)} {options}")
-        self.start(name, [BUILD_DIRECTORY / "remora", "node", "--config", path])
+                         f"{self.get_host_options(name)} {options}", self.host_user)
+        prefix = []
+        if self.host_user != getpass.getuser():
+            (self.directory / name / "run").mkdir()
+            shutil.chown(self.directory / name / "run", self.host_user)
+            for directory in (self.directory, self.directory / name, self.directory / name / "run"):
+                directory.chmod(0o755)
+            # The capability is for a build directory that is closed to other users.
+            prefix = ["setpriv", f"--reuid={self.host_user}", "--clear-groups",
+                      f"--regid={pwd.getpwnam(self.host_user).pw_gid}",
+                      "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+        self.start(name, [*prefix, BUILD_DIRECTORY / "remora", "node", "--config", path])
 
     def add_host(self, name: str, options: str = "") -> None:
         self.start_host(name, options)
@@ -118,6 +143,15 @@ class Deployment:
     def kill(self, name: str) -> None:
         with self._processes.pop(name) as process:
             process.kill()
+
+    def restart(self, name: str) -> None:
+        self.kill(name)
+        self.start(name)
+
+    def reload_host(self, name: str) -> None:
+        self._log_offsets[name] = len(self.read_log(name))
+        self._processes[name].send_signal(signal.SIGHUP)
+        self.wait_until_up(name)
 
     def read_log(self, name: str) -> str:
         return (self.directory / f"{name}.log").read_text(errors="replace")

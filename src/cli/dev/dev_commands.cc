@@ -135,7 +135,8 @@ CommandResult start_cluster(const fs::path& directory, const DevArguments& argum
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, create_and_lock_directory(directory));
   REMORA_ASSIGN_OR_RETURN(const DevCluster cluster,
                           open_or_create_cluster(directory, arguments.options));
-  const std::vector<std::string> names = cluster.get_process_names();
+  std::vector<std::string> names = cluster.get_process_names();
+  std::erase_if(names, [&](const std::string& name) { return cluster.is_revoked(name); });
   REMORA_ASSIGN_OR_RETURN(const auto process_locks, lock_processes(cluster, names));
   for (const std::string& name : names) {
     REMORA_RETURN_IF_ERROR(check_process_is_stopped(cluster, name, "down"));

@@ -5,7 +5,7 @@
 
 #include "base/status_macros.h"
 #include "cli/client/placement_client.h"
-#include "etcd/access_control.h"
+#include "cli/setup/authority_directory.h"
 #include "os/disk_completion_core.h"
 #include "os/files.h"
 #include "os/supervision.h"
@@ -23,6 +23,11 @@ std::string get_notification_name(const std::string& name) { return name + ".not
 
 absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const std::string& name,
                                                SharedDescriptor stored) {
+  if (cluster.is_revoked(name)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the certificate of {0} is revoked; `remora cluster issue host {0}` creates a new one",
+        name));
+  }
   LaunchOptions options{.working_directory = cluster.get_run_directory(),
                         .lock_path = cluster.get_lock_path(name),
                         .log_path = cluster.get_log_path(name),
@@ -64,8 +69,7 @@ absl::Status start_concurrently(const DevCluster& cluster, const std::vector<std
 absl::Status start_etcd(const DevCluster& cluster) {
   REMORA_ASSIGN_OR_RETURN(const std::string address, cluster.get_listen_address(kEtcdName));
   REMORA_RETURN_IF_ERROR(start_concurrently(cluster, {kEtcdName}));
-  return enable_etcd_access_control({address}, cluster.get_tls_files(kAdministratorName),
-                                    cluster.get_host_names());
+  return AuthorityDirectory(cluster, {.etcd_endpoints = {address}}).restore_etcd_access().status();
 }
 
 absl::StatusOr<StoredDescriptors> stop_concurrently(const DevCluster& cluster,

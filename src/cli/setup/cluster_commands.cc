@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 
 #include "base/status_macros.h"
+#include "cli/setup/authority_directory.h"
+#include "cli/setup/revocation_commands.h"
 #include "config/addresses.h"
 #include "config/config_templates.h"
-#include "etcd/access_control.h"
 #include "metadata/names.h"
 #include "os/files.h"
 
@@ -20,25 +22,6 @@ namespace fs = std::filesystem;
 
 // X.509 limits a certificate's name.
 constexpr size_t kMaxNameBytes = 64 - kHypervisorSuffix.size();
-
-// The administrator's directory, locked against other commands.
-struct Authority {
-  FileDescriptor lock;
-  ClusterDirectory directory;
-  ClusterConfig config;
-};
-
-absl::StatusOr<Authority> open_authority(const fs::path& path) {
-  REMORA_ASSIGN_OR_RETURN(FileDescriptor lock, lock_file(path));
-  ClusterDirectory directory(fs::canonical(path));
-  if (!fs::exists(directory.get_tls_files(kAuthorityName).key_path)) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has no certificate authority; pass the directory of `remora cluster init`",
-                    path.string()));
-  }
-  REMORA_ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(path / kClusterConfigName));
-  return Authority{std::move(lock), std::move(directory), std::move(config)};
-}
 
 absl::StatusOr<ClusterDirectory> create_empty_directory(const fs::path& path,
                                                         std::string_view purpose) {
@@ -71,54 +54,28 @@ absl::Status validate_cluster_config(const ClusterConfig& config) {
   return absl::OkStatus();
 }
 
-absl::Status grant_access(const Authority& authority, const std::vector<std::string>& host_names) {
-  const ClusterConfig& config = authority.config;
-  TlsFiles tls = authority.directory.get_tls_files(kAdministratorName);
-  if (!config.has_external_etcd()) {
-    return enable_etcd_access_control(config.etcd_endpoints, tls, host_names);
-  }
-  REMORA_ASSIGN_OR_RETURN(const std::string cluster_name, authority.directory.read_cluster_name());
-  if (config.etcd_tls.key_path.empty()) {
-    tls.ca_path = config.etcd_tls.ca_path;
-  } else {
-    tls = config.etcd_tls;
-  }
-  return grant_external_etcd_access(config.etcd_endpoints, tls, cluster_name, host_names);
-}
-
-absl::Status check_role_is_unchanged(const ClusterDirectory& directory,
-                                     const CertificateRequest& request) {
+// A name keeps its role, and by default the length of its validity.
+absl::Status inherit_settings(const ClusterDirectory& directory, CertificateRequest& request) {
   const std::string path = directory.get_tls_files(request.name).certificate_path;
   if (!fs::exists(path)) return absl::OkStatus();
-  REMORA_ASSIGN_OR_RETURN(const PeerIdentity identity, read_certificate_identity(path));
-  if (identity.role == request.role) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const CertificateInfo info, read_certificate(path));
+  request.validity = info.validity;
+  if (info.identity.role == request.role) return absl::OkStatus();
   return absl::AlreadyExistsError(
       fmt::format("the name '{}' already has a certificate with role {}", request.name,
-                  get_role_name(identity.role)));
+                  get_role_name(info.identity.role)));
 }
 
-absl::Status issue_or_renew(const ClusterDirectory& directory, const CertificateRequest& request) {
-  return fs::exists(directory.get_tls_files(request.name).certificate_path)
-             ? directory.renew_certificate(request.name, request.validity)
-             : directory.issue_certificate(request);
-}
-
-CommandResult describe_certificates(const ClusterDirectory& directory,
-                                    const std::vector<std::string>& names) {
-  Json certificates = Json::array();
-  Table rows{{"NAME", "ROLE", "EXPIRES"}};
-  for (const std::string& name : names) {
-    const std::string path = directory.get_tls_files(name).certificate_path;
-    REMORA_ASSIGN_OR_RETURN(const PeerIdentity identity, read_certificate_identity(path));
-    REMORA_ASSIGN_OR_RETURN(const auto expiry, read_certificate_expiry(path));
-    const std::string role(get_role_name(identity.role));
-    const std::string time =
-        fmt::format("{:%FT%TZ}", fmt::gmtime(expiry.time_since_epoch().count()));
-    certificates.push_back({{"name", name}, {"role", role}, {"expires", time}, {"path", path}});
-    rows.push_back(
-        {name, role, time + (expiry < std::chrono::system_clock::now() ? " (expired)" : "")});
+absl::StatusOr<std::vector<std::string>> select_unrevoked_certificates(
+    const AuthorityDirectory& authority, const ClusterArguments& arguments) {
+  for (const std::string& name : arguments.names) {
+    if (!authority.is_revoked(name)) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "the certificate '{}' is revoked; only `cluster issue` gives it a new one", name));
   }
-  return Output{{{"certificates", std::move(certificates)}}, format_table(rows)};
+  REMORA_ASSIGN_OR_RETURN(auto names, authority.select_certificates(arguments.names));
+  std::erase_if(names, [&](const std::string& name) { return authority.is_revoked(name); });
+  return names;
 }
 
 // The certificate with which the administrator adds users to etcd is not passed on.
@@ -141,33 +98,39 @@ std::vector<CertificateRequest> make_requests(Subject subject, const ClusterConf
 
 CommandResult issue_credentials(const fs::path& path, const ClusterArguments& arguments,
                                 Subject subject) {
-  REMORA_ASSIGN_OR_RETURN(const Authority authority, open_authority(path));
-  if (subject == Subject::kEtcd && authority.config.has_external_etcd()) {
+  REMORA_ASSIGN_OR_RETURN(const auto authority, AuthorityDirectory::open(path));
+  if (subject == Subject::kEtcd && authority.get_config().has_external_etcd()) {
     return absl::FailedPreconditionError(
         "this cluster uses an existing etcd, since it was created with --etcd-ca");
   }
-  std::vector<CertificateRequest> requests = make_requests(subject, authority.config, arguments);
-  for (const CertificateRequest& request : requests) {
-    REMORA_RETURN_IF_ERROR(check_role_is_unchanged(authority.directory, request));
+  std::vector<CertificateRequest> requests =
+      make_requests(subject, authority.get_config(), arguments);
+  for (CertificateRequest& request : requests) {
+    REMORA_RETURN_IF_ERROR(inherit_settings(authority, request));
+  }
+  if (subject == Subject::kHost) {
+    REMORA_RETURN_IF_ERROR(check_host_name_is_reusable(authority, arguments.name));
   }
   REMORA_ASSIGN_OR_RETURN(const ClusterDirectory output,
                           create_empty_directory(arguments.output_directory, "credentials"));
-  if (subject == Subject::kPlacement) REMORA_RETURN_IF_ERROR(grant_access(authority, {}));
-  if (subject == Subject::kHost) REMORA_RETURN_IF_ERROR(grant_access(authority, {arguments.name}));
+  if (subject == Subject::kEtcd) REMORA_RETURN_IF_ERROR(authority.update_crl());
+  if (subject == Subject::kPlacement) REMORA_RETURN_IF_ERROR(authority.grant_etcd_access({}));
+  if (subject == Subject::kHost)
+    REMORA_RETURN_IF_ERROR(authority.grant_etcd_access({arguments.name}));
 
   std::vector<std::string> names;
   for (CertificateRequest& request : requests) {
-    request.validity = arguments.validity;
-    REMORA_RETURN_IF_ERROR(issue_or_renew(authority.directory, request));
-    REMORA_RETURN_IF_ERROR(output.copy_credentials(authority.directory, request.name));
+    request.validity = arguments.validity.value_or(request.validity);
+    REMORA_RETURN_IF_ERROR(authority.issue_certificate(request));
+    REMORA_RETURN_IF_ERROR(output.copy_credentials(authority, request.name));
     names.push_back(request.name);
   }
   REMORA_RETURN_IF_ERROR(subject == Subject::kClient
                              ? make_client_config(output,
                                                   output.get_directory() / kClientConfigName,
-                                                  authority.config, arguments.name, {})
+                                                  authority.get_config(), arguments.name, {})
                                    .create_file()
-                             : export_cluster_config(output, authority.config));
+                             : export_cluster_config(output, authority.get_config()));
   return describe_certificates(output, names);
 }
 
@@ -221,10 +184,8 @@ CommandResult issue_client(const fs::path& path, const ClusterArguments& argumen
 }
 
 CommandResult restore_etcd_access(const fs::path& path, const ClusterArguments& /*arguments*/) {
-  REMORA_ASSIGN_OR_RETURN(const Authority authority, open_authority(path));
-  REMORA_ASSIGN_OR_RETURN(const std::vector<std::string> hosts,
-                          authority.directory.list_certificates_with_role(PeerRole::kHost));
-  REMORA_RETURN_IF_ERROR(grant_access(authority, hosts));
+  REMORA_ASSIGN_OR_RETURN(const auto authority, AuthorityDirectory::open(path));
+  REMORA_ASSIGN_OR_RETURN(const auto hosts, authority.restore_etcd_access());
   return Output{{{"hosts", hosts}},
                 fmt::format("The placement service and {} have access to etcd.\n",
                             format_count(hosts.size(), "host"))};
@@ -235,23 +196,64 @@ CommandResult list_certificates(const fs::path& path) {
   return describe_certificates(directory, directory.list_certificates());
 }
 
+CommandResult describe_certificates(const ClusterDirectory& directory,
+                                    const std::vector<std::string>& names) {
+  const auto now = std::chrono::system_clock::now();
+  REMORA_ASSIGN_OR_RETURN(const auto superseded,
+                          list_archive(directory.get_superseded_directory()));
+  std::map<std::string, int> superseded_counts;
+  for (const auto& [path, info] : superseded) {
+    if (info.expiry >= now) ++superseded_counts[info.identity.name];
+  }
+  Json certificates = Json::array();
+  Table rows{{"NAME", "ROLE", "EXPIRES"}};
+  for (const std::string& name : names) {
+    const std::string path = directory.get_tls_files(name).certificate_path;
+    REMORA_ASSIGN_OR_RETURN(const CertificateInfo info, read_certificate(path));
+    const std::string role(get_role_name(info.identity.role));
+    const std::string time =
+        fmt::format("{:%FT%TZ}", fmt::gmtime(info.expiry.time_since_epoch().count()));
+    const bool is_revoked = directory.is_revoked(name);
+    const int superseded_count = superseded_counts[name];
+    certificates.push_back({{"name", name},
+                            {"role", role},
+                            {"expires", time},
+                            {"path", path},
+                            {"is_revoked", is_revoked},
+                            {"superseded_count", superseded_count}});
+    std::string note = info.expiry < now ? " (expired)" : "";
+    if (is_revoked) note += " (revoked)";
+    if (superseded_count > 0)
+      note += fmt::format(" ({} superseded, still valid)", superseded_count);
+    rows.push_back({name, role, time + note});
+  }
+  return Output{{{"certificates", std::move(certificates)}}, format_table(rows)};
+}
+
 CommandResult renew_certificates(const fs::path& path, const ClusterArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(path));
-  const ClusterDirectory directory(fs::canonical(path));
-  const std::vector<std::string> all_names = directory.list_certificates();
-  const std::vector<std::string>& names = arguments.names.empty() ? all_names : arguments.names;
+  REMORA_ASSIGN_OR_RETURN(const auto authority, AuthorityDirectory::open(path));
+  REMORA_ASSIGN_OR_RETURN(const auto names, select_unrevoked_certificates(authority, arguments));
   for (const std::string& name : names) {
-    if (!std::ranges::binary_search(all_names, name)) {
-      return absl::NotFoundError(
-          fmt::format("{} has no certificate named '{}'", path.string(), name));
-    }
+    REMORA_RETURN_IF_ERROR(authority.renew_certificate(name, arguments.validity));
   }
+  return describe_certificates(authority, names);
+}
+
+CommandResult export_credentials(const fs::path& path, const ClusterArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const auto authority, AuthorityDirectory::open(path));
+  REMORA_ASSIGN_OR_RETURN(const auto names, select_unrevoked_certificates(authority, arguments));
   for (const std::string& name : names) {
-    // etcd reads the authority's certificate only when it starts, so it must not expire early.
-    REMORA_RETURN_IF_ERROR(directory.renew_certificate(
-        name, name == kAuthorityName ? kDefaultCertificateValidity : arguments.validity));
+    if (name != kAuthorityName && name != kAdministratorName) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("the key of '{}' must stay in {}", name, path.string()));
   }
-  return describe_certificates(directory, names);
+  REMORA_ASSIGN_OR_RETURN(const ClusterDirectory output,
+                          create_empty_directory(arguments.output_directory, "credentials"));
+  for (const std::string& name : names) {
+    if (name == kEtcdName) REMORA_RETURN_IF_ERROR(authority.update_crl());
+    REMORA_RETURN_IF_ERROR(output.copy_credentials(authority, name));
+  }
+  return describe_certificates(output, names);
 }
 
 }  // namespace remora::cli

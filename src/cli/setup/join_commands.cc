@@ -15,6 +15,7 @@
 #include "network/sockets.h"
 #include "os/files.h"
 #include "os/system_error.h"
+#include "os/users.h"
 
 namespace remora::cli {
 namespace {
@@ -42,18 +43,8 @@ void create_public_directories(const fs::path& path) {
   fs::permissions(path, kPublicDirectoryMode);
 }
 
-absl::Status check_same_cluster(const ClusterDirectory& source, const ClusterDirectory& target) {
-  if (!fs::exists(target.get_tls_files(kAuthorityName).certificate_path)) return absl::OkStatus();
-  REMORA_ASSIGN_OR_RETURN(const std::string source_name, source.read_cluster_name());
-  REMORA_ASSIGN_OR_RETURN(const std::string target_name, target.read_cluster_name());
-  if (source_name == target_name) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("{} belongs to {}, but the credentials are of {}",
-                  target.get_directory().string(), target_name, source_name));
-}
-
 absl::StatusOr<Join> prepare_join(const fs::path& directory, const JoinArguments& arguments,
-                                  const char* config_name) {
+                                  const char* config_name, const char* default_user) {
   const ClusterDirectory source(
       fs::weakly_canonical(fs::absolute(arguments.credentials_directory)));
   const ClusterDirectory target(fs::weakly_canonical(fs::absolute(directory)));
@@ -62,22 +53,17 @@ absl::StatusOr<Join> prepare_join(const fs::path& directory, const JoinArguments
     return absl::AlreadyExistsError(config_path.string() +
                                     " exists; edit it, or delete it to join again");
   }
-  if (fs::exists(target.get_tls_files(kAuthorityName).key_path)) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} holds a certificate authority; unset REMORA_CLUSTER, or pass the machine's "
-                    "directory as --cluster",
-                    directory.string()));
-  }
   REMORA_ASSIGN_OR_RETURN(ClusterConfig config,
                           load_cluster_config(source.get_directory() / kClusterConfigName));
   REMORA_RETURN_IF_ERROR(config.set_etcd_certificate(arguments.etcd_tls));
-  REMORA_RETURN_IF_ERROR(check_same_cluster(source, target));
+  REMORA_RETURN_IF_ERROR(check_credentials_target(source, target));
   // Fails if the address is in use, or is not this machine's.
   REMORA_RETURN_IF_ERROR(open_tcp_listener(arguments.address).status());
-  const passwd* user = getpwnam(arguments.user.c_str());
+  const std::string user_name = arguments.user.empty() ? default_user : arguments.user;
+  const passwd* user = getpwnam(user_name.c_str());
   if (user == nullptr) {
     return absl::NotFoundError(
-        fmt::format("unknown user '{}'; install the package, or pass --user", arguments.user));
+        fmt::format("unknown user '{}'; install the package, or pass --user", user_name));
   }
   return Join{source, target, std::move(config), config_path, user->pw_uid, user->pw_gid};
 }
@@ -123,15 +109,34 @@ absl::Status create_store_directories(const Join& join, const HostSettings& host
   return absl::OkStatus();
 }
 
-absl::Status install_credentials(Join& join, const std::vector<std::string>& names) {
+// The keys of etcd and of the placement service control the cluster, so a host's user must not own
+// one.
+absl::Status check_users_are_separate(const Join& join, const std::string& name) {
+  const auto is_privileged = [](const std::string& key_name) {
+    return key_name == kEtcdName || key_name == kPlacementName;
+  };
+  for (const std::string& other_name : join.target.list_certificates()) {
+    const std::string path = join.target.get_tls_files(other_name).key_path;
+    const absl::StatusOr<uid_t> owner = get_file_owner(path);
+    if (owner.ok() && *owner == join.user_id && is_privileged(other_name) != is_privileged(name)) {
+      return absl::FailedPreconditionError(
+          fmt::format("uid {} owns {}, but a host must not share its user with etcd or the "
+                      "placement service; pass another --user",
+                      *owner, path));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status copy_credentials(Join& join, const std::vector<std::string>& names) {
   create_public_directories(join.target.get_certificate_directory());
   for (const std::string& name : names) {
     if (!fs::exists(join.source.get_tls_files(name).key_path)) {
       return absl::NotFoundError(
           fmt::format("{} has no credentials for {}", join.source.get_directory().string(), name));
     }
-    REMORA_RETURN_IF_ERROR(join.target.copy_credentials(join.source, name));
-    REMORA_RETURN_IF_ERROR(transfer_to_user(join, join.target.get_tls_files(name).key_path));
+    REMORA_RETURN_IF_ERROR(check_users_are_separate(join, name));
+    REMORA_RETURN_IF_ERROR(join.target.copy_credentials(join.source, name, join.user_id));
   }
   return join.target.copy_etcd_authority(join.config);
 }
@@ -157,11 +162,29 @@ CommandResult finish_daemon_join(const Join& join, const JoinArguments& argument
 
 }  // namespace
 
+absl::Status check_credentials_target(const ClusterDirectory& source,
+                                      const ClusterDirectory& target) {
+  if (fs::exists(target.get_tls_files(kAuthorityName).key_path)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} holds a certificate authority; unset REMORA_CLUSTER, or pass the machine's "
+                    "directory as --cluster",
+                    target.get_directory().string()));
+  }
+  if (!fs::exists(target.get_tls_files(kAuthorityName).certificate_path)) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const std::string source_name, source.read_cluster_name());
+  REMORA_ASSIGN_OR_RETURN(const std::string target_name, target.read_cluster_name());
+  if (source_name == target_name) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} belongs to {}, but the credentials are of {}",
+                  target.get_directory().string(), target_name, source_name));
+}
+
 CommandResult join_etcd(const fs::path& directory, const JoinArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(Join join, prepare_join(directory, arguments, "etcd.env"));
+  REMORA_ASSIGN_OR_RETURN(Join join,
+                          prepare_join(directory, arguments, kEtcdConfigName, "remora-etcd"));
   REMORA_RETURN_IF_ERROR(check_address_is_listed(arguments.address, join.config.etcd_endpoints));
   const fs::path data_directory = fs::absolute(arguments.etcd_data_directory);
-  REMORA_RETURN_IF_ERROR(install_credentials(join, {kEtcdName}));
+  REMORA_RETURN_IF_ERROR(copy_credentials(join, {kEtcdName}));
   REMORA_ASSIGN_OR_RETURN(
       const std::string text,
       format_etcd_environment(join.target, join.config, arguments.address, data_directory));
@@ -170,17 +193,18 @@ CommandResult join_etcd(const fs::path& directory, const JoinArguments& argument
 }
 
 CommandResult join_placement(const fs::path& directory, const JoinArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(Join join, prepare_join(directory, arguments, "placement.toml"));
+  REMORA_ASSIGN_OR_RETURN(Join join,
+                          prepare_join(directory, arguments, "placement.toml", "remora-placement"));
   REMORA_RETURN_IF_ERROR(
       check_address_is_listed(arguments.address, join.config.placement_endpoints));
-  REMORA_RETURN_IF_ERROR(install_credentials(join, {kPlacementName}));
+  REMORA_RETURN_IF_ERROR(copy_credentials(join, {kPlacementName}));
   const ConfigWriter writer =
       make_placement_config(join.target, join.config_path, join.config, arguments.address);
   return finish_daemon_join(join, arguments, writer, "remora-placement");
 }
 
 CommandResult join_host(const fs::path& directory, const JoinArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(Join join, prepare_join(directory, arguments, "node.toml"));
+  REMORA_ASSIGN_OR_RETURN(Join join, prepare_join(directory, arguments, "node.toml", "remora"));
   REMORA_ASSIGN_OR_RETURN(const auto names,
                           join.source.list_certificates_with_role(PeerRole::kHost));
   if (names.size() != 1) {
@@ -199,7 +223,7 @@ CommandResult join_host(const fs::path& directory, const JoinArguments& argument
   REMORA_RETURN_IF_ERROR(create_store_directories(join, host));
 
   const std::string client_name = host.name + std::string(kHypervisorSuffix);
-  REMORA_RETURN_IF_ERROR(install_credentials(join, {host.name, client_name}));
+  REMORA_RETURN_IF_ERROR(copy_credentials(join, {host.name, client_name}));
   const fs::path client_path = join.target.get_directory() / kClientConfigName;
   const ConfigWriter client = make_client_config(join.target, client_path, join.config, client_name,
                                                  runtime_directory / "commands/hypervisor.sock");

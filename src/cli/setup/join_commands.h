@@ -9,17 +9,23 @@
 
 namespace remora::cli {
 
+inline constexpr const char* kEtcdConfigName = "etcd.env";
+
 // Each command uses the fields that its options set.
 struct JoinArguments {
   std::string credentials_directory;
   std::string address;
   std::string http_address;  // Empty selects the default.
-  std::string user = "remora";
-  TlsFiles etcd_tls;  // Only the certificate and the key, or neither.
+  std::string user;          // Empty selects the user of the daemon's systemd unit.
+  TlsFiles etcd_tls;         // Only the certificate and the key, or neither.
   std::string etcd_data_directory = "/var/lib/remora/etcd";
   std::string runtime_directory = "/run/remora";
   HostSettings host;  // Without the name, the address and the socket directory.
 };
+
+// Fails if `target` holds an authority, or the certificates of another cluster than `source`.
+absl::Status check_credentials_target(const ClusterDirectory& source,
+                                      const ClusterDirectory& target);
 
 // Each adds one daemon's files to `directory`, and starts nothing. Keys and data directories then
 // belong to the daemon's user alone, and everything else is readable by all. The daemon's

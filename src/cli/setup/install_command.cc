@@ -1,0 +1,67 @@
+#include "cli/setup/install_command.h"
+
+#include <absl/strings/match.h>
+#include <fmt/core.h>
+
+#include <map>
+
+#include "base/status_macros.h"
+#include "cli/setup/join_commands.h"
+#include "os/files.h"
+#include "os/users.h"
+#include "tls/authority.h"
+#include "tls/tls_context.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The peers may still have what this machine had, so both generations must accept each other.
+absl::Status check_compatibility(const TlsFiles& installed, const TlsFiles& exported) {
+  absl::Status status = check_issuer(installed.ca_path, exported.certificate_path);
+  status.Update(check_issuer(exported.ca_path, installed.certificate_path));
+  if (status.ok()) return status;
+  return absl::FailedPreconditionError(
+      fmt::format("{}; if these credentials skip a step of a rotation that the other machines have "
+                  "made, or replace a damaged file, pass --force",
+                  std::string(status.message())));
+}
+
+// Releases before 0.4.0 configured no CRL.
+absl::Status enable_etcd_crl(const ClusterDirectory& target) {
+  const fs::path path = target.get_directory() / kEtcdConfigName;
+  REMORA_ASSIGN_OR_RETURN(const std::string environment, read_file(path));
+  if (absl::StrContains(environment, "ETCD_CLIENT_CRL_FILE=")) return absl::OkStatus();
+  return replace_file(path, environment + "\n" + format_etcd_crl_settings(target),
+                      kCertificateMode);
+}
+
+}  // namespace
+
+CommandResult install_credentials(const fs::path& path, const ClusterArguments& arguments) {
+  const ClusterDirectory source(fs::canonical(arguments.credentials_directory));
+  const ClusterDirectory target(fs::canonical(path));
+  REMORA_RETURN_IF_ERROR(check_credentials_target(source, target));
+  std::map<std::string, uid_t> key_owners;
+  for (const std::string& name : source.list_certificates()) {
+    if (name == kAuthorityName) continue;
+    const TlsFiles installed = target.get_tls_files(name);
+    if (!fs::exists(installed.key_path)) {
+      return absl::NotFoundError(
+          fmt::format("{} has no credentials for '{}'; export only the names that it has",
+                      path.string(), name));
+    }
+    REMORA_ASSIGN_OR_RETURN(key_owners[name], get_file_owner(installed.key_path));
+    REMORA_RETURN_IF_ERROR(TlsContext::load(source.get_tls_files(name)).status());
+    if (arguments.is_forced) continue;
+    REMORA_RETURN_IF_ERROR(check_compatibility(installed, source.get_tls_files(name)));
+  }
+  for (const auto& [name, owner] : key_owners) {
+    REMORA_RETURN_IF_ERROR(target.copy_credentials(source, name, owner));
+  }
+  if (key_owners.contains(kEtcdName)) REMORA_RETURN_IF_ERROR(enable_etcd_crl(target));
+  return list_certificates(path);
+}
+
+}  // namespace remora::cli

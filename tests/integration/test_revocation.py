@@ -1,0 +1,143 @@
+"""The revocation of certificates, and the rotation of the authority."""
+
+import shutil
+import tomllib
+
+import pytest
+
+from tests.support.cluster import MIB, Cluster, CommandError
+from tests.support.deployment import create_deployment, start_cluster
+from tests.support.etcd import run_etcdctl
+from tests.support.guest import create_filled_guest, run_load
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def deployment():
+    with create_deployment() as new_deployment:
+        start_cluster(new_deployment)
+        yield new_deployment
+
+
+def read_from_etcd(deployment, client, name):
+    config = tomllib.loads((deployment.administrator.directory / "cluster.toml").read_text())
+    return run_etcdctl(config["etcd_endpoints"][0], client.directory / "certificates", name,
+                       "get /remora/v1/cluster")
+
+
+def restart_etcd(deployment):
+    deployment.restart("etcd0")
+    wait_until(lambda: read_from_etcd(deployment, deployment.administrator, "administrator"),
+               lambda result: result.returncode == 0, "etcd")
+
+
+def wait_until_refused(client, cause="certificate revoked"):
+    def get_error():
+        try:
+            client.run("host list")
+        except CommandError as error:
+            return str(error)
+    assert cause in wait_until(get_error, description="a refusal")
+
+
+@pytest.mark.sanitized
+def test_removed_host_loses_its_open_connections_and_its_etcd_user(deployment):
+    deployment.add_host("host3")
+    administrator, host = deployment.administrator, deployment.get_machine("host3")
+    guest = create_filled_guest(administrator, MIB)
+    assert host.run("volume show db")["owner"] == "host0"
+    assert read_from_etcd(deployment, host, "host3").returncode == 0
+    with pytest.raises(CommandError, match="cannot revoke.*--keep-credentials"):
+        Cluster(deployment.issue("client alice --role administrator")).run("host remove host3")
+
+    administrator.run("host remove host3")
+    assert "permission denied" in read_from_etcd(deployment, host, "host3").stderr
+    wait_until_refused(host)
+    assert not [entry for entry in administrator.run("cluster renew")["certificates"]
+                if "host3" in entry["name"]]
+    with pytest.raises(CommandError, match="is revoked"):
+        administrator.run("cluster renew host3")
+    assert "host3" not in administrator.run("cluster grant-etcd-access")["hosts"]
+    guest.write()
+    guest.check_content()
+
+
+def test_name_of_a_revoked_host_is_reused_only_once_etcd_has_the_crl(deployment):
+    previous = Cluster(deployment.issue("host host3"))
+    deployment.administrator.run("cluster revoke host3")
+    with pytest.raises(CommandError, match="still accepts the revoked certificate"):
+        deployment.issue("host host3")
+    deployment.install_credentials("etcd0")
+    deployment.add_host("host3")
+    assert "deadline exceeded" in read_from_etcd(deployment, previous, "host3").stderr
+    # etcd does not even accept the connection of a client.
+    assert "deadline exceeded" in read_from_etcd(
+        deployment, deployment.get_machine("host3"), "host3.hypervisor").stderr
+
+
+def test_revocation_outlasts_a_reissue_a_restart_and_the_loss_of_etcd(deployment):
+    previous = Cluster(deployment.issue("client alice --role administrator"))
+    previous.run("host list")
+    deployment.administrator.run("cluster revoke alice")
+    current = Cluster(deployment.issue("client alice --role administrator"))
+    deployment.kill("etcd0")
+    shutil.rmtree(deployment.directory / "etcd0/data/member")
+    deployment.start("etcd0")
+    deployment.administrator.run("cluster grant-etcd-access")
+    wait_until(lambda: all("the metadata is frozen" in deployment.read_log(f"host{index}")
+                           for index in range(3)))
+    deployment.get_machine("placement0").run("metadata recover")
+    deployment.restart("placement0")
+    deployment.wait_until_up("host0")
+    current.run("host list")
+    with pytest.raises(CommandError, match="certificate revoked"):
+        previous.run("host list")
+
+
+def test_superseded_certificates_of_all_daemons_are_revoked_under_load(deployment):
+    administrator = deployment.administrator
+    client = Cluster(deployment.issue("client alice --role read-only"))
+    volume = Volume(administrator, "db", 8 * MIB)
+    with run_load(volume.attach("host0")) as load:
+        administrator.run("cluster renew")
+        deployment.install_credentials()
+        client.run("host list")
+        administrator.run("cluster revoke --superseded")
+        wait_until_refused(client)
+        client.run(f"cluster install {deployment.export('alice')}")
+        client.run("host list")
+        load.migrate(volume, "host1")
+        load.wait_for_writes()
+    volume.wait_until_converged()
+
+
+def test_authority_is_rotated_under_load(deployment):
+    administrator = deployment.administrator
+    client = Cluster(deployment.issue("client alice --role administrator"))
+    volume = Volume(administrator, "db", 8 * MIB)
+    with run_load(volume.attach("host0")) as load:
+        for step, premature_step, cause in [("prepare", "switch", "step `prepare`"),
+                                            ("switch", "finish", "step `switch`"),
+                                            ("finish", "finish", "no rotation")]:
+            administrator.run(f"cluster rotate-authority {step}")
+            with pytest.raises(CommandError, match=cause):
+                administrator.run(f"cluster rotate-authority {premature_step}")
+            for host in ("host0", "host1", "host2"):
+                deployment.install_credentials(host)
+                deployment.reload_host(host)
+                load.wait_for_writes()
+            deployment.install_credentials("etcd0", "placement0")
+            restart_etcd(deployment)
+            deployment.restart("placement0")
+            deployment.wait_until_up("host0")
+        load.migrate(volume, "host1")
+        load.wait_for_writes()
+    volume.wait_until_converged()
+
+    with pytest.raises(CommandError, match="skip a step"):
+        client.run(f"cluster install {deployment.export('alice')}")
+    shutil.copy(administrator.directory / "certificates/ca.crt", client.directory / "certificates")
+    wait_until_refused(client, "unknown ca")
+    client.run(f"cluster install {deployment.export('alice')} --force")
+    client.run("host list")
