@@ -93,6 +93,10 @@ void add_libvirt_hook_command(CLI::App& app, Arguments& arguments) {
       .add_option("--link-directory", hook.link_directory,
                   "Where the disks' socket paths start (default " + hook.link_directory + ")")
       ->type_name("DIR");
+  command
+      .add_option("--pid-directory", hook.pid_directory,
+                  "Holds libvirt's pid file of each domain (default " + hook.pid_directory + ")")
+      ->type_name("DIR");
   add_parsed_option(command, "--start-timeout", "SECONDS", hook.start_timeout, parse_seconds,
                     "How long a domain's start waits for the daemon and the cluster (default 90)");
 }

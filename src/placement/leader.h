@@ -32,6 +32,8 @@ class Leader {
     return reconciler_.get_pacer().prioritize_command();
   }
 
+  Context get_context() const { return context_; }
+
   template <class Commands>
   Commands& get_commands() {
     return std::get<Commands&>(

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "metadata/generation_guard.h"
+#include "placement/commands/authorization.h"
 #include "placement/events/command_event.h"
 #include "placement/events/event_log.h"
 #include "placement/expiring_stream.h"
@@ -27,6 +28,11 @@ template <class Request>
 bool is_repetition(const Request& request) {
   if constexpr (requires { request.is_repeated(); }) return request.is_repeated();
   return false;
+}
+
+template <class Commands>
+bool is_awaited_by_guest(const rpc::RawMethod& method) {
+  return std::is_same_v<Commands, AttachmentCommands> && method.roles == rpc::kHypervisors;
 }
 
 // One method serves both `host drain` and `host undrain`.
@@ -104,27 +110,34 @@ class PlacementService::Instance {
   void add_command(const rpc::Method<Request, Response>& method,
                    void (Commands::*command)(const Request&, ResultCallback<Response>)) {
     Request::GetDescriptor();  // The first use of reflection is too slow for a migration's pause.
-    server_.add_handler(method, [this, method, command](const Request& request,
-                                                        rpc::Responder responder) {
-      if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
-      // The caches may be wrong. A prepared migration's switchover does not depend on them.
-      if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
-        return responder.fail(store_.get_status());
-      }
-      std::optional<placement::CommandEvent> event;
-      if (method.roles != rpc::kReaders && !is_repetition(request)) {
-        event.emplace(event_log_.get_recorder(), responder.get_caller_name(),
-                      get_command_name(method, request), request);
-      }
-      // A guest waits for a hypervisor's command.
-      auto priority = method.roles == rpc::kHypervisors ? leader_->prioritize_command() : nullptr;
-      (leader_->get_commands<Commands>().*command)(
-          request, [responder = std::move(responder), priority = std::move(priority),
-                    event = std::move(event)](absl::StatusOr<Response> result) mutable {
+    server_.add_handler(
+        method, [this, method, command](const Request& request, rpc::Responder responder) {
+          if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
+          // The caches may be wrong. A prepared migration's switchover does not depend on them.
+          if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
+            return responder.fail(store_.get_status());
+          }
+          const PeerIdentity caller = responder.get_caller();
+          std::optional<placement::CommandEvent> event;
+          if (method.roles != rpc::kReaders && !is_repetition(request)) {
+            event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
+                          request);
+          }
+          auto priority =
+              is_awaited_by_guest<Commands>(method) ? leader_->prioritize_command() : nullptr;
+          auto reply = [caller, responder = std::move(responder), priority = std::move(priority),
+                        event = std::move(event)](absl::StatusOr<Response> result) mutable {
+            if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
+              if (result.ok()) placement::redact_volume(caller, *result);
+            }
             send_result(responder, result);
             if (event) event->record_outcome(result.status());
-          });
-    });
+          };
+          placement::authorize_command(
+              leader_->get_context(), caller, method, request,
+              placement::on_success(std::move(reply),
+                                    std::bind_front(command, &leader_->get_commands<Commands>())));
+        });
   }
 
   template <class Response>

@@ -86,6 +86,7 @@ constexpr RoleSet make_role_set(std::initializer_list<PeerRole> roles) {
 // The placement service has an administrator's certificate.
 inline constexpr RoleSet kHosts = make_role_set({PeerRole::kHost});
 inline constexpr RoleSet kAdministrators = make_role_set({PeerRole::kAdministrator});
+// placement/commands/authorization.h limits a hypervisor further.
 inline constexpr RoleSet kHypervisors = kAdministrators | make_role_set({PeerRole::kHypervisor});
 inline constexpr RoleSet kReaders = kHypervisors | make_role_set({PeerRole::kReadOnly});
 
@@ -135,8 +136,8 @@ inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kInspec
 inline constexpr Method<proto::ReadTapRequest, proto::ReadTapResponse> kReadTap{{218, "read tap", kAdministrators}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
-inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kAdministrators}};
-inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{{65, "volume delete", kAdministrators}};
+inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kHypervisors}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{{65, "volume delete", kHypervisors}};
 inline constexpr Method<proto::AttachVolumeRequest, proto::AttachmentInfo> kAttachVolume{{66, "volume attach", kHypervisors}};
 inline constexpr Method<proto::DetachVolumeRequest, proto::Empty> kDetachVolume{{67, "volume detach", kHypervisors}};
 inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kPrepareMigration{{68, "volume prepare-migration", kHypervisors}};
@@ -157,11 +158,11 @@ inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHo
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{{153, "volume resize", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{{154, "volume limit", kAdministrators}};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kAdministrators}};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kHypervisors}};
 inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{{240, "copies limit", kAdministrators}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
 inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{{219, "volume export", kAdministrators}};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{{220, "volume restore", kAdministrators}};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{{220, "volume restore", kHypervisors}};
 // The placement service forwards these two to the host.
 inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{{200, "host discard-store", kAdministrators}};
 inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{{201, "host readmit-store", kAdministrators}};

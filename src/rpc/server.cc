@@ -19,7 +19,7 @@ class ServerConnection final : public StreamHandler,
     if (stream_) write_frame(*stream_, frame);
   }
 
-  std::string get_peer_name() const { return stream_ ? stream_->get_peer().name : ""; }
+  PeerIdentity get_peer() const { return stream_ ? stream_->get_peer() : PeerIdentity(); }
 
   // Removes this connection from the server, which may destroy it.
   void close() {
@@ -135,9 +135,9 @@ StatusCallback make_status_reply(Responder responder) {
   };
 }
 
-std::string Responder::get_caller_name() const {
+PeerIdentity Responder::get_caller() const {
   const std::shared_ptr<ServerConnection> connection = connection_.lock();
-  return connection ? connection->get_peer_name() : "";
+  return connection ? connection->get_peer() : PeerIdentity();
 }
 
 void Responder::reject(const absl::Status& status) {

@@ -36,8 +36,8 @@ class Responder {
   void fail(const absl::Status& status);
   // Replies with an empty body if `status` is ok, and fails otherwise.
   void finish(const absl::Status& status);
-  // The name in the caller's certificate. Empty once the call is answered or its connection closed.
-  std::string get_caller_name() const;
+  // From the caller's certificate. Empty once the call is answered or its connection closed.
+  PeerIdentity get_caller() const;
 
  private:
   friend class Server;

@@ -39,13 +39,18 @@ def test_command_bypasses_a_paused_or_dead_daemon_and_never_runs_twice(deploymen
     deployment.add_host("host3")
     volume = create_filled_guest(deployment.administrator, MIB).volume
     hypervisor = deployment.get_machine("host3")
+    volume.prepare_migration("host3")
     deployment.pause("host3")
-    hypervisor.run("volume migrate db --to host1")
+    hypervisor.run("volume abort-migration db")
+    assert volume.get_status()["migration_destination"] is None
+    volume.migrate("host1")
     volume.migrate("host0")
     status = volume.get_status()
     deployment.resume("host3")
     deployment.wait_until_up("host3")
     assert hypervisor.run("volume show db")["owner"] == "host0"
+    events = hypervisor.run("events --actor host3.hypervisor")["events"]
+    assert len(events) == 1
     deployment.kill("host3")
     assert hypervisor.run("volume show db")["epoch"] == status["epoch"]
 

@@ -5,6 +5,7 @@ tests/qemu/test_libvirt.py runs it under real libvirt daemons.
 
 import os
 import subprocess
+import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -259,3 +260,53 @@ def test_domain_without_volumes_needs_no_cluster():
         for operation in ("migrate", "prepare", "started", "release"):
             domain.run_hook(operation)
         assert not domain.link_directory.exists()
+
+
+def test_only_the_domain_of_a_volume_brings_it_to_another_host(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    deployment.add_host("host3")
+    assert deployment.get_machine("host3").run("volume show data")["vm"]["uuid"] == ""
+    other_domain = Domain(deployment, "host3", domain_uuid=uuid.uuid4())
+    with pytest.raises(CommandError, match="not handed to host 'host3'"):
+        other_domain.receive_migration()
+    source.write_all()
+    source.stop()
+    with pytest.raises(CommandError, match="not handed to host 'host3'"):
+        other_domain.start()
+    Domain(deployment, "host3").start().write_all()
+
+
+# Like libvirt, locks the pid file and then changes to QEMU's user.
+QEMU_MOCK = """
+import fcntl, nbd, os, sys
+pid_file = open(sys.argv[1], "w")
+fcntl.lockf(pid_file, fcntl.LOCK_EX)
+os.setgroups([]), os.setgid(60003), os.setuid(60003)
+nbd.NBD().connect_unix(sys.argv[2])
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs processes as other users")
+def test_unprivileged_hook_opens_a_disk_only_to_the_process_of_its_domain(deployment, volumes):
+    deployment.host_user = "nobody"
+    deployment.add_host("host3")
+    unreserved_socket = volumes[1].attach("host3").partition("socket=")[2]
+    os.chmod(os.path.dirname(unreserved_socket), 0o2751)
+    domain = Domain(deployment, "host3", ["data"])
+    domain.run_hook("prepare", "--pid-directory", deployment.directory)
+    assert (domain.link_directory / "data/domain").owner() == "nobody"
+    socket = domain.link_directory / "data/nbd"
+
+    def can_connect(domain_name, path):
+        return subprocess.run([sys.executable, "-c", QEMU_MOCK,
+                               deployment.directory / f"{domain_name}.pid", path],
+                              umask=0o022, timeout=TIMEOUT_S).returncode == 0
+
+    for _ in range(2):
+        assert can_connect("web", socket)
+        assert not can_connect("other", socket)
+        assert not can_connect("web", unreserved_socket)
+        deployment.restart("host3")
+        deployment.wait_until_up("host3")
+    domain.run_hook("release")
+    assert list(deployment.directory.glob("host3/run/guests/*.pid")) == []

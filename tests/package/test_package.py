@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the repository."""
 
 import json
+import os
 import re
 import subprocess
 import tomllib
@@ -8,6 +9,7 @@ import tomllib
 import pytest
 
 from tests.support.cluster import Cluster
+from tests.support.deployment import create_deployment
 from tests.support.guest import run_tool
 
 pytestmark = pytest.mark.timeout(3600)  # Includes building remora.
@@ -34,11 +36,33 @@ def test_every_link_in_the_docs_has_a_target(root):
 
 def test_systemd_accepts_the_units(root, tmp_path):
     for path in root.glob("lib/systemd/system/*"):
-        (tmp_path / path.name).write_text(path.read_text().replace(
-            "=/usr/bin/remora", f"={root}/usr/bin/remora"))
+        (tmp_path / path.name).write_text(re.sub(
+            "(/usr/(bin|libexec)/remora)", rf"{root}\1", path.read_text()))
     units = sorted(tmp_path.iterdir())
     result = subprocess.run(["systemd-analyze", "verify", "--man=no", *units], capture_output=True)
     assert (len(units), result.returncode, result.stderr) == (3, 0, b"")
+
+
+def test_each_unit_has_a_user_of_its_own(root):
+    users = [re.search(r"(?m)^User=(.*)", path.read_text())[1]
+             for path in root.glob("lib/systemd/system/*")]
+    assert sorted(users) == sorted(
+        re.findall(r"(?m)^u (\S+)", (root / "usr/lib/sysusers.d/remora.conf").read_text()))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changes the owners of files")
+def test_units_take_only_their_own_files_from_the_previous_user(root):
+    with create_deployment() as deployment:
+        etcd, placement = deployment.reserve_address(), deployment.reserve_address()
+        deployment.administrator.run(f"cluster init --etcd {etcd} --placement {placement}")
+        deployment.add_etcd_member("machine", etcd)
+        path = deployment.join("machine", "placement", deployment.issue("placement"),
+                               f"--address {placement}")
+        for user, config_path in [("daemon", path), ("nobody", path.with_name("etcd.env"))]:
+            run_tool(root / "usr/libexec/remora/transfer-files", "root", user, config_path)
+        assert {file.name: file.owner() for file in path.parent.glob("**/*")
+                if file.owner() != "root"} == {"placement.key": "daemon", "etcd.key": "nobody"}
+        assert {file.owner() for file in path.parents[1].glob("data/**/*")} == {"nobody"}
 
 
 def test_packaged_programs_drain_a_host_under_load(root, tmp_path):

@@ -139,15 +139,15 @@ class LibvirtHost(GuestShell):
 
 @contextmanager
 def run_libvirt_host(deployment: Deployment, name: str) -> Iterator[LibvirtHost]:
-    """QEMU runs as libvirt-qemu, and reaches the sockets through a group, as on a packaged host."""
+    """QEMU runs as libvirt-qemu, outside the group of the sockets, as on a packaged host."""
     host_directory = deployment.directory / name
     directory = host_directory / "libvirt"
     (directory / "migration").mkdir(parents=True)
     for path in (deployment.directory, host_directory, host_directory / "run", directory):
         path.chmod(0o755)
-    for path, mode in ((host_directory / "run/guests", 0o750), (directory / "migration", 0o770)):
-        os.chown(path, 0, QEMU_GROUP_ID)
-        path.chmod(stat.S_ISGID | mode)
+    (host_directory / "run/guests").chmod(stat.S_ISGID | 0o751)
+    os.chown(directory / "migration", 0, QEMU_GROUP_ID)
+    (directory / "migration").chmod(stat.S_ISGID | 0o770)
     # When process 1 of the PID namespace ends, the kernel kills libvirtd and every QEMU.
     with subprocess.Popen(
             ["unshare", "--mount", "--uts", "--pid", "--mount-proc", "--kill-child",

@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -91,6 +92,7 @@ def error_policy():
 def site(frontend, error_policy):
     xml = make_domain_xml(frontend, DEVICES, error_policy)
     with create_deployment() as deployment:
+        deployment.host_user = "nobody"
         start_cluster(deployment)
         with (run_libvirt_host(deployment, "host0") as source,
               run_libvirt_host(deployment, "host1") as destination):
@@ -99,6 +101,13 @@ def site(frontend, error_policy):
 
 def test_volumes_follow_start_migrate_and_destroy(site, frontend):
     assert site.get_hosts() == {("host0", None)}
+    link = site.source.root_directory / "run/remora-libvirt/vdb/nbd"
+    qemu_id = (site.source.root_directory / "run/libvirt/qemu/vm.pid").read_text()
+    other_process = subprocess.run(
+        ["qemu-io", "--format=raw", "--cmd=read 0 4k", f"nbd+unix://?socket={link.readlink()}"],
+        user=(site.source.root_directory / "proc" / qemu_id).stat().st_uid, cwd="/")
+    assert other_process.returncode != 0
+    wait_until(lambda: "does not hold the lock" in site.deployment.read_log("host0"))
     load = WriteLoad(site.source)
     load.wait_for_round(site.source)
     for source, destination in [(site.source, site.destination), (site.destination, site.source)]:

@@ -22,12 +22,14 @@ struct ReleaseResult {
   bool is_unreturnable = false;
 };
 
+// `domain_uuid` authorizes a detach from another host than this one.
 absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
-                              const std::string& host) {
+                              const std::string& host, const std::string& domain_uuid = "") {
   proto::DetachVolumeRequest request;
   request.set_name(volume);
   request.set_host(host);
   request.set_ignores_vm(true);
+  request.mutable_vm()->set_uuid(domain_uuid);
   return client.call_once(rpc::kDetachVolume, request).status();
 }
 
@@ -109,7 +111,8 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
 }
 
 absl::Status handle_guest_exit(const std::filesystem::path& cluster_directory,
-                               const std::string& host, const std::set<std::string>& volumes) {
+                               const std::string& host, const std::string& domain_uuid,
+                               const std::set<std::string>& volumes) {
   std::map<std::string, ReleaseResult> results;
   for (const std::string& volume : volumes) results.try_emplace(volume);
   absl::Status status = run_for_each_volume(
@@ -124,7 +127,7 @@ absl::Status handle_guest_exit(const std::filesystem::path& cluster_directory,
       cluster_directory, volumes, [&](PlacementClient& client, const std::string& volume) {
         const std::string& stale_source = results.at(volume).returned_to;
         return stale_source.empty() ? absl::OkStatus()
-                                    : detach_from_host(client, volume, stale_source);
+                                    : detach_from_host(client, volume, stale_source, domain_uuid);
       }));
   return status;
 }

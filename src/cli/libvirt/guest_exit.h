@@ -26,6 +26,7 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
 //
 // Handles the volumes in parallel. Continues after an error, and returns the first one.
 absl::Status handle_guest_exit(const std::filesystem::path& cluster_directory,
-                               const std::string& host, const std::set<std::string>& volumes);
+                               const std::string& host, const std::string& domain_uuid,
+                               const std::set<std::string>& volumes);
 
 }  // namespace remora::cli

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/libvirt/guest_exit.h"
+#include "cli/libvirt/hook_user.h"
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "cli/libvirt/parallel_volumes.h"
@@ -51,6 +52,8 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
                           const LibvirtDomain& domain, const LibvirtLinks& links,
                           const rpc::Method<Request, proto::AttachmentInfo>& method,
                           Duration retry_period) {
+  // remora-activate repeats `prepare` for running domains, which must keep their links.
+  const std::set<std::string> earlier_claims = links.list_claimed_volumes();
   const auto link_volume = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
     REMORA_RETURN_IF_ERROR(links.claim_volume(volume));
     Request request;
@@ -61,10 +64,9 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
     const auto attachment = request_attachment(client, method, request, retry_period);
     // After any other error, the request may have been applied.
     if (absl::IsFailedPrecondition(attachment.status()) || absl::IsNotFound(attachment.status())) {
-      links.remove_claim(volume);
+      if (!earlier_claims.contains(volume)) links.remove_claim(volume);
     }
-    if (attachment.ok()) links.link_sockets(volume, *attachment);
-    return attachment.status();
+    return attachment.ok() ? links.link_sockets(volume, *attachment) : attachment.status();
   };
   return run_for_each_volume(cluster_directory, domain.volumes, link_volume);
 }
@@ -102,13 +104,14 @@ absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLink
 }
 
 // Uses the claims and not the XML, which lacks a disk that was unplugged.
-absl::Status release_domain(const fs::path& cluster_directory, const LibvirtLinks& links) {
+absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
+                            const LibvirtLinks& links) {
   links.remove_incoming_mark();
   const std::set<std::string> volumes = links.list_claimed_volumes();
   if (volumes.empty()) return absl::OkStatus();
   const auto host = load_host_name(cluster_directory);
   absl::Status status =
-      host.ok() ? handle_guest_exit(cluster_directory, *host, volumes) : host.status();
+      host.ok() ? handle_guest_exit(cluster_directory, *host, domain.uuid, volumes) : host.status();
   for (const std::string& volume : volumes) links.remove_claim(volume);
   return status;
 }
@@ -117,8 +120,9 @@ absl::Status run_operation(const fs::path& cluster_directory,
                            const LibvirtHookArguments& arguments) {
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
-  const LibvirtLinks links(arguments.link_directory, domain.uuid);
-  if (arguments.operation == "release") return release_domain(cluster_directory, links);
+  const LibvirtLinks links(arguments.link_directory, domain.uuid,
+                           fmt::format("{}/{}.pid", arguments.pid_directory, domain.name));
+  if (arguments.operation == "release") return release_domain(cluster_directory, domain, links);
   if (domain.volumes.empty()) return absl::OkStatus();
   // libvirt runs no `release` if it fails between `migrate` and `prepare`, so this only marks.
   if (arguments.operation == "migrate") return links.mark_incoming();
@@ -132,6 +136,7 @@ absl::Status run_operation(const fs::path& cluster_directory,
 
 CommandResult run_libvirt_hook(const fs::path& cluster_directory,
                                const LibvirtHookArguments& arguments) {
+  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
   REMORA_RETURN_IF_ERROR(run_operation(cluster_directory, arguments));
   return Output{.json = Json::object()};
 }

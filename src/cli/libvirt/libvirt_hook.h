@@ -12,11 +12,13 @@ namespace remora::cli {
 struct LibvirtHookArguments {
   std::string operation;  // migrate, prepare, started or release.
   std::string link_directory = "/run/remora-libvirt";
+  std::string pid_directory = "/run/libvirt/qemu";
   Duration start_timeout = 90s;
 };
 
 // Reads the domain's XML from stdin. Prints nothing, since libvirt would parse it as new XML.
-// For a domain without remora disks, it neither reads `cluster_directory` nor contacts the cluster.
+// As root, it first changes to the user of the host's daemon. For a domain without remora disks, it
+// neither needs `cluster_directory` nor contacts the cluster.
 CommandResult run_libvirt_hook(const std::filesystem::path& cluster_directory,
                                const LibvirtHookArguments& arguments);
 

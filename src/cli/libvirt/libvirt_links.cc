@@ -6,6 +6,7 @@
 #include "cli/client/nbd_writer.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "os/files.h"
+#include "os/socket_access.h"
 
 namespace remora::cli {
 namespace {
@@ -16,15 +17,23 @@ constexpr const char* kClaimFileName = "domain";
 // libvirt runs `prepare` right after `migrate`, but other hooks may run in between.
 constexpr Duration kIncomingMarkLifetime = 10s;
 
-// QEMU's user must be able to follow the links. The sockets' own permissions guard the data.
+// QEMU's user must be able to follow the links. The daemon checks who connects.
 void create_searchable_directory(const fs::path& path) {
   fs::create_directory(path);
   fs::permissions(path, fs::perms::owner_all | fs::perms::group_exec | fs::perms::others_exec);
 }
 
-void replace_link(const fs::path& path, const std::string& target) {
+void remove_link(const fs::path& path) {
+  if (fs::is_symlink(path)) remove_socket_reservation(fs::read_symlink(path));
   fs::remove(path);
-  if (!target.empty()) fs::create_symlink(target, path);
+}
+
+absl::Status replace_link(const fs::path& path, const std::string& socket_path,
+                          const std::string& pid_path) {
+  remove_link(path);
+  if (socket_path.empty()) return absl::OkStatus();
+  fs::create_symlink(socket_path, path);
+  return reserve_socket(socket_path, pid_path);
 }
 
 }  // namespace
@@ -43,14 +52,19 @@ absl::Status LibvirtLinks::claim_volume(const std::string& volume) const {
       fmt::format("volume {} is in use by domain {} on this host", volume, claimant));
 }
 
-void LibvirtLinks::link_sockets(const std::string& volume,
-                                const proto::AttachmentInfo& attachment) const {
-  replace_link(directory_ / volume / kNbdLinkName, get_nbd_socket(attachment.nbd_uri()));
-  replace_link(directory_ / volume / kVhostUserLinkName, attachment.vhost_user_socket());
+absl::Status LibvirtLinks::link_sockets(const std::string& volume,
+                                        const proto::AttachmentInfo& attachment) const {
+  REMORA_RETURN_IF_ERROR(replace_link(directory_ / volume / kNbdLinkName,
+                                      get_nbd_socket(attachment.nbd_uri()), pid_path_));
+  return replace_link(directory_ / volume / kVhostUserLinkName, attachment.vhost_user_socket(),
+                      pid_path_);
 }
 
 void LibvirtLinks::remove_claim(const std::string& volume) const {
   const auto lock = lock_file(directory_);
+  for (const char* name : {kNbdLinkName, kVhostUserLinkName}) {
+    remove_link(directory_ / volume / name);
+  }
   fs::remove_all(directory_ / volume);
 }
 

@@ -21,13 +21,18 @@ namespace remora::cli {
 // One domain's part of that state.
 class LibvirtLinks {
  public:
-  LibvirtLinks(std::filesystem::path directory, std::string domain_uuid)
-      : directory_(std::move(directory)), domain_uuid_(std::move(domain_uuid)) {}
+  // libvirt makes the domain's QEMU lock the file at `pid_path`.
+  LibvirtLinks(std::filesystem::path directory, std::string domain_uuid, std::string pid_path)
+      : directory_(std::move(directory)),
+        domain_uuid_(std::move(domain_uuid)),
+        pid_path_(std::move(pid_path)) {}
 
   // Fails with kFailedPrecondition if another domain has claimed the volume.
   absl::Status claim_volume(const std::string& volume) const;
-  void link_sockets(const std::string& volume, const proto::AttachmentInfo& attachment) const;
-  // Removes this domain's claim, with its links.
+  // Also reserves the sockets for the domain's QEMU.
+  absl::Status link_sockets(const std::string& volume,
+                            const proto::AttachmentInfo& attachment) const;
+  // Removes this domain's claim, with its links and reservations.
   void remove_claim(const std::string& volume) const;
   std::set<std::string> list_claimed_volumes() const;
 
@@ -42,6 +47,7 @@ class LibvirtLinks {
 
   std::filesystem::path directory_;
   std::string domain_uuid_;
+  std::string pid_path_;
 };
 
 }  // namespace remora::cli

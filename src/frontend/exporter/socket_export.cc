@@ -1,11 +1,13 @@
 #include "frontend/exporter/socket_export.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/status_macros.h"
 #include "network/socket_stream.h"
 #include "network/sockets.h"
+#include "os/socket_access.h"
 
 namespace remora {
 
@@ -34,8 +36,15 @@ absl::Status SocketExport::listen(const std::string& path_prefix) {
 absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
     const std::string& path, SocketListener::AcceptCallback on_accept) {
   REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, open_unix_listener(path));
+  REMORA_RETURN_IF_ERROR(restore_socket_reservation(path));
+  auto accept_if_permitted = [path,
+                              on_accept = std::move(on_accept)](Connection connection) mutable {
+    const absl::Status status = check_socket_peer(path, connection.socket);
+    if (status.ok()) return on_accept(std::move(connection));
+    spdlog::warn("refused a connection to {}: {}", path, std::string(status.message()));
+  };
   return std::make_unique<SocketListener>(reactor_, std::move(socket), path, /*handshakes=*/nullptr,
-                                          std::move(on_accept));
+                                          std::move(accept_if_permitted));
 }
 
 SuspendedExport SocketExport::suspend_connections() {

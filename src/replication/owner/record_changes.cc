@@ -8,6 +8,10 @@
 namespace remora {
 namespace {
 
+void save_last_vm(proto::VolumeRecord& record) {
+  if (record.attachment().has_vm()) *record.mutable_last_vm() = record.attachment().vm();
+}
+
 uint64_t get_unused_epoch(const proto::VolumeRecord& record) {
   return std::max(record.epoch(), record.successor().reserved_epoch()) + 1;
 }
@@ -46,6 +50,7 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
       // Survives a restart of the claimant, so that its next takeover also ignores any release.
       record.set_is_forced(true);
     }
+    save_last_vm(record);
     *record.mutable_attachment() = attachment;
   }
   record.clear_deputy();
@@ -70,6 +75,7 @@ void pass_to_successor(proto::VolumeRecord& record, Sequence release_sequence) {
 }
 
 void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
+  save_last_vm(record);
   record.clear_attachment();
   record.clear_deputy();
   record.clear_predecessor();

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <filesystem>
+
+namespace remora::cli {
+
+// libvirt runs hooks as root, who can read the keys of etcd and the placement service. This gives
+// `link_directory` to the owner of the host's key, and continues as that user, with CAP_KILL for
+// the start watcher. Does nothing for another user, or on a machine that has not joined a cluster.
+absl::Status change_to_daemon_user(const std::filesystem::path& cluster_directory,
+                                   const std::filesystem::path& link_directory);
+
+}  // namespace remora::cli

@@ -1,0 +1,65 @@
+#include "os/socket_access.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "os/system_error.h"
+
+namespace remora {
+namespace {
+
+constexpr mode_t kReservedSocketMode = 0666;
+
+std::string get_link_path(const std::string& socket_path) { return socket_path + ".pid"; }
+
+}  // namespace
+
+absl::Status reserve_socket(const std::string& socket_path, const std::string& pid_path) {
+  remove_socket_reservation(socket_path);
+  if (symlink(pid_path.c_str(), get_link_path(socket_path).c_str()) != 0) {
+    return make_errno_status("cannot create {}", get_link_path(socket_path));
+  }
+  return restore_socket_reservation(socket_path);
+}
+
+void remove_socket_reservation(const std::string& socket_path) {
+  unlink(get_link_path(socket_path).c_str());
+}
+
+absl::Status restore_socket_reservation(const std::string& socket_path) {
+  std::error_code ignored;
+  if (std::filesystem::is_symlink(get_link_path(socket_path), ignored) &&
+      chmod(socket_path.c_str(), kReservedSocketMode) != 0) {
+    return make_errno_status("cannot set the mode of {}", socket_path);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_socket_peer(const std::string& socket_path, const FileDescriptor& connection) {
+  ucred peer{};
+  socklen_t size_bytes = sizeof peer;
+  if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size_bytes) != 0) {
+    return make_errno_status("cannot identify the peer");
+  }
+  if (peer.uid == 0 || peer.uid == geteuid()) return absl::OkStatus();
+  struct stat attributes{};
+  if (stat(socket_path.c_str(), &attributes) == 0 && (attributes.st_mode & S_IWOTH) == 0) {
+    return absl::OkStatus();  // The kernel has checked the peer's group.
+  }
+  const std::string link_path = get_link_path(socket_path);
+  const FileDescriptor pid_file(open(link_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  // Only a write lock conflicts with this one.
+  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  if (!pid_file.is_open() || fcntl(pid_file.get(), F_GETLK, &lock) != 0) {
+    return make_errno_status("cannot compare pid={} with the lock of {}", peer.pid, link_path);
+  }
+  // Both pids are zero for processes outside the daemon's PID namespace.
+  if (lock.l_type == F_WRLCK && lock.l_pid == peer.pid && peer.pid > 0) return absl::OkStatus();
+  return absl::PermissionDeniedError(fmt::format("pid={} with uid={} does not hold the lock of {}",
+                                                 peer.pid, peer.uid, link_path));
+}
+
+}  // namespace remora

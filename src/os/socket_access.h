@@ -1,0 +1,27 @@
+// Confines an attachment's socket to one process of another user, such as one of libvirt's QEMUs.
+//
+// A socket is normally open to the daemon's user and group. While SOCKET.pid is a symbolic link to
+// a pid file, the socket's mode is open to all, and the daemon accepts only root, its own user, and
+// the process that holds the write lock of that file. QEMU can rewrite its own pid file, but cannot
+// lock that of another domain.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <string>
+
+#include "os/file_descriptor.h"
+
+namespace remora {
+
+// The pid file need not exist yet.
+absl::Status reserve_socket(const std::string& socket_path, const std::string& pid_path);
+// If the socket still exists, only root and the daemon's user can use it afterwards.
+void remove_socket_reservation(const std::string& socket_path);
+// Sets the mode of a socket that a restarted daemon has created again.
+absl::Status restore_socket_reservation(const std::string& socket_path);
+
+// Fails if the process that opened `connection` may not use the socket.
+absl::Status check_socket_peer(const std::string& socket_path, const FileDescriptor& connection);
+
+}  // namespace remora

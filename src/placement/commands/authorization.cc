@@ -1,0 +1,146 @@
+#include "placement/commands/authorization.h"
+
+#include <algorithm>
+
+#include "metadata/names.h"
+#include "placement/planning/planner.h"
+
+namespace remora::placement {
+namespace {
+
+// Returns an empty string for a certificate that belongs to no host.
+std::string get_hypervisor_host(const std::string& certificate_name) {
+  if (!certificate_name.ends_with(metadata::kHypervisorSuffix)) return "";
+  return certificate_name.substr(0, certificate_name.size() - metadata::kHypervisorSuffix.size());
+}
+
+bool is_same_vm(const proto::VirtualMachine& given, const proto::VirtualMachine& recorded) {
+  return !given.uuid().empty() && given.uuid() == recorded.uuid();
+}
+
+}  // namespace
+
+HypervisorPolicy::HypervisorPolicy(std::string certificate_name, const HostTable& hosts)
+    : certificate_name_(std::move(certificate_name)),
+      host_(get_hypervisor_host(certificate_name_)),
+      hosts_(&hosts) {}
+
+absl::Status HypervisorPolicy::restrict_request(proto::AttachVolumeRequest& request,
+                                                const proto::VolumeRecord& record) const {
+  if (!acts_for(request.host())) {
+    return make_denial(fmt::format("attach a volume to host '{}'", request.host()));
+  }
+  if (request.volume_id() == 0) request.set_volume_id(record.id());
+  const std::string& owner = record.attachment().host();
+  if (has_guest(record) && owner != request.host()) {
+    if (request.is_forced()) return check_fencing(record);
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is attached to host {}", record.name(), owner));
+  }
+  request.set_is_forced(false);
+  // The first domain that starts with a volume claims it.
+  const bool is_volume_of_vm =
+      record.has_last_vm() ? is_same_vm(request.vm(), record.last_vm()) : request.has_vm();
+  if (is_owner(record) || has_copy(record) || is_volume_of_vm) return absl::OkStatus();
+  return make_foreign_volume_denial(record, "an administrator can attach it to this host");
+}
+
+absl::Status HypervisorPolicy::restrict_request(proto::DetachVolumeRequest& request,
+                                                const proto::VolumeRecord& record) const {
+  const std::string& owner = record.attachment().host();
+  if (request.host().empty()) request.set_host(has_guest(record) ? owner : host_);
+  if (!has_guest(record) || request.host() != owner) request.set_is_forced(false);
+  if (request.is_forced() && request.host() != host_) return check_fencing(record);
+  const proto::VirtualMachine& vm = has_guest(record) ? record.attachment().vm() : record.last_vm();
+  if (acts_for(request.host()) || is_same_vm(request.vm(), vm)) return absl::OkStatus();
+  return make_foreign_volume_denial(record, "its owner or an administrator can detach it");
+}
+
+absl::Status HypervisorPolicy::restrict_request(proto::MigrateVolumeRequest& request,
+                                                const proto::VolumeRecord& record) const {
+  const bool is_destination =
+      acts_for(request.host()) && (acts_for(record.successor().attachment().host()) ||
+                                   is_same_vm(request.vm(), record.attachment().vm()));
+  const bool is_repeated_by_source = acts_for(record.predecessor().attachment().host()) &&
+                                     request.host() == record.attachment().host() &&
+                                     !request.has_vm();
+  if (is_owner(record) || is_destination || is_repeated_by_source) return absl::OkStatus();
+  return make_foreign_volume_denial(record,
+                                    "its owner or an administrator can prepare the migration");
+}
+
+absl::Status HypervisorPolicy::restrict_request(proto::VolumeUpdate& request,
+                                                const proto::VolumeRecord& record) const {
+  if (request.has_size_bytes() || request.has_iops() || request.has_bytes_per_second()) {
+    return make_denial("change a volume's size or limits");
+  }
+  return restrict_request(static_cast<google::protobuf::Message&>(request), record);
+}
+
+absl::Status HypervisorPolicy::restrict_request(google::protobuf::Message& /*request*/,
+                                                const proto::VolumeRecord& record) const {
+  if (is_owner(record)) return absl::OkStatus();
+  return make_foreign_volume_denial(record, "its owner or an administrator can");
+}
+
+absl::Status HypervisorPolicy::check_creation(const proto::CreateVolumeRequest& request) const {
+  if (request.is_importing() && acts_for(request.host())) return absl::OkStatus();
+  return make_denial("create a volume, except by an import on its own host");
+}
+
+absl::Status HypervisorPolicy::check_deletion(const proto::NamedVolumeRequest& request,
+                                              const proto::VolumeRecord& record) const {
+  if (record.is_importing() && has_copy(record) && request.volume_id() != 0 &&
+      !request.is_forced()) {
+    return absl::OkStatus();
+  }
+  return make_denial("delete a volume, except after its own failed import");
+}
+
+absl::Status HypervisorPolicy::check_abort(const proto::VolumeRecord& record) const {
+  if (is_owner(record) || acts_for(record.successor().attachment().host()) ||
+      acts_for(record.predecessor().attachment().host())) {
+    return absl::OkStatus();
+  }
+  return make_foreign_volume_denial(record, "the migration's hosts can abort it");
+}
+
+absl::Status HypervisorPolicy::make_denial(const std::string& action) const {
+  return absl::PermissionDeniedError(fmt::format(
+      "certificate \"{}\" has role hypervisor, which may not {}", certificate_name_, action));
+}
+
+bool HypervisorPolicy::is_owner(const proto::VolumeRecord& record) const {
+  return acts_for(has_guest(record) ? record.attachment().host() : "");
+}
+
+bool HypervisorPolicy::has_copy(const proto::VolumeRecord& record) const {
+  return std::ranges::any_of(record.members(), [this](const proto::Member& member) {
+    return member.role() != proto::ROLE_SPARE && acts_for(member.host());
+  });
+}
+
+absl::Status HypervisorPolicy::check_fencing(const proto::VolumeRecord& record) const {
+  const HostView& owner = hosts_->get_host(record.attachment().host());
+  if (owner.is_up || owner.is_awaiting_poll || owner.is_incompatible) {
+    return make_denial(fmt::format("take volume '{}' by force from host '{}', which is up",
+                                   record.name(), owner.name));
+  }
+  if (has_copy(record)) return absl::OkStatus();
+  return make_foreign_volume_denial(record, "a host with a copy or an administrator can fence it");
+}
+
+absl::Status HypervisorPolicy::make_foreign_volume_denial(const proto::VolumeRecord& record,
+                                                          const char* remedy) const {
+  return make_denial(fmt::format("act on volume '{}', because it was not handed to host '{}'; {}",
+                                 record.name(), host_, remedy));
+}
+
+void redact_volume(const PeerIdentity& caller, proto::VolumeStatus& volume) {
+  const std::string host = get_hypervisor_host(caller.name);
+  if (volume.has_vm() && !host.empty() && host != volume.owner()) {
+    volume.mutable_vm()->clear_uuid();
+  }
+}
+
+}  // namespace remora::placement
