@@ -23,6 +23,9 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", options.write_seconds, "How long to write at random offsets");
   app.add_option("--rate", options.write_rate, "At most this many writes per second")
       ->check(CLI::PositiveNumber);
+  app.add_option("--reads", options.read_count, "Then read this many random blocks");
+  app.add_flag("--copy", options.copies_replica,
+               "Then copy a replica as a fill does, and delete the copy");
   app.add_flag("--crash", options.crashes, "End with a full log instead of a checkpoint");
   app.add_flag("--cold", options.drops_page_cache, "First drop the map from the page cache");
   CLI11_PARSE(app, argc, argv);

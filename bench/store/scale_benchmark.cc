@@ -35,6 +35,13 @@ struct Counters {
   double map_seconds = read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID) - loop_seconds;
 };
 
+std::string format_block_costs(const Counters& before, uint64_t block_count) {
+  const Counters after;
+  return fmt::format("block_count={} map_cpu_us_per_block={:.2f} loop_cpu_us_per_block={:.2f}",
+                     block_count, (after.map_seconds - before.map_seconds) * 1e6 / block_count,
+                     (after.loop_seconds - before.loop_seconds) * 1e6 / block_count);
+}
+
 // Measures the longest time for which the event loop could not have served a guest.
 class StallMeter {
  public:
@@ -103,6 +110,8 @@ class ScaleBenchmark {
     if (store_->get_replicas().size() < options_.replica_count) fill_replicas();
     replicas_ = store_->get_replicas();
     if (options_.write_seconds > 0) write_randomly();
+    if (options_.read_count > 0) read_randomly();
+    if (options_.copies_replica) copy_replica();
     // The log is longest when a checkpoint has begun.
     is_crashing_ = options_.crashes;
     while (is_crashing_ && !updates_.is_running) write_random_batch();
@@ -204,11 +213,86 @@ class ScaleBenchmark {
 
   void write_random_batch() {
     for (uint64_t count = 0; count < kBatchBlocks; ++count) {
-      const BlockIndex block = get_first_block(ChunkIndex(random_() % chunk_count_)) +
-                               (random_() % options_.filled_chunk_blocks);
-      append_blocks(*replicas_[random_() % replicas_.size()], block, 1);
+      append_blocks(draw_replica(), draw_block(), 1);
     }
     finish_batch();
+  }
+
+  Replica& draw_replica() { return *replicas_[random_() % replicas_.size()]; }
+  BlockIndex draw_block() {
+    const ChunkIndex chunk(random_() % chunk_count_);
+    return get_first_block(chunk) + (random_() % options_.filled_chunk_blocks);
+  }
+
+  void read_randomly() {
+    const Instant start = reactor_->get_time();
+    const Counters before;
+    for (uint64_t count = 0; count < options_.read_count; ++count) {
+      ++pending_count_;
+      draw_replica().read_blocks(
+          std::array{draw_block()}, Sequence(1), ReadPriority::kGuest,
+          [this](IoError error, const BlockData&) { count_completion(error); });
+      if (pending_count_ == kBatchBlocks) finish_batch();
+    }
+    finish_batch();
+    print_phase("read", start, format_block_costs(before, options_.read_count));
+  }
+
+  void copy_replica() {
+    const Instant start = reactor_->get_time();
+    const Counters before;
+    Replica& source = draw_replica();
+    const ReplicaId id(random_());
+    Replica& target = store_->create_replica({id, VolumeId(id.value()), chunk_count_}, kEpoch);
+    for (BlockIndex block; get_chunk(block).value() < chunk_count_;) {
+      block = copy_slice(source, target, block);
+    }
+    store_->write_checkpoint(stop_if_ok());
+    reactor_->run();
+    print_phase("copy", start,
+                format_block_costs(before, chunk_count_ * options_.filled_chunk_blocks));
+    ++pending_count_;
+    store_->delete_replica(id, 1, [this](IoError error) { count_completion(error); });
+    finish_batch();
+  }
+
+  // Returns the first block of the next slice.
+  BlockIndex copy_slice(Replica& source, Replica& target, BlockIndex first_block) {
+    const ChunkIndex end_chunk =
+        std::min(ChunkIndex(chunk_count_),
+                 get_chunk(first_block) +
+                     divide_rounding_up(kMaxTransferBlocks, options_.filled_chunk_blocks));
+    BlockIndex end_block;
+    std::vector<BlockIndex> blocks;
+    const auto write_blocks = [&](IoError error, const BlockData& data) {
+      REMORA_CHECK(error == IoError::kNone);
+      std::vector<BlockRun> runs;
+      runs.reserve(blocks.size());
+      for (const BlockIndex block : blocks) runs.push_back({block, 1, data.versions[runs.size()]});
+      target.write_blocks(runs, data.checksums, data.data,
+                          [this](IoError error) { count_completion(error); });
+    };
+    ++pending_count_;
+    source.list_blocks(
+        {first_block, get_first_block(end_chunk)}, Sequence(1),
+        [&](IoError error, const BlockListing& listing) {
+          REMORA_CHECK(error == IoError::kNone);
+          for (const BlockRun& run : listing.runs) {
+            for (uint64_t offset = 0;
+                 offset < run.block_count && blocks.size() < kMaxTransferBlocks; ++offset) {
+              blocks.push_back(run.first_block + offset);
+            }
+          }
+          end_block = blocks.size() == kMaxTransferBlocks ? blocks.back() + 1 : listing.end_block;
+          source.read_blocks(blocks, Sequence(), ReadPriority::kBackground, write_blocks);
+        });
+    while (pending_count_ > 0) reactor_->run();
+    return end_block;
+  }
+
+  void count_completion(IoError error) {
+    REMORA_CHECK(error == IoError::kNone);
+    if (--pending_count_ == 0) reactor_->stop();
   }
 
   void append_blocks(Replica& replica, BlockIndex first_block, uint32_t block_count) {
@@ -218,11 +302,8 @@ class ScaleBenchmark {
                              .block_count = block_count},
                             std::span(checksums_).first(block_count),
                             Bytes(zeros_).first(block_count * kBlockBytes)};
-    const auto count_completion = [this](IoError error) {
-      REMORA_CHECK(error == IoError::kNone);
-      if (--pending_count_ == 0) reactor_->stop();
-    };
-    while (replica.append(record, count_completion) != IoError::kNone) {
+    while (replica.append(record, [this](IoError error) { count_completion(error); }) !=
+           IoError::kNone) {
       REMORA_CHECK(store_->get_health().ok());
       run_for(1ms);
     }

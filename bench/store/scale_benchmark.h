@@ -17,14 +17,16 @@ struct BenchmarkOptions {
   uint64_t filled_chunk_blocks = kBlocksPerChunk;
   double write_seconds = 0;
   double write_rate = std::numeric_limits<double>::infinity();  // Per second.
+  uint64_t read_count = 0;
+  bool copies_replica = false;
   bool crashes = false;
   bool drops_page_cache = false;
   StoreOptions store{.host_name = "bench", .is_thin = false};
 };
 
 // Opens or creates the store in `directory`, and fills the replicas that it lacks. Then writes
-// single blocks at uniformly random offsets, stops, and prints one line of figures for each of
-// these phases.
+// and reads single blocks at uniformly random offsets, copies a replica, stops, and prints one line
+// of figures for each of these phases.
 void run_scale_benchmark(const BenchmarkOptions& options);
 
 }  // namespace remora::store_bench
