@@ -112,9 +112,9 @@ absl::Status StoreRecovery::restore_groups() {
   for (size_t count = 0; count < kSliceGroups && next_group_ != rows_.get_groups().end();
        ++count, ++next_group_) {
     const auto [key, index] = next_group_->first;
-    const ChunkGroup& group = *next_group_->second;
+    const ChunkGroup& group = next_group_->second;
     // The journal may have emptied the groups of a replica that no longer exists.
-    if (group == ChunkGroup()) continue;
+    if (group.empty()) continue;
     ReplicaState* state = replicas_.find_replica(key);
     if (state == nullptr || index > get_group(ChunkIndex(state->get_info().chunk_count - 1))) {
       return make_malformed_row_error({Table::kChunkGroup, key, index});

@@ -260,19 +260,27 @@ absl::StatusOr<ChunkGroup> decode_group(const RowKey& key, const proto::ChunkGro
   if (!has_summary_count(message, chunk_count) || std::cmp_greater(chunk_count, kChunksPerGroup)) {
     return make_malformed_row_error(key);
   }
-  ChunkGroup group;
-  for (int offset = 0; offset < chunk_count; ++offset)
-    group.at(offset) = decode_summary(message, offset);
+  uint64_t mask = 0;
+  for (int offset = 0; offset < chunk_count; ++offset) {
+    if (message.max_versions(offset) != 0) mask |= 1ULL << offset;
+  }
+  ChunkGroup group(mask);
+  for (; mask != 0; mask &= mask - 1) {
+    const int offset = std::countr_zero(mask);
+    group.find_or_add_summary(offset) = decode_summary(message, offset);
+  }
   return group;
 }
 
 bool write_group(MapBatch& batch, const RowKey& key, const ChunkGroup& group) {
-  if (group == ChunkGroup()) {
+  if (group.empty()) {
     delete_row(batch, key);
     return false;
   }
   proto::ChunkGroup message;
-  for (const ChunkSummary& summary : group) add_summary(message, summary);
+  for (uint64_t offset = 0; offset < kChunksPerGroup; ++offset) {
+    add_summary(message, group.get_summary(offset));
+  }
   put_row(batch, key, message);
   return true;
 }

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "proto/store.pb.h"
+#include "store/format/chunk_group.h"
 #include "store/format/map_database.h"
-#include "store/format/map_types.h"
 
 namespace remora::store {
 

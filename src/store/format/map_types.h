@@ -72,7 +72,6 @@ struct ChunkSummary {
 // The unit in which summaries are stored. All of them stay in memory.
 inline constexpr uint64_t kChunksPerGroup = 64;
 using GroupIndex = uint32_t;
-using ChunkGroup = std::array<ChunkSummary, kChunksPerGroup>;
 
 constexpr GroupIndex get_group(ChunkIndex chunk) { return chunk.value() / kChunksPerGroup; }
 constexpr uint64_t get_group_offset(ChunkIndex chunk) { return chunk.value() % kChunksPerGroup; }

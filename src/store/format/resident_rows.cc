@@ -23,11 +23,10 @@ absl::Status ResidentRows::load_rows(MapReader& reader, uint64_t checkpoint_numb
   proto::ChunkGroup message;
   absl::Status status =
       scan_table(reader, Table::kChunkGroup, std::nullopt, message, [&](const RowKey& key) {
-        const absl::StatusOr<ChunkGroup> group = decode_group(key, message);
+        absl::StatusOr<ChunkGroup> group = decode_group(key, message);
         if (!group.ok() || !std::in_range<GroupIndex>(key.index))
           return make_malformed_row_error(key);
-        groups_.emplace_hint(groups_.end(), std::pair(key.owner, key.index),
-                             std::make_unique<ChunkGroup>(*group));
+        groups_.emplace_hint(groups_.end(), std::pair(key.owner, key.index), *std::move(group));
         return absl::OkStatus();
       });
   if (status.ok()) status = loaded_deletions_.load_rows(reader);
@@ -129,14 +128,18 @@ absl::Status ResidentRows::count_replica_blocks(MapReader& reader) {
 
 ChunkSummary ResidentRows::get_summary(ReplicaKey replica_key, ChunkIndex chunk) const {
   const auto group = groups_.find({replica_key, get_group(chunk)});
-  return group == groups_.end() ? ChunkSummary() : group->second->at(get_group_offset(chunk));
+  return group == groups_.end() ? ChunkSummary()
+                                : group->second.get_summary(get_group_offset(chunk));
 }
 
 void ResidentRows::set_summary(ReplicaKey replica_key, ChunkIndex chunk,
                                const ChunkSummary& summary) {
-  std::unique_ptr<ChunkGroup>& group = groups_[{replica_key, get_group(chunk)}];
-  if (group == nullptr) group = std::make_unique<ChunkGroup>();
-  group->at(get_group_offset(chunk)) = summary;
+  ChunkGroup& group = groups_[{replica_key, get_group(chunk)}];
+  if (summary == kEmptySummary) {
+    group.erase_summary(get_group_offset(chunk));
+  } else {
+    group.find_or_add_summary(get_group_offset(chunk)) = summary;
+  }
   mark_dirty(Table::kChunkGroup, replica_key, get_group(chunk));
   changed_chunks_.emplace_back(replica_key, chunk);
 }
@@ -216,7 +219,7 @@ void ResidentRows::write_dirty_rows(MapBatch& batch, uint32_t slot) {
   for (const auto& [table, owner, index] : std::exchange(dirty_rows_.at(slot), {})) {
     if (table == Table::kSegmentGroup) {
       write_segment_group(batch, {table, owner});
-    } else if (!write_group(batch, {table, owner, index}, *groups_.at({owner, index}))) {
+    } else if (!write_group(batch, {table, owner, index}, groups_.at({owner, index}))) {
       groups_.erase({owner, index});
     }
   }

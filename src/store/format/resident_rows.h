@@ -3,7 +3,6 @@
 #include <absl/container/btree_set.h>
 
 #include <bitset>
-#include <memory>
 #include <tuple>
 
 #include "store/format/deletion_markers.h"
@@ -19,7 +18,7 @@ namespace remora::store {
 class ResidentRows {
  public:
   static constexpr uint32_t kJournalSlotCount = 64;
-  using Groups = absl::btree_map<std::pair<ReplicaKey, GroupIndex>, std::unique_ptr<ChunkGroup>>;
+  using Groups = absl::btree_map<std::pair<ReplicaKey, GroupIndex>, ChunkGroup>;
 
   // `checkpoint_number` is the last one written. `segment_count` bounds the segments that rows may
   // name.

@@ -8,7 +8,6 @@
 namespace remora::store {
 namespace {
 
-constexpr ChunkSummary kEmptySummary;
 const RunList kEmptyPage;
 // A shorter zero range becomes one entry per block, which keeps a chunk's zero page small.
 constexpr uint64_t kMinZeroRunBlocks = 8;
@@ -73,16 +72,16 @@ BlockMap::BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_re
       frozen_(std::make_unique<MapDelta>(memory)) {}
 
 void BlockMap::load_group(GroupIndex index, const ChunkGroup& group) {
-  uint64_t written_mask = 0;
+  ChunkGroup& copy = groups_.try_emplace(groups_.end(), index, group.get_mask())->second;
   const ChunkIndex first_chunk = get_first_chunk(index);
   ChunkIndex data_begin = first_chunk;
   for (uint64_t offset = 0; offset < kChunksPerGroup; ++offset) {
-    if (group.at(offset).max_version != Sequence()) written_mask |= 1ULL << offset;
-    if (group.at(offset).has_data()) continue;
+    const ChunkSummary& summary = group.get_summary(offset);
+    if (summary != kEmptySummary) copy.find_or_add_summary(offset) = summary;
+    if (summary.has_data()) continue;
     data_chunks_.add(std::exchange(data_begin, first_chunk + offset + 1), first_chunk + offset);
   }
   data_chunks_.add(data_begin, first_chunk + kChunksPerGroup);
-  if (written_mask != 0) groups_[index] = std::make_unique<Group>(Group{written_mask, group});
 }
 
 void BlockMap::put_block(BlockIndex block, const BlockEntry& entry) {
@@ -134,17 +133,17 @@ uint64_t BlockMap::drop_chunk(ChunkIndex chunk) {
                         active_->blocks.lower_bound(get_first_block(chunk + 1)));
   active_->chunks[chunk] = {.is_dropped = true};
   data_chunks_.remove(chunk);
-  Group& group = *groups_.at(get_group(chunk));
-  const ChunkSummary summary = std::exchange(group.summaries.at(get_group_offset(chunk)), {});
-  group.written_mask &= ~(1ULL << get_group_offset(chunk));
-  if (group.written_mask == 0) groups_.erase(get_group(chunk));
+  ChunkGroup& group = groups_.at(get_group(chunk));
+  const ChunkSummary summary = group.get_summary(get_group_offset(chunk));
+  group.erase_summary(get_group_offset(chunk));
+  if (group.empty()) groups_.erase(get_group(chunk));
   return 1 + (kPageWork * std::popcount(summary.page_mask)) + block_count - active_->blocks.size();
 }
 
 ChunkIndex BlockMap::find_written_chunk(ChunkIndex from) const {
   for (auto group = groups_.lower_bound(get_group(from)); group != groups_.end(); ++group) {
     const ChunkIndex first = std::max(from, get_first_chunk(group->first));
-    const uint64_t mask = group->second->written_mask >> get_group_offset(first);
+    const uint64_t mask = group->second.get_mask() >> get_group_offset(first);
     if (mask != 0) return first + std::countr_zero(mask);
   }
   return kNoChunk;
@@ -153,7 +152,7 @@ ChunkIndex BlockMap::find_written_chunk(ChunkIndex from) const {
 const ChunkSummary& BlockMap::get_summary(ChunkIndex chunk) const {
   const auto group = groups_.find(get_group(chunk));
   return group == groups_.end() ? kEmptySummary
-                                : group->second->summaries.at(get_group_offset(chunk));
+                                : group->second.get_summary(get_group_offset(chunk));
 }
 
 uint32_t BlockMap::get_page_mask(ChunkIndex chunk, Sequence min_version) const {
@@ -228,10 +227,7 @@ void BlockMap::mark_emptied(ChunkIndex chunk) {
 }
 
 ChunkSummary& BlockMap::raise_max_version(ChunkIndex chunk, Sequence version) {
-  std::unique_ptr<Group>& group = groups_[get_group(chunk)];
-  if (group == nullptr) group = std::make_unique<Group>();
-  group->written_mask |= 1ULL << get_group_offset(chunk);
-  ChunkSummary& summary = group->summaries.at(get_group_offset(chunk));
+  ChunkSummary& summary = groups_[get_group(chunk)].find_or_add_summary(get_group_offset(chunk));
   summary.max_version = std::max(summary.max_version, version);
   return summary;
 }
@@ -261,6 +257,7 @@ void BlockMap::look_up_entries(BlockIndex first_block, std::span<BlockEntry> ent
              get_checkpointed_page(summary, get_zero_page(chunk)));
   apply_delta(entries, first_block, *frozen_);
   apply_delta(entries, first_block, *active_);
+  if (summary.zero_version == Sequence()) return;
   for (BlockEntry& entry : entries) merge_entry(entry, {.version = summary.zero_version});
 }
 

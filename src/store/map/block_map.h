@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/chunk_bitmap.h"
+#include "store/format/chunk_group.h"
 #include "store/map/page_cache.h"
 
 namespace remora::store {
@@ -62,11 +63,6 @@ class BlockMap {
   void mark_emptied(ChunkIndex chunk);
 
  private:
-  struct Group {
-    uint64_t written_mask = 0;  // Never zero.
-    ChunkGroup summaries;
-  };
-
   ChunkSummary& raise_max_version(ChunkIndex chunk, Sequence version);
   uint64_t zero_in_chunk(BlockIndex first_block, BlockIndex end_block, Sequence version);
   // Returns those of the database's pages that a lookup of `block` needs.
@@ -81,7 +77,7 @@ class BlockMap {
   std::unique_ptr<MapDelta> active_;
   std::unique_ptr<MapDelta> frozen_;
   // A cached page is valid only while its bit of `page_mask` is set.
-  absl::btree_map<GroupIndex, std::unique_ptr<Group>> groups_;
+  absl::btree_map<GroupIndex, ChunkGroup> groups_;  // None is empty.
   ChunkBitmap data_chunks_;
   uint64_t drop_count_ = 0;
   uint64_t merged_block_count_ = 0;
