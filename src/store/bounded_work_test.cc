@@ -1,4 +1,6 @@
 // The work of requests, checkpoints and single events, counted on large and fragmented replicas.
+#include <malloc.h>
+
 #include "store/format/map_rows.h"
 #include "store/test_store_fixture.h"
 
@@ -122,6 +124,32 @@ TEST_F(BoundedWorkTest, TrimDropsChunksInSlices) {
     chunk_count = count_data_chunks();
     return store->get_usage().live_bytes == 0;
   }));
+}
+
+TEST_F(BoundedWorkTest, MemoryFollowsTheWrittenChunksAndNotTheirSpread) {
+  constexpr uint64_t kChunkCount = 4000;
+  const size_t initial_bytes = mallinfo2().uordblks;
+  for (uint64_t group = 0; group < kChunkCount; ++group) {
+    const BlockRun run{get_first_block(get_first_chunk(group)), kBlocksPerChunk, Sequence(1), true};
+    ASSERT_EQ(fill(get_replica(), run), IoError::kNone);
+  }
+  write_checkpoint();
+  // Includes the simulated map database.
+  EXPECT_LT(mallinfo2().uordblks, initial_bytes + (kChunkCount * kKiB));
+}
+
+TEST_F(BoundedWorkTest, BackgroundReadSubmitsItsScatteredBlocksTogether) {
+  std::vector<BlockIndex> blocks(kMaxTransferBlocks);
+  std::iota(blocks.begin(), blocks.end(), BlockIndex());
+  for (const BlockIndex block : blocks) ASSERT_EQ(write(block.value(), 1), IoError::kNone);
+  const uint64_t initial_count = disk.get_counters().read_count;
+  get_replica().read_blocks(blocks, Sequence(1), ReadPriority::kBackground,
+                            [](IoError, const BlockData&) {});
+  EXPECT_EQ(disk.get_counters().read_count, initial_count + blocks.size());
+  // The next one waits, because a guest is active.
+  get_replica().read_blocks(blocks, Sequence(1), ReadPriority::kBackground,
+                            [](IoError, const BlockData&) {});
+  EXPECT_EQ(disk.get_counters().read_count, initial_count + blocks.size());
 }
 
 TEST_F(BoundedWorkTest, TrimContinuesAfterARestart) {

@@ -14,8 +14,15 @@ void BlockReader::read_blocks(ReplicaState& state, std::span<const BlockIndex> b
   read->priority = priority;
   read->blocks.assign(blocks.begin(), blocks.end());
   const uint64_t drop_count = state.get_map().get_drop_count();
+  if (priority == ReadPriority::kGuest) return look_up_entries(read, min_version, drop_count);
+  // With one request per extent, scattered blocks would be read one at a time.
+  device_.get_background_queue().submit_request(
+      blocks.size() * kBlockBytes, [=, this] { look_up_entries(read, min_version, drop_count); });
+}
+
+void BlockReader::look_up_entries(ReadIterator read, Sequence min_version, uint64_t drop_count) {
   replicas_.load_blocks(
-      state.get_key(), read->blocks, [=, this](IoError error, ReplicaState* state) {
+      read->replica_key, read->blocks, [=, this](IoError error, ReplicaState* state) {
         if (error != IoError::kNone) {
           fail_read(read, error);
           return;
@@ -99,12 +106,8 @@ void BlockReader::read_extent(ReadIterator read, uint32_t first_index, uint32_t 
     }
     if (--read->pending_extent_count == 0) verify_entries(read);
   };
-  if (read->priority == ReadPriority::kBackground) {
-    device_.read_in_background(address, buffer, done);
-  } else {
-    device_.get_background_queue().record_guest_request();
-    device_.read(address, std::move(buffer), done);
-  }
+  if (read->priority == ReadPriority::kGuest) device_.get_background_queue().record_guest_request();
+  device_.read(address, std::move(buffer), done);
 }
 
 void BlockReader::verify_entries(ReadIterator read) {
@@ -147,6 +150,9 @@ void BlockReader::fail_read(ReadIterator read, IoError error) {
 }
 
 void BlockReader::finish_read(ReadIterator read, IoError error, const BlockData& data) {
+  if (read->priority == ReadPriority::kBackground) {
+    device_.get_background_queue().finish_request(read->blocks.size() * kBlockBytes);
+  }
   error = replicas_.check_replica(read->replica_key, error);
   ReadCallback done = std::move(read->done);
   const Buffer buffer = std::move(read->buffer);

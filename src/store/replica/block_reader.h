@@ -43,6 +43,7 @@ class BlockReader {
   using ReadIterator = std::pmr::list<Read>::iterator;
 
   ReadIterator add_read(const ReplicaState& state, ReadCallback done);
+  void look_up_entries(ReadIterator read, Sequence min_version, uint64_t drop_count);
   void read_entries(ReadIterator read);
   void read_extent(ReadIterator read, uint32_t first_index, uint32_t block_count);
   void verify_entries(ReadIterator read);
