@@ -31,7 +31,7 @@ struct StoreOptions {
   Duration checkpoint_delay = 10s;
   // The size of each of two caches, for reads and for checkpoints. A MiB covers 160 MiB of dense
   // data.
-  uint64_t map_cache_bytes = 64 * kMiB;
+  uint64_t map_cache_bytes = 256 * kMiB;
   // The scrub reads all live data once in this time.
   Duration scrub_period = 7 * 24h;
 };

@@ -165,7 +165,9 @@ class MapMerger::Merge {
   absl::Status merge_pages(std::vector<PendingPage>& pages, MergeFunction merge) {
     const auto merge_and_cache = [&](const PendingPage& pending, RunList page) {
       (this->*merge)(pending, page);
-      if (!page.empty()) cache_.put_page(pending.id, std::move(page));
+      // A fill of a sparse volume would replace the pages that guests overwrite.
+      if (page.get_runs().size() > 1 || cache_.find_page(pending.id) != nullptr)
+        cache_.put_page(pending.id, std::move(page));
     };
     std::erase_if(pages, [&](const PendingPage& pending) {
       if (!chunks_[pending.chunk_index].old_summary.has_page(pending.id.index)) {

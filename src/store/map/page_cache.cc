@@ -6,13 +6,18 @@ namespace remora::store {
 
 bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
   constexpr size_t kMaxPageCount = 2;  // A block's page, and its chunk's zero page.
-  if (ids.size() > kMaxPageCount) return false;
+  constexpr int kMaxMissScore = 16;
+  // A failed attempt has searched every sorted run, and the job repeats that.
+  if (ids.size() > kMaxPageCount || ++skipped_attempt_count_ < miss_score_) return false;
+  skipped_attempt_count_ = 0;
   MapDatabase::ReadJob job = [this, ids](MapReader& reader) {
     return read_pages(reader, geometry_, ids,
                       [&](size_t index, RunList page) { put_page(ids[index], std::move(page)); });
   };
   device_.defer([this] { evict_pages(); });
-  return device_.read_map_from_memory(job);
+  const bool is_loaded = device_.read_map_from_memory(job);
+  miss_score_ = std::clamp(miss_score_ + (is_loaded ? -2 : 1), 0, kMaxMissScore);
+  return is_loaded;
 }
 
 void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {

@@ -24,6 +24,9 @@ class PageCache : public PageLru {
   Device& device_;
   Geometry geometry_;
   uint64_t generation_ = 0;
+  // Rises while under a third of the loads from memory succeed. One in this many is attempted.
+  int miss_score_ = 0;
+  int skipped_attempt_count_ = 0;
 };
 
 }  // namespace remora::store

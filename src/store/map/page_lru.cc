@@ -1,43 +1,72 @@
 #include "store/map/page_lru.h"
 
+#include <bit>
+
 namespace remora::store {
 namespace {
 
-// Includes the list's node and the index's entry.
-uint64_t get_size_bytes(const RunList& page) { return 72 + page.get_capacity_bytes(); }
+constexpr uint64_t kShardBytes = 16 * kKiB;
+// Checkpoints and fills visit pages in order, and then find the shard in the processor's cache.
+constexpr PageIndex kPagesPerStripe = 128;
+// Bounds the work of one eviction.
+constexpr int kMaxSkippedPages = 8;
+
+// Includes the table's slot at its mean load, and the queue's element.
+uint64_t get_size_bytes(const RunList& page) { return 64 + page.get_capacity_bytes(); }
 
 }  // namespace
 
-const RunList* PageLru::find_page(const PageId& id) {
-  // One request looks its page up several times.
-  if (pages_.empty() || pages_.front().first != id) {
-    const auto found = index_.find(id);
-    if (found == index_.end()) return nullptr;
-    pages_.splice(pages_.begin(), pages_, found->second);
-  }
-  return &pages_.front().second;
+PageLru::PageLru(uint64_t capacity_bytes)
+    : capacity_bytes_(capacity_bytes), shards_(std::bit_ceil(capacity_bytes / kShardBytes)) {}
+
+PageLru::Shard& PageLru::get_shard(const PageId& id) {
+  return shards_[absl::HashOf(id.replica_key, id.index / kPagesPerStripe) & (shards_.size() - 1)];
+}
+
+RunList* PageLru::use_page(const PageId& id) {
+  Shard& shard = get_shard(id);
+  const auto found = shard.find(std::bit_cast<uint64_t>(id));
+  if (found == shard.end()) return nullptr;
+  found->second.last_use_number = enqueued_count_;
+  return &found->second.page;
 }
 
 void PageLru::put_page(const PageId& id, RunList page) {
-  if (modify_page(id, [&](RunList& cached) { std::swap(cached, page); })) return;
-  size_bytes_ += get_size_bytes(pages_.emplace_front(id, std::move(page)).second);
-  index_.emplace(id, pages_.begin());
+  const auto [entry, is_new] = get_shard(id).try_emplace(std::bit_cast<uint64_t>(id));
+  size_bytes_ += get_size_bytes(page) - (is_new ? 0 : get_size_bytes(entry->second.page));
+  if (is_new) enqueue_page(id);
+  std::swap(entry->second.page, page);  // An assignment could keep the old capacity.
+  entry->second.last_use_number = enqueued_count_;
 }
 
 bool PageLru::modify_page(const PageId& id, absl::FunctionRef<void(RunList&)> modify) {
-  if (find_page(id) == nullptr) return false;
-  RunList& page = pages_.front().second;
-  size_bytes_ -= get_size_bytes(page);
-  modify(page);
-  size_bytes_ += get_size_bytes(page);
+  RunList* const page = use_page(id);
+  if (page == nullptr) return false;
+  size_bytes_ -= get_size_bytes(*page);
+  modify(*page);
+  size_bytes_ += get_size_bytes(*page);
   return true;
 }
 
 void PageLru::evict_pages() {
-  for (; size_bytes_ > capacity_bytes_; pages_.pop_back()) {
-    size_bytes_ -= get_size_bytes(pages_.back().second);
-    index_.erase(pages_.back().first);
+  for (int skipped_count = 0; size_bytes_ > capacity_bytes_; queue_.pop_front()) {
+    const PageId id = queue_.front();
+    Shard& shard = get_shard(id);
+    const auto entry = shard.find(std::bit_cast<uint64_t>(id));
+    const bool was_used = enqueued_count_ - entry->second.last_use_number < queue_.size() * 7 / 8;
+    if (was_used && ++skipped_count <= kMaxSkippedPages) {
+      enqueue_page(id);
+      continue;
+    }
+    size_bytes_ -= get_size_bytes(entry->second.page);
+    shard.erase(entry);
+    skipped_count = 0;
   }
+}
+
+void PageLru::enqueue_page(const PageId& id) {
+  queue_.push_back(id);
+  ++enqueued_count_;
 }
 
 }  // namespace remora::store

@@ -1,32 +1,44 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <list>
+#include <deque>
+#include <vector>
 
 #include "store/format/map_types.h"
 
 namespace remora::store {
 
-// The most recently used pages, within a memory limit. Only evict_pages() removes any.
+// Recently used pages, within a memory limit. Only evict_pages() removes any. It approximates LRU
+// by second chance, so that a lookup touches no other page.
 class PageLru {
  public:
-  explicit PageLru(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  explicit PageLru(uint64_t capacity_bytes);
 
-  const RunList* find_page(const PageId& id);
+  // The result is valid until the next call of put_page() or evict_pages().
+  const RunList* find_page(const PageId& id) { return use_page(id); }
   void put_page(const PageId& id, RunList page);
   // Returns false, without calling `modify`, if the page is not cached.
   bool modify_page(const PageId& id, absl::FunctionRef<void(RunList&)> modify);
   void evict_pages();
 
  private:
-  using PageList = std::list<std::pair<PageId, RunList>>;
+  struct Entry {
+    RunList page;
+    uint64_t last_use_number = 0;  // A value of `enqueued_count_`.
+  };
+  using Shard = absl::flat_hash_map<uint64_t, Entry>;
+
+  Shard& get_shard(const PageId& id);
+  RunList* use_page(const PageId& id);
+  void enqueue_page(const PageId& id);
 
   uint64_t capacity_bytes_;
   uint64_t size_bytes_ = 0;
-  PageList pages_;  // The most recently used is first.
-  // A hash table would stall the event loop when it grows.
-  absl::btree_map<PageId, PageList::iterator> index_;
+  std::vector<Shard> shards_;  // One hash table would stall the event loop when it grows.
+  std::deque<PageId> queue_;   // All pages, in the order of eviction.
+  uint64_t enqueued_count_ = 0;
 };
 
 }  // namespace remora::store

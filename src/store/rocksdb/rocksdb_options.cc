@@ -69,6 +69,8 @@ rocksdb::BlockBasedTableOptions make_table_options(uint64_t capacity_bytes) {
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.cache_index_and_filter_blocks = true;
+  // Most sorted runs are small. Each would cost a lookup two locks of the cache for its filter.
+  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
   return table;
 }
 
