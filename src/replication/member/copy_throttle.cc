@@ -23,8 +23,21 @@ void CopyThrottle::acquire(uint64_t size_bytes, Priority priority, Callback<void
       queues_.at(proto::FillPurpose_IsValid(priority.purpose) ? priority.purpose : 0);
   if (waiters.empty()) wait_start_time = loop_.get_time();
   waiters.insert(priority.is_chunk_started ? waiters.begin() : waiters.end(),
-                 Waiter{size_bytes, std::move(start)});
+                 Waiter{size_bytes, std::move(start), priority});
   if (!timer_.is_running()) schedule_waiters();
+}
+
+void CopyThrottle::change_purpose(const void* fill, proto::FillPurpose purpose) {
+  std::deque<Waiter> moved_waiters;
+  for (Queue& queue : queues_) {
+    for (Waiter& waiter : std::exchange(queue.waiters, {})) {
+      (waiter.priority.fill == fill ? moved_waiters : queue.waiters).push_back(std::move(waiter));
+    }
+  }
+  for (Waiter& waiter : moved_waiters) {
+    waiter.priority.purpose = purpose;
+    acquire(waiter.size_bytes, waiter.priority, std::move(waiter.start));
+  }
 }
 
 void CopyThrottle::refund(uint64_t size_bytes) {

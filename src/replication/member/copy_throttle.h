@@ -20,6 +20,7 @@ class CopyThrottle {
     proto::FillPurpose purpose = proto::FILL_PURPOSE_OTHER;
     // Goes first within its purpose, so that a low rate completes one chunk after another.
     bool is_chunk_started = false;
+    const void* fill = nullptr;  // Identifies the caller in change_purpose().
   };
 
   enum class Direction : uint8_t { kReceive, kSend };
@@ -30,6 +31,8 @@ class CopyThrottle {
 
   // Runs `start` when `size_bytes` may be copied. Each fill has a bounded number of slices waiting.
   void acquire(uint64_t size_bytes, Priority priority, Callback<void()> start);
+  // Applies `purpose` to the waiting slices of `fill`, so that a paused copy can become a repair.
+  void change_purpose(const void* fill, proto::FillPurpose purpose);
   // Returns bytes that were acquired and not copied.
   void refund(uint64_t size_bytes);
   size_t get_waiter_count() const;
@@ -48,6 +51,7 @@ class CopyThrottle {
   struct Waiter {
     uint64_t size_bytes;
     Callback<void()> start;
+    Priority priority;
   };
 
   struct Queue {

@@ -173,5 +173,15 @@ TEST_F(CopyThrottleTest, StartedChunksGoFirst) {
   EXPECT_THAT(order, testing::ElementsAre(2, 1));
 }
 
+TEST_F(CopyThrottleTest, StartsAPausedSliceOnceItsFillBecomesARepair) {
+  controller.set_limit(0);
+  std::array<bool, 2> has_started{};
+  for (bool& flag : has_started) throttle.acquire(kKiB, {.fill = &flag}, [&flag] { flag = true; });
+  scheduler.run_for(1s);
+  throttle.change_purpose(&has_started[1], proto::FILL_PURPOSE_REPAIR);
+  scheduler.run_for(1s);
+  EXPECT_THAT(has_started, testing::ElementsAre(false, true));
+}
+
 }  // namespace
 }  // namespace remora

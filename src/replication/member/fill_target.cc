@@ -65,6 +65,7 @@ uint64_t count_data_chunks(std::span<const BlockRun> runs) {
 }  // namespace
 
 void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
+  if (order.purpose() != order_.purpose()) throttle_.change_purpose(this, order.purpose());
   order_ = order;
   role_ = role;
   const Instant now = host_.loop.get_time();
@@ -101,11 +102,12 @@ void FillTarget::schedule_pass() {
   }
   is_pass_scheduled_ = true;
   // The chunk is chosen after the wait, when the latest reads are known.
-  throttle_.acquire(kSliceBytes, {order_.purpose()}, lifetime_.guard([this] {
-    is_pass_scheduled_ = false;
-    start_pass();
-    schedule_pass();
-  }));
+  throttle_.acquire(kSliceBytes, {.purpose = order_.purpose(), .fill = this},
+                    lifetime_.guard([this] {
+                      is_pass_scheduled_ = false;
+                      start_pass();
+                      schedule_pass();
+                    }));
 }
 
 void FillTarget::start_pass() {
@@ -142,7 +144,8 @@ void FillTarget::start_attempt(PassIterator pass) {
 }
 
 void FillTarget::acquire_slice(PassIterator pass) {
-  throttle_.acquire(kSliceBytes, {.purpose = order_.purpose(), .is_chunk_started = true},
+  throttle_.acquire(kSliceBytes,
+                    {.purpose = order_.purpose(), .is_chunk_started = true, .fill = this},
                     lifetime_.guard([this, pass] { request_slice(pass); }));
 }
 
