@@ -77,7 +77,7 @@ void KeyValueService::apply_mutations(const Transaction& transaction) {
   for (const KeyValue& change : changes) {
     scheduler_.add_to_trace(std::as_bytes(std::span(change.value)));
   }
-  for (auto& [id, observer] : observers_) observer(changes);
+  notify_observers(changes);
 }
 
 LeaseId KeyValueService::grant_lease(Duration time_to_live) {
@@ -134,7 +134,25 @@ void KeyValueService::restore_backup(const Backup& backup) {
   for (auto& [id, observer] : observers_) observer({});
 }
 
-uint64_t KeyValueService::add_observer(Observer observer) {
+void KeyValueService::notify_observers(const std::vector<KeyValue>& changes) {
+  std::set<uint64_t> ids;
+  for (const KeyValue& change : changes) {
+    for (size_t length = 0; length <= change.key.size(); ++length) {
+      auto [entry, end] =
+          observer_ids_by_prefix_.equal_range(std::string_view(change.key).substr(0, length));
+      for (; entry != end; ++entry) ids.insert(entry->second);
+    }
+  }
+  for (const uint64_t id : ids) observers_.at(id)(changes);
+}
+
+void KeyValueService::remove_observer(uint64_t id) {
+  observers_.erase(id);
+  std::erase_if(observer_ids_by_prefix_, [id](const auto& entry) { return entry.second == id; });
+}
+
+uint64_t KeyValueService::add_observer(Observer observer, const std::string& prefix) {
+  observer_ids_by_prefix_.emplace(prefix, last_observer_id_ + 1);
   observers_.emplace(++last_observer_id_, std::move(observer));
   return last_observer_id_;
 }

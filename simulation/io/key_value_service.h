@@ -44,9 +44,9 @@ class KeyValueService {
   void restore_backup(const Backup& backup);
 
   // `observer` runs inside each later modification until it is removed, and must not modify keys.
-  // A restore calls it with no changes.
-  uint64_t add_observer(Observer observer);
-  void remove_observer(uint64_t id) { observers_.erase(id); }
+  // A restore calls it with no changes. Modifications of no key under `prefix` are omitted.
+  uint64_t add_observer(Observer observer, const std::string& prefix = "");
+  void remove_observer(uint64_t id);
 
  private:
   struct Entry {
@@ -61,6 +61,7 @@ class KeyValueService {
 
   absl::Status validate_transaction(const Transaction& transaction) const;
   void apply_mutations(const Transaction& transaction);
+  void notify_observers(const std::vector<KeyValue>& changes);
   void extend_lease(LeaseId id, Lease& lease);
 
   Scheduler& scheduler_;
@@ -69,6 +70,7 @@ class KeyValueService {
   std::map<LeaseId, Lease> leases_;
   LeaseId last_lease_id_ = 0;
   std::map<uint64_t, Observer> observers_;
+  std::multimap<std::string, uint64_t, std::less<>> observer_ids_by_prefix_;
   uint64_t last_observer_id_ = 0;
   bool is_available_ = true;
   Lifetime lifetime_;

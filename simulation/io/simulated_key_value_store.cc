@@ -16,8 +16,10 @@ class SimulatedKeyValueStore::PrefixWatch final : public Watch {
       : client_(client),
         prefix_(std::move(prefix)),
         on_update_(std::move(on_update)),
-        observer_id_(client.service_.add_observer(client.process_.guard(
-            [this](const std::vector<KeyValue>& changes) { add_changes(changes); }))) {
+        observer_id_(client.service_.add_observer(
+            client.process_.guard(
+                [this](const std::vector<KeyValue>& changes) { add_changes(changes); }),
+            prefix_)) {
     schedule_update();
   }
   PrefixWatch(const PrefixWatch&) = delete;
