@@ -306,11 +306,10 @@ TEST_F(PlacementServiceTest, DrainRespectsTheCopyLimitAndSurvivesARestart) {
     for (const auto& host : list_hosts(std::to_string(index), proto::ROLE_INCOMING))
       ++copy_counts[host];
   }
-  EXPECT_THAT(copy_counts,
-              ::testing::AllOf(
-                  SizeIs(3),
-                  ::testing::Each(::testing::Pair(
-                      ::testing::_, get_copy_limits(proto::COPY_PURPOSE_DRAIN).per_target_host))));
+  // The limit of the sources stops the copies to host1 and host2.
+  const int limit = get_copy_limits(proto::COPY_PURPOSE_DRAIN).per_target_host;
+  EXPECT_EQ(copy_counts,
+            (std::map<std::string, int>{{"host1", 2}, {"host2", 2}, {"host3", limit}}));
   finishes_copies = true;
   scheduler.run_for(10s);
   EXPECT_EQ(get_host_status("host0").replica_count(), 0);

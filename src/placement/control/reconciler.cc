@@ -10,6 +10,11 @@ constexpr Duration kPostponedBatchDelay = 100ms;
 // After a batch of checks that admitted nothing. Bounds their share of the thread.
 constexpr Duration kAdmissionPause = 10ms;
 
+Reconciler::QueueKey make_queue_key(VolumeId volume, const Copy& copy) {
+  const bool is_drain = copy.purpose == proto::COPY_PURPOSE_DRAIN;
+  return {copy.purpose, is_drain ? -static_cast<int64_t>(copy.reservation.total_bytes) : 0, volume};
+}
+
 }  // namespace
 
 Reconciler::Entry::Entry(Reconciler& reconciler, VolumeId volume)
@@ -132,7 +137,7 @@ std::optional<VolumeId> Reconciler::take_runnable_volume() {
 void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   Entry& entry = get_entry(volume);
   const VolumeCondition& condition = entry.controller.get_condition();
-  if (entry.queued_purpose) copy_queue_.erase({*entry.queued_purpose, volume});
+  if (const auto key = std::exchange(entry.queue_key, std::nullopt)) copy_queue_.erase(*key);
   volumes_needing_host_.erase(volume);
   volumes_needing_domain_.erase(volume);
   if (condition.type != nullptr) volumes_by_condition_[condition.type].erase(volume);
@@ -142,8 +147,8 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
     entry.controller.set_suspended(suspended_volumes_.contains(volume));
     const Plan plan = entry.controller.run(*current, may_start_copy);
-    entry.queued_purpose = plan.copy ? std::optional(plan.copy->purpose) : std::nullopt;
-    if (plan.copy) copy_queue_.emplace(std::pair(plan.copy->purpose, volume), *plan.copy);
+    if (plan.copy)
+      copy_queue_.emplace(entry.queue_key.emplace(make_queue_key(volume, *plan.copy)), *plan.copy);
     if (plan.needs_domain) volumes_needing_domain_.insert(volume);
     if (plan.needs_host) volumes_needing_host_.insert(volume);
     entry.has_run = true;
@@ -156,19 +161,27 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   needs_admission_ |= admission_.get_release_count() != previous_release_count;
 }
 
-// Continues a pass over the queue, from the most urgent purpose. Only the volumes whose sources and
-// fixed target have room are planned again.
+// Continues a pass over the queue, from the most urgent purpose. Only the volumes whose sources
+// have room, and for which a target may have, are planned again.
 void Reconciler::admit_copies() {
   if (admission_timer_.is_running()) return;
   if (!admission_cursor_ && !std::exchange(needs_admission_, false)) return;
   auto next = admission_cursor_ ? copy_queue_.upper_bound(*admission_cursor_) : copy_queue_.begin();
   int run_count = 0;
+  std::map<std::pair<proto::CopyPurpose, uint64_t>, TargetSpace> target_spaces;
+  const auto is_deferred = [&](const Copy& copy) {
+    if (copy.target != nullptr) return false;
+    const auto [space, is_new] = target_spaces.try_emplace({copy.purpose, copy.max_store_percent});
+    if (is_new)
+      space->second = admission_.measure_target_space(copy.purpose, copy.max_store_percent);
+    return space->second.defers_copy(copy.reservation.total_bytes);
+  };
   for (int check_count = 0; check_count < kMaxAdmissionChecksPerBatch &&
                             run_count < kMaxVolumesPerBatch && next != copy_queue_.end();
        ++check_count) {
     admission_cursor_ = next->first;
-    if (admission_.admits_copy(next->second)) {
-      run_volume(admission_cursor_->second, true);
+    if (!is_deferred(next->second) && admission_.admits_copy(next->second)) {
+      run_volume(admission_cursor_->volume, true);
       next = copy_queue_.upper_bound(*admission_cursor_);
       ++run_count;
     } else {

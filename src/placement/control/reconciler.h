@@ -19,7 +19,14 @@ namespace remora::placement {
 // volumes that it concerns; a cluster in which nothing changes runs none.
 class Reconciler {
  public:
-  using CopyQueue = absl::btree_map<std::pair<proto::CopyPurpose, VolumeId>, Copy>;
+  struct QueueKey {
+    proto::CopyPurpose purpose;
+    // The largest copies of drains start first, so that they do not run alone at the end.
+    int64_t negated_drain_bytes;
+    VolumeId volume;
+    auto operator<=>(const QueueKey&) const = default;
+  };
+  using CopyQueue = absl::btree_map<QueueKey, Copy>;
 
   Reconciler(Context context, Duration replacement_delay, Duration step_interval);
 
@@ -65,7 +72,7 @@ class Reconciler {
     Entry(Reconciler& reconciler, VolumeId volume);
 
     VolumeController controller;
-    std::optional<proto::CopyPurpose> queued_purpose;
+    std::optional<QueueKey> queue_key;
     bool has_run = false;
   };
 

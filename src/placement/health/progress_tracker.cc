@@ -169,7 +169,7 @@ ProgressTracker::ByPurpose<ProgressTracker::CopySet> ProgressTracker::measure_co
   });
   for (const auto& [key, copy] : reconciler_.get_waiting_copies()) {
     ++sets[copy.purpose].waiting_count;
-    sets[copy.purpose].remaining[key.second].bytes += copy.reservation.total_bytes;
+    sets[copy.purpose].remaining[key.volume].bytes += copy.reservation.total_bytes;
   }
   return sets;
 }

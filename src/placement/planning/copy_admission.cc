@@ -23,9 +23,9 @@ CopyLimits get_copy_limits(proto::CopyPurpose purpose) {
     return {.per_target_host = 2, .per_source_host = 1, .per_domain = 32};
   }
   if (purpose == proto::COPY_PURPOSE_DRAIN) {
-    return {.per_target_host = 2, .per_source_host = 4, .per_domain = 96};
+    return {.per_target_host = 3, .per_source_host = 4, .per_domain = 192};
   }
-  return {.per_target_host = 4, .per_source_host = 4, .per_domain = 128};
+  return {.per_target_host = 4, .per_source_host = 4, .per_domain = 256};
 }
 
 std::string format_copy_purpose(proto::CopyPurpose purpose) {
@@ -43,7 +43,13 @@ void CopyAdmission::set_copies(VolumeId volume, std::vector<Copy> copies) {
     (*charge.table)[charge.name][charge.purpose] -= charge.shares;
   }
   for (const Copy& copy : entry.copies) {
-    hosts_.update_host(copy.target->name, [&](HostView& host) { host.reservations.erase(volume); });
+    hosts_.update_host(copy.target->name, [&](HostView& host) {
+      host.reservations.erase(volume);
+      if (copy.reservation.replica != ReplicaId() &&
+          std::ranges::count(copies, copy.target, &Copy::target) == 0) {
+        host.ended_reservations.push_back(copy.reservation);
+      }
+    });
   }
   entry = {std::move(copies), std::move(charges)};
   for (const Charge& charge : entry.charges) {
@@ -75,6 +81,22 @@ bool CopyAdmission::admits_target(proto::CopyPurpose purpose, const HostView& ta
                          limits.per_target_host) &&
          is_within_limit(target_domains_, target.domain, purpose, kSharesPerCopy,
                          limits.per_domain);
+}
+
+TargetSpace CopyAdmission::measure_target_space(proto::CopyPurpose purpose,
+                                                uint64_t max_store_percent) const {
+  TargetSpace space;
+  for (const auto& [name, host] : hosts_.get_hosts()) {
+    if (!host.is_in_service()) continue;
+    int64_t& max_bytes = admits_target(purpose, host) ? space.available_bytes : space.busy_bytes;
+    for (const StoreView& store : host.stores) {
+      const auto free_bytes = static_cast<int64_t>(store.capacity_bytes * max_store_percent / 100 -
+                                                   host.get_committed_bytes(store));
+      if (free_bytes > max_bytes && host.admits_bytes(store, 0, max_store_percent))
+        max_bytes = free_bytes;
+    }
+  }
+  return space;
 }
 
 void CopyAdmission::visit_copies(absl::FunctionRef<void(VolumeId, const Copy&)> visit) const {

@@ -28,6 +28,20 @@ struct Copy {
   std::vector<const HostView*> sources;  // Empty if the copy cannot progress.
   const HostView* target = nullptr;      // Null in a waiting copy that can go to any host.
   Reservation reservation = {};
+  uint64_t max_store_percent = kAdmissionPercent;  // Of a waiting copy.
+};
+
+// The largest copy that any store admits, or -1, among the hosts that are below their copy limit
+// and among those that have reached it.
+struct TargetSpace {
+  int64_t available_bytes = -1;
+  int64_t busy_bytes = -1;
+
+  // True if a copy of `size_bytes` has no target until another copy ends.
+  bool defers_copy(uint64_t size_bytes) const {
+    return std::cmp_greater(size_bytes, available_bytes) &&
+           std::cmp_less_equal(size_bytes, busy_bytes);
+  }
 };
 
 // Counts the cluster's copies, and reserves their space in the HostTable. Performs no I/O. The
@@ -44,6 +58,8 @@ class CopyAdmission {
   // True if the limits of the copy's sources, and of its target if it has one, permit its start.
   bool admits_copy(const Copy& copy) const;
   bool admits_target(proto::CopyPurpose purpose, const HostView& target) const;
+  // Visits every host.
+  TargetSpace measure_target_space(proto::CopyPurpose purpose, uint64_t max_store_percent) const;
 
   // Calls visit(volume, copy) for each copy, by ascending volume.
   void visit_copies(absl::FunctionRef<void(VolumeId, const Copy&)> visit) const;

@@ -166,7 +166,8 @@ uint64_t VolumeLayout::get_copy_bytes() const {
   return bytes;
 }
 
-// The owner spreads a fill over the far copies, and uses its own only if there is no other.
+// The owner spreads a fill over the far copies, and uses its own only if there is no other. A
+// draining host is a source of all its volumes at once, so the other sources send most of each.
 std::vector<const HostView*> VolumeLayout::list_copy_sources() const {
   std::vector<const HostView*> sources;
   for (const MemberView& member : members_) {
@@ -177,6 +178,8 @@ std::vector<const HostView*> VolumeLayout::list_copy_sources() const {
                             ? &hosts_.get_host(metadata::get_owner(record_).host())
                             : choose_internal_owner(record_, hosts_));
   }
+  const auto is_draining = std::mem_fn(&HostView::is_draining);
+  if (!std::ranges::all_of(sources, is_draining)) std::erase_if(sources, is_draining);
   return sources;
 }
 

@@ -88,6 +88,7 @@ bool HostView::matches_report(const proto::HostReport& report) const {
 void HostView::apply_report(const proto::HostReport& report, Instant time,
                             Duration replacement_delay) {
   report_time = time;
+  ended_reservations.clear();
   std::vector<ReplicaView> reported_replicas = decode_replicas(report);
   const auto has_fill_progress = [this](const ReplicaView& replica) {
     return replica.filled_bytes != 0 &&
@@ -181,6 +182,9 @@ uint64_t HostView::get_committed_bytes(const StoreView& store) const {
   const auto preparing = preparing_bytes.find(store.id);
   uint64_t bytes = store.live_bytes + (preparing != preparing_bytes.end() ? preparing->second : 0);
   for (const auto& [volume, reservation] : reservations) {
+    if (reservation.store == store.id) bytes += get_unfilled_bytes(reservation);
+  }
+  for (const Reservation& reservation : ended_reservations) {
     if (reservation.store == store.id) bytes += get_unfilled_bytes(reservation);
   }
   return bytes;

@@ -86,6 +86,8 @@ struct HostView {
   std::vector<ReplicaView> replicas;  // By ascending id.
   std::map<StoreId, StoreAllocation> allocations;
   std::map<VolumeId, Reservation> reservations;
+  // Kept until the next report, because the last one lacks the final bytes of their copies.
+  std::vector<Reservation> ended_reservations;
   // For the replicas of running preparations, which no record lists yet.
   std::map<StoreId, uint64_t> preparing_bytes;
   // Orders hosts for new members: the lowest receives the next. HostTable keeps it current.
