@@ -46,6 +46,7 @@ add_subdirectory(src/monitoring)
 # The programs `remorad` and `remora`.
 add_subdirectory(src/daemon)
 add_subdirectory(src/cli/client)
+add_subdirectory(src/cli/patch)
 add_subdirectory(src/cli/libvirt)
 add_subdirectory(src/cli/setup)
 add_subdirectory(src/cli/dev)

@@ -82,9 +82,9 @@ absl::StatusOr<Result> Cluster::run_query(const std::vector<std::string>& argume
   }
 }
 
-std::vector<std::string> Cluster::get_selection_options() const {
-  if (directory_.empty()) return {"--remora", cli_path_};
-  return {"--remora", cli_path_, "--cluster", directory_};
+std::vector<std::string> Cluster::get_command_prefix() const {
+  if (directory_.empty()) return {cli_path_};
+  return {cli_path_, "--cluster", directory_};
 }
 
 absl::Status Cluster::run_command(std::vector<std::string> arguments) const {

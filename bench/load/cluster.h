@@ -70,8 +70,8 @@ class Cluster {
     return {cli_path_, directory_, timeout, frontend_};
   }
 
-  // The options that select this CLI and cluster in the example orchestrator.
-  std::vector<std::string> get_selection_options() const;
+  // The CLI, and the option that selects this cluster.
+  std::vector<std::string> get_command_prefix() const;
 
   absl::Status run_command(std::vector<std::string> arguments) const;
   // Runs a command that prints an attachment, and returns the frontend's URI.

@@ -271,8 +271,6 @@ void add_scenario_options(CLI::App& app, MaintenanceOptions& options, SessionOpt
   add_instance_options(app, options, options.warm_up, session);
   add_migration_options(app, options.migration);
   add_seconds_option(app, "--duration", options.duration, "Length of the phases before and after");
-  app.add_option("--orchestrator", options.orchestrator.program_path, "Path of patch_cluster.py")
-      ->capture_default_str();
   app.add_option("--method", options.orchestrator.method, "How a host is prepared for its reboot")
       ->check(CLI::IsMember(kPatchMethods))
       ->capture_default_str();
@@ -318,7 +316,7 @@ std::variant<Invocation, ExitStatus> parse_command_line(int argument_count,
   add_scenario(app, invocation, "migrate", run_migrate, "Migrate a VM repeatedly under load");
   add_scenario(app, invocation, "fault", run_faults, "Fail hosts of a dev cluster under load");
   add_scenario(app, invocation, "maintenance", run_maintenance,
-               "Patch the hosts of a dev cluster with the example orchestrator, under load");
+               "Patch the hosts of a dev cluster with `remora host patch`, under load");
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -10,6 +10,7 @@
 #include "base/status_macros.h"
 #include "bench/load/hook_server.h"
 #include "os/subprocess.h"
+#include "os/temporary_directory.h"
 
 namespace remora::bench {
 namespace {
@@ -47,11 +48,13 @@ absl::StatusOr<Json> run_orchestrator(const Cluster& cluster, const Orchestrator
       hook_status.Update(status);
       return status;
     });
-    std::vector<std::string> command = cluster.get_selection_options();
-    command.insert(command.begin(),
-                   {options.program_path, "--method", options.method, "--batch-size",
-                    std::to_string(options.batch_size), "--hook", make_hook_command(server),
-                    "--timeout", fmt::format("{:.0f}", std::ceil(timeout.count()))});
+    const TemporaryDirectory state_directory;
+    std::vector<std::string> command = cluster.get_command_prefix();
+    command.insert(
+        command.end(),
+        {"host", "patch", "--json", "--state", state_directory.get_path("state.json"),
+         "--batch-size", std::to_string(options.batch_size), "--hook", make_hook_command(server)});
+    if (options.method == "drain") command.emplace_back("--drain");
     command.insert(command.end(), options.hosts.begin(), options.hosts.end());
     if (options.hosts.empty()) command.emplace_back("--all");
     output = run_subprocess(command, timeout);

@@ -1,4 +1,4 @@
-// Runs examples/patch_cluster.py with this process as its hypervisor.
+// Runs `remora host patch` with this process as its hypervisor.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -12,10 +12,9 @@
 
 namespace remora::bench {
 
-inline const std::vector<std::string> kPatchMethods = {"drain", "maintenance", "plan"};
+inline const std::vector<std::string> kPatchMethods = {"drain", "plan"};
 
 struct OrchestratorOptions {
-  std::string program_path = "examples/patch_cluster.py";
   std::string method = "plan";
   int batch_size = 1;
   std::vector<std::string> hosts;  // Empty selects all.

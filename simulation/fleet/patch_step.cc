@@ -1,110 +1,105 @@
-#include <spdlog/spdlog.h>
-
-#include <set>
-
-#include "simulation/fleet/latency_probe.h"
+#include "cli/patch/orchestrator.h"
 #include "simulation/fleet/steps.h"
 #include "simulation/hosts/invariants.h"
 
 namespace remora::fleet {
 namespace {
 
-class PatchCycle final : public bench::Hypervisor {
+class SimulatedHypervisor final : public cli::PatchEnvironment {
  public:
-  PatchCycle(Testbed& testbed, const std::string& method)
-      : testbed_(testbed),
-        options_(testbed.get_options()),
-        orchestrator_(options_.orchestrator),
-        probe_(testbed) {
-    orchestrator_.method = method;
+  SimulatedHypervisor(Testbed& testbed, int min_copy_count)
+      : testbed_(testbed), options_(testbed.get_options()), min_copy_count_(min_copy_count) {}
+
+  // A host sends one VM at a time.
+  void migrate_guests(const std::string& source, const cli::Destinations& destinations,
+                      StatusCallback done) override {
+    if (destinations.empty()) return done(absl::OkStatus());
+    proto::MigrateVolumeRequest request;
+    request.set_name(destinations.begin()->first);
+    request.set_host(destinations.begin()->second);
+    migrate_guest(request,
+                  [this, source, done = std::move(done),
+                   remaining = cli::Destinations(++destinations.begin(), destinations.end())](
+                      const absl::Status& status) mutable {
+                    status.ok() ? migrate_guests(source, remaining, std::move(done)) : done(status);
+                  });
   }
 
-  absl::StatusOr<Json> run() {
-    const Clock::time_point start_time = Clock::now();
-    const uint64_t initial_bytes = testbed_.get_copied_bytes();
-    REMORA_ASSIGN_OR_RETURN(const Revision first_revision,
-                            testbed_.get_hosts().read_etcd_revision());
-    REMORA_ASSIGN_OR_RETURN(
-        Json report, bench::run_orchestrator(testbed_.get_control_plane().get_cli(), orchestrator_,
-                                             Seconds(options_.timeout_s), *this));
-    if (std::ssize(patched_hosts_) != options_.host_count) {
-      return absl::InternalError(
-          fmt::format("{} of {} hosts were patched", patched_hosts_.size(), options_.host_count));
+  void patch_host(const std::string& host, StatusCallback done) override {
+    if (!testbed_.fleet.list_guests(host).empty()) {
+      return done(absl::InternalError("its maintenance was granted while it had guests"));
     }
-    report.update({{"patched_hours", options_.convert_to_modelled_hours(Clock::now() - start_time)},
-                   {"patched_tib", convert_to_tib(testbed_.get_copied_bytes() - initial_bytes)},
-                   {"latencies", probe_.summarize()},
-                   {"failover_s", failover_times_}});
-    spdlog::info("waiting for convergence after {}", bench::format_json(report));
-    REMORA_ASSIGN_OR_RETURN(const Clock::time_point end_time, testbed_.wait_until_converged());
-    REMORA_ASSIGN_OR_RETURN(const Revision last_revision,
-                            testbed_.get_hosts().read_etcd_revision());
-    report.update({{"converged_hours", options_.convert_to_modelled_hours(end_time - start_time)},
-                   {"converged_tib", convert_to_tib(testbed_.get_copied_bytes() - initial_bytes)},
-                   {"etcd_write_count", last_revision - first_revision}});
-    return report;
-  }
-
-  // A host migrates one VM at a time.
-  absl::Status migrate_guests(const Destinations& destinations) override {
-    REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client,
-                            testbed_.get_control_plane().connect_client());
-    REMORA_RETURN_IF_ERROR(client.find_leader());
-    for (const auto& [volume, destination] : destinations) {
-      REMORA_RETURN_IF_ERROR(probe_.measure_migration(
-          client, volume, destination, options_.convert_to_real_time(kMemoryCopyTime)));
+    testbed_.stop_host(host);
+    const absl::Status status =
+        check_stopped_host(testbed_.fleet.get_data(), host, min_copy_count_);
+    // The failovers are spread evenly over the cycle.
+    if (++patched_count_ * (options_.failover_count + 1) / (options_.host_count + 1) >
+        failover_count_) {
+      ++failover_count_;
+      testbed_.crash_leader();
     }
-    return absl::OkStatus();
-  }
-
-  absl::Status patch_host(const std::string& host) override {
-    HostThread& hosts = testbed_.get_hosts();
-    if (!hosts.call([&](SimulatedFleet& fleet) { return fleet.list_guests(host).empty(); })) {
-      return absl::InternalError(host + " was granted its maintenance while it had guests");
-    }
-    hosts.stop_host(host);
-    const int min_copy_count = orchestrator_.method == "drain" ? kCopyCount : kCopyCount - 1;
-    absl::Status status = hosts.call([&](SimulatedFleet& fleet) {
-      return check_stopped_host(fleet.get_data(), host, min_copy_count);
+    run_after(kRebootTime, [this, host, status, done = std::move(done)]() mutable {
+      testbed_.boot_host(host);
+      done(status);
     });
-    status.Update(testbed_.sleep_for(options_.convert_to_real_time(kRebootTime)));
-    status.Update(testbed_.boot_host(host));
-    status.Update(record_patch(host));
-    if (!status.ok()) spdlog::error("patch of {}: {}", host, status.ToString());
-    return status;
   }
+
+  absl::Status save_state(const cli::PatchState& /*state*/) override { return absl::OkStatus(); }
+
+  void report_progress(const std::string& message) override {
+    if (!options_.prints_progress) return;
+    fmt::print(stderr, "{:.3f} h, {:.0f} TiB: {}\n", testbed_.get_modelled_hours(),
+               testbed_.get_copied_tib(), message);
+  }
+
+  int get_failover_count() const { return failover_count_; }
 
  private:
-  // The failovers are spread evenly over the cycle.
-  absl::Status record_patch(const std::string& host) {
-    const std::scoped_lock lock(mutex_);
-    patched_hosts_.insert(host);
-    const auto patched_count = std::ssize(patched_hosts_);
-    if (patched_count % orchestrator_.batch_size == 0) {
-      spdlog::info("{} of {} hosts are patched", patched_count, options_.host_count);
-    }
-    const auto due_count =
-        patched_count * (options_.failover_count + 1) / (options_.host_count + 1);
-    if (due_count <= std::ssize(failover_times_)) return absl::OkStatus();
-    REMORA_ASSIGN_OR_RETURN(const Seconds time, testbed_.get_control_plane().measure_failover(
-                                                    Testbed::get_volume_name(0)));
-    failover_times_.push_back(bench::to_seconds(time));
-    return absl::OkStatus();
+  void migrate_guest(const proto::MigrateVolumeRequest& request, StatusCallback done) {
+    auto copy_memory = [this, request, done = std::move(done)](const auto& preparation) mutable {
+      if (!preparation.ok()) return done(preparation.status());
+      run_after(kMemoryCopyTime, [this, request, done = std::move(done)]() mutable {
+        testbed_.get_leader().call_idempotent(
+            rpc::kMigrateVolume, request,
+            [done = std::move(done)](const auto& response) mutable { done(response.status()); });
+      });
+    };
+    testbed_.get_leader().call_idempotent(rpc::kPrepareMigration, request, std::move(copy_memory));
+  }
+
+  void run_after(Duration modelled_delay, Callback<void()> callback) {
+    testbed_.client.process.post(options_.convert_to_scheduler_time(modelled_delay),
+                                 std::move(callback));
   }
 
   Testbed& testbed_;
   const FleetOptions& options_;
-  bench::OrchestratorOptions orchestrator_;
-  LatencyProbe probe_;
-  std::mutex mutex_;  // Guards the next two while the orchestrator runs.
-  std::set<std::string> patched_hosts_;
-  std::vector<double> failover_times_;
+  int min_copy_count_;
+  int patched_count_ = 0;
+  int failover_count_ = 0;
 };
 
 }  // namespace
 
-absl::StatusOr<Json> run_patch_step(Testbed& testbed, const std::string& method) {
-  return PatchCycle(testbed, method).run();
+absl::StatusOr<Report> run_patch_step(bool drains_hosts, Testbed& testbed) {
+  cli::PatchState state{.drains_hosts = drains_hosts,
+                        .max_batch_size = testbed.get_options().batch_size};
+  for (const auto& [name, host] : testbed.hosts) state.pending_hosts.insert(name);
+  SimulatedHypervisor hypervisor(testbed, drains_hosts ? kCopyCount : kCopyCount - 1);
+  cli::Orchestrator orchestrator(testbed.client.process, testbed.get_leader(), hypervisor, state,
+                                 {});
+  absl::Status result;
+  absl::Status completion = absl::DeadlineExceededError("the patch cycle has not ended");
+  orchestrator.run_cycle([&](absl::Status status) {
+    result = std::move(status);
+    completion = absl::OkStatus();
+  });
+  REMORA_RETURN_IF_ERROR(testbed.run_until([&] { return completion; }));
+  REMORA_RETURN_IF_ERROR(result);
+  return Report{{"host_count", orchestrator.get_state().finished_host_count},
+                {"batch_count", orchestrator.get_state().batch_count},
+                {"move_count", orchestrator.get_state().move_count},
+                {"failover_count", hypervisor.get_failover_count()}};
 }
 
 }  // namespace remora::fleet

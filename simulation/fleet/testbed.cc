@@ -1,177 +1,138 @@
 #include "simulation/fleet/testbed.h"
 
-#include <atomic>
 #include <random>
 
-#include "os/interrupt.h"
+#include "base/status_macros.h"
 #include "simulation/hosts/invariants.h"
 
 namespace remora::fleet {
 namespace {
 
-constexpr int kClientCount = 32;
-constexpr Seconds kBootCheckInterval = 2ms;
-constexpr Seconds kWaitLogInterval = 20s;
+constexpr Duration kModelledTimeout = 365 * 24h;
+constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kInstanceDowntime = 10s;
 // Covers a poll's timeout and the longest backoff of a step.
-constexpr Seconds kSettleMargin = 4s;
+constexpr Duration kSettleMargin = 12s;
 
 }  // namespace
 
-absl::Status Testbed::start() {
-  const std::vector<std::string> names = make_host_names(options_);
-  REMORA_RETURN_IF_ERROR(control_plane_.start(names));
-  hosts_.emplace(options_, control_plane_.get_etcd());
-  // In one process, the handshakes of all hosts with etcd would exceed their timeout.
-  for (const std::string& name : names) REMORA_RETURN_IF_ERROR(boot_host(name));
-  REMORA_RETURN_IF_ERROR(wait_until(
-      [&] { return control_plane_.get_cli().list_usable_hosts(names.size()).status(); }));
-  return create_volumes();
-}
-
-absl::Status Testbed::boot_host(const std::string& name) {
-  hosts_->start_host(name);
-  const auto check_registration = [&](SimulatedFleet& fleet) {
-    return fleet.get_data().get_hosts().at(name).is_online
-               ? absl::OkStatus()
-               : absl::UnavailableError(name + " has not registered");
-  };
-  return wait_until([&] { return hosts_->call(check_registration); }, kBootCheckInterval);
-}
-
-uint64_t Testbed::get_copied_bytes() {
-  return hosts_->call([](SimulatedFleet& fleet) { return fleet.get_data().get_copied_bytes(); });
-}
-
-absl::Status Testbed::check_health() {
-  if (is_interrupted()) return absl::CancelledError("interrupted");
-  return hosts_->call([](SimulatedFleet& fleet) { return fleet.get_violation(); });
-}
-
-absl::Status Testbed::sleep_for(Seconds duration) {
-  const Clock::time_point deadline = bench::add_seconds(Clock::now(), duration);
-  while (Clock::now() < deadline) {
-    REMORA_RETURN_IF_ERROR(check_health());
-    std::this_thread::sleep_until(
-        std::min(deadline, bench::add_seconds(Clock::now(), kCheckInterval)));
+Testbed::Testbed(const FleetOptions& options)
+    : options_(options), leader_(client.process, client.network, {"placement0:1", "placement1:1"}) {
+  rates = {options.copy_mib_per_second * kMiB * options.timer_scale,
+           kChangeBytesPerSecond * options.timer_scale, 500ms};
+  fleet.get_data().set_rates(rates);
+  replacement_delay = options.convert_to_scheduler_time(kModelledReplacementDelay);
+  fabric.get_options().split_probability = 0;
+  scale_latency(fabric.get_options().latency);
+  scale_etcd_latencies(client);
+  for (int index = 0; index < options.host_count; ++index) {
+    add_host(get_host_name(index), fmt::format("rack{}", index % options.domain_count),
+             kStoresPerHost, options.volumes_per_host * kCapacityBytesPerGuest / kStoresPerHost);
+    scale_etcd_latencies(hosts.at(get_host_name(index)));
   }
-  return absl::OkStatus();
+  for (const char* name : {"placement0", "placement1"}) scale_etcd_latencies(start_instance(name));
+  scheduler.run_for(1s);
 }
 
-absl::Status Testbed::wait_until(absl::FunctionRef<absl::Status()> check, Seconds interval) {
-  const Clock::time_point deadline = bench::add_seconds(Clock::now(), Seconds(options_.timeout_s));
-  Clock::time_point log_time = Clock::now();
-  for (absl::Status status = check(); !status.ok(); status = check()) {
-    if (Clock::now() - log_time >= kWaitLogInterval) {
-      log_time = Clock::now();
-      spdlog::info("still waiting: {}", std::string(status.message()));
-    }
-    if (Clock::now() >= deadline) {
-      return absl::DeadlineExceededError(fmt::format("timeout={} s expired: {}", options_.timeout_s,
-                                                     std::string(status.message())));
-    }
-    REMORA_RETURN_IF_ERROR(sleep_for(interval));
-  }
-  return check_health();
+void Testbed::scale_latency(sim::Latency& latency) const {
+  latency.min = options_.convert_to_scheduler_time(latency.min);
+  latency.max = options_.convert_to_scheduler_time(latency.max);
 }
 
-absl::StatusOr<Clock::time_point> Testbed::wait_until_converged() {
-  const Seconds settle_time = options_.get_replacement_delay() + kSettleMargin;
-  uint64_t copied_bytes = get_copied_bytes();
-  Clock::time_point copy_time = Clock::now();
-  REMORA_RETURN_IF_ERROR(wait_until([&] {
-    const uint64_t previous_bytes = std::exchange(copied_bytes, get_copied_bytes());
-    if (copied_bytes != previous_bytes) copy_time = Clock::now();
-    if (Clock::now() - copy_time < settle_time) return absl::UnavailableError("copies still run");
-    return check_convergence();
-  }));
-  return copy_time;
+void Testbed::scale_etcd_latencies(Daemon& daemon) const {
+  scale_latency(daemon.store.get_options().latency);
+  scale_latency(daemon.store.get_options().watch_lag);
 }
 
-// In one call, the check of a large fleet would block the hosts for longer than a poll's timeout.
-absl::Status Testbed::check_convergence() {
-  const std::set<VolumeId> volumes =
-      hosts_->call([](SimulatedFleet& fleet) { return fleet.get_data().get_volumes(); });
-  for (const VolumeId volume : volumes) {
-    REMORA_RETURN_IF_ERROR(hosts_->call(
-        [&](SimulatedFleet& fleet) { return check_volume_convergence(fleet.get_data(), volume); }));
-  }
-  for (const std::string& host : make_host_names(options_)) {
-    REMORA_RETURN_IF_ERROR(hosts_->call(
-        [&](SimulatedFleet& fleet) { return check_host_convergence(fleet.get_data(), host); }));
-  }
-  return absl::OkStatus();
-}
-
-absl::Status Testbed::attach_volumes(const std::vector<proto::AttachVolumeRequest>& requests) {
-  return call_concurrently(requests.size(), [&](cli::PlacementClient& client, size_t index) {
-    return client.call_idempotent(rpc::kAttachVolume, requests[index]).status();
+template <class Request, class Response>
+absl::Status Testbed::call_leader(const rpc::Method<Request, Response>& method,
+                                  const Request& request) {
+  absl::Status status;
+  bool has_reply = false;
+  leader_.call_idempotent(method, request, [&](const auto& response) {
+    status = response.status();
+    has_reply = true;
   });
+  REMORA_CHECK(scheduler.run_until([&] { return has_reply; }, 2 * cli::LeaderClient::kRetryPeriod));
+  return status;
 }
 
 // Sizes are log-uniform, with a mean of 195 GiB.
 absl::Status Testbed::create_volumes() {
-  const std::vector<std::string> names = make_host_names(options_);
   std::mt19937_64 random(options_.seed);
   std::uniform_real_distribution<double> log_size(std::log(kMinVolumeBytes / kGiB),
                                                   std::log(kMaxModelledVolumeBytes / kGiB));
-  std::vector<uint64_t> sizes(get_volume_count());
-  for (uint64_t& size_bytes : sizes) size_bytes = std::llround(std::exp(log_size(random))) * kGiB;
-  return call_concurrently(sizes.size(), [&](cli::PlacementClient& client, size_t index) {
-    proto::CreateVolumeRequest creation;
-    creation.set_name(get_volume_name(index));
-    creation.set_size_bytes(sizes[index]);
-    creation.set_host(names[index % names.size()]);
-    REMORA_RETURN_IF_ERROR(client.call_once(rpc::kCreateVolume, creation).status());
-    proto::AttachVolumeRequest attachment;
-    attachment.set_name(creation.name());
-    attachment.set_host(creation.host());
-    return client.call_idempotent(rpc::kAttachVolume, attachment).status();
-  });
-}
-
-absl::Status Testbed::call_concurrently(
-    size_t call_count, absl::FunctionRef<absl::Status(cli::PlacementClient&, size_t)> call) {
-  std::atomic<size_t> next_index = 0;
-  return run_concurrently(kClientCount, [&](size_t /*thread_index*/) -> absl::Status {
-    REMORA_ASSIGN_OR_RETURN(cli::PlacementClient client, control_plane_.connect_client());
-    for (size_t index = next_index++; index < call_count; index = next_index++) {
-      if (is_interrupted()) return absl::CancelledError("interrupted");
-      REMORA_RETURN_IF_ERROR(call(client, index));
-    }
-    return absl::OkStatus();
-  });
-}
-
-absl::Status run_concurrently(size_t thread_count,
-                              absl::FunctionRef<absl::Status(size_t)> function) {
-  std::vector<std::future<absl::Status>> results(thread_count);
-  for (size_t index = 0; index < thread_count; ++index) {
-    results[index] = std::async(std::launch::async, function, index);
+  for (int index = 0; index < options_.host_count * options_.volumes_per_host; ++index) {
+    proto::CreateVolumeRequest request;
+    request.set_name(fmt::format("volume{}", index));
+    request.set_size_bytes(std::llround(std::exp(log_size(random))) * kGiB);
+    request.set_host(get_host_name(index % options_.host_count));
+    REMORA_RETURN_IF_ERROR(call_leader(rpc::kCreateVolume, request));
+    REMORA_RETURN_IF_ERROR(attach_volume(request.name(), request.host()));
   }
-  absl::Status status;
-  for (auto& result : results) status.Update(result.get());
-  return status;
+  return absl::OkStatus();
 }
 
-double compute_fullest_host_ratio(const DataModel& data) {
-  double max_bytes = 0;
-  double total_bytes = 0;
-  int host_count = 0;
-  for (const auto& [name, host] : data.get_hosts()) {
-    if (!host.is_online) continue;
-    double live_bytes = 0;
-    for (const StoreId id : host.stores) {
-      live_bytes += data.get_store(id).is_failed ? 0 : data.get_store(id).live_bytes;
-    }
-    max_bytes = std::max(max_bytes, live_bytes);
-    total_bytes += live_bytes;
-    ++host_count;
+absl::Status Testbed::attach_volume(const std::string& name, const std::string& host) {
+  proto::AttachVolumeRequest request;
+  request.set_name(name);
+  request.set_host(host);
+  request.set_is_forced(true);
+  return call_leader(rpc::kAttachVolume, request);
+}
+
+void Testbed::crash_leader() {
+  const auto leader = metadata::decode_value<proto::Leader>(etcd.read(metadata::kLeaderKey));
+  if (!leader.ok()) return;
+  const std::string name = leader->address().substr(0, leader->address().find(':'));
+  instances.at(name).process.crash();
+  instances.at(name).service.reset();
+  scheduler.schedule(kInstanceDowntime, [this, name] { start_instance(name); });
+}
+
+double Testbed::get_modelled_hours() const {
+  return convert_to_seconds(scheduler.get_time()) * options_.timer_scale / convert_to_seconds(1h);
+}
+
+double Testbed::get_copied_tib() {
+  return static_cast<double>(fleet.get_data().get_copied_bytes()) / (1024 * kGiB);
+}
+
+absl::Status Testbed::run_until(absl::FunctionRef<absl::Status()> check) {
+  const Duration deadline =
+      scheduler.get_time() + options_.convert_to_scheduler_time(kModelledTimeout);
+  for (absl::Status status = check(); !status.ok(); status = check()) {
+    if (scheduler.get_time() >= deadline) return status;
+    scheduler.run_for(kCheckInterval);
+    REMORA_RETURN_IF_ERROR(fleet.get_violation());
   }
-  return bench::round_to_thousandths(max_bytes * host_count / total_bytes);
+  return absl::OkStatus();
 }
 
-double convert_to_tib(uint64_t byte_count) {
-  return bench::round_to_thousandths(static_cast<double>(byte_count) / (1024 * kGiB));
+absl::StatusOr<double> Testbed::run_until_converged() {
+  double copied_tib = get_copied_tib();
+  double copy_hour = get_modelled_hours();
+  Duration copy_time = scheduler.get_time();
+  REMORA_RETURN_IF_ERROR(run_until([&] {
+    if (std::exchange(copied_tib, get_copied_tib()) != get_copied_tib()) {
+      copy_time = scheduler.get_time();
+      copy_hour = get_modelled_hours();
+    }
+    return scheduler.get_time() - copy_time < replacement_delay + kSettleMargin
+               ? absl::UnavailableError("copies still run")
+               : check_convergence();
+  }));
+  return copy_hour;
+}
+
+absl::Status Testbed::check_convergence() {
+  for (const VolumeId volume : fleet.get_data().get_volumes()) {
+    REMORA_RETURN_IF_ERROR(check_volume_convergence(fleet.get_data(), volume));
+  }
+  for (const auto& [name, host] : hosts) {
+    REMORA_RETURN_IF_ERROR(check_host_convergence(fleet.get_data(), name));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace remora::fleet

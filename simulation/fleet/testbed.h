@@ -1,63 +1,46 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <optional>
-
-#include "simulation/fleet/control_plane.h"
-#include "simulation/fleet/host_thread.h"
+#include "cli/patch/leader_client.h"
+#include "simulation/fleet/options.h"
+#include "simulation/placement/fake_cluster.h"
 
 namespace remora::fleet {
 
-// The control plane with a fleet of simulated hosts and their attached volumes. Thread-safe.
-class Testbed {
+// Two placement instances and a fleet of simulated hosts, on the virtual clock. Host `index` is in
+// domain `index % domain_count`.
+class Testbed : public placement::FakeCluster {
  public:
-  static constexpr Seconds kCheckInterval = 50ms;
+  explicit Testbed(const FleetOptions& options);
 
-  explicit Testbed(const FleetOptions& options) : options_(options), control_plane_(options) {}
-
-  // Starts everything, and creates and attaches the volumes through the placement service.
-  absl::Status start();
-  // Returns once the host, which is stopped, has registered.
-  absl::Status boot_host(const std::string& name);
+  // Creates and attaches the volumes through the placement service.
+  absl::Status create_volumes();
+  absl::Status attach_volume(const std::string& name, const std::string& host);
+  // Crashes the leading instance, and restarts it once the other has had time to take over.
+  void crash_leader();
 
   const FleetOptions& get_options() const { return options_; }
-  ControlPlane& get_control_plane() { return control_plane_; }
-  HostThread& get_hosts() { return *hosts_; }
-  size_t get_volume_count() const { return options_.host_count * options_.volumes_per_host; }
-  static std::string get_volume_name(size_t index) { return fmt::format("volume{}", index); }
-  uint64_t get_copied_bytes();
+  cli::LeaderClient& get_leader() { return leader_; }
+  static std::string get_host_name(int index) { return fmt::format("host{}", index); }
+  // These two are totals since the start.
+  double get_modelled_hours() const;
+  double get_copied_tib();
 
-  // These three return early with a violated invariant, or with kCancelled on an interrupt.
-  absl::Status check_health();
-  absl::Status sleep_for(Seconds duration);
-  // Repeats `check` until it succeeds. After the timeout, returns its last error.
-  absl::Status wait_until(absl::FunctionRef<absl::Status()> check,
-                          Seconds interval = kCheckInterval);
-  // Waits until every volume and host has converged, and nothing has been copied for longer than
-  // the planner delays any step. Returns when the last byte was copied.
-  absl::StatusOr<Clock::time_point> wait_until_converged();
-
-  // Attaches volumes from many threads, as that many hypervisors would.
-  absl::Status attach_volumes(const std::vector<proto::AttachVolumeRequest>& requests);
+  // Runs the simulation until `check` succeeds. Fails with a violated invariant, or with the last
+  // error of `check` after a modelled year.
+  absl::Status run_until(absl::FunctionRef<absl::Status()> check);
+  // Runs until every volume and host has converged, and nothing has been copied for longer than
+  // the planner delays any step. Returns the modelled hour in which copying ended.
+  absl::StatusOr<double> run_until_converged();
 
  private:
+  void scale_latency(sim::Latency& latency) const;
+  void scale_etcd_latencies(Daemon& daemon) const;
   absl::Status check_convergence();
-  absl::Status create_volumes();
-  absl::Status call_concurrently(
-      size_t call_count, absl::FunctionRef<absl::Status(cli::PlacementClient&, size_t)> call);
+  template <class Request, class Response>
+  absl::Status call_leader(const rpc::Method<Request, Response>& method, const Request& request);
 
-  const FleetOptions& options_;
-  ControlPlane control_plane_;
-  std::optional<HostThread> hosts_;
+  FleetOptions options_;
+  cli::LeaderClient leader_;
 };
-
-// Calls function(index) on `thread_count` threads, and returns the first error.
-absl::Status run_concurrently(size_t thread_count,
-                              absl::FunctionRef<absl::Status(size_t)> function);
-
-// The live bytes of the fullest online host, over the mean.
-double compute_fullest_host_ratio(const DataModel& data);
-double convert_to_tib(uint64_t byte_count);
 
 }  // namespace remora::fleet

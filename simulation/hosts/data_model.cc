@@ -1,23 +1,17 @@
 #include "simulation/hosts/data_model.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "metadata/keys.h"
 
 namespace remora::fleet {
+
 namespace {
 
-constexpr Duration kStepInterval = 10ms;
-// A step blocks every host for about 10 µs per fill. So the interval grows with each fill by the
-// time to copy this much, within these bounds.
-constexpr double kStepBytesPerFill = 128 * kKiB;
-constexpr Duration kMinStepIntervalPerFill = 50us;
-constexpr Duration kMaxStepIntervalPerFill = 1ms;
-// A host's report follows a fill in this many steps. Rebuilding it for each poll would occupy the
-// thread too.
-constexpr uint64_t kReportedStepCount = 256;
-// The placement service replaces a copy that reports no progress.
-constexpr Duration kMaxFillReportInterval = 3s;
+// Rebuilding a host's report after each step would dominate a fleet's simulation.
+constexpr int kStepsPerFillReport = 8;
+constexpr int kSharingRoundCount = 8;
 
 }  // namespace
 
@@ -139,7 +133,7 @@ void DataModel::add_fill(ReplicaId id) {
   unfinished_fills_.insert(id);
   if (step_timer_.is_running()) return;
   last_step_time_ = loop_.get_time();
-  step_timer_.start(kStepInterval, [this] { advance_fills(); });
+  step_timer_.start(rates_.step_interval, [this] { advance_fills(); });
 }
 
 std::vector<const ModelledHost*> DataModel::list_sources(const proto::VolumeRecord& record) const {
@@ -172,31 +166,49 @@ std::vector<DataModel::Fill> DataModel::list_running_fills() {
   return fills;
 }
 
+// Each round divides the flow from a source to a target by the higher of their two loads. No load
+// then exceeds 1, and the flows that share a host take up what the others leave unused.
+std::vector<double> DataModel::compute_rate_shares(const std::vector<Fill>& fills) {
+  struct Flow {
+    size_t fill_index;
+    double& source_load;
+    double& target_load;
+    double share = 1;
+  };
+  // Neither is iterated.
+  std::unordered_map<const ModelledHost*, double> source_loads;
+  std::unordered_map<const ModelledHost*, double> target_loads;
+  std::vector<Flow> flows;
+  for (size_t index = 0; index < fills.size(); ++index) {
+    for (const ModelledHost* source : fills[index].sources) {
+      flows.push_back(
+          {index, source_loads[source], target_loads[fills[index].target->store->host]});
+    }
+  }
+  for (int round = 0; round < kSharingRoundCount; ++round) {
+    for (const Flow& flow : flows) flow.source_load = flow.target_load = 0;
+    for (const Flow& flow : flows) {
+      flow.source_load += flow.share;
+      flow.target_load += flow.share;
+    }
+    for (Flow& flow : flows) flow.share /= std::max(flow.source_load, flow.target_load);
+  }
+  std::vector<double> shares(fills.size());
+  for (const Flow& flow : flows) shares[flow.fill_index] += flow.share;
+  return shares;
+}
+
 void DataModel::advance_fills() {
   const Instant now = loop_.get_time();
   const double host_bytes =
       convert_to_seconds(now - std::exchange(last_step_time_, now)) * rates_.copy_bytes_per_second;
   const std::vector<Fill> fills = list_running_fills();
-  // Neither is iterated.
-  absl::flat_hash_map<const ModelledHost*, int> target_counts;
-  absl::flat_hash_map<const ModelledHost*, int> source_counts;
-  for (const Fill& fill : fills) {
-    ++target_counts[fill.target->store->host];
-    for (const ModelledHost* source : fill.sources) ++source_counts[source];
-  }
-  for (const Fill& fill : fills) {
-    double source_share = 0;
-    for (const ModelledHost* source : fill.sources) source_share += 1.0 / source_counts[source];
-    const double share = std::min(source_share, 1.0 / target_counts[fill.target->store->host]);
-    copy_bytes(fill, static_cast<uint64_t>(share * host_bytes));
+  const std::vector<double> shares = compute_rate_shares(fills);
+  for (size_t index = 0; index < fills.size(); ++index) {
+    copy_bytes(fills[index], static_cast<uint64_t>(shares[index] * host_bytes));
   }
   if (unfinished_fills_.empty()) return;
-  const std::chrono::duration<double> copy_time(kStepBytesPerFill /
-                                                std::max(rates_.copy_bytes_per_second, 1.0));
-  const Duration interval_per_fill = std::clamp(std::chrono::round<Duration>(copy_time),
-                                                kMinStepIntervalPerFill, kMaxStepIntervalPerFill);
-  step_timer_.start(std::max(kStepInterval, interval_per_fill * std::ssize(fills)),
-                    [this] { advance_fills(); });
+  step_timer_.start(rates_.step_interval, [this] { advance_fills(); });
 }
 
 void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
@@ -209,9 +221,10 @@ void DataModel::copy_bytes(const Fill& fill, uint64_t byte_count) {
   target.filled_bytes += byte_count;
   target.stored_bytes += added_bytes;
   store.live_bytes += added_bytes;
-  const uint64_t step_bytes = std::max<uint64_t>(fill.record->size_bytes() / kReportedStepCount, 1);
-  if (target.missing_bytes == 0 || target.missing_bytes % step_bytes + byte_count >= step_bytes ||
-      last_step_time_ >= store.host->fill_report_time + kMaxFillReportInterval) {
+  store.peak_filled_bytes = std::max(store.peak_filled_bytes, store.live_bytes);
+  if (target.missing_bytes == 0 ||
+      last_step_time_ >=
+          store.host->fill_report_time + kStepsPerFillReport * rates_.step_interval) {
     store.host->fill_report_time = last_step_time_;
     ++store.host->storage_version;
   }

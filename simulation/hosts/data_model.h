@@ -1,6 +1,7 @@
 // The data that simulated hosts would hold, as byte counts. See docs/scale.md.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -17,6 +18,7 @@ namespace remora::fleet {
 struct DataRates {
   double copy_bytes_per_second = 0;    // Of each host, as a source and as a target.
   double change_bytes_per_second = 0;  // Distinct bytes that each guest overwrites.
+  Duration step_interval = 10ms;       // Fills advance, and end, at this granularity.
 };
 
 struct ModelledHost {
@@ -25,7 +27,7 @@ struct ModelledHost {
   Instant change_time;       // Of `is_online`.
   Instant fill_report_time;  // When a fill last raised `storage_version`.
   std::vector<StoreId> stores;
-  std::set<ReplicaId> replicas;
+  absl::btree_set<ReplicaId> replicas;
   uint64_t storage_version = 0;  // Rises with each change of its stores or replicas.
   uint64_t owner_version = 0;    // Rises with each change of a member of a volume that it owns.
 };
@@ -34,6 +36,7 @@ struct ModelledStore {
   ModelledHost* host = nullptr;
   uint64_t capacity_bytes = 0;
   uint64_t live_bytes = 0;
+  uint64_t peak_filled_bytes = 0;  // The highest `live_bytes` that a fill has caused.
   bool is_failed = false;
 };
 
@@ -52,7 +55,7 @@ struct ModelledReplica {
 // Follows the volume records in etcd. A volume is fully allocated from its first attachment. While
 // its owner's host is online, each incomplete member other than a spare is filled from the online
 // copies on other hosts than the owner's, or from that if there is none. The fills that a host
-// sends, and those that it receives, share its copy rate equally.
+// sends, and those that it receives, share its copy rate.
 // Thread ownership: the event loop's thread.
 class DataModel {
  public:
@@ -102,6 +105,8 @@ class DataModel {
   void add_fill(ReplicaId id);
   std::vector<const ModelledHost*> list_sources(const proto::VolumeRecord& record) const;
   std::vector<Fill> list_running_fills();
+  // Returns each fill's rate, as a fraction of a host's.
+  static std::vector<double> compute_rate_shares(const std::vector<Fill>& fills);
   void advance_fills();
   void copy_bytes(const Fill& fill, uint64_t byte_count);
 

@@ -33,21 +33,6 @@ proto::HostReport make_host_report(const DataModel& data, const std::string& hos
   return report;
 }
 
-proto::Inventory make_inventory(const DataModel& data, const proto::HostRecord& host) {
-  proto::Inventory inventory;
-  *inventory.mutable_host() = host;
-  *inventory.mutable_store_ids() = host.store_ids();
-  for (const ReplicaId id : data.get_hosts().at(host.name()).replicas) {
-    const proto::VolumeRecord* record = data.find_record(data.find_replica(id)->volume);
-    if (record == nullptr) continue;
-    proto::Inventory::Replica& replica = *inventory.add_replicas();
-    replica.set_id(id.value());
-    replica.set_volume_id(record->id());
-    *replica.mutable_record()->mutable_record() = *record;
-  }
-  return inventory;
-}
-
 absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& data, ReplicaId id) {
   const ModelledReplica* replica = data.find_replica(id);
   const proto::VolumeRecord* record = replica ? data.find_record(replica->volume) : nullptr;

@@ -3,16 +3,12 @@
 
 #include "proto/host_control.pb.h"
 #include "proto/peer.pb.h"
-#include "proto/recovery.pb.h"
 #include "simulation/hosts/data_model.h"
 
 namespace remora::fleet {
 
 // Omits the owned volumes.
 proto::HostReport make_host_report(const DataModel& data, const std::string& host);
-
-// Every replica has the current record.
-proto::Inventory make_inventory(const DataModel& data, const proto::HostRecord& host);
 
 // The missing bytes are the volume's last chunks. Fails with kNotFound for an unknown replica.
 absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& data, ReplicaId id);

@@ -4,6 +4,7 @@
 #include "metadata/keys.h"
 #include "metadata/report_digest.h"
 #include "metadata/volume_settings.h"
+#include "proto/copy_limits.pb.h"
 #include "simulation/hosts/host_reports.h"
 
 namespace remora::fleet {
@@ -87,8 +88,8 @@ void SimulatedHost::add_handlers() {
         if (owner == nullptr) return responder.fail(make_not_owned_error(record_.name(), volume));
         owner->update_settings(request.update(), rpc::make_status_reply(std::move(responder)));
       });
-  server_.add_handler(rpc::kGetInventory, [this](const auto&, rpc::Responder responder) {
-    responder.reply(make_inventory(data_, record_));
+  server_.add_handler(rpc::kLimitStoreCopies, [](const auto&, rpc::Responder responder) {
+    responder.reply(proto::StoreCopyActivity());
   });
   server_.add_handler(rpc::kAwaitSwitchover, [this](const auto& request, rpc::Responder responder) {
     SimulatedOwner* owner = find_owner(VolumeId(request.volume_id()));

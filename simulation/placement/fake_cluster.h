@@ -1,4 +1,4 @@
-// For tests: the placement service over simulated I/O, with the simulated hosts of fleet/hosts.
+// The placement service over simulated I/O, with the hosts of simulation/hosts.
 // By default their guests write nothing, and their copies finish at once.
 #pragma once
 
@@ -53,7 +53,9 @@ class FakeCluster {
     instance.service.reset();
     instance.process.restart();
     instance.service.emplace(instance.process, instance.network, instance.store,
-                             PlacementOptions{name + ":1", kReplacementDelay});
+                             PlacementOptions{.listen_address = name + ":1",
+                                              .host_replacement_delay = replacement_delay,
+                                              .control_plane = control_plane});
     instance.service->start().IgnoreError();
     return instance;
   }
@@ -66,13 +68,17 @@ class FakeCluster {
     start_host(name);
   }
 
-  // Returns once the host has registered its new boot.
-  void start_host(const std::string& name) {
+  void boot_host(const std::string& name) {
     Daemon& host = hosts.at(name);
-    const auto read_revision = [&] { return etcd.read(metadata::get_host_key(name)).revision; };
-    const Revision previous_revision = read_revision();
     host.process.restart();
     fleet.start_host(name, name + ":1", {host.process, host.network, host.store});
+  }
+
+  // Returns once the host has registered its new boot.
+  void start_host(const std::string& name) {
+    const auto read_revision = [&] { return etcd.read(metadata::get_host_key(name)).revision; };
+    const Revision previous_revision = read_revision();
+    boot_host(name);
     REMORA_CHECK(scheduler.run_until([&] { return read_revision() != previous_revision; }));
   }
 
@@ -111,6 +117,8 @@ class FakeCluster {
   sim::KeyValueService etcd{scheduler};
   Daemon client{*this, "client", {"client", PeerRole::kAdministrator}};
   std::map<std::string, Daemon> hosts;
+  Duration replacement_delay = kReplacementDelay;  // These two apply to instances that start later.
+  ControlPlaneLayout control_plane;
   std::map<std::string, Instance> instances;
   fleet::DataRates rates{.copy_bytes_per_second = 1024.0 * kGiB};
   fleet::SimulatedFleet fleet{client.process, client.store, rates};
@@ -126,9 +134,9 @@ class FakeCluster {
                                                  !host.process.is_crashed() &&
                                                  !isolated_hosts.contains(name));
     }
-    fleet.get_data().set_rates(
-        {finishes_copies ? rates.copy_bytes_per_second : 0, rates.change_bytes_per_second});
-    client.process.post(10ms, [this] { update_model(); });
+    fleet.get_data().set_rates({finishes_copies ? rates.copy_bytes_per_second : 0,
+                                rates.change_bytes_per_second, rates.step_interval});
+    client.process.post(rates.step_interval, [this] { update_model(); });
   }
 
   void count_internal_attachments(const std::vector<KeyValue>& changes) {

@@ -212,5 +212,15 @@ TEST_F(MaintenanceTest, RemovalReplacesADeadHostAtOnce) {
   EXPECT_EQ(get_status().health(), proto::HEALTH_OK);
 }
 
+TEST_F(MaintenanceTest, PlanFollowsASwitchoverThatIsNotRecordedYet) {
+  start_cluster();
+  ASSERT_TRUE(call_on_volume(rpc::kPrepareMigration, "db", "host1").ok());
+  hosts.at("host1").store.get_options().latency = {100ms, 100ms};
+  ASSERT_TRUE(call_on_volume(rpc::kMigrateVolume, "db", "host1").ok());
+  proto::PlanMaintenanceRequest request;
+  request.add_hosts("host0");
+  EXPECT_THAT(call(rpc::kPlanMaintenance, request)->batches(0).moves(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace remora::placement

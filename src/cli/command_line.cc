@@ -30,6 +30,7 @@ struct Arguments : CommonArguments {
   bool is_check_only = false;
   VolumeCommandArguments volume;
   HostArguments host;
+  CopyArguments copies;
   EventArguments events;
   TopArguments top;
   DevArguments dev;
@@ -176,6 +177,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   if (!is_volume_command) {
     add_host_commands(app, *values, values->host);
     add_top_command(app, *values);
+    add_copy_commands(app, *values, values->copies);
     add_events_command(app, *values);
     add_status_command(app, *values);
     add_dev_commands(app, *values, values->dev);

@@ -1,7 +1,9 @@
 #include "cli/host_command_line.h"
 
 #include "cli/client/maintenance_commands.h"
+#include "cli/patch/patch_command.h"
 #include "cli/setup/revocation_commands.h"
+#include "config/sizes.h"
 
 namespace remora::cli {
 namespace {
@@ -31,7 +33,72 @@ CommandResult remove_and_revoke_host(const CommonArguments& common, const HostAr
   return output;
 }
 
+CLI::Option* add_outage_flag(CLI::App& command, HostArguments& host) {
+  return command.add_flag("--allow-control-plane-outage", host.allows_control_plane_outage,
+                          "Even if etcd would lose its quorum, or no placement instance remain");
+}
+
+// The first result is the list of hosts.
+std::vector<CLI::Option*> add_plan_options(CLI::App& command, HostArguments& host,
+                                           const char* hosts_description) {
+  return {command.add_option("HOST", host.planned_hosts, hosts_description)->type_name(""),
+          add_parsed_option(command, "--batch-size", "N", host.max_batch_size, parse_positive_count,
+                            "At most this many hosts in a batch (default: the largest domain's)"),
+          add_parsed_option(command, "--max-volumes-per-host", "N", host.max_volumes_per_host,
+                            parse_positive_count,
+                            "Attached volumes on a destination (default: 25% above the mean)"),
+          command.add_flag("--drain", host.drains_hosts,
+                           "Each host is drained first, and its VMs do not return")};
+}
+
+void add_patch_command(CLI::App& group, CommonArguments& common, HostArguments& host) {
+  CLI::App& patch = add_command(
+      group, common, "patch", "Move VMs and reboot hosts in batches, through a hook", [&] {
+        return run_client_command(patch_hosts, common, host, common.get_directory_or_default());
+      });
+  const std::vector<CLI::Option*> plan_options =
+      add_plan_options(patch, host, "The hosts to patch");
+  CLI::Option* resume =
+      patch.add_flag("--resume", host.resumes_cycle, "Continue the unfinished cycle");
+  for (CLI::Option* option : plan_options) option->excludes(resume);
+  patch.add_flag("--all", host.patches_all_hosts, "Patch every host")
+      ->excludes(plan_options.front(), resume);
+  patch.add_option("--skip", host.skipped_hosts, "Leave these hosts as they are")
+      ->type_name("HOST")
+      ->needs(resume);
+  patch
+      .add_option("--hook", host.hook,
+                  "Runs as `COMMAND migrate HOST VOLUME=DESTINATION...` and `COMMAND patch HOST`")
+      ->type_name("COMMAND");
+  patch.add_flag("--dry-run", host.is_dry_run, "Print the batches and moves, and change nothing");
+  patch
+      .add_option("--state", host.state_path,
+                  "The cycle's progress (default: patch-state.json in the cluster directory)")
+      ->type_name("FILE");
+  add_parsed_option(patch, "--timeout", "SECONDS", host.timeout, parse_seconds,
+                    "Fail if one drain, grant or catch-up takes longer");
+  add_outage_flag(patch, host);
+}
+
 }  // namespace
+
+void add_copy_commands(CLI::App& app, CommonArguments& common, CopyArguments& copies) {
+  CLI::App& group = *app.add_subcommand("copies", "Limit or pause copying in the whole cluster");
+  const auto add_copy_command = [&](const char* name, std::optional<bool> is_paused,
+                                    const char* description) -> auto& {
+    return add_command(group, common, name, description, [&, is_paused] {
+      copies.is_paused = is_paused;
+      return run_client_command(limit_copies, common, copies);
+    });
+  };
+  add_copy_command("pause", true, "Stop all copies but repairs");
+  add_copy_command("resume", false, "End the pause");
+  CLI::App& limit = add_copy_command("limit", std::nullopt, "Bound the rate of all copies");
+  add_parsed_option(limit, "--host-rate", "SIZE", copies.host_bytes_per_second, parse_size,
+                    "Bytes per second into each host; 0 is unlimited");
+  add_parsed_option(limit, "--domain-rate", "SIZE", copies.domain_bytes_per_second, parse_size,
+                    "Bytes per second into each domain; 0 is unlimited");
+}
 
 void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& host) {
   CLI::App& group = *app.add_subcommand("host", "List, drain, maintain and remove hosts");
@@ -71,16 +138,13 @@ void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& ho
       .add_flag("--allow-attached", host.allows_attached_volumes,
                 "Do not wait for guests to leave, because only the daemon restarts")
       ->excludes(end);
+  add_outage_flag(maintenance, host)->excludes(end);
   add_timeout_option(maintenance);
 
   auto& plan = add_host_command("plan", plan_maintenance,
                                 "Propose batches of hosts, and a destination for each volume");
-  plan.add_option("HOST", host.planned_hosts, "The hosts to patch (default: all)")->type_name("");
-  add_parsed_option(plan, "--batch-size", "N", host.max_batch_size, parse_positive_count,
-                    "At most this many hosts in a batch (default: the largest domain's)");
-  add_parsed_option(plan, "--max-volumes-per-host", "N", host.max_volumes_per_host,
-                    parse_positive_count,
-                    "Attached volumes on a destination (default: 25% above the mean)");
+  add_plan_options(plan, host, "The hosts to patch (default: all)");
+  add_patch_command(group, common, host);
 
   const auto keeps_credentials = std::make_shared<bool>();
   auto& remove = add_command(

@@ -181,8 +181,8 @@ void ConfigFile::read_string(const std::string& key, Presence presence, std::str
 }
 
 void ConfigFile::read_strings(const std::string& key, std::vector<std::string>& value,
-                              const Validator& validate) {
-  document_->read_value(key, Presence::kRequired, value, [&](const toml::node& node) {
+                              const Validator& validate, Presence presence) {
+  document_->read_value(key, presence, value, [&](const toml::node& node) {
     return convert_array(
         node, [&](const toml::node& element) { return convert_string(element, validate); });
   });

@@ -27,9 +27,9 @@ class ConfigFile {
 
   void read_string(const std::string& key, Presence presence, std::string& value,
                    const Validator& validate);
-  // A required, non-empty array of strings.
+  // A non-empty array of strings.
   void read_strings(const std::string& key, std::vector<std::string>& value,
-                    const Validator& validate);
+                    const Validator& validate, Presence presence = Presence::kRequired);
   // A required path. The result is absolute; a relative path starts at the file's directory.
   void read_path(const std::string& key, std::string& value, const Validator& validate = {});
   // The same for an optional path, and for an optional array of paths.

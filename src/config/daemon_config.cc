@@ -61,6 +61,19 @@ void read_daemon_config(ConfigFile& file, const std::string& listen_address, Dae
   file.read_string("log_level", kOptional, config.log_level, validate_log_level);
 }
 
+void read_host_aliases(ConfigFile& file, std::map<std::string, std::string>& hosts_by_alias) {
+  const auto add_alias = [&](const std::string& entry) {
+    const size_t separator = entry.find('=');
+    if (separator == std::string::npos || separator == 0) {
+      return absl::InvalidArgumentError("expected ADDRESS=HOST, found '" + entry + "'");
+    }
+    return metadata::validate_host_name(hosts_by_alias[entry.substr(0, separator)] =
+                                            entry.substr(separator + 1));
+  };
+  std::vector<std::string> entries;
+  file.read_strings("host_aliases", entries, add_alias, kOptional);
+}
+
 }  // namespace
 
 int choose_io_thread_count(int device_count, int share_count) {
@@ -115,6 +128,7 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   file.read_string("listen_address", kRequired, config.placement.listen_address, validate_endpoint);
   file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
   file.read_seconds("step_interval_seconds", config.placement.step_interval);
+  read_host_aliases(file, config.placement.control_plane.hosts_by_alias);
   read_daemon_config(file, config.placement.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;

@@ -246,8 +246,15 @@ absl::Status run_node(const std::filesystem::path& config_path) {
 absl::Status run_placement(const std::filesystem::path& config_path) {
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
   REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon, "main"));
+  PlacementOptions options = config.placement;
+  std::vector<std::unique_ptr<KeyValueStore>> member_clients;
+  for (const std::string& endpoint : config.daemon.etcd_endpoints) {
+    member_clients.push_back(
+        connect_etcd(daemon->get_reactor(), {endpoint}, config.daemon.etcd_tls));
+    options.control_plane.etcd_members[endpoint] = member_clients.back().get();
+  }
   PlacementService service(daemon->get_reactor(), daemon->get_network(), daemon->get_etcd(),
-                           config.placement);
+                           std::move(options));
   const auto monitoring_server = start_monitoring(
       daemon->get_reactor(), config.daemon,
       monitoring::create_placement_content(daemon->get_reactor(), daemon->get_network(),

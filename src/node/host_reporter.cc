@@ -19,6 +19,20 @@ HostReporter::HostReporter(const HostContext& host, const StoreSet& stores, Work
                      [this](const auto& request, rpc::Responder responder) {
                        send_activity(request.volume(), std::move(responder));
                      });
+  server.add_handler(rpc::kLimitStoreCopies, [this](const auto& limits, rpc::Responder responder) {
+    limit_copies(limits, std::move(responder));
+  });
+}
+
+void HostReporter::limit_copies(const proto::StoreCopyLimits& limits, rpc::Responder responder) {
+  workers_.query_workers([limits](IoWorker& worker) { return worker.limit_copies(limits); },
+                         [responder = std::move(responder)](const auto& counts) mutable {
+                           int total_count = 0;
+                           for (const auto& count : counts) total_count += count.value_or(0);
+                           proto::StoreCopyActivity activity;
+                           activity.set_receiving_store_count(total_count);
+                           responder.reply(activity);
+                         });
 }
 
 // A thread answers in order, so its stores' summaries are new when its part arrives.

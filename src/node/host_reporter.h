@@ -9,8 +9,8 @@ namespace remora {
 // Thread ownership: the control thread.
 class HostReporter {
  public:
-  // Answers kGetHostReport and the monitoring methods on `server`. The arguments outlive this
-  // object.
+  // Answers kGetHostReport, kLimitStoreCopies and the monitoring methods on `server`. The arguments
+  // outlive this object.
   HostReporter(const HostContext& host, const StoreSet& stores, WorkerSet& workers,
                rpc::Server& server);
 
@@ -22,6 +22,7 @@ class HostReporter {
   proto::HostReport join_reports(std::vector<std::optional<proto::HostReport>> parts);
   void send_volume_loads(Duration interval, rpc::Responder responder);
   void send_activity(const std::string& volume_name, rpc::Responder responder);
+  void limit_copies(const proto::StoreCopyLimits& limits, rpc::Responder responder);
 
   const HostContext& host_;
   const StoreSet& stores_;

@@ -90,6 +90,22 @@ void IoWorker::record_commit_latencies(std::span<const Duration> latencies) {
   }
 }
 
+int IoWorker::limit_copies(const proto::StoreCopyLimits& limits) {
+  int receiving_count = 0;
+  for (auto& [id, members] : members_) {
+    MemberContext& context = members.get_context();
+    const uint64_t filled_bytes = context.store.get_activity().filled_bytes;
+    const bool is_receiving = std::exchange(filled_bytes_[id], filled_bytes) != filled_bytes ||
+                              context.receive_throttle.get_waiter_count() != 0;
+    const uint64_t rate =
+        is_receiving ? limits.receiving_bytes_per_second() : limits.idle_bytes_per_second();
+    context.copy_rate.set_limit(limits.has_idle_bytes_per_second() ? std::optional(rate)
+                                                                   : std::nullopt);
+    receiving_count += is_receiving ? 1 : 0;
+  }
+  return receiving_count;
+}
+
 proto::HostReport IoWorker::make_report() const {
   proto::HostReport report;
   for (const auto& [id, members] : members_) members.fill_report(report);

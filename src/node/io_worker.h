@@ -4,6 +4,7 @@
 #include "metadata/generation_guard.h"
 #include "node/bulk_relay.h"
 #include "node/volume_commands.h"
+#include "proto/copy_limits.pb.h"
 #include "replication/member/member_service.h"
 
 namespace remora {
@@ -40,6 +41,8 @@ class IoWorker {
   // it if that store has been removed.
   void adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream);
   void record_commit_latencies(std::span<const Duration> latencies);
+  // Returns the number of stores whose fills are waiting, or have progressed since the last call.
+  int limit_copies(const proto::StoreCopyLimits& limits);
 
   // These two return this thread's part.
   proto::HostReport make_report() const;
@@ -63,6 +66,7 @@ class IoWorker {
   rpc::HostChannels channels_;
   HostContext host_;
   std::map<StoreId, MemberService> members_;
+  std::map<StoreId, uint64_t> filled_bytes_;  // At the last limit_copies().
   rpc::Server volume_server_;
   AttachmentTable attachments_;
   VolumeCommands commands_;

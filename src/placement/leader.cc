@@ -5,10 +5,10 @@
 namespace remora::placement {
 
 Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
-               metadata::EventRecorder& events, Duration replacement_delay, Duration step_interval)
+               metadata::EventRecorder& events, const PlacementOptions& options)
     : store_(loop, store),
       host_events_(events),
-      monitor_(loop, network, store_, hosts_, replacement_delay,
+      monitor_(loop, network, store_, hosts_, options.host_replacement_delay,
                {.on_cache_update = [this] { start_if_ready(); },
                 .on_host_change = std::bind_front(&Leader::handle_host_change, this),
                 .on_volume_report =
@@ -22,14 +22,16 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
           },
           [this] { start_if_ready(); }),
       context_{loop, store_, hosts_, monitor_, catalog_, events},
-      reconciler_(context_, replacement_delay, step_interval),
-      balancer_(context_, reconciler_, replacement_delay),
+      reconciler_(context_, options.host_replacement_delay, options.step_interval),
+      balancer_(context_, reconciler_, options.host_replacement_delay),
       maintenance_(context_, std::bind_front(&Leader::handle_host_change, this),
                    [this] { start_if_ready(); }),
+      control_plane_(context_, network, options.control_plane, options.listen_address),
       volume_commands_(context_, reconciler_),
       attachment_commands_(context_, reconciler_),
       host_commands_(context_, reconciler_, maintenance_),
-      maintenance_commands_(context_, reconciler_, maintenance_) {}
+      maintenance_commands_(context_, reconciler_, maintenance_, control_plane_),
+      copy_limiter_(context_, reconciler_) {}
 
 void Leader::take_over() {
   monitor_.start_leading();

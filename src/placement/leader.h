@@ -4,12 +4,14 @@
 
 #include "metadata/batching_store.h"
 #include "placement/commands/attachment_commands.h"
+#include "placement/commands/copy_limiter.h"
 #include "placement/commands/host_commands.h"
 #include "placement/commands/maintenance_commands.h"
 #include "placement/commands/volume_commands.h"
 #include "placement/control/balancer.h"
 #include "placement/control/reconciler.h"
 #include "placement/events/host_event_reporter.h"
+#include "placement/placement_service.h"
 
 namespace remora::placement {
 
@@ -19,7 +21,7 @@ namespace remora::placement {
 class Leader {
  public:
   Leader(EventLoop& loop, Network& network, KeyValueStore& store, metadata::EventRecorder& events,
-         Duration replacement_delay, Duration step_interval);
+         const PlacementOptions& options);
 
   void take_over();
 
@@ -36,8 +38,8 @@ class Leader {
 
   template <class Commands>
   Commands& get_commands() {
-    return std::get<Commands&>(
-        std::tie(volume_commands_, attachment_commands_, host_commands_, maintenance_commands_));
+    return std::get<Commands&>(std::tie(volume_commands_, attachment_commands_, host_commands_,
+                                        maintenance_commands_, copy_limiter_));
   }
 
  private:
@@ -53,10 +55,12 @@ class Leader {
   Reconciler reconciler_;
   Balancer balancer_;
   MaintenanceRegistry maintenance_;
+  ControlPlaneGuard control_plane_;
   VolumeCommands volume_commands_;
   AttachmentCommands attachment_commands_;
   HostCommands host_commands_;
   MaintenanceCommands maintenance_commands_;
+  CopyLimiter copy_limiter_;
   bool is_elected_ = false;
   bool is_started_ = false;
 };

@@ -88,6 +88,7 @@ class PlacementService::Instance {
     add_command(rpc::kStartMaintenance, &MaintenanceCommands::start_maintenance);
     add_command(rpc::kEndMaintenance, &MaintenanceCommands::end_maintenance);
     add_command(rpc::kPlanMaintenance, &MaintenanceCommands::plan_maintenance);
+    add_command(rpc::kLimitCopies, &placement::CopyLimiter::limit_copies);
   }
 
   absl::Status start() {
@@ -163,8 +164,7 @@ class PlacementService::Instance {
   }
 
   std::unique_ptr<Leader> create_leader() {
-    return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(),
-                                    options_.host_replacement_delay, options_.step_interval);
+    return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(), options_);
   }
 
   EventLoop& loop_;

@@ -9,6 +9,7 @@
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
 #include "io/network.h"
+#include "placement/commands/control_plane_layout.h"
 
 namespace remora {
 
@@ -20,6 +21,7 @@ struct PlacementOptions {
   // Zero, because a fixed rate limits many drains. Set it if etcd has other users whose latency
   // matters more. See journal/step-pacing.md.
   Duration step_interval{};
+  placement::ControlPlaneLayout control_plane{};
 };
 
 // Thread ownership: the event loop's thread. The constructor's references must outlive the object.

@@ -4,11 +4,18 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.cluster import MIB, CommandError
+from tests.support.deployment import create_deployment
 from tests.support.guest import create_filled_guest, run_load
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.sanitized
+
+
+def describe_refusal(cluster, host):
+    with pytest.raises(CommandError) as error:
+        cluster.run(f"host maintenance {host} --timeout 0.1")
+    return str(error.value)
 
 
 def list_copy_events(cluster):
@@ -152,3 +159,32 @@ def test_host_that_returns_to_service_receives_its_share(cluster):
     for guest in guests:
         guest.volume.wait_until_converged()
         guest.check_content()
+
+
+def test_grants_keep_the_quorum_of_etcd_and_a_placement_instance():
+    """The layout of docs/deployment.md, with one IP address for each machine."""
+    with create_deployment() as deployment:
+        def reserve_addresses(count):
+            return [deployment.reserve_address().replace(".1:", f".{index + 1}:")
+                    for index in range(count)]
+
+        cluster = deployment.administrator
+        etcd_addresses, placement_addresses = reserve_addresses(3), reserve_addresses(2)
+        cluster.run(f"cluster init --etcd {','.join(etcd_addresses)} "
+                    f"--placement {','.join(placement_addresses)}")
+        for index, address in enumerate(etcd_addresses):
+            deployment.add_etcd_member(f"etcd{index}", address)
+        for index, address in enumerate(placement_addresses):
+            deployment.add_placement(f"placement{index}", address)
+        for index, address in enumerate(reserve_addresses(3)):
+            deployment.host_addresses[f"host{index}"] = address
+            deployment.add_host(f"host{index}")
+
+        cluster.run("host maintenance host0")
+        with pytest.raises(CommandError, match="etcd members would drop to 1 of 3; host0 is in"):
+            cluster.run("host maintenance host2 --timeout 0.1")
+        for name, message in [("placement1", "placement instances would drop to 0 of 2"),
+                              ("etcd2", f"1 of 3; {etcd_addresses[2]} does not answer")]:
+            deployment.kill(name)
+            wait_until(lambda: message in describe_refusal(cluster, "host0"))
+        assert cluster.run("host maintenance host0 --allow-control-plane-outage")["is_ready"]

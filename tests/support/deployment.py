@@ -29,6 +29,7 @@ class Deployment:
         self.directory = directory
         self.host_user = getpass.getuser()  # Only root can select another one.
         self.administrator = Cluster(directory / "administrator")
+        self.host_addresses: dict[str, str] = {}  # Of hosts that do not use IP_ADDRESS.
         self._commands: dict[str, list[str | Path]] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._log_offsets: dict[str, int] = {}  # Where the newest process's output starts.
@@ -89,7 +90,8 @@ class Deployment:
 
     def get_host_options(self, name: str) -> str:
         root = self.directory / name
-        return (f"--address {self.reserve_address()} --domain rack-{name} {HOST_OPTIONS} "
+        address = self.host_addresses.get(name) or self.reserve_address()
+        return (f"--address {address} --domain rack-{name} {HOST_OPTIONS} "
                 f"--data-directory {root / 'data'} --runtime-directory {root / 'run'}")
 
     def start_host(self, name: str, options: str = "") -> None:

@@ -18,15 +18,24 @@ struct HostArguments {
   // For `host maintenance`.
   bool ends_maintenance = false;
   bool allows_attached_volumes = false;
+  bool allows_control_plane_outage = false;
   Duration max_downtime{};
   // For `host discard-store` and `host readmit-store`.
   std::string store;
   bool accepts_data_loss = false;
   bool fences_running_host = false;  // For `host fence`.
-  // For `host plan`.
+  // For `host plan` and `host patch`.
   std::vector<std::string> planned_hosts;
-  int max_batch_size = 0;
-  int max_volumes_per_host = 0;
+  uint32_t max_batch_size = 0;
+  uint32_t max_volumes_per_host = 0;
+  bool drains_hosts = false;
+  // For `host patch`.
+  std::string hook;
+  std::string state_path;
+  bool patches_all_hosts = false;
+  bool is_dry_run = false;
+  bool resumes_cycle = false;
+  std::vector<std::string> skipped_hosts;
 };
 
 // If `arguments.waits`, reports progress on stderr. It then outlasts an outage of

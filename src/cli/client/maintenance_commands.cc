@@ -19,6 +19,7 @@ struct WaitMessages {
 Json make_readiness_json(const std::string& host, const proto::HostReadiness& readiness) {
   return {{"name", host},
           {"is_ready", readiness.is_ready()},
+          {"control_plane_risk", make_string_or_null(readiness.control_plane_risk())},
           {"blocking_volume_count", readiness.blocking_volume_count()},
           {"blocking_volumes", make_volume_reasons_json(readiness.blocking_volumes())}};
 }
@@ -35,9 +36,7 @@ CommandResult wait_until_ready(PlacementClient& client, const HostArguments& arg
     }
     request.set_is_repeated(true);
     if (readiness.is_ready()) return "";
-    return fmt::format(
-        "{} {}{}", arguments.name, messages.waiting,
-        format_volume_reasons(readiness.blocking_volumes(), readiness.blocking_volume_count()));
+    return fmt::format("{} {}{}", arguments.name, messages.waiting, format_blockers(readiness));
   });
   if (!status.ok() && !absl::IsDeadlineExceeded(status)) return status;
   return Output{make_readiness_json(arguments.name, readiness),
@@ -101,6 +100,9 @@ CommandResult change_maintenance(PlacementClient& client, const HostArguments& a
   request.set_max_downtime_seconds(
       std::chrono::ceil<std::chrono::seconds>(arguments.max_downtime).count());
   request.set_allows_attached_volumes(arguments.allows_attached_volumes);
+  request.set_allows_control_plane_outage(arguments.allows_control_plane_outage);
+  const std::vector<std::string>& endpoints = client.get_config().placement_endpoints;
+  request.mutable_placement_endpoints()->Add(endpoints.begin(), endpoints.end());
   return wait_until_ready(client, arguments, rpc::kStartMaintenance, request,
                           {"must not go down yet", "is in maintenance, and may go down"});
 }
@@ -115,8 +117,13 @@ CommandResult plan_maintenance(PlacementClient& client, const HostArguments& arg
   request.mutable_hosts()->Add(arguments.planned_hosts.begin(), arguments.planned_hosts.end());
   request.set_max_batch_size(arguments.max_batch_size);
   request.set_max_volumes_per_host(arguments.max_volumes_per_host);
+  request.set_assumes_drains(arguments.drains_hosts);
   REMORA_ASSIGN_OR_RETURN(const proto::MaintenancePlan plan,
                           client.call_idempotent(rpc::kPlanMaintenance, request));
+  return describe_plan(plan);
+}
+
+Output describe_plan(const proto::MaintenancePlan& plan) {
   Json batches = Json::array();
   std::string text;
   uint64_t move_count = 0;

@@ -10,5 +10,6 @@ CommandResult change_maintenance(PlacementClient& client, const HostArguments& a
 CommandResult remove_host(PlacementClient& client, const HostArguments& arguments);
 
 CommandResult plan_maintenance(PlacementClient& client, const HostArguments& arguments);
+Output describe_plan(const proto::MaintenancePlan& plan);
 
 }  // namespace remora::cli

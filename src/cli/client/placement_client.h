@@ -69,6 +69,7 @@ class PlacementClient {
     return responses;
   }
 
+  const ClientConfig& get_config() const { return config_; }
   // Selects the leader's endpoint with a read-only call.
   absl::Status find_leader();
   // Lists all hosts if `host` is empty.

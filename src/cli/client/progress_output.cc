@@ -28,6 +28,12 @@ std::string format_volume_reasons(const VolumeReasons& reasons, uint32_t total_c
   return text;
 }
 
+std::string format_blockers(const proto::HostReadiness& readiness) {
+  const std::string& risk = readiness.control_plane_risk();
+  return (risk.empty() ? "" : "\n  " + risk + " (--allow-control-plane-outage overrides this)") +
+         format_volume_reasons(readiness.blocking_volumes(), readiness.blocking_volume_count());
+}
+
 std::string format_drain(const proto::DrainStatus& drain) {
   return fmt::format("{}: {}{}", drain.host(), format_progress(drain.progress()),
                      format_volume_reasons(drain.stuck_volumes(), drain.stuck_volume_count()));

@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/core.h>
 
+#include "cli/client/copy_commands.h"
 #include "cli/client/progress_output.h"
 #include "config/sizes.h"
 #include "placement/control/conditions.h"
@@ -142,6 +143,9 @@ void add_copies(Output& output, const proto::ClusterStatus& status) {
                     std::to_string(entry.waiting_count()), format_progress(entry.progress())});
   }
   add_section(output, rows);
+  output.json["copy_limits"] = make_copy_limits_json(status.copy_limits());
+  const std::string limits = format_copy_limits(status.copy_limits());
+  if (!limits.empty()) output.text += "\nCopying: " + limits + "\n";
 }
 
 void add_drains(Output& output, const proto::ClusterStatus& status) {

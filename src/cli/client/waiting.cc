@@ -16,6 +16,10 @@ constexpr Duration kMinPrintInterval = 1s;
 
 }  // namespace
 
+Duration get_poll_interval(Duration elapsed_time) {
+  return std::clamp(elapsed_time / 10, kMinPollInterval, kMaxPollInterval);
+}
+
 absl::Status poll_until_done(std::optional<Duration> timeout,
                              absl::FunctionRef<absl::StatusOr<std::string>()> poll) {
   const Instant start = std::chrono::steady_clock::now();
@@ -37,7 +41,7 @@ absl::Status poll_until_done(std::optional<Duration> timeout,
       printed_progress = *progress;
       next_print_time = now + kMinPrintInterval;
     }
-    const Duration interval = std::clamp((now - start) / 10, kMinPollInterval, kMaxPollInterval);
+    const Duration interval = get_poll_interval(now - start);
     std::this_thread::sleep_for(timeout ? std::min(interval, start + *timeout - now) : interval);
   }
 }

@@ -11,6 +11,9 @@
 
 namespace remora::cli {
 
+// Returns the delay before the next poll of a wait that has lasted `elapsed_time`.
+Duration get_poll_interval(Duration elapsed_time);
+
 // Calls `poll` until it returns an empty string, and prints what else it returns, which describes
 // the remaining work, on stderr. Outlasts an outage of the placement service, and returns any other
 // error. Fails with kDeadlineExceeded, and the last description, after `timeout`.

@@ -1,5 +1,6 @@
 #include "placement/commands/maintenance_commands.h"
 
+#include "placement/commands/attachment_commands.h"
 #include "placement/health/maintenance_check.h"
 #include "placement/planning/maintenance_planner.h"
 #include "placement/state/continuation.h"
@@ -56,21 +57,29 @@ void MaintenanceCommands::check_request(const proto::StartMaintenanceRequest& re
   const proto::HostReadiness readiness =
       check_downtime(context_, host, request.allows_attached_volumes());
   if (!readiness.is_ready()) return done(readiness);
-  auto grant = [this, request, done = std::move(done)](const absl::Status& status) mutable {
-    status.ok() ? grant_request(request, std::move(done)) : done(status);
-  };
-  context_.monitor.await_reports(
-      list_related_hosts(context_, host.name),
-      [this, &host, grant = std::move(grant)]() mutable { read_volumes(host, std::move(grant)); });
+  // A probe can take seconds, so the reports and records are read afterwards.
+  control_plane_.probe_services(
+      request, [this, &host, request, done = std::move(done)](const auto& liveness) mutable {
+        auto grant = [=, this, done = std::move(done)](const absl::Status& status) mutable {
+          status.ok() ? grant_request(request, liveness, std::move(done)) : done(status);
+        };
+        context_.monitor.await_reports(list_related_hosts(context_, host.name),
+                                       [this, &host, grant = std::move(grant)]() mutable {
+                                         read_volumes(host, std::move(grant));
+                                       });
+      });
 }
 
 void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& request,
+                                        const ControlPlaneGuard::Liveness& liveness,
                                         ReadinessReply done) {
   const auto readiness = std::make_shared<proto::HostReadiness>();
-  auto change = [this, request, readiness](MaintenanceRegistry::Entry& entry) {
+  auto change = [this, request, liveness, readiness](MaintenanceRegistry::Entry& entry) {
     if (!entry) return make_ended_error(request.host());
     *readiness = check_downtime(context_, context_.hosts.get_host(request.host()),
                                 request.allows_attached_volumes());
+    readiness->set_control_plane_risk(control_plane_.describe_risk(request.host(), liveness));
+    if (!readiness->control_plane_risk().empty()) readiness->set_is_ready(false);
     if (readiness->is_ready()) entry->set_state(proto::MAINTENANCE_STATE_GRANTED);
     return absl::OkStatus();
   };
@@ -118,12 +127,29 @@ void MaintenanceCommands::end_maintenance(const proto::NamedHostRequest& request
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), end));
 }
 
+// A plan from the record of a VM that has just migrated would move it from its former host.
+void MaintenanceCommands::await_switchovers(Callback<void()> done) {
+  const auto names = std::make_shared<std::set<std::string>>();
+  const auto add_prepared_volumes = [this, names](const std::string& host) {
+    for (const auto& [volume, record] : context_.catalog.get_volumes_on(host)) {
+      if (record->has_successor()) names->insert(record->name());
+    }
+  };
+  const auto read_volume = [this](const std::string& name, const auto& finish) {
+    read_settled_volume(context_, name, [finish](const auto& /*volume*/) { finish(); });
+  };
+  visit_in_slices(context_.loop, lifetime_, context_.monitor.list_hosts(), kHostsPerSlice,
+                  add_prepared_volumes, [=, done = std::move(done)]() mutable {
+                    run_in_parallel(*names, read_volume, std::move(done));
+                  });
+}
+
 void MaintenanceCommands::plan_maintenance(const proto::PlanMaintenanceRequest& request,
                                            ResultCallback<proto::MaintenancePlan> done) {
   for (const std::string& name : request.hosts()) {
     if (!context_.monitor.is_registered(name)) return done(make_unknown_host_error(name));
   }
-  reconciler_.call_when_planned([this, request, done = std::move(done)]() mutable {
+  auto compute_plan = [this, request, done = std::move(done)]() mutable {
     std::vector<const HostView*> hosts;
     for (const std::string& name : context_.monitor.list_hosts()) {
       hosts.push_back(&context_.hosts.get_host(name));
@@ -144,6 +170,9 @@ void MaintenanceCommands::plan_maintenance(const proto::PlanMaintenanceRequest& 
     };
     visit_in_slices(context_.loop, lifetime_, hosts, kHostsPerSlice, add_volumes,
                     std::move(plan_batches));
+  };
+  reconciler_.call_when_planned([this, compute_plan = std::move(compute_plan)]() mutable {
+    await_switchovers(std::move(compute_plan));
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "placement/commands/control_plane_guard.h"
 #include "placement/control/context.h"
 #include "placement/control/maintenance_registry.h"
 #include "placement/control/reconciler.h"
@@ -11,8 +12,12 @@ class MaintenanceCommands {
  public:
   using ReadinessReply = ResultCallback<proto::HostReadiness>;
 
-  MaintenanceCommands(Context context, Reconciler& reconciler, MaintenanceRegistry& registry)
-      : context_(context), reconciler_(reconciler), registry_(registry) {}
+  MaintenanceCommands(Context context, Reconciler& reconciler, MaintenanceRegistry& registry,
+                      ControlPlaneGuard& control_plane)
+      : context_(context),
+        reconciler_(reconciler),
+        registry_(registry),
+        control_plane_(control_plane) {}
 
   // A grant rests on host reports and volume records that are newer than the call.
   void start_maintenance(const proto::StartMaintenanceRequest& request, ReadinessReply done);
@@ -22,12 +27,15 @@ class MaintenanceCommands {
 
  private:
   void check_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
-  void grant_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
+  void grant_request(const proto::StartMaintenanceRequest& request,
+                     const ControlPlaneGuard::Liveness& liveness, ReadinessReply done);
   void read_volumes(const HostView& host, StatusCallback done);
+  void await_switchovers(Callback<void()> done);
 
   Context context_;
   Reconciler& reconciler_;
   MaintenanceRegistry& registry_;
+  ControlPlaneGuard& control_plane_;
   Lifetime lifetime_;
 };
 

@@ -31,6 +31,7 @@ inline constexpr ConditionType kStoreSpaceLow{"store_space_low", proto::SEVERITY
 inline constexpr ConditionType kPlanningPaused{"planning_paused", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kVolumeInMaintenance{"volume_in_maintenance", proto::SEVERITY_INFO};
 inline constexpr ConditionType kHostInMaintenance{"host_in_maintenance", proto::SEVERITY_INFO};
+inline constexpr ConditionType kCopyingPaused{"copying_paused", proto::SEVERITY_INFO};
 inline constexpr ConditionType kDrainStuck{"drain_stuck", proto::SEVERITY_INFO};
 
 // By descending severity.
@@ -39,7 +40,7 @@ inline constexpr std::array kConditionTypes{
     &kStoreNearlyFull, &kVolumeDegraded,    &kVolumeStateUnknown,  &kVolumeDomainShared,
     &kHostDown,        &kMaintenanceUnsafe, &kStoreFailed,         &kStoreUnresponsive,
     &kStoreSpaceLow,   &kPlanningPaused,    &kVolumeInMaintenance, &kHostInMaintenance,
-    &kDrainStuck};
+    &kCopyingPaused,   &kDrainStuck};
 
 // The caller sets the subject.
 proto::Condition make_condition(const ConditionType& type, std::string message);

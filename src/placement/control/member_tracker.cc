@@ -8,13 +8,15 @@ namespace {
 constexpr int kMaxExclusionDoublings = 10;
 constexpr Duration kMinFailingHostExclusion = 60s;
 
-// True if `member` lacks data that it can receive, and that another member can send.
+// True if `member` lacks data that it can receive, and that another member can send. A pause
+// stops all fills but those of a volume with fewer than three complete copies.
 bool expects_fill(const proto::VolumeRecord& record, const proto::OwnedVolumeReport& report,
-                  const proto::Member& member, const HostView& host) {
+                  const proto::Member& member, const HostView& host, bool is_paused) {
   const auto is_complete = [&](const proto::Member& other) {
     const auto* state = find_member_state(&report, other);
     return state != nullptr && state->is_complete();
   };
+  if (is_paused && std::ranges::count_if(record.members(), is_complete) >= kCopyCount) return false;
   return member.role() != proto::ROLE_SPARE && !is_complete(member) && host.can_serve(member) &&
          !host.has_grant() && std::ranges::any_of(record.members(), is_complete);
 }
@@ -40,7 +42,7 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     Observation& observation = observations_[id] = previous[id];
     const auto* state = find_member_state(report, member);
     const HostView& host = hosts.get_host(member.host());
-    if (expects_fill(record, *report, member, host)) {
+    if (expects_fill(record, *report, member, host, hosts.get_copy_limits().is_paused())) {
       observation.incomplete_since = observation.incomplete_since.value_or(now);
       // A fill may queue behind the host's more urgent ones, so their progress counts too.
       const Instant since = std::max(*observation.incomplete_since, host.fill_time);

@@ -134,6 +134,11 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
         status, kPlanningPaused,
         "many hosts are falling silent or returning; the volumes' states are out of date");
   }
+  *status.mutable_copy_limits() = context.hosts.get_copy_limits();
+  if (status.copy_limits().is_paused()) {
+    add_condition(status, kCopyingPaused,
+                  "repairs continue; drains, locality and balance wait for `remora copies resume`");
+  }
   for (const std::string& name : context.monitor.list_hosts()) {
     add_host(context, reconciler, context.hosts.get_host(name), status);
   }

@@ -88,11 +88,15 @@ size_t MaintenancePlanner::get_max_batch_size() const {
 // domain only if it can take all of them.
 std::vector<MaintenancePlanner::Batch> MaintenancePlanner::form_batches() const {
   const size_t max_size = get_max_batch_size();
+  // Hosts of one domain share a volume while a copy moves between them, which drains tolerate.
+  const auto has_conflict = [this](HostIndex host, HostIndex peer) {
+    return hosts_[host].peers[peer] &&
+           (!request_.assumes_drains() || hosts_[host].domain != hosts_[peer].domain);
+  };
   const auto can_merge = [&](const Batch& batch, const Batch& added) {
     return batch.size() + added.size() <= max_size &&
            std::ranges::none_of(batch, [&](HostIndex host) {
-             return std::ranges::any_of(added,
-                                        [&](HostIndex peer) { return hosts_[host].peers[peer]; });
+             return std::ranges::any_of(added, std::bind_front(has_conflict, host));
            });
   };
   const auto merge_first_fit = [&](std::vector<Batch>& batches, const Batch& added) {
@@ -133,20 +137,22 @@ proto::MaintenancePlan::Batch MaintenancePlanner::plan_moves(const Batch& batch)
       if (destination) move_guest(std::move(guest), source, *destination, result);
     }
   }
-  for (Host& host : hosts_) host.visitor_count = 0;
+  for (Host& host : hosts_) host.visitor_count = host.incoming_bytes = 0;
   return result;
 }
 
 void MaintenancePlanner::move_guest(Guest guest, HostIndex source, HostIndex destination,
                                     proto::MaintenancePlan::Batch& result) {
   hosts_[destination].free_bytes -= guest.count_missing_bytes(destination);
+  hosts_[destination].incoming_bytes += guest.count_missing_bytes(destination);
   for (Disk& disk : guest.disks) {
     if (disk.has_copy_on(destination)) continue;
     // The copy on a host in maintenance is the one that retires.
     std::erase(disk.copy_hosts, source);
     disk.copy_hosts.push_back(destination);
   }
-  const bool returns = guest.has_copies_on(source) && !hosts_[source].is_draining;
+  const bool returns =
+      guest.has_copies_on(source) && !hosts_[source].is_draining && !request_.assumes_drains();
   if (returns) {
     for (const Disk& disk : guest.disks) {
       *result.add_return_moves() = describe_move(disk, destination, source);
@@ -166,10 +172,12 @@ size_t MaintenancePlanner::get_max_volume_count(const std::vector<HostIndex>& de
 
 std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::choose_destination(
     const Guest& guest, const std::vector<HostIndex>& destinations, size_t max_volume_count) const {
-  // A guest on a host that is already patched need not move again.
+  // A host's copies share its rate, so they are spread before the guests are. A guest on a host
+  // that is already patched need not move again.
   const auto get_rank = [&](HostIndex host) {
-    return std::tuple(guest.count_missing_bytes(host), hosts_[host].count_volumes(),
-                      hosts_[host].is_pending);
+    const uint64_t missing_bytes = guest.count_missing_bytes(host);
+    return std::tuple(missing_bytes, missing_bytes != 0 ? hosts_[host].incoming_bytes : 0,
+                      hosts_[host].count_volumes(), hosts_[host].is_pending);
   };
   std::optional<HostIndex> best;
   const auto consider_host = [&](HostIndex host) {

@@ -21,7 +21,7 @@ class MaintenancePlanner {
                      const proto::PlanMaintenanceRequest& request);
 
   void add_volume(const VolumeLayout& layout);
-  // No two hosts of a batch have members of the same volume.
+  // No two hosts of a batch have members of the same volume, unless they drain in one domain.
   std::vector<Batch> form_batches() const;
   // Gives each guest of the batch's hosts the least busy host that holds a copy of all its volumes,
   // or else the one with space that lacks the fewest bytes. A guest returns if its source keeps its
@@ -55,8 +55,9 @@ class MaintenancePlanner {
     uint64_t free_bytes;
     std::vector<bool> peers;  // By host: whether the two have members of the same volume.
     std::vector<Guest> guests;
-    size_t volume_count = 0;   // Of `guests`.
-    size_t visitor_count = 0;  // Volumes that return to their source after the current batch.
+    size_t volume_count = 0;      // Of `guests`.
+    size_t visitor_count = 0;     // Volumes that return to their source after the current batch.
+    uint64_t incoming_bytes = 0;  // What the current batch's moves copy to it.
 
     size_t count_volumes() const { return volume_count + visitor_count; }
   };

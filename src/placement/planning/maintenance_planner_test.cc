@@ -100,6 +100,26 @@ TEST_F(MaintenancePlannerTest, PatchesAFleetByDomainAndCopiesNothing) {
   RecordProperty("copied_volume_count", std::to_string(copy_bytes / kVolumeBytes));
 }
 
+TEST_F(MaintenancePlannerTest, SpreadsTheCopiesOfABatchAndReturnsNoGuestAfterDrains) {
+  add_fleet(60, 15, 48);
+  proto::PlanMaintenanceRequest request;
+  request.set_assumes_drains(true);
+  MaintenancePlanner planner(views, request);
+  for (const auto& [name, record] : records) planner.add_volume({record, hosts, nullptr});
+  int max_copy_count = 0;
+  for (const MaintenancePlanner::Batch& batch : planner.form_batches()) {
+    const proto::MaintenancePlan::Batch plan = planner.plan_moves(batch);
+    EXPECT_EQ(plan.return_moves_size(), 0);
+    std::map<std::string, int> copy_counts;
+    for (const auto& move : plan.moves()) {
+      if (!move.has_copy())
+        max_copy_count = std::max(max_copy_count, ++copy_counts[move.destination()]);
+    }
+  }
+  EXPECT_GT(max_copy_count, 0);
+  EXPECT_LE(max_copy_count, 16);
+}
+
 TEST_F(MaintenancePlannerTest, CopiesInsteadOfExceedingTheGuestLimit) {
   add_fleet(600, 15, 48);
   proto::PlanMaintenanceRequest request;

@@ -44,6 +44,9 @@ class Planner {
         set_wait_reason(fmt::format("the copy to {} waits for space", member.host->name));
       } else if (layout_.get_history().stuck_members.contains(member.id)) {
         set_wait_reason(fmt::format("the copy to {} makes no progress", member.host->name));
+      } else if (member.is_incoming() && hosts_.get_copy_limits().is_paused() &&
+                 layout_.count_members(&MemberView::is_complete) >= kCopyCount) {
+        set_wait_reason(fmt::format("the copy to {} is paused", member.host->name));
       }
     }
     if (!plan_.has_step()) plan_removal();
@@ -132,7 +135,8 @@ class Planner {
     plan_.copy = Copy{purpose,
                       layout_.list_copy_sources(),
                       is_repair_ ? nullptr : guest_host,
-                      {.total_bytes = layout_.get_copy_bytes()}};
+                      {.total_bytes = layout_.get_copy_bytes()},
+                      max_percent_};
     const HostView* target =
         !admission_.admits_copy(*plan_.copy) ? nullptr : find_target([&](const HostView& host) {
           return admission_.admits_target(purpose, host);

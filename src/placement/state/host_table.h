@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "placement/state/host_view.h"
+#include "proto/copy_limits.pb.h"
 
 namespace remora::placement {
 
@@ -38,6 +39,10 @@ class HostTable {
   size_t count_domains() const { return host_count_by_domain_.size(); }
   bool has_other_domain(const DomainSet& excluded_domains) const;
 
+  // The operator's limits, which apply to all hosts.
+  const proto::CopyLimits& get_copy_limits() const { return copy_limits_; }
+  void set_copy_limits(const proto::CopyLimits& limits) { copy_limits_ = limits; }
+
  private:
   void add_to_indexes(const HostView& host);
   void remove_from_indexes(const HostView& host);
@@ -47,6 +52,7 @@ class HostTable {
   // These two cover the hosts in service.
   std::map<std::pair<double, std::string_view>, const HostView*> hosts_by_load_;
   std::map<std::string, int> host_count_by_domain_;
+  proto::CopyLimits copy_limits_;
 };
 
 inline absl::Status make_unknown_host_error(const std::string& name) {

@@ -1,0 +1,74 @@
+#include "simulation/placement/service_fixture.h"
+
+namespace remora::placement {
+namespace {
+
+// host0 to host2 run etcd. host3 and host4 run placement, on addresses other than their own.
+class ControlPlaneGuardTest : public ServiceFixture {
+ protected:
+  ControlPlaneGuardTest() {
+    add_hosts(6);
+    for (const std::string name : {"host0", "host1", "host2"}) {
+      control_plane.etcd_members[name + ":2379"] = &hosts.at(name).store;
+    }
+    control_plane.hosts_by_alias = {{"placement0", "host3"}, {"placement1", "host4"}};
+    start_instance("placement0");
+    scheduler.run_for(1s);
+    start_instance("placement1");
+    request.add_placement_endpoints("placement1:1");
+  }
+
+  // Returns "granted", or the risk.
+  std::string request_grant(const std::string& host) {
+    request.set_host(host);
+    const proto::HostReadiness readiness = call(rpc::kStartMaintenance, request).value();
+    return readiness.is_ready() ? "granted" : readiness.control_plane_risk();
+  }
+
+  proto::StartMaintenanceRequest request;
+};
+
+TEST_F(ControlPlaneGuardTest, KeepsTheQuorumOfEtcd) {
+  EXPECT_EQ(request_grant("host0"), "granted");
+  EXPECT_EQ(request_grant("host0"), "granted");
+  EXPECT_EQ(request_grant("host1"),
+            "online etcd members would drop to 1 of 3; host0 is in maintenance");
+  EXPECT_EQ(request_grant("host5"), "granted");
+
+  proto::NamedHostRequest end;
+  end.set_host("host0");
+  ASSERT_TRUE(call(rpc::kEndMaintenance, end).ok());
+  hosts.at("host0").store.set_reachable(false);
+  EXPECT_EQ(request_grant("host1"),
+            "online etcd members would drop to 1 of 3; host0:2379 does not answer");
+  hosts.at("host0").store.set_reachable(true);
+  EXPECT_EQ(request_grant("host1"), "granted");
+}
+
+TEST_F(ControlPlaneGuardTest, GrantsOneOfSeveralConcurrentRequests) {
+  rpc::Channel channel(client.process, "placement",
+                       [&] { return client.network.connect("placement0:1", "placement"); });
+  int grant_count = 0;
+  for (const char* host : {"host0", "host1", "host2"}) {
+    request.set_host(host);
+    channel.call(rpc::kStartMaintenance, request, 5s,
+                 [&](const auto& reply) { grant_count += reply.value().is_ready(); });
+  }
+  scheduler.run_for(6s);
+  EXPECT_EQ(grant_count, 1);
+}
+
+TEST_F(ControlPlaneGuardTest, KeepsTheLastPlacementInstance) {
+  instances.at("placement1").process.pause();
+  EXPECT_EQ(request_grant("host3"),
+            "online placement instances would drop to 0 of 2; placement1:1 does not answer");
+  instances.at("placement1").process.resume();
+  EXPECT_EQ(request_grant("host3"), "granted");
+  EXPECT_EQ(request_grant("host4"),
+            "online placement instances would drop to 0 of 2; host3 is in maintenance");
+  request.set_allows_control_plane_outage(true);
+  EXPECT_EQ(request_grant("host4"), "granted");
+}
+
+}  // namespace
+}  // namespace remora::placement

@@ -1,0 +1,1 @@
+remora_library(cli_patch DEPENDS remora_cli_client)

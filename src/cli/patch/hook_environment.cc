@@ -1,0 +1,64 @@
+#include "cli/patch/hook_environment.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/chrono.h>
+#include <sys/wait.h>
+
+#include "os/command_output.h"
+
+namespace remora::cli {
+namespace {
+
+constexpr Duration kExitPollInterval = 20ms;
+
+}  // namespace
+
+void HookEnvironment::migrate_guests(const std::string& source, const Destinations& destinations,
+                                     StatusCallback done) {
+  std::vector<std::string> arguments{"migrate", source};
+  for (const auto& [volume, host] : destinations) {
+    arguments.push_back(fmt::format("{}={}", volume, host));
+  }
+  run_hook(std::move(arguments), std::move(done));
+}
+
+void HookEnvironment::patch_host(const std::string& host, StatusCallback done) {
+  run_hook({"patch", host}, std::move(done));
+}
+
+absl::Status HookEnvironment::save_state(const PatchState& state) {
+  return save_patch_state(state_path_, state);
+}
+
+void HookEnvironment::report_progress(const std::string& message) {
+  print_diagnostic(fmt::format("{:%FT%TZ} {}", fmt::gmtime(std::time(nullptr)), message));
+}
+
+void HookEnvironment::run_hook(std::vector<std::string> arguments, StatusCallback done) {
+  const std::string label = fmt::format("hook `{} {}`", arguments[0], arguments[1]);
+  arguments.insert(arguments.begin(), {"/bin/sh", "-c", "exec " + hook_ + " \"$@\" 2>&1", "sh"});
+  auto child = Subprocess::start(arguments);
+  child.ok() ? await_hook(*std::move(child), label, std::move(done)) : done(child.status());
+}
+
+void HookEnvironment::await_hook(std::unique_ptr<Subprocess> child, const std::string& label,
+                                 StatusCallback done) {
+  const std::optional<int> status = child->wait_for_exit(0s);
+  if (!status) {
+    loop_.start_timer(loop_.get_time() + kExitPollInterval,
+                      [this, child = std::move(child), label, done = std::move(done)]() mutable {
+                        await_hook(std::move(child), label, std::move(done));
+                      });
+    return;
+  }
+  const std::string output = child->read_output().value_or("") + child->read_errors().value_or("");
+  for (const auto line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
+    report_progress(fmt::format("{}: {}", label, std::string(line)));
+  }
+  if (*status == 0) return done(absl::OkStatus());
+  done(absl::UnknownError(WIFEXITED(*status)
+                              ? fmt::format("{} exited with status {}", label, WEXITSTATUS(*status))
+                              : fmt::format("{} ended on signal {}", label, WTERMSIG(*status))));
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "cli/patch/orchestrator.h"
+#include "os/subprocess.h"
+
+namespace remora::cli {
+
+// The environment of `remora host patch`: the operator's hook, a state file, and stderr.
+class HookEnvironment final : public PatchEnvironment {
+ public:
+  // `hook` is a shell command, to which the arguments are appended.
+  HookEnvironment(EventLoop& loop, std::string hook, std::filesystem::path state_path)
+      : loop_(loop), hook_(std::move(hook)), state_path_(std::move(state_path)) {}
+
+  void migrate_guests(const std::string& source, const Destinations& destinations,
+                      StatusCallback done) override;
+  void patch_host(const std::string& host, StatusCallback done) override;
+  absl::Status save_state(const PatchState& state) override;
+  void report_progress(const std::string& message) override;
+
+ private:
+  // The first two arguments are the operation and the host.
+  void run_hook(std::vector<std::string> arguments, StatusCallback done);
+  void await_hook(std::unique_ptr<Subprocess> child, const std::string& label, StatusCallback done);
+
+  EventLoop& loop_;
+  std::string hook_;
+  std::filesystem::path state_path_;
+};
+
+}  // namespace remora::cli

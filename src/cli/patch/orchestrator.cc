@@ -1,0 +1,279 @@
+#include "cli/patch/orchestrator.h"
+
+#include <fmt/format.h>
+
+#include "base/parallel.h"
+#include "cli/client/progress_output.h"
+#include "cli/client/waiting.h"
+
+namespace remora::cli {
+namespace {
+
+constexpr Duration kFirstReportDelay = 2s;
+constexpr Duration kReportInterval = 60s;
+
+auto make_readiness_describer(const char* subject) {
+  return [subject](const proto::HostReadiness& readiness) -> absl::StatusOr<std::string> {
+    return readiness.is_ready() ? "" : subject + format_blockers(readiness);
+  };
+}
+
+absl::StatusOr<std::string> describe_drain(const proto::ListHostsResponse& response) {
+  const proto::HostStatus& host = response.hosts(0);
+  if (!host.is_draining()) return absl::AbortedError("it was undrained");
+  if (host.drain().is_complete()) return "";
+  return "draining, " + format_progress(host.drain().progress()) +
+         format_volume_reasons(host.drain().stuck_volumes(), host.drain().stuck_volume_count());
+}
+
+}  // namespace
+
+void Orchestrator::run_steps(std::deque<Step> steps, StatusCallback done) {
+  if (steps.empty()) return done(absl::OkStatus());
+  const Step step = std::move(steps.front());
+  steps.pop_front();
+  step([steps = std::move(steps), done = std::move(done)](const absl::Status& status) mutable {
+    status.ok() ? run_steps(std::move(steps), std::move(done)) : done(status);
+  });
+}
+
+Orchestrator::Step Orchestrator::make_parallel_step(const HostSet& hosts, HostStep step) {
+  const auto start_step = [this, step](const std::string& host, const auto& finish) {
+    (this->*step)(host, [this, host, finish](const absl::Status& status) {
+      if (!status.ok() && !absl::IsCancelled(status)) {
+        const std::string message = host + " failed: " + std::string(status.message());
+        environment_.report_progress(message);
+        first_failure_.Update({status.code(), message});
+      }
+      first_failure_.Update(status);
+      finish();
+    });
+  };
+  return [this, &hosts, start_step](StatusCallback done) {
+    run_in_parallel(HostSet(hosts), start_step,
+                    [this, done = std::move(done)]() mutable { done(first_failure_); });
+  };
+}
+
+// The grant of a host that an earlier run rebooted could block the others.
+void Orchestrator::run_cycle(StatusCallback done) {
+  run_steps({make_parallel_step(state_.rebooted_hosts, &Orchestrator::end_maintenance),
+             std::bind_front(&Orchestrator::run_batches, this)},
+            std::move(done));
+}
+
+void Orchestrator::run_batches(StatusCallback done) {
+  if (state_.list_unfinished_hosts().empty()) return done(absl::OkStatus());
+  run_steps({std::bind_front(&Orchestrator::load_hosts, this),
+             std::bind_front(&Orchestrator::plan_batch, this),
+             // All at once, so that no copy moves from one host of the batch to another.
+             make_parallel_step(batch_hosts_, &Orchestrator::start_drain),
+             make_parallel_step(batch_hosts_, &Orchestrator::maintain_host),
+             std::bind_front(&Orchestrator::load_hosts, this),
+             make_parallel_step(state_.rebooted_hosts, &Orchestrator::end_drain),
+             [this](StatusCallback finish) {
+               plan_return_moves();
+               make_parallel_step(return_sources_,
+                                  &Orchestrator::migrate_guests)(std::move(finish));
+             },
+             [this](StatusCallback finish) { finish(finish_batch()); }},
+            [this, done = std::move(done)](const absl::Status& status) mutable {
+              status.ok() ? run_batches(std::move(done)) : done(status);
+            });
+}
+
+void Orchestrator::load_hosts(StatusCallback done) {
+  client_.call_idempotent(rpc::kListHosts, {},
+                          [this, done = std::move(done)](const auto& response) mutable {
+                            if (!response.ok()) return done(response.status());
+                            host_statuses_.clear();
+                            for (const proto::HostStatus& host : response->hosts())
+                              host_statuses_[host.name()] = host;
+                            done(absl::OkStatus());
+                          });
+}
+
+// Plans anew for each batch, because VMs are created and deleted during a cycle.
+void Orchestrator::plan_batch(StatusCallback done) {
+  batch_hosts_.clear();
+  const HostSet& hosts = state_.started_hosts.empty() ? state_.pending_hosts : state_.started_hosts;
+  // A resumed batch whose hosts have all rebooted only needs its last steps.
+  if (state_.started_hosts.empty() && !state_.rebooted_hosts.empty()) return done(absl::OkStatus());
+  proto::PlanMaintenanceRequest request;
+  request.mutable_hosts()->Add(hosts.begin(), hosts.end());
+  request.set_max_batch_size(state_.max_batch_size);
+  request.set_max_volumes_per_host(state_.max_volumes_per_host);
+  request.set_assumes_drains(state_.drains_hosts);
+  client_.call_idempotent(rpc::kPlanMaintenance, request,
+                          [this, done = std::move(done)](const auto& plan) mutable {
+                            done(plan.ok() ? start_batch(plan->batches(0)) : plan.status());
+                          });
+}
+
+absl::Status Orchestrator::start_batch(const proto::MaintenancePlan::Batch& batch) {
+  for (const proto::MaintenancePlan::Move& move : batch.moves()) {
+    if (move.destination().empty()) {
+      return absl::FailedPreconditionError(
+          fmt::format("no host can take volume {} from {}", move.volume(), move.source()));
+    }
+    moves_[move.source()][move.volume()] = move.destination();
+  }
+  for (const proto::MaintenancePlan::Move& move : batch.return_moves()) {
+    state_.return_hosts.emplace(move.volume(), move.destination());
+  }
+  batch_hosts_ = {batch.hosts().begin(), batch.hosts().end()};
+  for (const std::string& host : batch_hosts_) {
+    state_.pending_hosts.erase(host);
+    state_.started_hosts.insert(host);
+    if (state_.drains_hosts && !host_statuses_[host].is_draining()) {
+      state_.drained_hosts.insert(host);
+    }
+  }
+  environment_.report_progress(
+      fmt::format("batch {}: {}", state_.batch_count + 1, fmt::join(batch_hosts_, " ")));
+  return environment_.save_state(state_);
+}
+
+// Uses each volume's current host, so a VM that was deleted or has already returned is omitted.
+void Orchestrator::plan_return_moves() {
+  return_sources_.clear();
+  for (const auto& [source, status] : host_statuses_) {
+    for (const std::string& volume : status.attached_volumes()) {
+      if (!state_.return_hosts.contains(volume)) continue;
+      const std::string& host = state_.return_hosts.at(volume);
+      if (host == source || !state_.rebooted_hosts.contains(host) ||
+          !host_statuses_.contains(host) || host_statuses_.at(host).is_draining()) {
+        continue;
+      }
+      return_sources_.insert(source);
+      moves_[source][volume] = host;
+    }
+  }
+}
+
+absl::Status Orchestrator::finish_batch() {
+  const HostSet hosts = std::exchange(state_.rebooted_hosts, {});
+  std::erase_if(state_.return_hosts, [&](const auto& move) { return hosts.contains(move.second); });
+  state_.finished_host_count += hosts.size();
+  ++state_.batch_count;
+  environment_.report_progress(
+      fmt::format("{} of {} hosts are patched", state_.finished_host_count,
+                  state_.finished_host_count + state_.list_unfinished_hosts().size()));
+  return environment_.save_state(state_);
+}
+
+void Orchestrator::start_drain(const std::string& host, StatusCallback done) {
+  state_.drains_hosts ? set_draining(host, true, std::move(done)) : done(absl::OkStatus());
+}
+
+void Orchestrator::maintain_host(const std::string& host, StatusCallback done) {
+  std::deque<Step> steps;
+  for (const HostStep step :
+       {&Orchestrator::migrate_guests, &Orchestrator::await_drain, &Orchestrator::await_grant,
+        &Orchestrator::reboot_host, &Orchestrator::end_maintenance}) {
+    steps.emplace_back(std::bind_front(step, this, host));
+  }
+  run_steps(std::move(steps), std::move(done));
+}
+
+void Orchestrator::migrate_guests(const std::string& host, StatusCallback done) {
+  const auto moves = moves_.extract(host);
+  if (!moves) return done(absl::OkStatus());
+  const size_t move_count = moves.mapped().size();
+  environment_.report_progress(host + ": migrating " + format_count(move_count, "volume"));
+  environment_.migrate_guests(
+      host, moves.mapped(),
+      [this, move_count, done = std::move(done)](const absl::Status& status) mutable {
+        if (status.ok()) state_.move_count += move_count;
+        done(status);
+      });
+}
+
+void Orchestrator::await_drain(const std::string& host, StatusCallback done) {
+  if (!state_.drains_hosts) return done(absl::OkStatus());
+  proto::ListHostsRequest request;
+  request.set_host(host);
+  request.set_awaits_reports(true);
+  poll_leader(rpc::kListHosts, request, describe_drain, start_wait(host, std::move(done)));
+}
+
+void Orchestrator::await_grant(const std::string& host, StatusCallback done) {
+  proto::StartMaintenanceRequest request;
+  request.set_host(host);
+  for (const std::string& address : client_.get_endpoints()) {
+    request.add_placement_endpoints(address);
+  }
+  request.set_allows_control_plane_outage(options_.allows_control_plane_outage);
+  poll_leader(rpc::kStartMaintenance, request, make_readiness_describer("must not go down yet"),
+              start_wait(host, std::move(done)));
+}
+
+void Orchestrator::reboot_host(const std::string& host, StatusCallback done) {
+  if (!first_failure_.ok()) return done(absl::CancelledError());
+  environment_.report_progress(host + ": patching");
+  environment_.patch_host(host,
+                          [this, host, done = std::move(done)](const absl::Status& status) mutable {
+                            if (!status.ok()) return done(status);
+                            state_.rebooted_hosts.insert(state_.started_hosts.extract(host));
+                            done(environment_.save_state(state_));
+                          });
+}
+
+void Orchestrator::end_maintenance(const std::string& host, StatusCallback done) {
+  proto::NamedHostRequest request;
+  request.set_host(host);
+  poll_leader(rpc::kEndMaintenance, request,
+              make_readiness_describer("not yet up with all its copies complete"),
+              start_wait(host, std::move(done)));
+}
+
+// An undrain would also cancel a retirement.
+void Orchestrator::end_drain(const std::string& host, StatusCallback done) {
+  if (!state_.drained_hosts.contains(host) || !host_statuses_.contains(host) ||
+      host_statuses_.at(host).is_retiring()) {
+    return done(absl::OkStatus());
+  }
+  set_draining(host, false, std::move(done));
+}
+
+void Orchestrator::set_draining(const std::string& host, bool is_draining, StatusCallback done) {
+  proto::SetHostDrainingRequest request;
+  request.set_host(host);
+  request.set_is_draining(is_draining);
+  client_.call_idempotent(
+      rpc::kSetHostDraining, request,
+      [done = std::move(done)](const auto& response) mutable { done(response.status()); });
+}
+
+Orchestrator::Wait Orchestrator::start_wait(const std::string& host, StatusCallback done) const {
+  return {host, loop_.get_time(), loop_.get_time() + kFirstReportDelay, std::move(done)};
+}
+
+template <class Request, class Response, class Function>
+void Orchestrator::poll_leader(const rpc::Method<Request, Response>& method, Request request,
+                               Function describe_wait, Wait wait) {
+  auto handle_response =
+      [=, this, wait = std::move(wait)](const absl::StatusOr<Response>& response) mutable {
+        const absl::StatusOr<std::string> reason =
+            response.ok() ? describe_wait(*response) : response.status();
+        if (!reason.ok() || reason->empty()) return wait.done(reason.status());
+        // The failed host's grant or drain may be the reason.
+        if (!first_failure_.ok()) return wait.done(absl::CancelledError());
+        const Instant now = loop_.get_time();
+        if (options_.wait_timeout && now - wait.start_time >= *options_.wait_timeout) {
+          return wait.done(absl::DeadlineExceededError("timed out: " + *reason));
+        }
+        if (now >= wait.next_report_time) {
+          environment_.report_progress(wait.host + ": " + *reason);
+          wait.next_report_time = now + kReportInterval;
+        }
+        if constexpr (requires { request.is_repeated(); }) request.set_is_repeated(true);
+        loop_.start_timer(now + get_poll_interval(now - wait.start_time),
+                          lifetime_.guard([=, this, wait = std::move(wait)]() mutable {
+                            poll_leader(method, request, describe_wait, std::move(wait));
+                          }));
+      };
+  client_.call_idempotent(method, request, lifetime_.guard(std::move(handle_response)));
+}
+
+}  // namespace remora::cli

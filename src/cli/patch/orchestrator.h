@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cli/patch/leader_client.h"
+#include "cli/patch/patch_state.h"
+#include "proto/admin.pb.h"
+
+namespace remora::cli {
+
+// What a patch cycle does outside the placement service. Calls for different hosts overlap.
+class PatchEnvironment {
+ public:
+  virtual ~PatchEnvironment() = default;
+  virtual void migrate_guests(const std::string& source, const Destinations& destinations,
+                              StatusCallback done) = 0;
+  // Completes once the host has booted again.
+  virtual void patch_host(const std::string& host, StatusCallback done) = 0;
+  virtual absl::Status save_state(const PatchState& state) = 0;
+  virtual void report_progress(const std::string& message) = 0;
+};
+
+// Patches hosts in the batches of `host plan`, starting from a new or a saved state. It performs
+// I/O only through its arguments, so the fleet simulation runs it too. See docs/maintenance.md.
+// Thread ownership: the event loop's thread.
+class Orchestrator {
+ public:
+  struct Options {
+    std::optional<Duration> wait_timeout;  // Of each drain, grant and catch-up.
+    bool allows_control_plane_outage = false;
+  };
+
+  Orchestrator(EventLoop& loop, LeaderClient& client, PatchEnvironment& environment,
+               PatchState state, Options options)
+      : loop_(loop),
+        client_(client),
+        environment_(environment),
+        state_(std::move(state)),
+        options_(options) {}
+
+  // After a failure no further host goes down, and those that are rebooting leave maintenance.
+  // `done` runs when no call to the environment is pending.
+  void run_cycle(StatusCallback done);
+  const PatchState& get_state() const { return state_; }
+
+ private:
+  using Step = std::function<void(StatusCallback)>;
+  using HostStep = void (Orchestrator::*)(const std::string& host, StatusCallback done);
+
+  struct Wait {
+    std::string host;
+    Instant start_time;
+    Instant next_report_time;
+    StatusCallback done;
+  };
+
+  // Stops at the first error.
+  static void run_steps(std::deque<Step> steps, StatusCallback done);
+  // The step reads `hosts` when it starts, and runs `step` for all of them concurrently.
+  Step make_parallel_step(const HostSet& hosts, HostStep step);
+  void run_batches(StatusCallback done);
+
+  // The steps of a batch.
+  void load_hosts(StatusCallback done);
+  void plan_batch(StatusCallback done);
+  absl::Status start_batch(const proto::MaintenancePlan::Batch& batch);
+  void plan_return_moves();
+  absl::Status finish_batch();
+
+  // The steps of a host.
+  void start_drain(const std::string& host, StatusCallback done);
+  void maintain_host(const std::string& host, StatusCallback done);
+  void migrate_guests(const std::string& host, StatusCallback done);
+  void await_drain(const std::string& host, StatusCallback done);
+  void await_grant(const std::string& host, StatusCallback done);
+  void reboot_host(const std::string& host, StatusCallback done);
+  void end_maintenance(const std::string& host, StatusCallback done);
+  void end_drain(const std::string& host, StatusCallback done);
+
+  void set_draining(const std::string& host, bool is_draining, StatusCallback done);
+  // Repeats `request` until describe_wait(response) is an error or an empty string.
+  template <class Request, class Response, class Function>
+  void poll_leader(const rpc::Method<Request, Response>& method, Request request,
+                   Function describe_wait, Wait wait);
+  Wait start_wait(const std::string& host, StatusCallback done) const;
+
+  EventLoop& loop_;
+  LeaderClient& client_;
+  PatchEnvironment& environment_;
+  PatchState state_;
+  Options options_;
+  std::map<std::string, proto::HostStatus> host_statuses_;  // From the last load_hosts().
+  HostSet batch_hosts_;
+  HostSet return_sources_;
+  std::map<std::string, Destinations> moves_;  // By source.
+  absl::Status first_failure_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::cli

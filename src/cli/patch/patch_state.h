@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <map>
+#include <set>
+#include <string>
+
+namespace remora::cli {
+
+using HostSet = std::set<std::string>;
+using Destinations = std::map<std::string, std::string>;  // By volume name.
+
+// Everything that a patch cycle needs to resume. The cluster itself cannot tell which hosts were
+// patched, who drained a host, or which VMs have left it.
+struct PatchState {
+  bool drains_hosts = false;
+  // Zero selects the default of `host plan`.
+  uint32_t max_batch_size = 0;
+  uint32_t max_volumes_per_host = 0;
+
+  // A host passes through these three in order, and is then counted as finished.
+  HostSet pending_hosts{};
+  HostSet started_hosts{};
+  HostSet rebooted_hosts{};
+  size_t finished_host_count = 0;
+
+  HostSet drained_hosts{};  // Whose drain this cycle started.
+  Destinations return_hosts{};
+  size_t batch_count = 0;
+  size_t move_count = 0;
+
+  HostSet list_unfinished_hosts() const;
+  // Omits `host` from the rest of the cycle. Fails unless it is unfinished.
+  absl::Status skip_host(const std::string& host);
+};
+
+absl::StatusOr<PatchState> load_patch_state(const std::filesystem::path& path);
+// Atomic, and durable on return.
+absl::Status save_patch_state(const std::filesystem::path& path, const PatchState& state);
+
+}  // namespace remora::cli

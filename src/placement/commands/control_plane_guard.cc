@@ -1,0 +1,105 @@
+#include "placement/commands/control_plane_guard.h"
+
+#include "base/parallel.h"
+#include "metadata/keys.h"
+#include "metadata/names.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kProbeTimeout = 2s;
+
+std::string remove_port(const std::string& endpoint) {
+  return endpoint.substr(0, endpoint.rfind(':'));
+}
+
+}  // namespace
+
+void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& request,
+                                       Callback<void(Liveness)> done) {
+  // With attached volumes only the daemon restarts, and the machine stays up.
+  if (request.allows_control_plane_outage() || request.allows_attached_volumes()) return done({});
+  const auto liveness = std::make_shared<Liveness>();
+  for (const auto& [endpoint, client] : layout_.etcd_members) liveness->etcd_members[endpoint];
+  for (const auto& endpoint : request.placement_endpoints())
+    liveness->placement_instances[endpoint];
+  liveness->placement_instances[own_endpoint_];
+  for (auto* endpoints : {&liveness->etcd_members, &liveness->placement_instances}) {
+    const auto is_on_host = [&](const auto& entry) {
+      return find_host(entry.first) == request.host();
+    };
+    if (std::ranges::none_of(*endpoints, is_on_host)) endpoints->clear();
+  }
+  // A member answers a linearizable read only if it has a leader and has caught up.
+  const auto probe_member = [this](auto& entry, const auto& finish) {
+    layout_.etcd_members.at(entry.first)
+        ->read(metadata::kLeaderKey, lifetime_.guard([&entry, finish](const auto& value) {
+          entry.second = value.ok();
+          finish();
+        }));
+  };
+  const auto probe_placement = [this](auto& entry, const auto& finish) {
+    probe_instance(entry.first, [&entry, finish](bool is_up) {
+      entry.second = is_up;
+      finish();
+    });
+  };
+  run_in_parallel(liveness->etcd_members, probe_member, [=, done = std::move(done)]() mutable {
+    run_in_parallel(liveness->placement_instances, probe_placement,
+                    [liveness, done = std::move(done)]() mutable { done(*liveness); });
+  });
+}
+
+// A standby answers only keepalives with success.
+void ControlPlaneGuard::probe_instance(const std::string& endpoint, Callback<void(bool)> done) {
+  const auto open_stream = [this, endpoint] {
+    return network_.connect(endpoint, metadata::kPlacementName);
+  };
+  instance_channels_.try_emplace(endpoint, context_.loop, metadata::kPlacementName, open_stream)
+      .first->second.call_raw(
+          {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
+          [done = std::move(done)](const absl::Status& status, rpc::Payload) mutable {
+            done(status.ok());
+          });
+}
+
+std::string ControlPlaneGuard::describe_risk(const std::string& host,
+                                             const Liveness& liveness) const {
+  const auto describe_deficit = [&](const char* subject,
+                                    const std::map<std::string, bool>& endpoints,
+                                    size_t required_count) -> std::string {
+    size_t online_count = 0;
+    std::string causes;
+    for (const auto& [endpoint, is_up] : endpoints) {
+      const std::string name = find_host(endpoint);
+      if (name == host) continue;
+      if (context_.hosts.get_host(name).has_grant()) {
+        causes += fmt::format("; {} is in maintenance", name);
+      } else if (!is_up) {
+        causes += fmt::format("; {} does not answer", endpoint);
+      } else {
+        ++online_count;
+      }
+    }
+    if (endpoints.empty() || online_count >= required_count) return "";
+    return fmt::format("online {} would drop to {} of {}{}", subject, online_count,
+                       endpoints.size(), causes);
+  };
+  const std::string risk =
+      describe_deficit("etcd members", liveness.etcd_members, liveness.etcd_members.size() / 2 + 1);
+  return risk.empty() ? describe_deficit("placement instances", liveness.placement_instances, 1)
+                      : risk;
+}
+
+// An address that several hosts have, as in a dev cluster, identifies none of them.
+std::string ControlPlaneGuard::find_host(const std::string& endpoint) const {
+  const std::string machine = remove_port(endpoint);
+  if (layout_.hosts_by_alias.contains(machine)) return layout_.hosts_by_alias.at(machine);
+  std::vector<std::string> names = context_.monitor.list_hosts();
+  std::erase_if(names, [&](const std::string& name) {
+    return remove_port(context_.monitor.get_record(name).address()) != machine;
+  });
+  return names.size() == 1 ? names.front() : "";
+}
+
+}  // namespace remora::placement

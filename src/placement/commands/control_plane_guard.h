@@ -1,0 +1,42 @@
+#pragma once
+
+#include "placement/commands/control_plane_layout.h"
+#include "placement/control/context.h"
+
+namespace remora::placement {
+
+// Decides whether etcd and the placement service survive the reboot of a host's machine.
+class ControlPlaneGuard {
+ public:
+  // By endpoint, whether each answered.
+  struct Liveness {
+    std::map<std::string, bool> etcd_members;
+    std::map<std::string, bool> placement_instances;
+  };
+
+  ControlPlaneGuard(Context context, Network& network, ControlPlaneLayout layout,
+                    std::string own_endpoint)
+      : context_(context),
+        network_(network),
+        layout_(std::move(layout)),
+        own_endpoint_(std::move(own_endpoint)) {}
+
+  // Probes only the services that the request may interrupt. `done` may run inside the call.
+  void probe_services(const proto::StartMaintenanceRequest& request, Callback<void(Liveness)> done);
+  // Returns why `host` must stay up if all hosts with a grant go down, or an empty string.
+  std::string describe_risk(const std::string& host, const Liveness& liveness) const;
+
+ private:
+  // Returns the host on the machine of `endpoint`, or an empty string.
+  std::string find_host(const std::string& endpoint) const;
+  void probe_instance(const std::string& endpoint, Callback<void(bool)> done);
+
+  Context context_;
+  Network& network_;
+  ControlPlaneLayout layout_;
+  std::string own_endpoint_;
+  std::map<std::string, rpc::Channel> instance_channels_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora::placement
