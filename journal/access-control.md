@@ -39,6 +39,9 @@ nothing here depends.
 cut off all copies of some volumes. The command and not the placement service deletes the etcd user, since that needs etcd's root role,
 which a shared etcd should not give to a daemon.
 
+The first version of `cluster revoke --superseded` checked nothing. A trial with 600 hosts' certificates ran it before the new ones were
+installed, and cut off every daemon. It and the rotation now make a handshake with each daemon first.
+
 ## Hypervisors
 
 The destination's hook prepares a migration, and the source has no hook with which to consent. Letting any host prepare would let it

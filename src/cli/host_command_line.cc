@@ -80,6 +80,19 @@ void add_patch_command(CLI::App& group, CommonArguments& common, HostArguments& 
   add_outage_flag(patch, host);
 }
 
+CLI::App& add_remove_command(CLI::App& group, CommonArguments& common, const HostArguments& host) {
+  const auto keeps_credentials = std::make_shared<bool>();
+  auto& remove = add_command(
+      group, common, "remove", "Replace a host's replicas, retire it and revoke its credentials",
+      [&, keeps_credentials] {
+        return *keeps_credentials ? run_client_command(remove_host, common, host)
+                                  : remove_and_revoke_host(common, host);
+      });
+  remove.add_flag("--keep-credentials", *keeps_credentials,
+                  "Leave them valid, until `cluster revoke HOST`");
+  return remove;
+}
+
 }  // namespace
 
 void add_copy_commands(CLI::App& app, CommonArguments& common, CopyArguments& copies) {
@@ -146,15 +159,7 @@ void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& ho
   add_plan_options(plan, host, "The hosts to patch (default: all)");
   add_patch_command(group, common, host);
 
-  const auto keeps_credentials = std::make_shared<bool>();
-  auto& remove = add_command(
-      group, common, "remove", "Replace a host's replicas, retire it and revoke its credentials",
-      [&, keeps_credentials] {
-        return *keeps_credentials ? run_client_command(remove_host, common, host)
-                                  : remove_and_revoke_host(common, host);
-      });
-  remove.add_flag("--keep-credentials", *keeps_credentials,
-                  "Leave them valid, until `cluster revoke HOST`");
+  auto& remove = add_remove_command(group, common, host);
   add_name_option(remove, "The host")->required();
   add_timeout_option(remove);
 

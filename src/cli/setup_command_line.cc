@@ -80,26 +80,74 @@ void add_init_options(CLI::App& command, ClusterConfig& config) {
       ->needs(authority);
 }
 
-void add_cluster_commands(CLI::App& app, CommonArguments& common) {
-  const auto arguments = std::make_shared<ClusterArguments>();
-  const auto add_cluster_command = [&](CLI::App& group, const char* name, auto run,
-                                       const char* description) -> auto& {
+// Returns a function that adds a command which runs in the administrator's directory.
+auto make_cluster_command_adder(CommonArguments& common,
+                                const std::shared_ptr<ClusterArguments>& arguments) {
+  return [&common, arguments](CLI::App& group, const char* name, auto run,
+                              const char* description) -> auto& {
     return add_command(
         group, common, name, description, [&common, arguments, run]() -> CommandResult {
           REMORA_ASSIGN_OR_RETURN(const auto directory, common.get_required_directory());
           return run(directory, *arguments);
         });
   };
-  const auto add_validity_option = [&](CLI::App& command) {
-    add_parsed_option(command, "--days", "N", arguments->validity, parse_validity,
-                      "The certificates' validity (default: as before, or 3653 for a new name)");
-  };
-  const auto add_output_option = [&](CLI::App& command) {
-    command.add_option("--output", arguments->output_directory, "An absent or empty directory")
-        ->type_name("DIR")
-        ->required();
-  };
+}
 
+void add_validity_option(CLI::App& command, ClusterArguments& arguments) {
+  add_parsed_option(command, "--days", "N", arguments.validity, parse_validity,
+                    "The certificates' validity (default: as before, or 3653 for a new name)");
+}
+
+void add_output_option(CLI::App& command, ClusterArguments& arguments) {
+  command.add_option("--output", arguments.output_directory, "An absent or empty directory")
+      ->type_name("DIR")
+      ->required();
+}
+
+void add_certificate_commands(CLI::App& group, CommonArguments& common) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add_cluster_command = make_cluster_command_adder(common, arguments);
+  add_command(group, common, "certificates",
+              "List the certificates in the cluster directory, with their expiry",
+              [&common] { return list_certificates(common.get_directory_or_default()); });
+  auto& renew = add_cluster_command(group, "renew", renew_certificates,
+                                    "Give certificates new keys and a new expiry");
+  renew.add_option("NAME", arguments->names, "Certificates (default: all)")->type_name("");
+  add_validity_option(renew, *arguments);
+  auto& export_command = add_cluster_command(group, "export", export_credentials,
+                                             "Write the newest credentials for `cluster install`");
+  export_command.add_option("NAME", arguments->names, "The certificates of one machine or client")
+      ->type_name("")
+      ->required();
+  add_output_option(export_command, *arguments);
+  auto& install =
+      add_command(group, common, "install", "Update the credentials of this machine or client",
+                  [&common, arguments] {
+                    return install_credentials(common.get_directory_or_default(), *arguments);
+                  });
+  install
+      .add_option("CREDENTIALS", arguments->credentials_directory, "The output of `cluster export`")
+      ->type_name("")
+      ->required();
+  install.add_flag("--force", arguments->is_forced, "Even if that skips a step of a rotation");
+  auto& revoke = add_cluster_command(group, "revoke", revoke_certificates,
+                                     "Make every daemon refuse the certificates of a name");
+  revoke.add_option("NAME", arguments->names, "Certificates (default with --superseded: all)")
+      ->type_name("");
+  revoke.add_flag("--superseded", arguments->keeps_newest, "Keep each name's newest certificate");
+  revoke.add_flag("--force", arguments->is_forced, "Even if a daemon still uses a superseded one");
+  CLI::App& rotate = *group.add_subcommand("rotate-authority",
+                                           "Replace the certificate authority, in three steps");
+  add_cluster_command(rotate, "prepare", prepare_rotation,
+                      "Create a new authority, and trust both");
+  add_cluster_command(rotate, "switch", switch_authority,
+                      "Renew every certificate under the new authority");
+  add_cluster_command(rotate, "finish", finish_rotation, "Stop trusting the previous authority");
+}
+
+void add_cluster_commands(CLI::App& app, CommonArguments& common) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add_cluster_command = make_cluster_command_adder(common, arguments);
   CLI::App& group = *app.add_subcommand("cluster", "Create a cluster and manage its certificates");
   add_init_options(add_cluster_command(group, "init", create_cluster,
                                        "Create the certificate authority and an administrator"),
@@ -109,8 +157,8 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
       *group.add_subcommand("issue", "Write the credentials of a machine or a client");
   const auto add_issue_command = [&](const char* name, auto run, const char* description) -> auto& {
     CLI::App& command = add_cluster_command(issue, name, run, description);
-    add_output_option(command);
-    add_validity_option(command);
+    add_output_option(command, *arguments);
+    add_validity_option(command, *arguments);
     return command;
   };
   const auto add_name_option = [&](CLI::App& command, const char* description) {
@@ -130,41 +178,7 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
                     "administrator, hypervisor or read-only")
       ->required();
 
-  add_command(group, common, "certificates",
-              "List the certificates in the cluster directory, with their expiry",
-              [&common] { return list_certificates(common.get_directory_or_default()); });
-  auto& renew = add_cluster_command(group, "renew", renew_certificates,
-                                    "Give certificates new keys and a new expiry");
-  renew.add_option("NAME", arguments->names, "Certificates (default: all)")->type_name("");
-  add_validity_option(renew);
-  auto& export_command = add_cluster_command(group, "export", export_credentials,
-                                             "Write the newest credentials for `cluster install`");
-  export_command.add_option("NAME", arguments->names, "The certificates of one machine or client")
-      ->type_name("")
-      ->required();
-  add_output_option(export_command);
-  auto& install =
-      add_command(group, common, "install", "Update the credentials of this machine or client",
-                  [&common, arguments] {
-                    return install_credentials(common.get_directory_or_default(), *arguments);
-                  });
-  install
-      .add_option("CREDENTIALS", arguments->credentials_directory, "The output of `cluster export`")
-      ->type_name("")
-      ->required();
-  install.add_flag("--force", arguments->is_forced, "Even if that skips a step of a rotation");
-  auto& revoke = add_cluster_command(group, "revoke", revoke_certificates,
-                                     "Make every daemon refuse the certificates of a name");
-  revoke.add_option("NAME", arguments->names, "Certificates (default with --superseded: all)")
-      ->type_name("");
-  revoke.add_flag("--superseded", arguments->keeps_newest, "Keep each name's newest certificate");
-  CLI::App& rotate = *group.add_subcommand("rotate-authority",
-                                           "Replace the certificate authority, in three steps");
-  add_cluster_command(rotate, "prepare", prepare_rotation,
-                      "Create a new authority, and trust both");
-  add_cluster_command(rotate, "switch", switch_authority,
-                      "Renew every certificate under the new authority");
-  add_cluster_command(rotate, "finish", finish_rotation, "Stop trusting the previous authority");
+  add_certificate_commands(group, common);
   add_cluster_command(group, "grant-etcd-access", restore_etcd_access,
                       "Restore the etcd users and the revocations, as in a new etcd");
 }

@@ -72,7 +72,7 @@ def test_authorization_of_a_switchover_needs_no_etcd(deployment):
     guest.write()
 
 
-def test_host_imports_without_an_administrator(deployment, tmp_path, monkeypatch):
+def test_host_imports_and_restores_without_an_administrator(deployment, tmp_path, monkeypatch):
     host, image = deployment.get_machine("host0"), tmp_path / "image.raw"
     image.write_bytes(os.urandom(MIB))
     assert_refused(host, "own host", f"import db {image} --host host1 --format raw",
@@ -84,5 +84,6 @@ def test_host_imports_without_an_administrator(deployment, tmp_path, monkeypatch
         host.run(f"volume import db {image} --host host0 --format raw")
     assert "volume delete" in host.run_as_text("events")
     host.run(f"volume import db {image} --host host0 --format raw")
+    host.run(f"volume restore db {image} --host host0 --overwrite")
     handle = connect_nbd(host.run("volume attach db --host host0")["nbd_uri"])
     assert handle.pread(MIB, 0) == image.read_bytes()

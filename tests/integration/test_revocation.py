@@ -101,6 +101,9 @@ def test_superseded_certificates_of_all_daemons_are_revoked_under_load(deploymen
     volume = Volume(administrator, "db", 8 * MIB)
     with run_load(volume.attach("host0")) as load:
         administrator.run("cluster renew")
+        deployment.install_credentials("etcd0", "host0", "host1")
+        with pytest.raises(CommandError, match="would cut off 2 daemons"):
+            administrator.run("cluster revoke --superseded")
         deployment.install_credentials()
         client.run("host list")
         administrator.run("cluster revoke --superseded")
@@ -117,8 +120,8 @@ def test_authority_is_rotated_under_load(deployment):
     client = Cluster(deployment.issue("client alice --role administrator"))
     volume = Volume(administrator, "db", 8 * MIB)
     with run_load(volume.attach("host0")) as load:
-        for step, premature_step, cause in [("prepare", "switch", "step `prepare`"),
-                                            ("switch", "finish", "step `switch`"),
+        for step, premature_step, cause in [("prepare", "switch", "cut off 4 daemons"),
+                                            ("switch", "finish", "cut off 4 daemons"),
                                             ("finish", "finish", "no rotation")]:
             administrator.run(f"cluster rotate-authority {step}")
             with pytest.raises(CommandError, match=cause):
@@ -128,6 +131,9 @@ def test_authority_is_rotated_under_load(deployment):
                 deployment.reload_host(host)
                 load.wait_for_writes()
             deployment.install_credentials("etcd0", "placement0")
+            if step == "prepare":
+                with pytest.raises(CommandError, match="restart etcd's members: etcd"):
+                    administrator.run("cluster rotate-authority switch")
             restart_etcd(deployment)
             deployment.restart("placement0")
             deployment.wait_until_up("host0")

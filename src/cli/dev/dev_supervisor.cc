@@ -69,7 +69,9 @@ absl::Status start_concurrently(const DevCluster& cluster, const std::vector<std
 absl::Status start_etcd(const DevCluster& cluster) {
   REMORA_ASSIGN_OR_RETURN(const std::string address, cluster.get_listen_address(kEtcdName));
   REMORA_RETURN_IF_ERROR(start_concurrently(cluster, {kEtcdName}));
-  return AuthorityDirectory(cluster, {.etcd_endpoints = {address}}).restore_etcd_access().status();
+  return AuthorityDirectory(cluster.get_directory(), {.etcd_endpoints = {address}})
+      .restore_etcd_access()
+      .status();
 }
 
 absl::StatusOr<StoredDescriptors> stop_concurrently(const DevCluster& cluster,

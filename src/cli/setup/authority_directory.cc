@@ -28,7 +28,7 @@ absl::StatusOr<std::vector<ArchivedCertificate>> list_archive(const fs::path& ar
 
 absl::StatusOr<AuthorityDirectory> AuthorityDirectory::open(const fs::path& path) {
   REMORA_ASSIGN_OR_RETURN(FileDescriptor lock, lock_file(path));
-  AuthorityDirectory directory(ClusterDirectory(fs::canonical(path)), {});
+  AuthorityDirectory directory(fs::canonical(path), {});
   directory.lock_ = std::move(lock);
   if (!fs::exists(directory.get_authority_files().key_path)) {
     return absl::FailedPreconditionError(

@@ -28,10 +28,11 @@ class AuthorityDirectory : public ClusterDirectory {
   static absl::StatusOr<AuthorityDirectory> open(const std::filesystem::path& path);
 
   // Takes no lock.
-  AuthorityDirectory(ClusterDirectory directory, ClusterConfig config)
-      : ClusterDirectory(std::move(directory)), config_(std::move(config)) {}
+  AuthorityDirectory(const std::filesystem::path& canonical_path, ClusterConfig config)
+      : ClusterDirectory(canonical_path), config_(std::move(config)) {}
 
   const ClusterConfig& get_config() const { return config_; }
+  TlsFiles get_etcd_administrator() const;
   // The members that `join etcd` has set up. An existing etcd and a dev cluster have none.
   std::vector<std::string> list_joined_etcd_members() const;
   // Returns `names`, each host's with that of its hypervisor. No names select all that are not
@@ -52,8 +53,6 @@ class AuthorityDirectory : public ClusterDirectory {
   absl::StatusOr<std::vector<std::string>> restore_etcd_access() const;
 
  private:
-  TlsFiles get_etcd_administrator() const;
-
   FileDescriptor lock_;
   ClusterConfig config_;
   bool is_dev_cluster_ = false;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "cli/setup/daemon_probe.h"
 #include "etcd/access_control.h"
 #include "os/durable_file.h"
 
@@ -30,17 +31,31 @@ absl::Status check_is_revocable(const std::string& name, bool keeps_newest) {
 }
 
 absl::Status revoke_superseded(const AuthorityDirectory& authority,
-                               const std::vector<std::string>& sorted_names) {
+                               const std::vector<std::string>& sorted_names, bool checks_daemons) {
   REMORA_ASSIGN_OR_RETURN(const auto superseded,
                           list_archive(authority.get_superseded_directory()));
-  fs::create_directory(authority.get_revoked_directory());
+  std::vector<std::string> key_ids;
   for (const auto& [path, info] : superseded) {
     if (!std::ranges::binary_search(sorted_names, info.identity.name)) continue;
     REMORA_ASSIGN_OR_RETURN(
         const CertificateInfo newest,
         read_certificate(authority.get_tls_files(info.identity.name).certificate_path));
-    if (newest.key_id == info.key_id) continue;  // Its renewal was interrupted.
-    REMORA_RETURN_IF_ERROR(rename_durably(path, authority.get_revoked_directory() / info.key_id));
+    // They are equal after an interrupted renewal.
+    if (newest.key_id != info.key_id) key_ids.push_back(info.key_id);
+  }
+  if (checks_daemons) {
+    const absl::Status status =
+        check_daemon_certificates(authority, authority.get_tls_files(kAdministratorName), key_ids);
+    if (!status.ok()) {
+      return {status.code(),
+              "install the newest credentials on every machine first, or pass --force: " +
+                  std::string(status.message())};
+    }
+  }
+  fs::create_directory(authority.get_revoked_directory());
+  for (const std::string& key_id : key_ids) {
+    REMORA_RETURN_IF_ERROR(rename_durably(authority.get_superseded_directory() / key_id,
+                                          authority.get_revoked_directory() / key_id));
   }
   return absl::OkStatus();
 }
@@ -56,7 +71,8 @@ CommandResult revoke_certificates(const fs::path& path, const ClusterArguments& 
   }
   REMORA_ASSIGN_OR_RETURN(const auto authority, AuthorityDirectory::open(path));
   REMORA_ASSIGN_OR_RETURN(const auto names, authority.select_certificates(arguments.names));
-  REMORA_RETURN_IF_ERROR(revoke_superseded(authority, names));
+  REMORA_RETURN_IF_ERROR(
+      revoke_superseded(authority, names, arguments.keeps_newest && !arguments.is_forced));
   bool affects_etcd = false;
   for (const std::string& name : names) {
     REMORA_ASSIGN_OR_RETURN(const uint64_t serial_number,

@@ -7,6 +7,7 @@
 
 #include "base/status_macros.h"
 #include "cli/setup/authority_directory.h"
+#include "cli/setup/daemon_probe.h"
 #include "etcd/access_control.h"
 #include "os/durable_file.h"
 #include "tls/authority.h"
@@ -31,19 +32,19 @@ absl::Status check_rotation_state(const AuthorityDirectory& authority, bool expe
             "`finish`");
 }
 
-absl::Status check_etcd_members(const AuthorityDirectory& authority, const TlsFiles& client,
-                                const char* previous_step) {
+absl::Status check_machines(const AuthorityDirectory& authority, const TlsFiles& client,
+                            const char* previous_step) {
+  absl::Status status = check_daemon_certificates(authority, client, {});
   for (const std::string& member : authority.list_joined_etcd_members()) {
-    const absl::Status status = check_etcd_connection(member, client);
-    if (status.ok()) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "install the credentials of the step `{}` on every machine, and restart etcd's members: {}",
-        previous_step, std::string(status.message())));
+    if (status.ok()) status = check_etcd_connection(member, client);
   }
-  return absl::OkStatus();
+  if (status.ok()) return status;
+  return absl::FailedPreconditionError(fmt::format(
+      "install the credentials of the step `{}` on every machine, and restart etcd's members: {}",
+      previous_step, std::string(status.message())));
 }
 
-absl::Status check_etcd_trusts_next_authority(const AuthorityDirectory& authority) {
+absl::Status check_next_authority_is_trusted(const AuthorityDirectory& authority) {
   const fs::path directory = authority.get_directory() / "probe";
   fs::remove_all(directory);
   fs::create_directory(directory);
@@ -53,7 +54,7 @@ absl::Status check_etcd_trusts_next_authority(const AuthorityDirectory& authorit
   REMORA_ASSIGN_OR_RETURN(const TlsFiles probe,
                           issue_certificate(next, {.name = "remora probe", .validity = 1h},
                                             directory / "crt", directory / "key"));
-  return check_etcd_members(authority, probe, "prepare");
+  return check_machines(authority, probe, "prepare");
 }
 
 CommandResult describe_step(const AuthorityDirectory& authority, const char* continuation) {
@@ -80,7 +81,7 @@ CommandResult switch_authority(const fs::path& path, const ClusterArguments& /*a
   REMORA_RETURN_IF_ERROR(check_rotation_state(authority, /*expects_rotation=*/true));
   // Without that key, this repeats an interrupted command.
   if (fs::exists(get_next_key_path(authority))) {
-    REMORA_RETURN_IF_ERROR(check_etcd_trusts_next_authority(authority));
+    REMORA_RETURN_IF_ERROR(check_next_authority_is_trusted(authority));
     REMORA_RETURN_IF_ERROR(
         rename_durably(get_next_key_path(authority), authority.get_authority_files().key_path));
   }
@@ -107,7 +108,7 @@ CommandResult finish_rotation(const fs::path& path, const ClusterArguments& /*ar
   if (!is_switched || fs::exists(get_next_key_path(authority))) {
     return absl::FailedPreconditionError("run `cluster rotate-authority switch` first");
   }
-  REMORA_RETURN_IF_ERROR(check_etcd_members(authority, client, "switch"));
+  REMORA_RETURN_IF_ERROR(check_machines(authority, client, "switch"));
   REMORA_RETURN_IF_ERROR(
       rename_durably(client.ca_path, authority.get_authority_files().certificate_path));
   return describe_step(authority, "Then run `remora cluster revoke --superseded`.");

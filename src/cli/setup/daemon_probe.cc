@@ -1,0 +1,88 @@
+#include "cli/setup/daemon_probe.h"
+
+#include <absl/strings/match.h>
+#include <fmt/core.h>
+
+#include <list>
+#include <map>
+
+#include "base/status_macros.h"
+#include "etcd/etcd_store.h"
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "network/tls_network.h"
+#include "os/command_output.h"
+#include "proto/records.pb.h"
+#include "rpc/channel.h"
+
+namespace remora::cli {
+namespace {
+
+constexpr size_t kMaxHostCount = 100000;
+constexpr Duration kProbeTimeout = 10s;
+// One thread does all handshakes, and each must finish within the channel's timeout.
+constexpr size_t kMaxParallelProbes = 64;
+
+using NamesByAddress = std::map<std::string, std::string>;
+
+absl::StatusOr<NamesByAddress> list_daemons(Reactor& reactor, const AuthorityDirectory& authority) {
+  const auto etcd = connect_etcd(reactor, authority.get_config().etcd_endpoints,
+                                 authority.get_etcd_administrator());
+  absl::StatusOr<std::vector<KeyValue>> values;
+  etcd->read_page(metadata::kHostPrefix, metadata::kHostPrefix, kMaxHostCount, [&](auto page) {
+    values = std::move(page);
+    reactor.stop();
+  });
+  reactor.run();
+  REMORA_RETURN_IF_ERROR(values.status());
+  NamesByAddress daemons;
+  for (const KeyValue& value : *values) {
+    REMORA_ASSIGN_OR_RETURN(const auto host, metadata::decode_versioned<proto::HostRecord>(value));
+    if (authority.is_revoked(host.record.name())) continue;
+    daemons[host.record.address()] = host.record.name();
+  }
+  for (const std::string& address : authority.get_config().placement_endpoints) {
+    daemons[address] = kPlacementName;
+  }
+  return daemons;
+}
+
+// Every failure of a connection has the same code.
+bool is_certificate_error(const absl::Status& status) {
+  return absl::StrContains(status.message(), "the peer's certificate") ||
+         absl::StrContains(status.message(), "unknown ca");
+}
+
+}  // namespace
+
+absl::Status check_daemon_certificates(const AuthorityDirectory& authority, const TlsFiles& client,
+                                       const std::vector<std::string>& refused_key_ids) {
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const NamesByAddress daemons, list_daemons(*reactor, authority));
+  const auto revocations = std::make_shared<RevocationList>();
+  for (const std::string& key_id : refused_key_ids) revocations->revoke_key(key_id);
+  REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, client, revocations));
+
+  std::vector<std::string> errors;
+  for (auto daemon = daemons.begin(); daemon != daemons.end();) {
+    std::list<rpc::Channel> channels;
+    size_t result_count = 0;
+    for (; daemon != daemons.end() && channels.size() < kMaxParallelProbes; ++daemon) {
+      channels.emplace_back(*reactor, daemon->second, [&network, daemon] {
+        return network->connect(daemon->first, daemon->second);
+      });
+      channels.back().call_raw({.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
+                               [&](const absl::Status& status, rpc::Payload) {
+                                 if (is_certificate_error(status))
+                                   errors.emplace_back(status.message());
+                                 if (++result_count == channels.size()) reactor->stop();
+                               });
+    }
+    reactor->run();
+  }
+  if (errors.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "it would cut off {}, as in: {}", format_count(errors.size(), "daemon"), errors.front()));
+}
+
+}  // namespace remora::cli

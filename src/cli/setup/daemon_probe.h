@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/setup/authority_directory.h"
+
+namespace remora::cli {
+
+// Connects to the placement service and to every registered host as `client`, refusing
+// `refused_key_ids`. Fails if a handshake fails on either side's certificate. Ignores a daemon that
+// is unreachable.
+absl::Status check_daemon_certificates(const AuthorityDirectory& authority, const TlsFiles& client,
+                                       const std::vector<std::string>& refused_key_ids);
+
+}  // namespace remora::cli
