@@ -37,7 +37,9 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   // The read at the end confirms a cached record, which saves one at the start.
   void start() {
     const VersionedVolume* cached = context_.catalog.find_volume(name_);
-    if (cached == nullptr || cached->record.has_successor()) return read_record();
+    if (cached == nullptr || !context_.catalog.get_destination(cached->record).empty()) {
+      return read_record();
+    }
     record_ = cached->record;
     cached_revision_ = cached->revision;
     inspect_members();
