@@ -8,7 +8,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
 from tests.support.cluster import MIB
-from tests.support.guest import create_filled_guest
+from tests.support.guest import Guest, create_filled_guest
 from tests.support.monitoring import fetch_text, get_http_url, run_browser
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -107,6 +107,17 @@ def test_lists_are_sorted_paged_and_filtered(cluster, browser):
     click("#volumes td a")
     wait_for_text(browser, "#volume", "an unknown part of 16 MiB written")
     assert "% local" not in get_texts(browser, "#volume")[0]
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_marks_nearly_full_hosts(cluster, browser):
+    guest = Guest(Volume(cluster, "db", 256 * MIB))
+    offset = 0
+    while not cluster.run("status")["condition_counts"].get("store_nearly_full"):
+        guest.write(offset, 2 * MIB)
+        offset += 2 * MIB
+    wait_for_texts(browser, "#hosts .nearly-full b", cluster.get_host_names())
+    wait_for_text(browser, "#conditions", "store_nearly_full")
 
 
 @pytest.mark.cluster(nodes=3)
