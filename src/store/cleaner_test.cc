@@ -186,6 +186,33 @@ TEST_F(CleanerTest, DeletionOfFilledReplicaNeedsNoCleaning) {
   EXPECT_EQ(disk.get_counters().read_count, read_count);
 }
 
+TEST_F(CleanerTest, FreesSegmentsWhileADeletedReplicaIsStillBeingSwept) {
+  constexpr uint64_t kChunkCount = 1500;
+  options.is_thin = false;
+  options.checkpoint_interval_bytes = 16 * kKiB;  // A checkpoint sweeps about 25 chunks.
+  store->create_replica({ReplicaId(2), VolumeId(2), kChunkCount}, kEpoch);
+  ASSERT_EQ(flush(*store->find_replica(ReplicaId(2))), IoError::kNone);
+  restart();
+  // Each segment gets chunks from all over the replica, so the sweep empties none before its end.
+  Replica& deleted = *store->find_replica(ReplicaId(2));
+  for (uint64_t count = 1; count <= kChunkCount; ++count) {
+    const RecordHeader header{
+        kEpoch, Sequence(count),   get_first_block(ChunkIndex(count * 61 % kChunkCount)),
+        1,      RecordKind::kData, AttachmentId()};
+    ASSERT_EQ(run_operation([&](auto done) {
+                EXPECT_EQ(append_record(deleted, header, done), IoError::kNone);
+              }),
+              IoError::kNone);
+    deleted.commit(kEpoch, header.sequence);
+    ASSERT_EQ(write(0, 1), IoError::kNone);
+  }
+  map_state.max_latency = 100ms;
+  store->delete_replica(ReplicaId(2), 1, [](IoError) {});
+  for (uint64_t block = 0; block < kCapacityBlocks / 2; block += 16)
+    ASSERT_EQ(write(block, 16), IoError::kNone);
+  expect_all_blocks_readable();
+}
+
 TEST_F(CleanerTest, FillStopsWhileAppendsStillHaveSpace) {
   BlockRun run{BlockIndex(0), 16, Sequence(1), false};
   for (; fill(get_replica(), run) == IoError::kNone; run.first_block = run.first_block + 16) {

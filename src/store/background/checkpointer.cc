@@ -131,7 +131,7 @@ void Checkpointer::confirm_checkpoint() {
 uint64_t Checkpointer::get_slice_size() const {
   const double backlog = trigger_.get_backlog() + (1.0 * segments_.get_batch_count() /
                                                    geometry_.get_cleaning_batch_segments());
-  return static_cast<uint64_t>(kMinSliceSize * std::clamp(4 * backlog, 1.0, 16.0));
+  return static_cast<uint64_t>(kMinSliceSize * std::clamp(2 * backlog * backlog, 1.0, 16.0));
 }
 
 // Lookups still apply the frozen deltas, so they return no address in a segment that this frees.

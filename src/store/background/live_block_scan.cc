@@ -66,11 +66,12 @@ void LiveBlockScan::look_up_slice() {
     if (references.empty()) return read_windows();
     remainder_ = remainder_.subspan(references.size());
     count -= references.size();
-    const ReplicaKey key = references.front().replica_key;
-    if (context_.replicas.check_replica(key) != IoError::kNone) continue;
+    // A deleted replica's blocks occupy the segment until its sweep reaches their chunks.
+    ReplicaState* const state = context_.replicas.find_replica(references.front().replica_key);
+    if (state == nullptr || context_.device.is_failed()) continue;
     if (std::ranges::count(references, std::optional<uint32_t>(), &BlockReference::checksum) != 0)
       return look_up_pages(references);
-    add_live_blocks(context_.replicas.find_replica(key)->get_map(), references);
+    add_live_blocks(state->get_map(), references);
   }
   timer_.start(pace_.pause / 2, [this] { look_up_slice(); });
 }
@@ -89,6 +90,7 @@ void LiveBlockScan::look_up_pages(std::span<const BlockReference> references) {
 void LiveBlockScan::add_live_blocks(const BlockMap& map,
                                     std::span<const BlockReference> references) {
   for (BlockReference reference : references) {
+    if (map.get_summary(get_chunk(reference.block)) == kEmptySummary) continue;
     if (!reference.checksum ||
         (map.has_recent_entry(reference.block) && map.is_loaded(reference.block))) {
       const BlockEntry entry = map.get_entry(reference.block);

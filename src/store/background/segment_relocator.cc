@@ -30,11 +30,6 @@ void SegmentRelocator::write_slices() {
 }
 
 bool SegmentRelocator::write_next_slice() {
-  // A write for a deleted replica would open a segment that nothing closes.
-  while (!remainder_.empty() &&
-         replicas_.check_replica(remainder_.front().replica_key) != IoError::kNone) {
-    remainder_ = remainder_.subspan(1);
-  }
   if (remainder_.empty() || !segments_.has_space_for_cleaning()) return false;
   const ReplicaKey key = remainder_.front().replica_key;
   const Buffer data(kMaxTransferBlocks * kBlockBytes);
@@ -48,8 +43,10 @@ bool SegmentRelocator::write_next_slice() {
   const auto blocks = remainder_.first(size_bytes / kBlockBytes);
   remainder_ = remainder_.subspan(blocks.size());
   ++pending_write_count_;
+  // Nothing would close a segment of a deleted replica.
+  const bool exists = replicas_.check_replica(key) == IoError::kNone;
   writer_.write_blocks(
-      key, data.slice(0, size_bytes),
+      exists ? key : ExtentWriter::kSharedStream, data.slice(0, size_bytes),
       [this, blocks](const ExtentWriter::Addresses& addresses) { update_map(blocks, addresses); });
   return true;
 }
@@ -58,9 +55,10 @@ void SegmentRelocator::update_map(std::span<const LiveBlockScan::Block> blocks,
                                   const ExtentWriter::Addresses& addresses) {
   for (size_t index = 0; index < addresses.size(); ++index) {
     const LiveBlockScan::Block& block = blocks[index];
-    if (replicas_.check_replica(block.replica_key) != IoError::kNone) continue;
-    replicas_.find_replica(block.replica_key)
-        ->move_block(block.block, block.address, addresses[index]);
+    ReplicaState* const state = replicas_.find_replica(block.replica_key);
+    if (state == nullptr || replicas_.check_replica(block.replica_key) == IoError::kDeviceFailed)
+      continue;
+    state->move_block(block.block, block.address, addresses[index]);
   }
   writer_.release_blocks(addresses);
   if (--pending_write_count_ == 0) timer_.start(pace_.pause, [this] { write_slices(); });

@@ -5,8 +5,6 @@
 namespace remora::store {
 namespace {
 
-constexpr ReplicaKey kSharedStream = 0;
-
 struct PendingWrite {
   ExtentWriter::Addresses addresses;
   Callback<void(const ExtentWriter::Addresses&)> done;

@@ -16,6 +16,7 @@ namespace remora::store {
 class ExtentWriter {
  public:
   using Addresses = std::vector<Address>;
+  static constexpr ReplicaKey kSharedStream = 0;  // Selects the shared segment.
 
   ExtentWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
                CheckpointTrigger& trigger)
