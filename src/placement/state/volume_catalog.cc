@@ -17,13 +17,13 @@ VolumeCatalog::VolumeCatalog(KeyValueStore& store, HostTable& hosts,
           store, metadata::kVolumePrefix,
           [this](const std::string& /*key*/, const auto* previous, const auto* current) {
             if (previous != nullptr) remove_from_indexes(previous->record);
-            if (current != nullptr) add_to_indexes(*current);
             const VolumeId id((current != nullptr ? current : previous)->record.id());
             if (direct_destinations_.contains(id) &&
                 (current == nullptr ||
                  current->record.opened_epoch() > direct_destinations_.at(id).source_epoch)) {
               direct_destinations_.erase(id);
             }
+            if (current != nullptr) add_to_indexes(*current);
             on_change_(id);
           },
           std::move(on_cache_update)) {}
