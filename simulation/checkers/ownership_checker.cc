@@ -58,7 +58,9 @@ void OwnershipChecker::undo_forced_takeover() {
 
 void OwnershipChecker::restore_attachment(const proto::Attachment& attachment) {
   const auto entry = attachments_.find(AttachmentId(attachment.id()));
-  if (entry == attachments_.end() || !entry->second.was_superseded) return;
+  if (entry == attachments_.end()) return;
+  // A forced claim also ends a successor that the record had not named as the attachment yet.
+  if (!entry->second.was_superseded && !find_unopened_forced_epoch()) return;
   entry->second.has_failed = false;
   entry->second.is_claim_undone = true;
 }
