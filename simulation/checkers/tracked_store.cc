@@ -26,9 +26,8 @@ class TrackedStore::TrackedReplica final : public Replica {
   void set_label(std::string_view label) override {
     replica_.set_label(label);
     const proto::VersionedRecord stored = load_record(replica_);
-    volume_.durability.observe_stored_record(
-        store_.process_.get_name(), std::max(get_last_writable_epoch(stored.record()),
-                                             Epoch(stored.direct_successor().reserved_epoch())));
+    volume_.durability.observe_stored_record(store_.process_.get_name(),
+                                             get_last_writable_epoch(stored.record()));
     volume_.ownership.observe_direct_successor(stored.direct_successor());
   }
   void grow(uint64_t chunk_count) override { replica_.grow(chunk_count); }

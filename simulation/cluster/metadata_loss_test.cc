@@ -235,6 +235,7 @@ TEST_P(MetadataLossTest, ReleaseDoesNotOvertakeTheRecordThatNamesItsSuccessor) {
     host->get_device().get_disk().get_options().latency = {500ms, 500ms};
   }
   ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 300ms));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
   simulation->get_operator().send_command(Command::kMigrate, *volume, first_peer->get_name());
   const Epoch epoch(volume->record.epoch());
   ASSERT_TRUE(

@@ -63,6 +63,26 @@ TEST_P(SafetyRuleTest, OwnerThatReleasedItsLeaseServesNoRead) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, ReadWaitsForTheWritesThatARestartHasRepeated) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  owner->get_process().crash();
+  partition_hosts({owner}, {first_peer, second_peer, spare});
+  owner->start_daemon();
+  ASSERT_TRUE(cluster->run_until([&] { return !owner->get_guests().empty(); }, 1s));
+  // The takeover may adopt the same writes, so an earlier read could see them take effect twice.
+  const uint64_t expected_write_count = get_write_count() + 2;
+  for (int i = 0; i < 2; ++i) ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 1ms));
+  for (Host* host : {first_peer, second_peer, spare}) {
+    host->get_device().get_disk().get_options().latency = {10ms, 10ms};
+  }
+  get_fabric().heal_partitions();
+  ASSERT_TRUE(run_request(*owner, RequestKind::kRead, 10s));
+  if (get_write_count() < expected_write_count) {
+    cluster->environment.report_violation("read overtook a repeated write");
+  }
+  check_recovery_after_healing();
+}
+
 TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   StorageSnapshot snapshot = prepare_rollback(*spare);

@@ -85,8 +85,10 @@ void Owner::record_end_if_finished() {
             end.get_end() > Sequence(record.last_end())) {
           can_earlier_epoch_hold_lease_ = false;
         }
-        if (is_released && end.successor.has_attachment())
+        if (is_released && end.successor.has_attachment()) {
           *record.mutable_successor() = end.successor;
+          can_earlier_epoch_hold_lease_ = true;  // A source can release only its own lease.
+        }
         record_takeover(record, end.get_end(), end.release);
         return absl::OkStatus();
       },
