@@ -168,11 +168,13 @@ for HTTP, which brought a second libstdc++ into the daemons. The daemons are now
 | One binary, with this release's additions, libblkid among them | 454 | 10.0 M |
 | Two programs, no linker script | 542 | |
 | The same, after moving `check_host_is_stopped()` to `config` | 403 | 8.7 M |
+| With the messages and commands added since | 409 | 9.0 M |
+| etcd's messages generated as lite, without descriptors | 396 | 7.8 M |
 
 The first split was slower: `dev wipe` called one function in the data directory's file, which linked
 RocksDB and libblkid into the CLI again. A test now checks that. I expected to need a third program for
 the commands that use gRPC (`dev`, `cluster`, `metadata`), but its initializers cost less than the split saves.
-Half of the remaining instructions are the dynamic loader's, and 37% register protobuf's descriptors.
+Of the 8.7 M instructions, half were the dynamic loader's, and 37% registered protobuf's descriptors.
 
 The units still run `remora node`. A unit that named `remorad` would start the new version after a crash
 while an upgrade from 0.3.0 is only staged, because no diversion covers a file that the old package lacks.

@@ -20,5 +20,6 @@ sed -i -E \
   -e '/^service Cluster /,/^}/d' \
   -e 's|^import ".*/|import "|' \
   rpc.proto kv.proto auth.proto
-protoc --cpp_out=. rpc.proto kv.proto auth.proto
+# Lite messages have no descriptors, which every start of the CLI would register.
+protoc --cpp_out=lite:. rpc.proto kv.proto auth.proto
 protoc --plugin=protoc-gen-grpc="$(command -v grpc_cpp_plugin)" --grpc_out=. rpc.proto
