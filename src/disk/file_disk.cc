@@ -55,7 +55,10 @@ absl::Status check_size(const FileDescriptor& file, const std::string& path, uin
 absl::Status enable_direct_io(const FileDescriptor& file, const std::string& path) {
   // A tmpfs file has no cache to bypass, and rejects O_DIRECT before Linux 6.6.
   if (is_tmpfs_file(file)) return absl::OkStatus();
-  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+  // Updating the access time would make reads wait for the journal. Only the file's owner may
+  // prevent that.
+  if (fcntl(file.get(), F_SETFL, O_DIRECT | O_NOATIME) != 0 &&
+      fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
     return make_errno_status("cannot enable O_DIRECT for {}", path);
   }
   return absl::OkStatus();

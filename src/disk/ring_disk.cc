@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
@@ -18,7 +20,18 @@ namespace {
 constexpr Duration kSubmitRetryDelay = 1ms;
 constexpr uint64_t kAllocationSliceBytes = kMiB;
 
+bool is_block_device(const FileDescriptor& file) {
+  struct stat attributes{};
+  return fstat(file.get(), &attributes) == 0 && S_ISBLK(attributes.st_mode);
+}
+
 }  // namespace
+
+int RingDisk::Operation::get_flags() const {
+  if (type == OperationType::kSyncedWrite) return RWF_DSYNC;
+  if (type == OperationType::kAllocate) return FALLOC_FL_KEEP_SIZE;
+  return type == OperationType::kDeallocate ? FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE : 0;
+}
 
 absl::StatusOr<std::unique_ptr<Disk>> RingDisk::create(Reactor& reactor, FileDescriptor file,
                                                        std::string path, uint64_t size_bytes) {
@@ -38,6 +51,7 @@ RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint
       path_(std::move(path)),
       size_bytes_(size_bytes),
       is_in_memory_(is_tmpfs_file(file_)),
+      is_block_device_(is_block_device(file_)),
       ring_(ring),
       slots_(kMaxOperationsInFlight),
       free_slot_indexes_(kMaxOperationsInFlight),
@@ -49,8 +63,7 @@ RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint
 // The kernel may access the buffers of submitted requests until they complete.
 RingDisk::~RingDisk() {
   reactor_.remove_descriptor(ring_.ring_fd, *this);
-  size_t submitted_count =
-      slots_.size() - free_slot_indexes_.size() - io_uring_sq_ready(&ring_) - scheduled_copy_count_;
+  size_t submitted_count = ring_request_count_ - io_uring_sq_ready(&ring_);
   while (submitted_count > 0) {
     io_uring_cqe* completion = nullptr;
     const int result = io_uring_wait_cqe(&ring_, &completion);
@@ -98,7 +111,87 @@ void RingDisk::start_operation(Operation operation) {
   const uint32_t slot_index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
   slots_[slot_index] = std::move(operation);
-  prepare_request(slot_index);
+  queue_request(slot_index);
+}
+
+void RingDisk::queue_request(uint32_t slot_index) {
+  if (is_in_memory_ && slots_[slot_index].buffer.size() > 0) {
+    reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
+                            lifetime_.guard([this, slot_index] {
+                              handle_result(slot_index, run_system_call(slots_[slot_index]));
+                            }));
+    return;
+  }
+  if (queued_slot_indexes_.empty()) {
+    reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
+                            lifetime_.guard([this] { dispatch_requests(); }));
+  }
+  queued_slot_indexes_.push_back(slot_index);
+}
+
+void RingDisk::dispatch_requests() {
+  const Instant now = reactor_.get_time();
+  // After a long iteration, completions that are not yet handled would look like a stall.
+  unsigned head = 0;
+  const io_uring_cqe* completion = nullptr;
+  io_uring_for_each_cqe(&ring_, head, completion) {
+    get_progress(slots_[io_uring_cqe_get_data64(completion)].type).record_progress(now);
+  }
+  for (const uint32_t slot_index : queued_slot_indexes_) {
+    const OperationType type = slots_[slot_index].type;
+    may_block_reactor(type, now) ? offload_request(slot_index) : prepare_request(slot_index);
+    get_progress(type).record_submission(now);
+  }
+  queued_slot_indexes_.clear();
+  submit_requests();
+}
+
+ProgressTracker& RingDisk::get_progress(OperationType type) {
+  return type == OperationType::kRead ? read_progress_ : mutation_progress_;
+}
+
+// Requests to a stalled device would also occupy the kernel's workers, which other disks need.
+bool RingDisk::may_block_reactor(OperationType type, Instant now) {
+  if (is_in_memory_) return false;
+  const bool is_write = type == OperationType::kWrite || type == OperationType::kSyncedWrite;
+  const ProgressTracker& progress = get_progress(type);
+  return is_write && !is_block_device_ ? !progress.has_recent_progress(now)
+                                       : progress.is_stalled(now);
+}
+
+void RingDisk::offload_request(uint32_t slot_index) {
+  auto finish = lifetime_.guard([this, slot_index](int result) {
+    handle_completion(slot_index, result, reactor_.get_time());
+  });
+  workers_.submit_task([this, slot_index, finish = std::move(finish)]() mutable {
+    reactor_.post(std::bind_front(std::move(finish), run_system_call(slots_[slot_index])));
+  });
+}
+
+int RingDisk::run_system_call(const Operation& operation) const {
+  const auto& [type, offset_bytes, size_bytes, buffer, done] = operation;
+  const auto offset = static_cast<off_t>(offset_bytes);
+  ssize_t result = 0;
+  switch (type) {
+    case OperationType::kRead:
+      result = pread(file_.get(), buffer.bytes().last(size_bytes).data(), size_bytes, offset);
+      break;
+    case OperationType::kWrite:
+    case OperationType::kSyncedWrite: {
+      const iovec data{buffer.bytes().last(size_bytes).data(), size_bytes};
+      result = pwritev2(file_.get(), &data, 1, offset, operation.get_flags());
+      break;
+    }
+    case OperationType::kSync:
+      result = fdatasync(file_.get());
+      break;
+    case OperationType::kAllocate:
+    case OperationType::kDeallocate:
+      result =
+          fallocate(file_.get(), operation.get_flags(), offset, static_cast<off_t>(size_bytes));
+      break;
+  }
+  return result < 0 ? -errno : static_cast<int>(result);
 }
 
 // tmpfs allocates the pages under the file's lock, which the event loop's writes need.
@@ -108,16 +201,7 @@ bool RingDisk::is_sliced(const Operation& operation) const {
 }
 
 void RingDisk::prepare_request(uint32_t slot_index) {
-  if (is_in_memory_ && slots_[slot_index].buffer.size() > 0) {
-    ++scheduled_copy_count_;
-    reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
-                            lifetime_.guard([this, slot_index] { copy_data(slot_index); }));
-    return;
-  }
-  if (io_uring_sq_ready(&ring_) == 0) {
-    reactor_.schedule_flush(Reactor::FlushPhase::kDiskSubmission,
-                            lifetime_.guard([this] { submit_requests(); }));
-  }
+  ++ring_request_count_;
   io_uring_sqe* request = io_uring_get_sqe(&ring_);
   REMORA_CHECK(request != nullptr);
   const auto& [type, offset_bytes, size_bytes, buffer, done] = slots_[slot_index];
@@ -130,7 +214,7 @@ void RingDisk::prepare_request(uint32_t slot_index) {
     case OperationType::kSyncedWrite:
       io_uring_prep_write(request, file_.get(), buffer.bytes().last(size_bytes).data(), size_bytes,
                           offset_bytes);
-      request->rw_flags = type == OperationType::kSyncedWrite ? RWF_DSYNC : 0;
+      request->rw_flags = slots_[slot_index].get_flags();
       break;
     case OperationType::kSync:
       io_uring_prep_fsync(request, file_.get(), IORING_FSYNC_DATASYNC);
@@ -138,24 +222,11 @@ void RingDisk::prepare_request(uint32_t slot_index) {
     case OperationType::kAllocate:
     case OperationType::kDeallocate:
       io_uring_prep_fallocate(
-          request, file_.get(),
-          (type == OperationType::kAllocate ? 0 : FALLOC_FL_PUNCH_HOLE) | FALLOC_FL_KEEP_SIZE,
-          static_cast<off_t>(offset_bytes),
+          request, file_.get(), slots_[slot_index].get_flags(), static_cast<off_t>(offset_bytes),
           static_cast<off_t>(is_sliced(slots_[slot_index]) ? kAllocationSliceBytes : size_bytes));
       break;
   }
   io_uring_sqe_set_data64(request, slot_index);
-}
-
-void RingDisk::copy_data(uint32_t slot_index) {
-  --scheduled_copy_count_;
-  const auto& [type, offset_bytes, size_bytes, buffer, done] = slots_[slot_index];
-  std::byte* const data = buffer.bytes().last(size_bytes).data();
-  const auto offset = static_cast<off_t>(offset_bytes);
-  const ssize_t result = type == OperationType::kRead
-                             ? pread(file_.get(), data, size_bytes, offset)
-                             : pwrite(file_.get(), data, size_bytes, offset);
-  handle_result(slot_index, result < 0 ? -errno : static_cast<int>(result));
 }
 
 void RingDisk::submit_requests() {
@@ -169,26 +240,32 @@ void RingDisk::submit_requests() {
 
 void RingDisk::handle_events(uint32_t /*events*/) {
   // Any completion callback may destroy the disk.
-  auto handle_next_completion = lifetime_.guard([this] {
+  auto handle_next_completion = lifetime_.guard([this, now = reactor_.get_time()] {
     io_uring_cqe* completion = nullptr;
     REMORA_CHECK_EQ(io_uring_peek_cqe(&ring_, &completion), 0);
     const uint32_t slot_index = io_uring_cqe_get_data64(completion);
     const int result = completion->res;
     io_uring_cqe_seen(&ring_, completion);
-    handle_result(slot_index, result);
+    --ring_request_count_;
+    handle_completion(slot_index, result, now);
   });
   for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) handle_next_completion();
+}
+
+void RingDisk::handle_completion(uint32_t slot_index, int result, Instant now) {
+  get_progress(slots_[slot_index].type).record_completion(now);
+  handle_result(slot_index, result);
 }
 
 void RingDisk::handle_result(uint32_t slot_index, int result) {
   Operation& operation = slots_[slot_index];
   // Linux 6.1 passes these on when it cannot repeat the request itself, as in an interrupt handler.
-  if (result == -EAGAIN || result == -EINTR) return prepare_request(slot_index);
+  if (result == -EAGAIN || result == -EINTR) return queue_request(slot_index);
   if (result == 0 && is_sliced(operation)) result = kAllocationSliceBytes;
   if (result > 0 && std::cmp_less(result, operation.size_bytes)) {
     operation.offset_bytes += result;
     operation.size_bytes -= result;
-    prepare_request(slot_index);
+    queue_request(slot_index);
     return;
   }
   // Transferring nothing means that the file was truncated.

@@ -5,6 +5,8 @@
 #include <deque>
 #include <vector>
 
+#include "base/worker_pool.h"
+#include "disk/progress_tracker.h"
 #include "io/disk.h"
 #include "os/file_descriptor.h"
 #include "reactor/reactor.h"
@@ -14,6 +16,9 @@ namespace remora {
 // A Disk with its own io_uring. One system call submits all the requests of an iteration, and the
 // reactor watches the ring's descriptor for completions.
 // Reads and writes of a tmpfs file bypass the ring, which would wake a worker thread for each copy.
+//
+// io_uring_submit() can block on a hung device: ext4 journals a write's modification time first. So
+// a write uses the ring only while the device completes writes, and a worker thread otherwise.
 class RingDisk final : public Disk, private Reactor::DescriptorHandler {
  public:
   // Further operations wait in order of arrival, so neither queue of the ring can overflow.
@@ -35,6 +40,8 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
  private:
   enum class OperationType : uint8_t { kRead, kWrite, kSyncedWrite, kSync, kDeallocate, kAllocate };
   struct Operation {
+    int get_flags() const;  // Of pwritev2() or fallocate().
+
     OperationType type = OperationType::kSync;
     // The range that remains to be transferred, which ends where `buffer` ends.
     uint64_t offset_bytes = 0;
@@ -47,11 +54,18 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
            const io_uring& ring);
 
   void start_operation(Operation operation);
+  void queue_request(uint32_t slot_index);
+  void dispatch_requests();
+  ProgressTracker& get_progress(OperationType type);
+  bool may_block_reactor(OperationType type, Instant now);
+  void offload_request(uint32_t slot_index);
+  // Blocks, on any thread. Returns what the ring would: a byte count, or a negated errno.
+  int run_system_call(const Operation& operation) const;
   bool is_sliced(const Operation& operation) const;
   void prepare_request(uint32_t slot_index);
-  void copy_data(uint32_t slot_index);
   void submit_requests();
   void handle_events(uint32_t events) override;
+  void handle_completion(uint32_t slot_index, int result, Instant now);
   void handle_result(uint32_t slot_index, int result);
   IoError report_failure(const Operation& operation, int error_number) const;
 
@@ -60,13 +74,19 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   std::string path_;
   uint64_t size_bytes_;
   bool is_in_memory_;
+  bool is_block_device_;
   io_uring ring_;
   std::vector<Operation> slots_;  // A request's user data is its index here.
   std::vector<uint32_t> free_slot_indexes_;
-  size_t scheduled_copy_count_ = 0;  // Slots that wait for copy_data().
+  std::vector<uint32_t> queued_slot_indexes_;  // They wait for dispatch_requests().
+  size_t ring_request_count_ = 0;              // Prepared or submitted.
+  ProgressTracker read_progress_;
+  ProgressTracker mutation_progress_;  // A device may complete reads while its writes hang.
   std::deque<Operation> waiting_operations_;
   Timer submit_retry_timer_;
   Lifetime lifetime_;
+  // Not io_uring's workers, which all rings of a thread share. Destroyed first: they use `slots_`.
+  WorkerPool workers_{"disk", /*max_thread_count=*/16};
 };
 
 }  // namespace remora
