@@ -101,7 +101,7 @@ void Node::handle_store_change() {
   }
   if (is_stopping_) return;
   if (const absl::Status status = stores_.check_configuration();
-      on_ready_ && stores_.is_settled() && !status.ok()) {
+      on_ready_ && stores_.is_opening_complete() && !status.ok()) {
     finish_start(status);
   } else if (services_) {
     for (size_t index = 0; index < threads_.io.size(); ++index) {
@@ -109,7 +109,7 @@ void Node::handle_store_change() {
           index, [](IoWorker& worker) { worker.get_attachments().sync_members(); });
     }
     register_host();
-  } else if (stores_.is_settled()) {
+  } else if (stores_.is_opening_complete()) {
     start_services();
   }
 }
@@ -172,7 +172,7 @@ void Node::collect_statistics(ResultCallback<proto::HostStatistics> done) const 
 
 void Node::notify_if_ready() {
   if (on_ready_ && !is_stopping_ && unregistered_count_ == 0 && are_attachments_loaded_ &&
-      hosts_.is_loaded() && (stores_.is_settled() || !timer_.is_running())) {
+      hosts_.is_loaded() && (stores_.is_opening_complete() || !timer_.is_running())) {
     finish_start(absl::OkStatus());
   }
 }

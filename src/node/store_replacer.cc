@@ -61,7 +61,7 @@ void StoreReplacer::check_stores() {
 
 void StoreReplacer::discard_if_redundant(const DefectiveStore& store, Callback<void()> done) {
   const std::optional<Redundancy> required = find_required_redundancy(store.kind);
-  const Duration timeout = stores_.is_settled() ? kMountTimeout : kOpeningTimeout;
+  const Duration timeout = stores_.is_opening_complete() ? kMountTimeout : kOpeningTimeout;
   if (!required || (store.kind == kMissing && host_.loop.get_time() < start_time_ + timeout)) {
     return done();
   }

@@ -1,45 +1,33 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 #include <span>
 
-#include "node/store_boot.h"
+#include "node/store_slot.h"
 #include "node/watermark_writer.h"
 #include "proto/host_control.pb.h"
 #include "replication/protocol/host_context.h"
 
 namespace remora {
 
-// A store that is out of service. docs/devices.md describes each kind.
-struct DefectiveStore {
-  enum class Kind : uint8_t { kMissing, kFailed, kCorrupt, kDamaged, kRolledBack, kLost };
-
-  Kind kind = Kind::kMissing;
-  StoreId id;  // Zero for a damaged store, whose id is also listed as missing if it is known.
-  std::string path;
-  std::optional<std::vector<ReplicaInfo>> replicas;  // Unknown if it is missing or damaged.
-  absl::Status listing_status;  // Not OK if etcd may not list all of its volumes.
-};
-
 // The stores of one host: one for each data directory, and those that it had and cannot find. Each
-// directory follows the transitions of node/directory_state.h. Thread ownership: one event loop.
+// directory has its own state machine, a StoreSlot. Thread ownership: one event loop.
 //
 // A store is identified by its id, never by its path. It enters service when it has passed its boot
 // check and is in the host's watermark, independently of the others. A store that is not found is
 // missing, and may return. It is declared lost only by discard_store(), or when every directory
-// that the host has had, configured or not, is in service without it. Nothing but discard_store()
-// erases data, and nothing but readmit_store() lets a lost store serve.
-class StoreSet {
+// that the host has had, configured or not, is in service without it or is being formatted. Nothing
+// but discard_store() erases data, and nothing but readmit_store() lets a lost store serve.
+class StoreSet final : private StoreSlot::Listener {
  public:
-  // `on_change` runs when get_stores() or is_settled() may have changed. The arguments outlive this
-  // object.
+  // `on_change` runs when get_stores() or is_opening_complete() may have changed. The arguments
+  // outlive this object.
   StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
            std::span<DataDirectory* const> directories, Callback<void()> on_change);
 
   // Counts the boot and starts to open the stores. Waits for as long as etcd is unavailable. `done`
-  // runs when the boot count is known: if etcd has no watermark, only once is_settled(). With
-  // `has_guests`, check_configuration() never fails, because they can use other hosts' copies.
+  // runs when the boot count is known: if etcd has no watermark, only once is_opening_complete().
+  // With `has_guests`, check_configuration() never fails, because they can use other hosts' copies.
   void start(bool has_guests, StatusCallback done);
   // Declares `store` lost, and formats its directory unless it is missing. `done` runs when etcd
   // has recorded the loss. Fails with kAborted if the store has changed its state, or if etcd
@@ -62,7 +50,7 @@ class StoreSet {
   // with kUnavailable while one is being opened or waits for its mount, and after close_stores().
   absl::StatusOr<std::vector<StoreHandle*>> list_unchecked_stores() const;
   // True if no directory is being opened, and get_stores() reflects all of them.
-  bool is_settled() const;
+  bool is_opening_complete() const;
   // Not OK if no store has opened and one was refused, which is an error of configuration.
   absl::Status check_configuration() const;
   std::vector<proto::StoreReport> make_reports() const;
@@ -71,23 +59,11 @@ class StoreSet {
   WatermarkWriter& get_writer() { return writer_; }
 
  private:
-  struct Slot {
-    Slot(StoreSet& set, DataDirectory& directory);
-    bool is_open() const { return state == DirectoryState::kOpen; }
-    std::string describe_failure() const;
-
-    const std::string path;
-    StoreBoot boot;
-    DirectoryState state = DirectoryState::kOpening;
-    absl::Status failure;
-    std::string retention_reason;
-    Timer retry_timer;
-  };
-
   void open_stores(metadata::Versioned<proto::HostWatermark> previous);
-  static void change_state(Slot& slot, DirectoryEvent event, absl::Status failure = {});
-  void handle_boot_event(Slot& slot, DirectoryEvent event, absl::Status failure);
-  void record_store(const Slot& slot);
+  const StoreSlot* find_open_slot(StoreId id) const override;
+  Revision get_watermark_revision() const override { return writer_.get_revision(); }
+  void handle_slot_change(const StoreSlot& slot) override;
+  void record_store(const StoreSlot& slot);
   void remove_lost_stores();
   void schedule_refresh();
   // Writes the watermark, and then makes get_stores() equal to it.
@@ -95,13 +71,13 @@ class StoreSet {
   void save_watermark_revision(Revision revision);
   proto::HostWatermark make_watermark() const;
   bool has_slot(DirectoryState state) const;
-  const Slot* find_open_slot(StoreId id) const;
+  bool has_slot_in_transition() const;
 
   BootContext context_;
   Callback<void()> on_change_;
   StatusCallback on_started_;
   proto::HostWatermark watermark_;  // To be written, with the positions of the open stores.
-  std::deque<Slot> slots_;
+  std::deque<StoreSlot> slots_;
   HostStores stores_;
   int unpublished_count_ = 0;
   bool has_guests_ = false;

@@ -27,6 +27,7 @@ class TestDirectory final : public DataDirectory {
   void open_store(OpenMode mode, ResultCallback<Store*> done) override {
     store.reset();
     if (is_damaged && mode == OpenMode::kRecover) return done(absl::DataLossError("damaged"));
+    if (mode == OpenMode::kFormat && is_format_blocked) return;
     if (mode == OpenMode::kFormat) map_state_.rows.clear();
     store = remora::open_store(
         process_, disk_, create_simulated_map_database(process_, map_state_),
@@ -44,6 +45,7 @@ class TestDirectory final : public DataDirectory {
   std::string path;
   absl::Status inspection_status;
   bool is_damaged = false;
+  bool is_format_blocked = false;
   StoreId id;
   std::unique_ptr<Store> store;
 
@@ -177,6 +179,33 @@ TEST_F(StoreSetTest, FormatOfADamagedStoreDoesNotBlockARecovery) {
   key_values.set_reachable(false);
   EXPECT_EQ(discard_store(stores->list_defective_stores().at(0)), absl::OkStatus());
   EXPECT_EQ(stores->list_unchecked_stores().status(), absl::OkStatus());
+}
+
+TEST_F(StoreSetTest, DamagedStoreIsLostWhenItsFormatBegins) {
+  second.is_damaged = second.is_format_blocked = true;
+  restart_host({&first, &second});
+  EXPECT_FALSE(is_lost(second_id));
+  ASSERT_EQ(discard_store(stores->list_defective_stores().at(0)), absl::OkStatus());
+  EXPECT_TRUE(is_lost(second_id));
+  EXPECT_EQ(stores->make_reports().back().failure(), "the store is being formatted");
+}
+
+TEST_F(StoreSetTest, FormatLosesNoStoreThatAnAbsentMountMayHold) {
+  first.inspection_status = absl::NotFoundError("not mounted");
+  second.is_damaged = second.is_format_blocked = true;
+  restart_host({&first, &second});
+  ASSERT_EQ(discard_store(stores->list_defective_stores().at(0)), absl::OkStatus());
+  EXPECT_THAT(list_defects(), ElementsAre(kMissing, kMissing));
+}
+
+TEST_F(StoreSetTest, MountAfterTheCloseOpensNoStore) {
+  second.inspection_status = absl::NotFoundError("not mounted");
+  restart_host({&first, &second});
+  stores->close_stores([] {});
+  second.inspection_status = absl::OkStatus();
+  scheduler.run_for(5s);
+  EXPECT_EQ(second.store, nullptr);
+  EXPECT_FALSE(is_lost(second_id));
 }
 
 }  // namespace
