@@ -36,6 +36,7 @@ class Device final : public DataDirectory {
     return tracked_store_ == nullptr || tracked_store_->is_closed() ? nullptr : store_.get();
   }
   SimulatedDisk& get_disk() { return disk_; }
+  SimulatedMapState& get_map_state() { return map_state_; }
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failure_probability(double probability);
   // The daemon is stopped, unless the device is being mounted.

@@ -32,7 +32,8 @@ class Host {
   bool is_in_service() const;
   // Returns the report of a store whose failure contains `text`.
   std::optional<proto::StoreReport> find_store_failure(const std::string& text) const;
-  // The daemon runs.
+  // For these two, the daemon runs.
+  std::vector<proto::StoreReport> make_store_reports() const { return node_->make_store_reports(); }
   void collect_statistics(ResultCallback<proto::HostStatistics> done) const {
     node_->collect_statistics(std::move(done));
   }

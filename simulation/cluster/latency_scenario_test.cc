@@ -29,10 +29,7 @@ class LatencyScenarioTest : public ScenarioFixture {
   void start_idle_volumes(const DiskOptions& disk, size_t host_count = kCopyCount) {
     ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [&](Parameters& parameters) {
       parameters.volume_count = 2;
-      parameters.network = {};
-      parameters.key_values = {};
-      parameters.disk = {};
-      parameters.max_iteration_duration = 0us;
+      remove_random_delays(parameters);
       parameters.store = {.is_thin = false, .segment_bytes = 8 * kMiB};
       parameters.disk_bytes = 4 * kGiB;
     }));

@@ -28,6 +28,13 @@ class ScenarioFixture : public ::testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(simulation->run_for(5s));
     ASSERT_GT(get_write_count(), 0);
   }
+  static void remove_random_delays(Parameters& parameters) {
+    parameters.network = {};
+    parameters.key_values = {};
+    parameters.disk = {};
+    parameters.max_iteration_duration = 0us;
+  }
+
   void TearDown() override {
     const std::string violation = simulation->get_result().violation;
     EXPECT_TRUE(violation.empty()) << "violation: " << violation;

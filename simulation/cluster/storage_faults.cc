@@ -38,10 +38,7 @@ Device& StorageFaults::draw_device(Host& host) {
 
 void StorageFaults::inject_transient_fault(Fault fault, Host& host, Device& device) {
   if (fault == Fault::kSlowDisk) {
-    device.get_disk().get_options().latency.max = random_.draw_log_uniform(20ms, 2s);
-    recoveries_.schedule_recovery([this, &device] {
-      device.get_disk().get_options().latency = cluster_.parameters.disk.latency;
-    });
+    delay_requests(device);
   } else if (fault == Fault::kFullDisk) {
     device.set_full(true);
     recoveries_.schedule_recovery([&device] { device.set_full(false); });
@@ -68,6 +65,22 @@ void StorageFaults::inject_transient_fault(Fault fault, Host& host, Device& devi
       host.get_process().crash();
     });
   }
+}
+
+void StorageFaults::delay_requests(Device& device) {
+  if (random_.draw_boolean()) {
+    device.get_disk().get_options().latency.max = random_.draw_log_uniform(20ms, 2s);
+  } else if (random_.draw_boolean()) {
+    device.get_disk().set_hung(true);
+  } else {
+    SimulatedMapState& map = device.get_map_state();
+    (random_.draw_boolean() ? map.is_frozen : map.is_full) = true;
+  }
+  recoveries_.schedule_recovery([this, &device] {
+    device.get_disk().get_options().latency = cluster_.parameters.disk.latency;
+    device.get_disk().set_hung(false);
+    device.get_map_state().is_frozen = device.get_map_state().is_full = false;
+  });
 }
 
 bool StorageFaults::destroy_copies(Fault fault, Host& host, Device& device) {

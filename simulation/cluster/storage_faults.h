@@ -20,6 +20,7 @@ class StorageFaults {
 
  private:
   void inject_transient_fault(Fault fault, Host& host, Device& device);
+  void delay_requests(Device& device);
   bool destroy_copies(Fault fault, Host& host, Device& device);
   void flip_bits(DiskImage& image);
   bool can_lose_host(const Host& host) const;

@@ -93,7 +93,13 @@ Duration SimulatedDisk::enqueue_transfer(uint64_t size_bytes) {
   return queue_end_time_ - now;
 }
 
+void SimulatedDisk::set_hung(bool is_hung) {
+  is_hung_ = is_hung;
+  for (const uint64_t id : std::exchange(hung_operation_ids_, {})) complete_operation(id);
+}
+
 void SimulatedDisk::complete_operation(uint64_t id) {
+  if (is_hung_) return hung_operation_ids_.push_back(id);
   auto node = operations_.extract(id);
   if (node.empty()) return;  // A crash resolved it.
   Operation& operation = node.mapped();

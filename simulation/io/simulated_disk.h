@@ -49,6 +49,8 @@ class SimulatedDisk final : public Disk {
 
   // May be changed at any time.
   DiskOptions& get_options() { return options_; }
+  // While the disk hangs, no operation takes effect or completes, except in a crash.
+  void set_hung(bool is_hung);
   const DiskCounters& get_counters() const { return counters_; }
   // For corruption. While the process is crashed: copy it for a snapshot, assign a snapshot for a
   // rollback, or assign {} for a wipe.
@@ -93,6 +95,8 @@ class SimulatedDisk final : public Disk {
   DiskCounters counters_;
   DiskImage image_;
   std::map<uint64_t, Operation> operations_;  // In flight, by id.
+  bool is_hung_ = false;
+  std::vector<uint64_t> hung_operation_ids_;
   uint64_t last_operation_id_ = 0;
   Duration queue_end_time_{};
   std::optional<CrashPoint> crash_point_;

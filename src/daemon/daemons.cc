@@ -145,14 +145,25 @@ class Daemon {
   absl::Status start_status_;
 };
 
+// The kernel cannot replace a process that waits for a device.
+absl::Status check_stores_respond(const Node& node) {
+  for (const proto::StoreReport& store : node.make_store_reports()) {
+    if (!store.is_unresponsive()) continue;
+    return absl::UnavailableError(fmt::format(
+        "the store in {} is unresponsive, and every guest would wait for it", store.path()));
+  }
+  return absl::OkStatus();
+}
+
 // Returns after a termination signal, or after SIGHUP if the configuration is still valid.
-absl::Status run_until_stop_or_reload(Daemon& daemon, const NodeConfig& config,
+absl::Status run_until_stop_or_reload(Daemon& daemon, const Node& node, const NodeConfig& config,
                                       const std::filesystem::path& config_path) {
   SignalHandler::set_reloadable(true);
   while (true) {
     REMORA_RETURN_IF_ERROR(daemon.run());
     if (SignalHandler::is_termination_requested()) break;
-    const absl::Status status = check_reload(config, config_path, daemon.get_network());
+    absl::Status status = check_stores_respond(node);
+    if (status.ok()) status = check_reload(config, config_path, daemon.get_network());
     if (status.ok()) {
       spdlog::info("reloading on a signal");
       break;
@@ -226,7 +237,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
   const auto monitoring_server = start_monitoring(
       reactor, config.daemon,
       monitoring::create_host_content(std::bind_front(&Node::collect_statistics, &node)));
-  const absl::Status status = run_until_stop_or_reload(*daemon, config, config_path);
+  const absl::Status status = run_until_stop_or_reload(*daemon, node, config, config_path);
   if (status.ok()) {
     const auto prepare_restart = [&](Reactor* io_reactor, const auto& finish) {
       exporter.prepare_restart(*io_reactor, bind_to_loop(reactor, finish));

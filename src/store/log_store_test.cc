@@ -1,3 +1,4 @@
+#include "store/device/device.h"
 #include "store/test_store_fixture.h"
 
 namespace remora::store {
@@ -208,14 +209,43 @@ TEST_F(LogStoreTest, BootCountIsDurable) {
   EXPECT_EQ(store->get_watermark().boot_count, 7);
 }
 
-TEST_F(LogStoreTest, IsUnresponsiveOnlyWhileItsDiskCompletesNothing) {
-  const auto poll_for_hang = [this] {
-    for (int count = 0; count < 10; ++count) {
+class StoreHangTest : public StoreFixture {
+ protected:
+  bool poll_for_hang(Duration duration = 10s) {
+    for (; duration > 0s; duration -= 1s) {
       scheduler.run_for(1s);
       if (store->get_activity().is_unresponsive) return true;
     }
     return false;
-  };
+  }
+};
+
+TEST_F(StoreHangTest, IsUnresponsiveWhileItsMapIsFrozenButNotWhileItIsFull) {
+  for (bool* fault : {&map_state.is_frozen, &map_state.is_full}) {
+    *fault = true;
+    store->write_checkpoint([](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+    EXPECT_EQ(poll_for_hang(20s), map_state.is_frozen);
+    *fault = false;
+    EXPECT_FALSE(poll_for_hang());
+  }
+}
+
+// The destructor of a RingDisk would block its event loop until the read completes.
+TEST_F(StoreHangTest, ClosesOnlyOnceNoDiskRequestIsPending) {
+  const auto database = create_simulated_map_database(process, map_state);
+  Device device(process, disk, *database);
+  disk.set_hung(true);
+  device.read(Address(), Buffer(kBlockBytes), [](IoError) {});
+  bool is_closed = false;
+  device.close([&] { is_closed = true; });
+  scheduler.run_for(1s);
+  EXPECT_FALSE(is_closed);
+  disk.set_hung(false);
+  scheduler.run_for(1s);
+  EXPECT_TRUE(is_closed);
+}
+
+TEST_F(StoreHangTest, IsUnresponsiveOnlyWhileItsDiskCompletesNothing) {
   EXPECT_FALSE(poll_for_hang());
   disk.get_options().latency = {60s, 60s};
   bool is_durable = false;

@@ -21,7 +21,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
 
   void update(UpdateJob job, StatusCallback done) override {
     is_waiting_ = state_.is_full && may_wait_;
-    if (is_waiting_) {
+    if (is_waiting_ || state_.is_frozen) {
       return run_after_latency(
           [this, job = std::move(job), done = std::move(done)]() mutable {
             update(std::move(job), std::move(done));

@@ -14,6 +14,7 @@ struct SimulatedMapState {
   std::map<std::string, std::string, std::less<>> rows;
   bool fails_updates = false;
   bool is_full = false;
+  bool is_frozen = false;      // Updates wait, as on a frozen file system.
   Duration max_latency = 2ms;  // Before a job runs, and again before its completion.
   Duration read_delay{};       // Added for jobs that only read.
   uint64_t read_count = 0;     // Of rows, without those of scans.

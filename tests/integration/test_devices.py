@@ -52,6 +52,14 @@ def restart_with_directories(cluster, host, names):
     cluster.restart(host)
 
 
+def corrupt_map_page(directory):
+    """The middle of the largest table holds pages, which are not read while the store opens."""
+    table = max((directory / "map").glob("*.sst"), key=lambda path: path.stat().st_size)
+    content = bytearray(table.read_bytes())
+    content[len(content) // 2] ^= 1
+    table.write_bytes(content)
+
+
 def run_or_skip(*arguments):
     result = subprocess.run(arguments, capture_output=True, text=True)
     if result.returncode != 0:
@@ -199,12 +207,7 @@ def test_store_with_a_corrupt_map_page_is_replaced_without_an_operator(cluster):
     guest = create_filled_guest(cluster, 64 * MIB)
     old_ids = wait_for_stores(cluster, "host0", ["host0"])
     cluster.stop()
-    # The middle of the largest table holds pages, which are not read while the store opens.
-    table = max((cluster.get_data_directory("host0") / "map").glob("*.sst"),
-                key=lambda path: path.stat().st_size)
-    content = bytearray(table.read_bytes())
-    content[len(content) // 2] ^= 1
-    table.write_bytes(content)
+    corrupt_map_page(cluster.get_data_directory("host0"))
     cluster.start()
     guest.connect(guest.uri)
     guest.check_content()

@@ -2,7 +2,8 @@
 
 import os
 import signal
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from bench.commands import run_nbd_server
@@ -28,7 +29,8 @@ class VolatileDisk:
         self._cleanup.callback(Path(socket_path).unlink, missing_ok=True)
         self._start_server("nbdfuse", f"{fuse_directory}/disk", "--unix", socket_path)
         self._cleanup.callback(run_tool, "umount", "--lazy", fuse_directory)
-        self.device = run_tool("losetup", "--find", "--show", f"{fuse_directory}/disk").strip()
+        self.device = run_tool("losetup", "--find", "--show", "--direct-io=on",
+                               f"{fuse_directory}/disk").strip()
         self._cleanup.callback(run_tool, "losetup", "--detach", self.device)
 
     def mount(self, mount_point: Path) -> None:
@@ -38,6 +40,19 @@ class VolatileDisk:
     def drop_unflushed_writes(self) -> None:
         """Every later request fails, until detach() and attach()."""
         os.kill(self._cache_pid, signal.SIGKILL)
+
+    @contextmanager
+    def pause_requests(self) -> Iterator[None]:
+        """The device completes no request during the block."""
+        os.kill(self._cache_pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self._cache_pid, signal.SIGCONT)
+
+    def count_pending_requests(self) -> int:
+        counts = Path("/sys/block", Path(self.device).name, "inflight").read_text()
+        return sum(map(int, counts.split()))
 
     def detach(self) -> None:
         self._cleanup.close()

@@ -17,11 +17,13 @@ void Device::record_status(const absl::Status& status) {
 }
 
 bool Device::detect_hang() {
-  constexpr Duration kHangTimeout = 5s;
-  if (pending_request_count_ == 0) return false;
+  if (is_map_full_) map_updates_.restart_timeout();
   const Instant now = loop_.get_time();
-  silent_since_ = std::min(silent_since_, now);
-  return now - silent_since_ >= kHangTimeout;
+  bool is_hung = false;
+  for (HangDetector* detector : {&disk_requests_, &map_reads_, &map_updates_}) {
+    is_hung |= detector->detect_hang(now);
+  }
+  return is_hung;
 }
 
 void Device::close(Callback<void()> done) {
@@ -32,7 +34,9 @@ void Device::close(Callback<void()> done) {
 }
 
 void Device::notify_if_closed() {
-  if (on_closed_ && pending_job_count_ == 0) defer(std::move(on_closed_));
+  if (on_closed_ && disk_requests_.is_idle() && map_reads_.is_idle() && map_updates_.is_idle()) {
+    defer(std::exchange(on_closed_, {}));
+  }
 }
 
 IoError Device::record_result(IoError error) {
@@ -52,7 +56,7 @@ void Device::write(Address address, Buffer buffer, Disk::Durability durability,
 void Device::submit_write(Write write) {
   if (reject_if_failed(write.done)) return;
   activity_.written_bytes += write.buffer.size();
-  ++pending_request_count_;
+  disk_requests_.record_start();
   const WriteSlot slot =
       writes_.insert({write.address, write.buffer, write.durability, std::move(write.done)});
   disk_.write(
@@ -97,8 +101,10 @@ void Device::sync(Disk::Completion done) {
 
 void Device::allocate(Address address, uint64_t block_count, Disk::Completion done) {
   if (reject_if_failed(done)) return;
+  disk_requests_.record_start();
   disk_.allocate(address.value() * kBlockBytes, block_count * kBlockBytes,
                  lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+                   count_completion();
                    done(error == IoError::kNoSpace ? error : record_result(error));
                  }));
 }
@@ -111,18 +117,19 @@ void Device::deallocate(Address address, uint64_t block_count, Disk::Completion 
 
 void Device::read_map(MapDatabase::ReadJob job, Disk::Completion done) {
   if (reject_if_failed(done)) return;
-  database_.read(std::move(job), wrap_map_completion(std::move(done)));
+  database_.read(std::move(job), wrap_map_completion(map_reads_, std::move(done)));
 }
 
 void Device::update_map(MapDatabase::UpdateJob job, Disk::Completion done) {
   if (reject_if_failed(done)) return;
   poll_map_space();
-  database_.update(std::move(job),
-                   wrap_map_completion([this, done = std::move(done)](IoError error) mutable {
-                     map_timer_.cancel();
-                     is_map_full_ = false;
-                     done(error);
-                   }));
+  database_.update(
+      std::move(job),
+      wrap_map_completion(map_updates_, [this, done = std::move(done)](IoError error) mutable {
+        map_timer_.cancel();
+        is_map_full_ = false;
+        done(error);
+      }));
 }
 
 void Device::poll_map_space() {
@@ -136,10 +143,10 @@ void Device::poll_map_space() {
   });
 }
 
-StatusCallback Device::wrap_map_completion(Disk::Completion done) {
-  ++pending_job_count_;
-  return lifetime_.guard([this, done = std::move(done)](const absl::Status& status) mutable {
-    --pending_job_count_;
+StatusCallback Device::wrap_map_completion(HangDetector& jobs, Disk::Completion done) {
+  jobs.record_start();
+  return lifetime_.guard([this, &jobs, done = std::move(done)](const absl::Status& status) mutable {
+    jobs.record_completion();
     record_status(status);
     notify_if_closed();
     done(get_error());

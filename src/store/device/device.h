@@ -5,6 +5,7 @@
 #include "io/event_loop.h"
 #include "store/contract/store.h"
 #include "store/device/background_queue.h"
+#include "store/device/hang_detector.h"
 #include "store/format/geometry.h"
 #include "store/format/map_database.h"
 
@@ -30,8 +31,8 @@ class Device {
   IoError get_error() const { return health_.ok() ? IoError::kNone : IoError::kDeviceFailed; }
   bool is_failed() const { return !health_.ok(); }
   StoreActivity& get_activity() { return activity_; }
-  // True if no request of the data file has completed since a call, at least 5 s ago, that found
-  // one pending. Call it periodically; requests then need no reading of the clock.
+  // True if the data file or the map database has stopped completing requests. Call it
+  // periodically.
   bool detect_hang();
   void set_failure_listener(Callback<void()> listener) { failure_listener_ = std::move(listener); }
   // Off at first, because opening and closing a store must end.
@@ -44,8 +45,8 @@ class Device {
   }
   // Keeps the first `status` that is not OK.
   void record_status(const absl::Status& status);
-  // Takes the device out of service. `done` runs once no job of the map database is pending, and
-  // may destroy this object.
+  // Takes the device out of service. `done` runs once no request or job is pending, so it may
+  // destroy this object, the disk and the database without blocking.
   void close(Callback<void()> done);
 
   template <class Function>
@@ -59,7 +60,7 @@ class Device {
   template <class Function>
   void read(Address address, Buffer buffer, Function done) {
     activity_.read_bytes += buffer.size();
-    ++pending_request_count_;
+    disk_requests_.record_start();
     disk_.read(address.value() * kBlockBytes, std::move(buffer),
                lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
                  count_completion();
@@ -100,21 +101,21 @@ class Device {
   void poll_map_space();
   template <class Function>
   Disk::Completion wrap_disk_completion(Function done) {
-    ++pending_request_count_;
+    disk_requests_.record_start();
     return lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
       count_completion();
       done(record_result(error));
     });
   }
   Disk::Completion wrap_background_completion(uint64_t size_bytes, Disk::Completion done);
-  StatusCallback wrap_map_completion(Disk::Completion done);
+  StatusCallback wrap_map_completion(HangDetector& jobs, Disk::Completion done);
   // Returns the error for the completion of a mutation.
   IoError record_result(IoError error);
   void notify_if_closed();
   bool reject_if_failed(Disk::Completion& done);
   void count_completion() {
-    --pending_request_count_;
-    silent_since_ = Instant::max();
+    disk_requests_.record_completion();
+    notify_if_closed();
   }
   void count_read_result(IoError error);
 
@@ -132,9 +133,10 @@ class Device {
   absl::Status health_;
   StoreActivity activity_;
   int consecutive_read_failures_ = 0;
-  int pending_request_count_ = 0;
-  Instant silent_since_ = Instant::max();
-  int pending_job_count_ = 0;
+  HangDetector disk_requests_{5s};
+  // One job makes many requests. Reads of a frozen map succeed, so updates are counted separately.
+  HangDetector map_reads_{15s};
+  HangDetector map_updates_{15s};
   Callback<void()> failure_listener_;
   Callback<void()> on_closed_;
   Lifetime lifetime_;
