@@ -1,6 +1,5 @@
 #include "simulation/hosts/host_reports.h"
 
-#include "metadata/host_stores.h"
 #include "proto/conversions.h"
 #include "simulation/hosts/simulated_owner.h"
 
@@ -21,7 +20,7 @@ proto::HostReport make_host_report(const DataModel& data, const std::string& hos
                               std::min(store.capacity_bytes, store.live_bytes));
   }
   proto::HostReport report;
-  metadata::set_store_reports(report, stores);
+  report.mutable_stores()->Add(stores.begin(), stores.end());
   for (const ReplicaId id : modelled_host.replicas) {
     const ModelledReplica& replica = *data.find_replica(id);
     report.add_replica_ids(id.value());

@@ -37,7 +37,6 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
   listener_ =
       io.network.listen(record_.address(), std::bind_front(&rpc::Server::accept, &server_)).value();
   record_.set_address(listener_->get_address());
-  record_.set_protocol_version(metadata::kProtocolVersion);
   record_.set_domain(data.get_hosts().at(name).domain);
   for (const StoreId store : data.get_hosts().at(name).stores) record_.add_store_ids(store.value());
   REMORA_CHECK(peers_.emplace(name, this).second);

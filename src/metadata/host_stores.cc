@@ -8,8 +8,4 @@ bool has_store(const proto::HostRecord& host, uint64_t store_id) {
   return std::ranges::count(host.store_ids(), store_id) != 0;
 }
 
-void set_store_reports(proto::HostReport& report, const std::vector<proto::StoreReport>& stores) {
-  report.mutable_stores()->Add(stores.begin(), stores.end());
-}
-
 }  // namespace remora::metadata

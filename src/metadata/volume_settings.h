@@ -17,9 +17,6 @@ inline constexpr uint64_t kMaxIops = 10'000'000;
 inline constexpr uint64_t kMinBytesPerSecond = kMiB;
 inline constexpr uint64_t kMaxBytesPerSecond = 100 * kGiB;
 
-// HostRecord.protocol_version of this build.
-inline constexpr uint32_t kProtocolVersion = 1;
-
 // These fail with kInvalidArgument and a message that states the bounds.
 absl::Status validate_volume_size(uint64_t size_bytes);
 absl::Status validate_io_limits(const proto::IoLimits& limits);

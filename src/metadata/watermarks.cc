@@ -20,10 +20,6 @@ absl::StatusOr<proto::HostWatermark> decode_watermark(const KeyValue& entry) {
   return watermark;
 }
 
-std::string encode_watermark(const proto::HostWatermark& watermark) {
-  return encode_value(watermark);
-}
-
 const proto::StoreWatermark* find_store(const proto::HostWatermark& watermark, uint64_t store_id) {
   const auto store =
       std::ranges::find(watermark.stores(), store_id, &proto::StoreWatermark::store_id);

@@ -8,7 +8,6 @@ namespace remora::metadata {
 
 // Converts the single-store fields that version 0.1.0 stored.
 absl::StatusOr<proto::HostWatermark> decode_watermark(const KeyValue& entry);
-std::string encode_watermark(const proto::HostWatermark& watermark);
 
 // Returns null if that store is lost, or has never served.
 const proto::StoreWatermark* find_store(const proto::HostWatermark& watermark, uint64_t store_id);

@@ -1,6 +1,5 @@
 #include "node/host_reporter.h"
 
-#include "metadata/host_stores.h"
 #include "metadata/report_digest.h"
 #include "node/volume_loads.h"
 
@@ -57,7 +56,7 @@ proto::HostReport HostReporter::join_reports(std::vector<std::optional<proto::Ho
     const auto index = workers_.find_worker(rpc::Route::to_store(StoreId(store.id())));
     if (index && !parts[*index]) store.set_is_unresponsive(true);
   }
-  metadata::set_store_reports(report, stores);
+  report.mutable_stores()->Add(stores.begin(), stores.end());
   for (size_t index = 0; index < parts.size(); ++index) {
     proto::HostReport& part = last_parts_[index];
     if (auto& answer = parts[index]) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
-#include "metadata/volume_settings.h"
 #include "node/host_reporter.h"
 #include "node/peer_connector.h"
 #include "node/request_router.h"
@@ -150,7 +149,6 @@ proto::HostRecord Node::make_host_record() const {
   record.set_name(options_.host_name);
   record.set_address(listener_->get_address());
   record.set_domain(options_.domain);
-  record.set_protocol_version(metadata::kProtocolVersion);
   record.set_boot_count(services_ ? services_->host.boot_count : 0);
   for (const auto& [id, store] : stores_.get_stores()) record.add_store_ids(id.value());
   return record;

@@ -53,7 +53,7 @@ void WatermarkWriter::fence_watermark(const KeyValue& entry) {
   proto::HostWatermark next = *previous;
   next.set_boot_count(previous->boot_count() + 1);
   key_values_.commit(
-      {.conditions = {{key_, entry.revision}}, .puts = {{key_, metadata::encode_watermark(next)}}},
+      {.conditions = {{key_, entry.revision}}, .puts = {{key_, metadata::encode_value(next)}}},
       lifetime_.guard([this, previous = VersionedWatermark{*previous, entry.revision}](
                           const absl::StatusOr<TransactionResult>& result) {
         if (!result.ok() || !result->is_applied) {
@@ -84,7 +84,7 @@ void WatermarkWriter::schedule_write() {
 }
 
 void WatermarkWriter::start_write() {
-  Write write{metadata::encode_watermark(get_watermark_()),
+  Write write{metadata::encode_value(get_watermark_()),
               waiters_.size(),
               {obsolete_tombstones_.begin(), obsolete_tombstones_.end()}};
   if (waiters_.empty() && write.tombstones.empty() && write.value == written_value_) {

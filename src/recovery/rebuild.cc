@@ -6,7 +6,6 @@
 #include "metadata/host_stores.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
-#include "metadata/volume_settings.h"
 #include "replication/owner/record_changes.h"
 #include "replication/protocol/stored_record.h"
 
@@ -236,7 +235,6 @@ class Rebuild {
     if (inventories_.contains(name) || etcd_.contains(metadata::get_host_key(name))) return;
     proto::HostRecord host;
     host.set_name(name);
-    host.set_protocol_version(metadata::kProtocolVersion);
     result_.values[metadata::get_host_key(name)] = metadata::encode_value(host);
   }
 

@@ -18,7 +18,7 @@ Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
 }  // namespace
 
 void CopyThrottle::acquire(uint64_t size_bytes, Priority priority, Callback<void()> start) {
-  // A newer peer may name a purpose that this host does not know.
+  // A malformed request may name any purpose.
   auto& [waiters, wait_start_time] =
       queues_.at(proto::FillPurpose_IsValid(priority.purpose) ? priority.purpose : 0);
   if (waiters.empty()) wait_start_time = loop_.get_time();
