@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "base/pending_syncs.h"
 #include "base/types.h"
 #include "os/durable_file.h"
 
@@ -20,9 +21,10 @@ namespace {
 constexpr Duration kSubmitRetryDelay = 1ms;
 constexpr uint64_t kAllocationSliceBytes = kMiB;
 
-bool is_block_device(const FileDescriptor& file) {
+struct stat read_attributes(const FileDescriptor& file) {
   struct stat attributes{};
-  return fstat(file.get(), &attributes) == 0 && S_ISBLK(attributes.st_mode);
+  fstat(file.get(), &attributes);  // After an error, the file's requests fail too.
+  return attributes;
 }
 
 }  // namespace
@@ -51,7 +53,8 @@ RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint
       path_(std::move(path)),
       size_bytes_(size_bytes),
       is_in_memory_(is_tmpfs_file(file_)),
-      is_block_device_(is_block_device(file_)),
+      is_block_device_(S_ISBLK(read_attributes(file_).st_mode)),
+      pending_sync_count_(get_pending_sync_count(read_attributes(file_).st_dev)),
       ring_(ring),
       slots_(kMaxOperationsInFlight),
       free_slot_indexes_(kMaxOperationsInFlight),
@@ -155,8 +158,8 @@ bool RingDisk::may_block_reactor(OperationType type, Instant now) {
   if (is_in_memory_) return false;
   const bool is_write = type == OperationType::kWrite || type == OperationType::kSyncedWrite;
   const ProgressTracker& progress = get_progress(type);
-  return is_write && !is_block_device_ ? !progress.has_recent_progress(now)
-                                       : progress.is_stalled(now);
+  if (!is_write || is_block_device_) return progress.is_stalled(now);
+  return !progress.has_steady_progress(now) || pending_sync_count_ > 0;
 }
 
 void RingDisk::offload_request(uint32_t slot_index) {

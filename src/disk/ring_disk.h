@@ -2,6 +2,7 @@
 
 #include <liburing.h>
 
+#include <atomic>
 #include <deque>
 #include <vector>
 
@@ -17,8 +18,9 @@ namespace remora {
 // reactor watches the ring's descriptor for completions.
 // Reads and writes of a tmpfs file bypass the ring, which would wake a worker thread for each copy.
 //
-// io_uring_submit() can block on a hung device: ext4 journals a write's modification time first. So
-// a write uses the ring only while the device completes writes, and a worker thread otherwise.
+// On ext4, io_uring_submit() blocks while the journal is being written, because a write updates the
+// modification time. So a write uses the ring only while the device completes writes and no map
+// syncs the file system, and a worker thread otherwise. See journal/hung-devices.md.
 class RingDisk final : public Disk, private Reactor::DescriptorHandler {
  public:
   // Further operations wait in order of arrival, so neither queue of the ring can overflow.
@@ -75,6 +77,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   uint64_t size_bytes_;
   bool is_in_memory_;
   bool is_block_device_;
+  const std::atomic<int>& pending_sync_count_;
   io_uring ring_;
   std::vector<Operation> slots_;  // A request's user data is its index here.
   std::vector<uint32_t> free_slot_indexes_;

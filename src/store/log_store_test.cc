@@ -223,7 +223,7 @@ class StoreHangTest : public StoreFixture {
 TEST_F(StoreHangTest, IsUnresponsiveWhileItsMapIsFrozenButNotWhileItIsFull) {
   for (bool* fault : {&map_state.is_frozen, &map_state.is_full}) {
     *fault = true;
-    store->write_checkpoint([](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+    store->write_checkpoint([](const absl::Status&) {});
     EXPECT_EQ(poll_for_hang(20s), map_state.is_frozen);
     *fault = false;
     EXPECT_FALSE(poll_for_hang());

@@ -1,9 +1,12 @@
 #include "store/rocksdb/rocksdb_environment.h"
 
 #include <rocksdb/file_system.h>
+#include <sys/stat.h>
 
+#include <filesystem>
 #include <thread>
 
+#include "base/pending_syncs.h"
 #include "base/types.h"
 #include "store/rocksdb/rocksdb_options.h"
 
@@ -13,6 +16,13 @@ namespace {
 constexpr size_t kSliceBytes = 64 * kKiB;
 
 std::atomic<int> environment_count = 0;
+
+// `directory` need not exist yet.
+dev_t find_file_system_id(const std::filesystem::path& directory) {
+  struct stat attributes{};
+  if (stat(directory.c_str(), &attributes) != 0) stat(directory.parent_path().c_str(), &attributes);
+  return attributes.st_dev;
+}
 
 }  // namespace
 
@@ -43,9 +53,30 @@ class RocksDbEnvironment::File final : public rocksdb::FSWritableFileOwnerWrappe
     return Append(data, options, context);
   }
 
+  rocksdb::IOStatus Sync(const rocksdb::IOOptions& options,
+                         rocksdb::IODebugContext* context) override {
+    return environment_.run_sync([&] { return target()->Sync(options, context); });
+  }
+
  private:
   RocksDbEnvironment& environment_;
   uint64_t size_bytes_ = 0;
+};
+
+class RocksDbEnvironment::Directory final : public rocksdb::FSDirectoryWrapper {
+ public:
+  Directory(RocksDbEnvironment& environment, std::unique_ptr<rocksdb::FSDirectory> directory)
+      : FSDirectoryWrapper(std::move(directory)), environment_(environment) {}
+
+  rocksdb::IOStatus FsyncWithDirOptions(const rocksdb::IOOptions& options,
+                                        rocksdb::IODebugContext* context,
+                                        const rocksdb::DirFsyncOptions& sync_options) override {
+    return environment_.run_sync(
+        [&] { return FSDirectoryWrapper::FsyncWithDirOptions(options, context, sync_options); });
+  }
+
+ private:
+  RocksDbEnvironment& environment_;
 };
 
 class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrapper {
@@ -66,6 +97,14 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
     return status;
   }
 
+  rocksdb::IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,
+                                 std::unique_ptr<rocksdb::FSDirectory>* directory,
+                                 rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->NewDirectory(path, options, directory, context);
+    if (status.ok()) *directory = std::make_unique<Directory>(environment_, std::move(*directory));
+    return status;
+  }
+
   rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
                                const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override {
@@ -79,6 +118,7 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
 
 RocksDbEnvironment::RocksDbEnvironment(const std::string& directory, uint64_t capacity_bytes)
     : reserve_(directory + "/reserve", std::clamp(capacity_bytes / 32768, 2 * kMiB, 64 * kMiB)),
+      pending_sync_count_(get_pending_sync_count(find_file_system_id(directory))),
       env_(rocksdb::NewCompositeEnv(std::make_shared<PacedFileSystem>(*this))) {
   const int database_count = ++environment_count;
   env_->IncBackgroundThreadsIfNeeded(database_count, rocksdb::Env::HIGH);
@@ -88,6 +128,13 @@ RocksDbEnvironment::RocksDbEnvironment(const std::string& directory, uint64_t ca
 }
 
 RocksDbEnvironment::~RocksDbEnvironment() { --environment_count; }
+
+rocksdb::IOStatus RocksDbEnvironment::run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync) {
+  ++pending_sync_count_;
+  rocksdb::IOStatus status = sync();
+  --pending_sync_count_;
+  return status;
+}
 
 rocksdb::IOStatus RocksDbEnvironment::retry_while_full(
     absl::FunctionRef<rocksdb::IOStatus()> operation) {

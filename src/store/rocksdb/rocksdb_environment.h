@@ -32,13 +32,17 @@ class RocksDbEnvironment {
   bool is_waiting_for_space() const { return waiting_count_ > 0; }
 
  private:
+  class Directory;
   class File;
   class PacedFileSystem;
 
   // `operation` is idempotent.
   rocksdb::IOStatus retry_while_full(absl::FunctionRef<rocksdb::IOStatus()> operation);
+  // Tells the disks of the same file system that its journal is being written meanwhile.
+  rocksdb::IOStatus run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync);
 
   SpaceReserve reserve_;
+  std::atomic<int>& pending_sync_count_;
   std::atomic<bool> waits_for_space_ = false;
   std::atomic<int> waiting_count_ = 0;
   std::unique_ptr<rocksdb::Env> env_;
