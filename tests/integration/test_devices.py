@@ -43,12 +43,16 @@ def find_used_directory(cluster, host):
     return Path(max(stores.values(), key=lambda store: store["live_bytes"])["path"])
 
 
-def restart_with_directories(cluster, host, names):
-    cluster.kill(host)
+def set_directories(cluster, host, names):
     path = Path(cluster.get_processes()[host]["config_path"])
     directories = json.dumps([str(cluster.get_data_directory(host) / name) for name in names])
     path.write_text(re.sub(r"(?m)^data_directory = .*", f"data_directory = {directories}",
                            path.read_text()))
+
+
+def restart_with_directories(cluster, host, names):
+    cluster.kill(host)
+    set_directories(cluster, host, names)
     cluster.restart(host)
 
 

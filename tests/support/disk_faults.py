@@ -32,7 +32,7 @@ def inject_disk_fault(cluster: Cluster, host: str, fault: str) -> Iterator[None]
 def fail_disk_writes(cluster: Cluster, host: str) -> None:
     """Until the daemon restarts, its writes past the first MiB of any file fail with EFBIG."""
     # prlimit(2) requires the daemon's group id.
-    subprocess.run(["prlimit", f"--pid={cluster.get_processes()[host]['pid']}", f"--fsize={MIB}"],
+    subprocess.run(["prlimit", f"--pid={cluster.get_processes()[host]['pid']}", f"--fsize={MIB}:"],
                    group=cluster.group_ids.get(host), check=True)
 
 
