@@ -36,8 +36,8 @@ class PlannedRestartTest : public ScenarioFixture {
   static void set_disk_latency(Host& host, Duration latency) {
     host.get_device().get_disk().get_options().latency = {latency, latency};
   }
-  bool wait_until_store_closes(Host& host) {
-    return cluster->run_until([&] { return host.get_device().get_store() == nullptr; }, 10s);
+  bool wait_until_store_closes(Host& host, Duration timeout = 10s) {
+    return cluster->run_until([&] { return host.get_device().get_store() == nullptr; }, timeout);
   }
   bool wait_until_stopped(Host& host) {
     return cluster->run_until([&] { return host.get_process().is_crashed(); }, 10s);
@@ -116,8 +116,9 @@ TEST_P(PlannedRestartTest, ReadThatOutlastsItsMemberFails) {
           rpc::kRead, {view_struct(request), {}}, rpc::kNoTimeout,
           [this](const absl::Status& status, rpc::Payload) { reply_status = status; });
   host.shut_down_daemon();
-  ASSERT_TRUE(wait_until_store_closes(host));
-  ASSERT_FALSE(reply_status.has_value());
+  // The member ends just before the store closes, so its failure may reach the client first.
+  ASSERT_TRUE(cluster->run_until([&] { return reply_status.has_value(); }, 10s));
+  ASSERT_TRUE(wait_until_store_closes(host, 5ms));
   ASSERT_TRUE(wait_until_stopped(host));
   EXPECT_FALSE(reply_status.value_or(absl::OkStatus()).ok());
   check_recovery(host);
