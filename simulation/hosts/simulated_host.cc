@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "metadata/keys.h"
 #include "metadata/report_digest.h"
-#include "metadata/volume_settings.h"
 #include "proto/copy_limits.pb.h"
 #include "simulation/hosts/host_reports.h"
 

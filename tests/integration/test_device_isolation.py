@@ -63,8 +63,9 @@ class FaultyHost:
                 guest.write(random.choice(offsets), length)
                 guest.check_range(random.choice(offsets), length)
 
-    def send_requests_until_condition(self, code):
+    def send_requests_until_condition(self, code, renew_fault=lambda: None):
         def list_subjects():
+            renew_fault()
             self.send_mixed_requests()
             return get_subjects(self.cluster.run("status"), code)
         assert wait_until(list_subjects, description=code) == [f"store host0:{self.directory}"]
@@ -182,9 +183,12 @@ def test_format_of_a_corrupt_store_affects_only_that_store(host):
 def test_full_file_system_of_a_map_pauses_only_its_store(host):
     host.start_guests(host.map_directory)
     filler_path = host.map_directory / "filler"
-    with filler_path.open("wb") as filler, pytest.raises(OSError, match="No space left"):
-        os.posix_fallocate(filler.fileno(), 0, 1024 * MIB)
-    host.send_requests_until_condition("store_nearly_full")
+
+    def fill_file_system():
+        """Repeated, because the map frees its reserve and its obsolete tables."""
+        with filler_path.open("ab") as filler, pytest.raises(OSError, match="No space left"):
+            os.posix_fallocate(filler.fileno(), 0, 1024 * MIB)
+    host.send_requests_until_condition("store_nearly_full", fill_file_system)
     assert "ENOSPC" in host.cluster.run_as_text("status")
     host.overwrite_other_store()
     host.guest.check_content()
