@@ -46,6 +46,31 @@ on the isolated VM was 7.1 to 14 ms on thin stores.
 - The cleaner was either idle or at several hundred MiB/s. Its pace now follows the pressure.
 - Copies ran at a fixed 256 MiB/s. See [copy-rate.md](copy-rate.md).
 
+## What growth still costs
+
+Counted, not timed, at 20,000 writes/s and a fill of 200 MiB/s. First on a simulated disk, over 2.5 s:
+
+| | Before | After | Change |
+|---|---|---|---|
+| Batches into unwritten extents, disk latency up to 0.3 ms | 0 | 0 | |
+| The same, up to 3 ms | 158 | 0 | Zeroing stops pausing, and doubles its slices, when one written segment is left |
+| `fallocate` calls, each of which blocks the log | 816 | Under 50 | Up to eight segments in a call, instead of 1 MiB |
+
+Then one store on an ext4 of its own, in one run of 2 s on a loaded machine:
+
+| Store | Journal commits/s | With the fill | MiB/s written | With the fill |
+|---|---|---|---|---|
+| Thin and growing, before | 369 | 1,126 | 187 | 370 |
+| Thin and growing, after | 320 | 862 | 192 | 338 |
+| Thin at a steady size, after 8 s | 15 to 84 | | 103 to 145 | |
+| Preallocated, not yet cleaning | 3 | 13 | 91 | 271 |
+
+A batch no longer changes metadata itself. But each slice of zeros or of a fill converts an extent of the same
+inode, and the next batch's sync commits that to the journal. So a growing thin store will not come within 1.2x of a
+preallocated one. For under 1% of the batches to be affected, the slices would need about 8 MiB each, and would
+delay the log by more than the journal does. Separate files avoid it, but were measured above at 1.3x for p50 and
+1.6x for p99, with the zeros still doubling the log's bytes.
+
 ## Wrong guesses
 
 - My first "preallocated" experiment was slower than the thin store (p50 1,400 to 1,900 µs). I

@@ -21,6 +21,20 @@ Only the chosen ones were built.
 | RocksDB's `Resume()` | Not every background error is recoverable |
 | **Repeat the write below RocksDB, at the same offset** | A compaction that waits keeps its partial output |
 
+## Opening
+
+RocksDB writes a new manifest when it opens, and a store serves only after two checkpoints. So a restart on a full
+file system left the store out of service until another restart.
+
+| Option | Why not |
+|---|---|
+| Open the map read-only | The new log nonce and boot count must be durable before the store answers |
+| Give it the pool's segments | Only the open map says which are free, and a preallocated store has none |
+| **A reserve file beside the map, and repeat an opening that finds no space** | |
+
+Unlike the ballast file above, it shrinks by 32 KiB for each failed write, so others find nothing to take. A run
+uses at most half of it, because the restart may come long after the file system has filled.
+
 ## Thin stores' metadata
 
 The pool kept 1.5 intervals of free segments. A checkpoint that freed more made it deallocate segments and then
@@ -31,4 +45,4 @@ The effect on latency was not measured. While the file grows, [its cost](file-gr
 
 - I took `fallocate` of a whole segment for instant. On tmpfs it allocates the pages under the file's lock, which
   the event loop's own writes need. The stall detector showed those blocked for 2 to 9 ms on a loaded machine. It now
-  runs in slices of 1 MiB; that was not measured again.
+  runs in slices of 1 MiB there; that was not measured again.

@@ -142,6 +142,19 @@ TEST_F(PartialFailureTest, CopiesLeaveStoresThatTheirVolumesOutgrow) {
   EXPECT_EQ(get_copied_bytes(), copied_bytes);
 }
 
+TEST_F(PartialFailureTest, SmallestCopyLeavesAnOverfullStore) {
+  for (const uint64_t capacity_gib : {200, 100, 200}) add_hosts(1, capacity_gib * kGiB);
+  ASSERT_TRUE(create_volume("large", "host0", 70 * kGiB).ok());
+  ASSERT_TRUE(create_volume("small", "host0", 15 * kGiB).ok());
+  for (const char* name : {"large", "small"}) {
+    ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, name, "host0").ok());
+  }
+  add_hosts(1, 100 * kGiB);
+  scheduler.run_for(kReplacementDelay / 2);
+  EXPECT_THAT(list_hosts("large"), UnorderedElementsAre("host0", "host1", "host2"));
+  EXPECT_THAT(list_hosts("small"), UnorderedElementsAre("host0", "host2", "host3"));
+}
+
 TEST_F(PartialFailureTest, StalledVolumeGetsNoSpareOnAFullStoreAndSaysSo) {
   add_hosts(3);
   add_guest("db", "host0");

@@ -57,14 +57,20 @@ def wait_for_three_copies(volume):
 
 
 @contextmanager
-def mount_small_file_systems(cluster):
-    """Gives each host an empty tmpfs of 256 MiB, and yields the path of a file on each."""
+def mount_small_file_systems(cluster, file_system="tmpfs"):
+    """Gives each host an empty file system, and yields the path of a file on each."""
     directories = {host: cluster.get_data_directory(host) for host in cluster.get_host_names()}
     try:
         for host, directory in directories.items():
             cluster.kill(host)
             cluster.run(f"dev wipe {host}")
-            run_or_skip("mount", "--types", "tmpfs", "--options", "size=256m", "tmpfs", directory)
+            if file_system == "tmpfs":
+                run_or_skip("mount", "--types=tmpfs", "--options=size=256m", "tmpfs", directory)
+            else:
+                image_path = directory.with_suffix(".image")
+                run_or_skip("truncate", "--size=320M", image_path)
+                run_or_skip(f"mkfs.{file_system}", "-q", image_path)
+                run_or_skip("mount", "--options=loop", image_path, directory)
             cluster.restart(host)
         yield [directory / "filler" for directory in directories.values()]
     finally:
@@ -157,9 +163,10 @@ def test_full_file_systems_pause_writes_until_they_are_freed(cluster):
 
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="4GiB")
-def test_stores_open_on_full_file_systems(cluster):
+@pytest.mark.parametrize("file_system", ["tmpfs", "ext4", "xfs"])
+def test_stores_open_on_full_file_systems(cluster, file_system):
     hosts = cluster.get_host_names()
-    with mount_small_file_systems(cluster) as filler_paths:
+    with mount_small_file_systems(cluster, file_system) as filler_paths:
         guest = create_filled_guest(cluster, 16 * MIB)
         for restart_index in range(3):
             cluster.kill(*hosts)
