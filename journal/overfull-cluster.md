@@ -26,6 +26,16 @@ Each rule that protected a full store also blocked a step that would have freed 
 The first three and the last were changed together, so the effect of each alone is known only from its unit test,
 where it has one. The fourth came from a later failure of the same test.
 
+## Still open
+
+In one run at 83%, two stores had seven copies each and filled while the volumes were first written. Two volumes had
+a copy on both. They went on through their spares, so both copies fell behind, and the cluster had space to replace
+only one of each volume. With two complete copies nothing could be removed, and nine volumes stayed stalled.
+
+Stopping a volume's writes while two of its copies are on full stores would keep them complete. But its guest would
+then wait for a whole copy in every cluster, also one with space. The fix is to let an incomplete member go once the
+others and the spares hold each of its writes three times, which changes the owner's rule for a removal.
+
 ## Not built
 
 A store could accept every overwrite, however full it is. It learns only at a checkpoint which writes
