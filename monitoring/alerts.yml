@@ -122,6 +122,13 @@ groups:
         annotations:
           summary: The drain of {{ $labels.host }} waits for an operator.
           runbook: docs/monitoring.md#remoradrainstuck
+      - alert: RemoraCopyingPaused
+        expr: max(remora_cluster_conditions{code="copying_paused"}) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: All copies but repairs are paused.
+          runbook: docs/monitoring.md#remoracopyingpaused
       - alert: RemoraNoLeader
         expr: absent(remora_placement_leader == 1)
         for: 1m

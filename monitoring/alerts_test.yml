@@ -227,6 +227,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'remora_cluster_conditions{code="copying_paused"}', values: 0 1x120}
+    alert_rule_test:
+      - {alertname: RemoraCopyingPaused, eval_time: 120m}
+      - alertname: RemoraCopyingPaused
+        eval_time: 121m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "All copies but repairs are paused."
+              runbook: docs/monitoring.md#remoracopyingpaused
+
+  - interval: 1m
+    input_series:
       - {series: 'remora_placement_leader{instance="a"}', values: 1 1 1 stale}
       - {series: 'remora_placement_leader{instance="b"}', values: 0x5}
     alert_rule_test:
