@@ -24,8 +24,8 @@ absl::StatusOr<Report> run_loss_step(Loss loss, Testbed& testbed) {
   };
   std::vector<VolumeId> degraded_volumes(data.get_volumes().begin(), data.get_volumes().end());
   std::erase_if(degraded_volumes, has_all_copies);
-  const Report report = {{"degraded_volume_count", degraded_volumes.size()},
-                         {"restarted_guest_count", guests.size()}};
+  Report report = {{"degraded_volume_count", degraded_volumes.size()},
+                   {"restarted_guest_count", guests.size()}};
   for (size_t index = 0; index < guests.size(); ++index) {
     REMORA_RETURN_IF_ERROR(
         testbed.attach_volume(guests[index], survivors[index % survivors.size()]));

@@ -250,29 +250,29 @@ Orchestrator::Wait Orchestrator::start_wait(const std::string& host, StatusCallb
 }
 
 template <class Request, class Response, class Function>
-void Orchestrator::poll_leader(const rpc::Method<Request, Response>& method, Request request,
+void Orchestrator::poll_leader(const rpc::Method<Request, Response>& method, const Request& request,
                                Function describe_wait, Wait wait) {
-  auto handle_response =
-      [=, this, wait = std::move(wait)](const absl::StatusOr<Response>& response) mutable {
-        const absl::StatusOr<std::string> reason =
-            response.ok() ? describe_wait(*response) : response.status();
-        if (!reason.ok() || reason->empty()) return wait.done(reason.status());
-        // The failed host's grant or drain may be the reason.
-        if (!first_failure_.ok()) return wait.done(absl::CancelledError());
-        const Instant now = loop_.get_time();
-        if (options_.wait_timeout && now - wait.start_time >= *options_.wait_timeout) {
-          return wait.done(absl::DeadlineExceededError("timed out: " + *reason));
-        }
-        if (now >= wait.next_report_time) {
-          environment_.report_progress(wait.host + ": " + *reason);
-          wait.next_report_time = now + kReportInterval;
-        }
-        if constexpr (requires { request.is_repeated(); }) request.set_is_repeated(true);
-        loop_.start_timer(now + get_poll_interval(now - wait.start_time),
-                          lifetime_.guard([=, this, wait = std::move(wait)]() mutable {
-                            poll_leader(method, request, describe_wait, std::move(wait));
-                          }));
-      };
+  auto handle_response = [=, this, request = request, wait = std::move(wait)](
+                             const absl::StatusOr<Response>& response) mutable {
+    const absl::StatusOr<std::string> reason =
+        response.ok() ? describe_wait(*response) : response.status();
+    if (!reason.ok() || reason->empty()) return wait.done(reason.status());
+    // The failed host's grant or drain may be the reason.
+    if (!first_failure_.ok()) return wait.done(absl::CancelledError());
+    const Instant now = loop_.get_time();
+    if (options_.wait_timeout && now - wait.start_time >= *options_.wait_timeout) {
+      return wait.done(absl::DeadlineExceededError("timed out: " + *reason));
+    }
+    if (now >= wait.next_report_time) {
+      environment_.report_progress(wait.host + ": " + *reason);
+      wait.next_report_time = now + kReportInterval;
+    }
+    if constexpr (requires { request.is_repeated(); }) request.set_is_repeated(true);
+    const Instant poll_time = now + get_poll_interval(now - wait.start_time);
+    loop_.start_timer(poll_time, lifetime_.guard([=, this, wait = std::move(wait)]() mutable {
+      poll_leader(method, request, describe_wait, std::move(wait));
+    }));
+  };
   client_.call_idempotent(method, request, lifetime_.guard(std::move(handle_response)));
 }
 

@@ -81,7 +81,7 @@ class Orchestrator {
   void set_draining(const std::string& host, bool is_draining, StatusCallback done);
   // Repeats `request` until describe_wait(response) is an error or an empty string.
   template <class Request, class Response, class Function>
-  void poll_leader(const rpc::Method<Request, Response>& method, Request request,
+  void poll_leader(const rpc::Method<Request, Response>& method, const Request& request,
                    Function describe_wait, Wait wait);
   Wait start_wait(const std::string& host, StatusCallback done) const;
 

@@ -16,7 +16,7 @@ std::string remove_port(const std::string& endpoint) {
 }  // namespace
 
 void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& request,
-                                       Callback<void(Liveness)> done) {
+                                       Callback<void(const Liveness&)> done) {
   // With attached volumes only the daemon restarts, and the machine stays up.
   if (request.allows_control_plane_outage() || request.allows_attached_volumes()) return done({});
   const auto liveness = std::make_shared<Liveness>();

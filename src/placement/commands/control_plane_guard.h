@@ -22,7 +22,8 @@ class ControlPlaneGuard {
         own_endpoint_(std::move(own_endpoint)) {}
 
   // Probes only the services that the request may interrupt. `done` may run inside the call.
-  void probe_services(const proto::StartMaintenanceRequest& request, Callback<void(Liveness)> done);
+  void probe_services(const proto::StartMaintenanceRequest& request,
+                      Callback<void(const Liveness&)> done);
   // Returns why `host` must stay up if all hosts with a grant go down, or an empty string.
   std::string describe_risk(const std::string& host, const Liveness& liveness) const;
 
