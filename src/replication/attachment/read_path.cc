@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace remora {
 namespace {
 
@@ -74,6 +76,7 @@ void ReadPath::start_part(Slot slot) {
       part.on_extents ? ReadKind::kExtents : ReadKind::kData};
   started_bytes_ += part.get_cost_bytes();
   reader_->read(query, reader_lifetime_.guard([this, slot](IoError error, Bytes result) {
+    REMORA_CHECK_LE(parts_[slot].get_cost_bytes(), started_bytes_);
     started_bytes_ -= parts_[slot].get_cost_bytes();
     start_waiting_parts();
     finish_part(slot, error, result);

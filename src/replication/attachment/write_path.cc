@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace remora {
 namespace {
 
@@ -134,7 +136,9 @@ void WritePath::append_record(Part part, uint32_t block_count, const Buffer& dat
       merge.newer_content = std::move(content);
     }
   }
-  sequenced_.push_back({owner_->append(header, data), std::move(part)});
+  const Sequence sequence = owner_->append(header, data);
+  REMORA_CHECK(sequenced_.empty() || sequenced_.front().sequence + sequenced_.size() == sequence);
+  sequenced_.push_back({sequence, std::move(part)});
 }
 
 }  // namespace remora

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace remora {
 namespace {
 
@@ -74,6 +76,7 @@ CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
 }
 
 void CopyThrottle::finish_store_request() {
+  REMORA_CHECK(store_request_count_ > 0);
   --store_request_count_;
   if (!timer_.is_running()) schedule_waiters();
 }

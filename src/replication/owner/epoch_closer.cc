@@ -1,5 +1,6 @@
 #include "replication/owner/epoch_closer.h"
 
+#include "base/check.h"
 #include "base/status_macros.h"
 #include "replication/owner/record_changes.h"
 #include "replication/protocol/command_deadline.h"
@@ -165,6 +166,7 @@ void EpochCloser::detach(Instant deadline, StatusCallback done) {
 }
 
 void EpochCloser::append_release(const proto::Successor& successor) {
+  REMORA_CHECK(!release_);
   released_successor_ = successor;
   const AttachmentId successor_id(successor.attachment().id());
   listener_.handle_release_start();
@@ -178,6 +180,7 @@ void EpochCloser::advance() {
       !sync_.is_direct_successor_stored()) {
     return;
   }
+  REMORA_CHECK_EQ(release_->sequence, stream_.get_last_sequence());
   is_release_committed_ = true;
   if (on_handover_) {
     finish_handover(loop_.get_time() + kHandoverDrainTimeout);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "replication/protocol/command_deadline.h"
 
 namespace remora {
@@ -100,6 +101,7 @@ void Owner::open_epoch() {
   if (metadata::get_owner(record_).id() != attachment_.id()) {
     return end_epoch(absl::AbortedError("the volume had already been released"));
   }
+  REMORA_CHECK_EQ(stream_.get_commit_point(), stream_.get_last_sequence());
   closer_.adopt_preparation();
   stream_.publish_commits();
   sync_.start_round();
@@ -176,6 +178,7 @@ void Owner::adopt_record() {
 
 void Owner::set_phase(Phase phase) {
   if (phase_ == Phase::kEnded) return;
+  REMORA_CHECK(phase_ <= phase);
   const bool was_serving = is_serving();
   phase_ = phase;
   if (is_serving() == was_serving) return;
@@ -209,6 +212,7 @@ void Owner::handle_release_end(const proto::Successor& successor) {
 }
 
 void Owner::read(const ReadQuery& query, Completion done) {
+  REMORA_CHECK(is_serving());
   record_guest_request();
   reads_->read(query, std::move(done));
 }
@@ -221,6 +225,7 @@ bool Owner::can_append(RecordKind kind) {
 }
 
 Sequence Owner::append(const RecordHeader& header, Buffer data) {
+  REMORA_CHECK(is_serving());
   record_guest_request();
   return stream_.append_new(header, std::move(data));
 }

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/check.h"
+
 namespace remora {
 namespace {
 
@@ -64,6 +66,7 @@ void ReadRouter::start_reads() {
 void ReadRouter::finish_read(Slot slot, IoError error, Bytes result) {
   Read read = reads_.remove(slot);
   ++generations_[slot];
+  REMORA_CHECK_LE(get_cost_bytes(read.query), started_bytes_);
   started_bytes_ -= get_cost_bytes(read.query);
   start_reads();
   read.done(error, result);

@@ -134,6 +134,7 @@ void WriteStream::send_batch(MemberLink& link) {
   };
   append_to_body(view_struct(make_header(link)));
   MemberLink::Session& session = link.session;
+  REMORA_CHECK_LE(first_sequence_, session.next_sequence);
   Batch batch{session.next_sequence};
   if (get_entry(batch.first_sequence).issue_time >= link.timed_append_time + kTimingInterval &&
       !session.is_timing_append) {
@@ -162,6 +163,8 @@ void WriteStream::send_batch(MemberLink& link) {
 
 void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status& status,
                                Bytes body) {
+  REMORA_CHECK_LE(batch.record_count, link.session.unanswered_count);
+  REMORA_CHECK_LE(batch.cost_bytes, link.session.unanswered_bytes);
   link.session.unanswered_count -= batch.record_count;
   link.session.unanswered_bytes -= batch.cost_bytes;
   if (!status.ok()) return listener_.handle_link_failure(link, status);
@@ -176,6 +179,7 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
   link.is_nearly_full = reply->is_nearly_full != 0;
   if (reply->is_shared != 0) share_.record_sharing();
   const Sequence last = batch.first_sequence + (batch.record_count - 1);
+  REMORA_CHECK_LE(last, get_last_sequence());
   link.session.acknowledged_sequence = std::max(link.session.acknowledged_sequence, last);
   for (Sequence sequence = std::max(batch.first_sequence, commit_point_ + 1); sequence <= last;
        ++sequence) {
@@ -195,6 +199,7 @@ void WriteStream::advance_commit_point() {
     issue_time = entry.issue_time;
     if (commit_observer_) commit_observer_(entry.record, entry.data);
   }
+  REMORA_CHECK_EQ(uncommitted_bytes_ == 0, commit_point_ == get_last_sequence());
   discard_entries();
   if (!issue_time) return;
   const Instant now = loop_.get_time();
@@ -219,6 +224,7 @@ void WriteStream::discard_entries() {
   for (; first_sequence_ < first_needed; ++first_sequence_) {
     entry_bytes_ -= entries_.pop_front().data.size();
   }
+  REMORA_CHECK(!entries_.empty() || entry_bytes_ == 0);
 }
 
 void WriteStream::schedule_hedge_check() {
