@@ -27,7 +27,9 @@ handover, and a resize that overlaps the release.
 | Convergence: "handover is unrecorded" | Stricter: one more condition, and a remaining deputy counts too. |
 | `PreparationThatEtcdRecordsAfterItsCommandHasFailedIsCancelled` | As strict for its rule: `migrate` no longer prepares, and `prepare-migration` reaches the same swap. Its counterpart for a direct release was missing, and fails. |
 | `tracked_store.cc` counted a direct successor's epoch as stored | **Weaker, restored.** A recovery does not count it, so the checker allowed a write that would make the volume unrecoverable. The code meets the earlier rule. |
-| `ReleaseDoesNotOvertakeTheRecordThatNamesItsSuccessor` | **Weaker, restored.** Its text was unchanged, but its `migrate` had become direct, and so missed the rule. It now prepares first. |
+| `ReleaseDoesNotOvertakeTheRecordThatNamesItsSuccessor` | **Weaker, restored.** Its text was unchanged, but its `migrate` had become direct, and a takeover now ignores the release of an unknown successor, so `preparation_stored_before_release` went undetected. It now prepares first, and `PreparedHandoverAlsoWaitsUntilItsSuccessorIsStored` detects the mutation. |
+| `MemberThatAnswersTheSealLateGetsTheRecordBeforeAnyWrite` | **Weaker, restored.** Its 16 writes had come to share one frame, so `opening_stored_before_streaming` went undetected. It now fills three frames. |
+| Random seeds and `abort_never_takes_over` | **Weaker, restored.** 3,000 seeds no longer detected it. It now has a scenario. |
 | `FillThatMissesAResizeCopiesTheNewChunks` (0203682) | Stricter. Without the reset, the end of the partition delivered the missed write, which hid the fault. |
 | Durability checker without `kMaxChunkCount` | As strict: one extra entry stands for all chunks that a resize may add. |
 | `ClaimDoesNotUndoAMigration`, `TakeoverDoesNotWaitForAStoreThatItsHostReportsAsLost`, `OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted` | As strict. Each now excludes a newer mechanism (deadlines, abandonment, hedging) that would hide its rule. `ClaimIsNotResentOnceItsCommandHasFailed` has the long delay. |
@@ -39,3 +41,6 @@ handover, and a resize that overlaps the release.
 | `ownership.pml` | More behaviours; no assertion was removed. |
 | Integration and QEMU tests | They follow changed behaviour, or wait for the asynchronous log; no check of data was dropped. `test_prometheus_fires_and_resolves_alerts` ignores the new `RemoraMemberSlow`, which `alerts_test.yml` covers. The fleet's tests moved to `FleetTest`. |
 | `CleaningAddsFewCheckpointsWhileWritesExceedItsRate`: 130 to 135 | **Weaker, left.** It bounds work and injects no fault. Its commit reports that five of eight other seeds already exceeded 130; the review did not repeat that. |
+
+Three tests had lost their rule without any edit, which only running the mutations showed. The review ran the 29 nearest to
+these changes. The first edit for `direct_successor_stored` only stalled the handover; it now omits the stored name from a seal's reply.

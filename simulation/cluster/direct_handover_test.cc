@@ -9,43 +9,46 @@ class DirectHandoverTest : public IdleClusterFixture {
   void send_migration(const Host& destination) {
     simulation->get_operator().send_command(Command::kMigrate, *volume, destination.get_name());
   }
-  bool wait_for_release() {
-    const Epoch epoch(volume->record.epoch());
-    return cluster->run_until([&] { return volume->ownership.get_last_release_epoch() == epoch; },
-                              5s);
-  }
   absl::Status wait_for_command() {
     const Operator& client = simulation->get_operator();
     EXPECT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 40s));
     return client.get_last_status();
   }
+
+  void expect_reply_awaits_stored_successor(bool is_prepared) {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+    Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+    partition_hosts({&destination}, {first_peer, second_peer, spare});
+    partition_hosts({owner}, {spare});
+    // Each peer has a sync running behind a slow write, so the release overtakes the next sync.
+    for (Host* peer : {first_peer, second_peer}) {
+      peer->get_device().get_disk().get_options().latency = {500ms, 500ms};
+    }
+    ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 300ms));
+    if (is_prepared) ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
+    destination.get_key_values().set_reachable(false);
+    send_migration(destination);
+    ASSERT_TRUE(simulation->run_for(20ms));
+    for (Host* peer : {first_peer, second_peer}) {
+      get_fabric().block_link(owner->get_name(), peer->get_name());
+      peer->get_device().get_disk().get_options() = {};
+    }
+    ASSERT_TRUE(simulation->run_for(500ms));
+    if (simulation->get_operator().get_pending_count() == 0) {
+      cluster->environment.report_violation("migration confirmed that a takeover could undo");
+    }
+    get_fabric().heal_partitions();
+    EXPECT_EQ(wait_for_command(), absl::OkStatus());
+    check_recovery_after_healing();
+  }
 };
 
 TEST_P(DirectHandoverTest, SourceAnswersOnlyOnceThreeHostsHaveStoredTheSuccessor) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
-  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
-  destination.get_key_values().set_reachable(false);
-  partition_hosts({&destination}, {first_peer, second_peer, spare});
-  partition_hosts({owner}, {spare});
-  // Each peer has a sync running behind a slow write, so the release overtakes the next sync.
-  for (Host* peer : {first_peer, second_peer}) {
-    peer->get_device().get_disk().get_options().latency = {500ms, 500ms};
-  }
-  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 300ms));
-  send_migration(destination);
-  ASSERT_TRUE(wait_for_release());
-  ASSERT_TRUE(simulation->run_for(10ms));
-  for (Host* peer : {first_peer, second_peer}) {
-    get_fabric().block_link(owner->get_name(), peer->get_name());
-    peer->get_device().get_disk().get_options() = {};
-  }
-  ASSERT_TRUE(simulation->run_for(500ms));
-  if (simulation->get_operator().get_pending_count() == 0) {
-    cluster->environment.report_violation("migration confirmed that a takeover could undo");
-  }
-  get_fabric().heal_partitions();
-  EXPECT_EQ(wait_for_command(), absl::OkStatus());
-  check_recovery_after_healing();
+  expect_reply_awaits_stored_successor(/*is_prepared=*/false);
+}
+
+TEST_P(DirectHandoverTest, PreparedHandoverAlsoWaitsUntilItsSuccessorIsStored) {
+  expect_reply_awaits_stored_successor(/*is_prepared=*/true);
 }
 
 TEST_P(DirectHandoverTest, TakeoverWaitsForTheLeaseOfAStoppedSourcesSuccessor) {

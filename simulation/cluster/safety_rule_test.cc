@@ -83,6 +83,18 @@ TEST_P(SafetyRuleTest, ReadWaitsForTheWritesThatARestartHasRepeated) {
   check_recovery_after_healing();
 }
 
+TEST_P(SafetyRuleTest, UnansweredAbortDoesNotTakeOverFromADestinationThatHasWritten) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kMigrate, *first_peer));
+  simulation->get_operator().send_command(Command::kAbortMigration, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_successor(); }, 1s));
+  get_fabric().block_link(owner->get_name(), first_peer->get_name());
+  ASSERT_TRUE(write_block(*first_peer));
+  EXPECT_FALSE(run_request(*owner, RequestKind::kWrite, 6s));
+  check_recovery_after_healing();
+  EXPECT_EQ(&get_owner(), first_peer);
+}
+
 TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   StorageSnapshot snapshot = prepare_rollback(*spare);
@@ -257,7 +269,7 @@ TEST_P(SafetyRuleTest, MemberThatAnswersTheSealLateGetsTheRecordBeforeAnyWrite) 
   owner->get_process().crash();
   spare->get_process().pause();
   ASSERT_TRUE(run_command(Command::kForcedAttach, claimant));
-  for (int count = 0; count < 16; ++count) {
+  for (int count = 0; count < 48; ++count) {  // Three frames.
     ASSERT_FALSE(run_request(claimant, RequestKind::kWrite, 1ms));
   }
 
