@@ -127,6 +127,7 @@ TEST_P(DeviceIsolationTest, FormatOfACorruptStoreHangs) {
   restart_cluster();
   ASSERT_TRUE(simulation->run_for(10s));
   ASSERT_TRUE(owner.find_store_failure("is being formatted").has_value());
+  ASSERT_NE(cluster->find_guest(*volume), nullptr) << "the takeover has not finished";
   EXPECT_LE(measure_max_latency_us(3s), kMaxLatencyUs);
   device->get_map_state().is_frozen = false;
   EXPECT_TRUE(simulation->check_recovery());
