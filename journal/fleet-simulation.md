@@ -1,5 +1,7 @@
 # Simulating a fleet around the real control plane
 
+A [virtual clock](patch-cycles.md) has since replaced this design.
+
 ## Problem
 
 The placement service and etcd must carry 600 to 1,000 hosts with 28.8 TiB each, through patch cycles
