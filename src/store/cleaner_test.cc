@@ -187,29 +187,28 @@ TEST_F(CleanerTest, DeletionOfFilledReplicaNeedsNoCleaning) {
 }
 
 TEST_F(CleanerTest, FreesSegmentsWhileADeletedReplicaIsStillBeingSwept) {
-  constexpr uint64_t kChunkCount = 1500;
+  // The sweep needs over 200 checkpoints for the zeroed chunks, before it reaches any data.
+  constexpr ChunkIndex kDataChunk(500'000);
+  constexpr BlockIndex kDataBlock = get_first_block(kDataChunk);
   options.is_thin = false;
-  options.checkpoint_interval_bytes = 16 * kKiB;  // A checkpoint sweeps about 25 chunks.
-  store->create_replica({ReplicaId(2), VolumeId(2), kChunkCount}, kEpoch);
-  ASSERT_EQ(flush(*store->find_replica(ReplicaId(2))), IoError::kNone);
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
   restart();
-  // Each segment gets chunks from all over the replica, so the sweep empties none before its end.
-  Replica& deleted = *store->find_replica(ReplicaId(2));
-  for (uint64_t count = 1; count <= kChunkCount; ++count) {
-    const RecordHeader header{
-        kEpoch, Sequence(count),   get_first_block(ChunkIndex(count * 61 % kChunkCount)),
-        1,      RecordKind::kData, AttachmentId()};
-    ASSERT_EQ(run_operation([&](auto done) {
-                EXPECT_EQ(append_record(deleted, header, done), IoError::kNone);
-              }),
-              IoError::kNone);
+  Replica& deleted =
+      store->create_replica({ReplicaId(2), VolumeId(2), kDataChunk.value() + 1}, kEpoch);
+  ASSERT_EQ(fill(deleted, {BlockIndex(), kDataBlock.value(), Sequence(1), true}), IoError::kNone);
+  for (uint64_t count = 2; count < kCapacityBlocks / 24; ++count) {
+    const RecordHeader header{kEpoch, Sequence(count),   kDataBlock + count,
+                              1,      RecordKind::kData, AttachmentId()};
+    ASSERT_EQ(append_record(deleted, header, [](IoError) {}), IoError::kNone);
+    ASSERT_EQ(write(0, 16), IoError::kNone);
     deleted.commit(kEpoch, header.sequence);
-    ASSERT_EQ(write(0, 1), IoError::kNone);
   }
-  map_state.max_latency = 100ms;
+  map_state.max_latency = 10ms;
   store->delete_replica(ReplicaId(2), 1, [](IoError) {});
   for (uint64_t block = 0; block < kCapacityBlocks / 2; block += 16)
     ASSERT_EQ(write(block, 16), IoError::kNone);
+  EXPECT_GT(store->get_usage().live_bytes, (kCapacityBytes / 2) + (kCapacityBytes / 25))
+      << "the writes waited for the sweep";
   expect_all_blocks_readable();
 }
 
