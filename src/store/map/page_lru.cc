@@ -5,7 +5,7 @@
 namespace remora::store {
 namespace {
 
-constexpr uint64_t kShardBytes = 16 * kKiB;
+constexpr uint64_t kShardBytes = 64 * kKiB;
 // Checkpoints and fills visit pages in order, and then find the shard in the processor's cache.
 constexpr PageIndex kPagesPerStripe = 128;
 // Bounds the work of one eviction.
