@@ -44,9 +44,7 @@ The disk's noise exceeds any difference, so the value that the delay window need
 
 ## Open
 
-- Why `busy` fills stores that were sized for 75%: spares of late members, uneven placement and slow cleaning are candidates.
 - In a slow phase of the disk, copies ran at 163 MiB/s while the p99 was 55 ms. A standing queue probably also raises
   the controller's reference. In memory they stay near `copy_rate_min`, although the p99 is far below 1 ms.
 - In `host`, a database shares its thread and its store's queue with requests of 1 MiB, and nothing lets it pass them.
 - The first use of a buffer's page costs about 22 µs on this VM, so a burst of large requests can stall a thread for 18 ms.
-- During a prefill, `retire_deltas` sometimes takes 9 ms of CPU time in one slice. The cause is unknown.
