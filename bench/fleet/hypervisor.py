@@ -1,0 +1,141 @@
+"""Runs the VMs of a machine's hosts, and migrates them during a drain.
+
+A VM is `remora-bench load`, which checks every read. It runs through its migration's preparation,
+and is suspended for the switchover. The destination resumes it, so the check continues there.
+"""
+
+import argparse
+import contextlib
+import random
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+from typing import Any
+
+from bench.commands import BenchmarkError, get_statistics, make_command, run_interactive_load
+from bench.fleet.machine import RETRY_TIMEOUT_S, Host, Machine, run_in_parallel, sleep_until
+from bench.fleet.suspension import clear_state, read_state, write_state
+from bench.fleet.volumes import attach_volume, parse_volume_name
+
+ARRIVAL_POLL_INTERVAL_S = 2
+MAX_GUEST_COUNT = 64
+
+
+class Hypervisor:
+    def __init__(self, machine: Machine, host: Host, options: argparse.Namespace) -> None:
+        self._machine = machine
+        self._host = host
+        self._options = options
+        self._load_time = options.start_time + options.preparation_time
+        self._end_time = self._load_time + options.duration
+        self._executor = ThreadPoolExecutor(MAX_GUEST_COUNT)
+        self._guests: dict[str, tuple[Future[None], Event]] = {}
+
+    def run_guests(self, destinations: list[str]) -> None:
+        volumes = sorted(self._host.list_owned_volumes(), key=parse_volume_name)
+        self._start_guests(volumes, has_migrated=False)
+        sleep_until(self._load_time)
+        if self._host.name in self._options.drain:
+            self._drain_host(volumes, destinations)
+        while time.time() + 2 * ARRIVAL_POLL_INTERVAL_S < self._end_time:
+            time.sleep(ARRIVAL_POLL_INTERVAL_S * random.uniform(0.5, 1.5))
+            self._start_guests(self._host.list_owned_volumes(), has_migrated=True)
+        for guest, _ in self._guests.values():
+            guest.result()
+
+    def _is_database(self, volume: str) -> bool:
+        home_host, index = parse_volume_name(volume)
+        return home_host in self._options.databases and index == self._options.guests_per_host
+
+    def _start_guests(self, volumes: list[str], has_migrated: bool) -> None:
+        for volume in set(volumes) - set(self._guests):
+            if (parse_volume_name(volume)[1] < self._options.guests_per_host
+                    or self._is_database(volume)):
+                stop_event = Event()
+                guest = self._executor.submit(self._run_guest, volume, stop_event, has_migrated)
+                self._guests[volume] = guest, stop_event
+
+    def _classify_guest(self, volume: str) -> str:
+        """A guest is involved if a host with a database has one of its copies."""
+        if self._is_database(volume):
+            return "database"
+        status = self._machine.run_remora(f"volume show {volume}", host=self._host)
+        is_involved = set(status["replica_hosts"]) & set(self._options.databases)
+        return "involved" if is_involved else "uninvolved"
+
+    @contextlib.contextmanager
+    def _resume_guest(self, uri: str, has_migrated: bool) -> Iterator[Path]:
+        """Yields the state file, which does not exist for a VM that was lost."""
+        with tempfile.TemporaryDirectory() as directory:
+            state_path = Path(directory, "state")
+            suspension_time = read_state(uri, state_path)
+            if has_migrated and suspension_time != int(self._options.start_time):
+                raise BenchmarkError(f"{uri} has a state with start_time={suspension_time}, "
+                                     f"expected {int(self._options.start_time)}")
+            clear_state(uri)
+            yield state_path
+            write_state(uri, state_path, self._options.start_time)
+
+    def _run_guest(self, volume: str, stop_event: Event, has_migrated: bool) -> None:
+        options = self._options
+        group = "migrated" if has_migrated else self._classify_guest(volume)
+        uri = attach_volume(self._machine, self._host, volume)
+        workload = options.database_workload if self._is_database(volume) else options.workload
+        was_lost = parse_volume_name(volume)[0] in options.lost
+        with self._resume_guest(uri, has_migrated and not was_lost) as state_path:
+            command = make_command(
+                self._machine.bench_path,
+                f"load --json --quiet --polling off --timeout {RETRY_TIMEOUT_S} {workload} "
+                f"--length {options.data_mib}MiB --seed {random.getrandbits(31)}",
+                "--uri", uri, "--state", state_path,
+                *([] if state_path.exists() else ["--prefill"]))
+            sleep_until(self._load_time - random.random())
+            with run_interactive_load(command) as report:
+                stop_event.wait(self._end_time + random.random() - time.time())
+        self._record_report(group, report)
+
+    def _record_report(self, group: str, report: Any) -> None:
+        record_sample = self._machine.record_sample
+        statistics = get_statistics(report)
+        record_sample("wrong_read_count", report["wrong_read_count"])
+        record_sample("checked_read_count", statistics["read"]["count"])
+        record_sample("requests_per_second",
+                      statistics["read"]["per_second"] + statistics["write"]["per_second"])
+        for operation, field in [("write", "p50_us"), ("write", "p99_us"), ("write", "max_us"),
+                                 ("read", "p99_us")]:
+            if statistics[operation]["count"] != 0:
+                record_sample(f"{group}_{operation}_{field}", statistics[operation][field])
+
+    def _drain_host(self, volumes: list[str], destinations: list[str]) -> None:
+        self._machine.run_remora(f"host drain {self._host.name}")
+        for volume in volumes:
+            self._migrate_guest(volume, random.Random(volume).choice(destinations))
+        self._machine.record_sample("evacuated_s", time.time() - self._load_time)
+        self._machine.run_remora(f"host drain {self._host.name} --wait")
+        self._machine.record_sample("drained_s", time.time() - self._load_time)
+
+    def _migrate_guest(self, volume: str, destination: str) -> None:
+        machine = self._machine
+        with machine.record_duration_ms("prepare_ms"):
+            machine.run_remora(f"volume prepare-migration {volume} --to {destination}",
+                               host=self._host)
+        time.sleep(self._options.memory_copy_time)
+        if volume in self._guests:
+            guest, stop_event = self._guests[volume]
+            stop_event.set()
+            guest.result()
+        with machine.record_duration_ms("migrate_ms"):
+            machine.run_remora(f"volume migrate {volume} --to {destination}", host=self._host)
+
+
+def run_guests(machine: Machine, options: argparse.Namespace) -> None:
+    """Runs checked VMs on each host, and drains those in --drain."""
+    destinations = []
+    if any(host.name in options.drain for host in machine.list_hosts()):
+        destinations = [host["name"] for host in machine.run_remora("host list")["hosts"]
+                        if host["is_up"] and host["name"] not in options.drain + options.lost]
+    run_in_parallel(lambda host: Hypervisor(machine, host, options).run_guests(destinations),
+                    machine.list_hosts())
