@@ -48,30 +48,28 @@ TEST(StepPacerTest, GivesFreeSlotsToWaitingVolumesInOrder) {
   EXPECT_EQ(pacer.take_next_volume(), std::nullopt);
 }
 
-TEST(StepPacerTest, ReducesTheSlotsUntilEveryPrioritizedCommandHasEnded) {
+TEST(StepPacerTest, ReducesTheSlotsAfterACommandAndAfterASlowStep) {
   sim::Scheduler scheduler(1);
   sim::Process process(scheduler, "placement");
-  StepPacer pacer(process, kStepInterval, [] {});
-  std::vector commands{pacer.prioritize_command(), pacer.prioritize_command()};
-  size_t step_count = 0;
+  StepPacer pacer(process, 0s, [] {});
   const auto fill_slots = [&] {
-    for (; pacer.request_slot(VolumeId(1)); ++step_count) {
-      pacer.start_step();
-      scheduler.run_for(2 * kStepInterval);
-    }
+    size_t step_count = 0;
+    for (; pacer.request_slot(VolumeId(1)); ++step_count) pacer.start_step();
     return step_count;
   };
-  commands.pop_back();
+  pacer.reduce_slots();
   EXPECT_EQ(fill_slots(), StepPacer::kReducedSlotCount);
-  commands.pop_back();
+  scheduler.run_for(2 * StepPacer::kSlotTimeout + StepPacer::kReductionPeriod);
   EXPECT_EQ(fill_slots(), StepPacer::kSlotCount);
+  scheduler.run_for(2 * StepPacer::kSlotTimeout);
+  EXPECT_EQ(fill_slots(), StepPacer::kReducedSlotCount);
 }
 
 // Every volume has its guest on host0, and a member on each of host0 to host3. The swaps of host0
 // are slower than a slot's timeout.
 class PacedStepsTest : public ServiceFixture {
  protected:
-  static constexpr int kVolumeCount = 32 * StepPacer::kSlotCount;
+  static constexpr int kVolumeCount = 4 * StepPacer::kSlotCount;
   static constexpr Duration kSwapTime = 4 * StepPacer::kSlotTimeout;
 
   void SetUp() override {

@@ -30,9 +30,7 @@ class Leader {
     return monitor_.is_loaded() && catalog_.is_loaded() && maintenance_.is_loaded();
   }
 
-  StepPacer::Priority prioritize_command() const {
-    return reconciler_.get_pacer().prioritize_command();
-  }
+  void prioritize_commands() { reconciler_.get_pacer().reduce_slots(); }
 
   Context get_context() const { return context_; }
 

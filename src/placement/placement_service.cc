@@ -124,9 +124,8 @@ class PlacementService::Instance {
             event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
                           request);
           }
-          auto priority =
-              is_awaited_by_guest<Commands>(method) ? leader_->prioritize_command() : nullptr;
-          auto reply = [caller, responder = std::move(responder), priority = std::move(priority),
+          if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
+          auto reply = [caller, responder = std::move(responder),
                         event = std::move(event)](absl::StatusOr<Response> result) mutable {
             if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
               if (result.ok()) placement::redact_volume(caller, *result);

@@ -270,12 +270,18 @@ void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, CommandD
 
 void AttachmentCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
                                            AttachmentCallback done) {
-  read_and_migrate(rpc::kHostPrepareMigration, request, CommandDeadline(context_.loop),
-                   std::move(done));
+  migrate_from_cache(rpc::kHostPrepareMigration, request, std::move(done));
 }
 
 void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& request,
                                         AttachmentCallback done) {
+  migrate_from_cache(rpc::kHostCommitMigration, request, std::move(done));
+}
+
+// The destination refuses a request from a stale record, so etcd is read only after a failure.
+void AttachmentCommands::migrate_from_cache(const MigrationMethod& method,
+                                            const proto::MigrateVolumeRequest& request,
+                                            AttachmentCallback done) {
   const CommandDeadline deadline(context_.loop);
   const VersionedVolume* cached = context_.catalog.find_volume(request.name());
   const proto::VolumeRecord& record =
@@ -284,16 +290,20 @@ void AttachmentCommands::migrate_volume(const proto::MigrateVolumeRequest& reque
   const bool is_plausible = has_guest(record) && context_.monitor.is_registered(request.host()) &&
                             (destination.empty() ? record.attachment().host() != request.host()
                                                  : destination == request.host());
-  if (!is_plausible || !check_switchover(request, record).ok())
-    return read_and_migrate(rpc::kHostCommitMigration, request, deadline, std::move(done));
-  call_destination(rpc::kHostCommitMigration, record, request.host(), false, deadline,
-                   [this, request, deadline, done = std::move(done)](auto result) mutable {
-                     if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
-                       return done(std::move(result));
-                     }
-                     read_and_migrate(rpc::kHostCommitMigration, request, deadline,
-                                      std::move(done));
-                   });
+  // A preparation chooses a store from the host's report, and waits for a running switchover.
+  const bool needs_refresh =
+      method.id == rpc::kHostPrepareMigration.id &&
+      (!destination.empty() || !context_.hosts.get_host(request.host()).is_up);
+  if (!is_plausible || needs_refresh)
+    return read_and_migrate(method, request, deadline, std::move(done));
+  migrate_with_record(
+      method, request, record, deadline,
+      [this, method, request, deadline, done = std::move(done)](auto result) mutable {
+        if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
+          return done(std::move(result));
+        }
+        read_and_migrate(method, request, deadline, std::move(done));
+      });
 }
 
 void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
@@ -302,19 +312,24 @@ void AttachmentCommands::read_and_migrate(const MigrationMethod& method,
   auto migrate = [this, method, request, deadline](const VersionedVolume& volume,
                                                    AttachmentCallback done) {
     if (!has_guest(volume.record)) return done(make_not_attached_error(volume.record));
-    proto::VolumeRecord record = volume.record;
-    if (method.id == rpc::kHostCommitMigration.id) {
-      if (absl::Status status = check_switchover(request, record); !status.ok())
-        return done(status);
-    } else if (request.has_vm()) {
-      *record.mutable_attachment()->mutable_vm() = request.vm();
-    }
-    call_destination(method, record, request.host(), false, deadline, std::move(done));
+    migrate_with_record(method, request, volume.record, deadline, std::move(done));
   };
   auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
     read_settled_volume(context_, request.name(), on_success(std::move(done), migrate));
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
+}
+
+void AttachmentCommands::migrate_with_record(const MigrationMethod& method,
+                                             const proto::MigrateVolumeRequest& request,
+                                             proto::VolumeRecord record, CommandDeadline deadline,
+                                             AttachmentCallback done) {
+  if (method.id == rpc::kHostCommitMigration.id) {
+    if (absl::Status status = check_switchover(request, record); !status.ok()) return done(status);
+  } else if (request.has_vm()) {
+    *record.mutable_attachment()->mutable_vm() = request.vm();
+  }
+  call_destination(method, record, request.host(), false, deadline, std::move(done));
 }
 
 void AttachmentCommands::call_destination(const MigrationMethod& method,

@@ -53,6 +53,11 @@ class AttachmentCommands {
   void attempt_detach(const proto::VolumeRecord& record, bool is_forced, CommandDeadline deadline,
                       EmptyCallback done);
   void fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline, EmptyCallback done);
+  void migrate_from_cache(const MigrationMethod& method, const proto::MigrateVolumeRequest& request,
+                          AttachmentCallback done);
+  void migrate_with_record(const MigrationMethod& method,
+                           const proto::MigrateVolumeRequest& request, proto::VolumeRecord record,
+                           CommandDeadline deadline, AttachmentCallback done);
   void read_and_migrate(const MigrationMethod& method, const proto::MigrateVolumeRequest& request,
                         CommandDeadline deadline, AttachmentCallback done);
   void call_destination(const MigrationMethod& method, const proto::VolumeRecord& record,

@@ -63,7 +63,7 @@ class Reconciler {
     return volumes_by_condition_.at(&type);
   }
   int get_attached_volume_count() const { return attached_volume_count_; }
-  const StepPacer& get_pacer() const { return pacer_; }
+  StepPacer& get_pacer() { return pacer_; }
   const CopyAdmission& get_admission() const { return admission_; }
   const CopyQueue& get_waiting_copies() const { return copy_queue_; }
 

@@ -2,6 +2,10 @@
 
 namespace remora::placement {
 
+void StepPacer::reduce_slots() {
+  reduction_timer_.start(kReductionPeriod, [this] { notify_if_slot_is_free(); });
+}
+
 bool StepPacer::request_slot(VolumeId volume) {
   if (has_free_slot()) return true;
   if (queued_volumes_.insert(volume).second) queue_.push_back(volume);
@@ -19,7 +23,10 @@ std::optional<VolumeId> StepPacer::take_next_volume() {
 StepPacer::StepId StepPacer::start_step() {
   const StepId step = ++last_step_;
   Timer& timer = slot_timers_.try_emplace(step, loop_).first->second;
-  timer.start(kSlotTimeout, [this, step] { finish_step(step); });
+  timer.start(kSlotTimeout, [this, step] {
+    reduce_slots();
+    finish_step(step);
+  });
   if (step_interval_ > 0s && !interval_timer_.is_running()) {
     interval_timer_.start(step_interval_, [this] { notify_if_slot_is_free(); });
   }

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <memory>
 #include <optional>
 #include <set>
 
@@ -14,17 +13,17 @@ namespace remora::placement {
 // Limits the rate of background steps and those in flight, and queues the volumes that wait.
 //
 // Commands share the leader's thread, the hosts and etcd with these steps, and none of those has
-// priorities. One drain can request thousands of steps at once; with these limits they saturate
-// nothing, and a command queues behind only a few. See journal/step-pacing.md.
+// priorities. One drain can request thousands of steps at once, so few of them run while commands
+// arrive or steps are slow. See journal/step-pacing.md and journal/real-fleet.md.
 class StepPacer {
  public:
   using StepId = uint64_t;
-  using Priority = std::shared_ptr<const void>;
 
-  static constexpr size_t kSlotCount = 8;
-  // While a command has priority. Not zero, because commands may overlap without end.
-  static constexpr size_t kReducedSlotCount = 1;
-  // A longer step presumably waits for a silent host, and no longer occupies a slot.
+  static constexpr size_t kSlotCount = 64;
+  static constexpr size_t kReducedSlotCount = 8;
+  static constexpr Duration kReductionPeriod = 500ms;
+  // A longer step waits for a silent host or an overloaded etcd. It no longer occupies a slot, and
+  // reduces their number.
   static constexpr Duration kSlotTimeout = 250ms;
 
   // No slot is free for `step_interval` after a step's start.
@@ -33,10 +32,11 @@ class StepPacer {
       : loop_(loop),
         step_interval_(step_interval),
         on_free_slot_(std::move(on_free_slot)),
-        interval_timer_(loop) {}
+        interval_timer_(loop),
+        reduction_timer_(loop) {}
 
-  // Reduces the slots until the result, which may outlive this object, is destroyed.
-  Priority prioritize_command() const { return priority_; }
+  // Leaves kReducedSlotCount slots for kReductionPeriod.
+  void reduce_slots();
 
   // Returns true if a slot is free. Otherwise queues `volume`, unless it is queued already.
   bool request_slot(VolumeId volume);
@@ -51,7 +51,7 @@ class StepPacer {
  private:
   bool has_free_slot() const {
     return !interval_timer_.is_running() &&
-           slot_timers_.size() < (priority_.use_count() > 1 ? kReducedSlotCount : kSlotCount);
+           slot_timers_.size() < (reduction_timer_.is_running() ? kReducedSlotCount : kSlotCount);
   }
   void notify_if_slot_is_free();
 
@@ -59,7 +59,7 @@ class StepPacer {
   Duration step_interval_;
   Callback<void()> on_free_slot_;
   Timer interval_timer_;
-  Priority priority_ = std::make_shared<bool>();
+  Timer reduction_timer_;
   std::map<StepId, Timer> slot_timers_;
   StepId last_step_ = 0;
   std::deque<VolumeId> queue_;

@@ -82,10 +82,15 @@ class Planner {
   }
 
   const HostView* find_spare_host(const DomainSet& excluded_domains) const {
-    return hosts_.find_least_loaded(excluded_domains, [this](const HostView& host) {
+    const auto is_candidate = [this](const HostView& host) {
       return is_unused(host) && host.has_space() &&
              !layout_.get_history().failing_hosts.contains(host.name);
+    };
+    const HostView* preferred = hosts_.find_least_loaded(excluded_domains, [&](const auto& host) {
+      return !hosts_.has_excess_spares(host) && is_candidate(host);
     });
+    return preferred != nullptr ? preferred
+                                : hosts_.find_least_loaded(excluded_domains, is_candidate);
   }
 
   // Resuming writes outranks domains, drains, maintenance and the admission limit. A spare never

@@ -29,6 +29,9 @@ void HostTable::count_members(const proto::VolumeRecord& record, int sign) {
       allocation.member_count += sign;
       if (member.role() != proto::ROLE_SPARE) {
         allocation.provisioned_bytes += sign * record.size_bytes();
+      } else {
+        host.spare_count += sign;
+        spare_count_ += sign;
       }
       if (allocation.member_count == 0) host.allocations.erase(store);
     });
@@ -42,6 +45,13 @@ const HostView* HostTable::find_least_loaded(const DomainSet& excluded_domains,
     if (!excluded_domains.contains(host->domain) && predicate(*host)) return host;
   }
   return nullptr;
+}
+
+bool HostTable::has_excess_spares(const HostView& host) const {
+  constexpr int kMaxRatioToMean = 3;
+  constexpr int kToleratedCount = 16;
+  return (host.spare_count - kToleratedCount) * std::ssize(hosts_by_load_) >=
+         int64_t{kMaxRatioToMean} * spare_count_;
 }
 
 bool HostTable::has_other_domain(const DomainSet& excluded_domains) const {

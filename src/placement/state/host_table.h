@@ -35,6 +35,9 @@ class HostTable {
   // `predicate`, or null.
   const HostView* find_least_loaded(const DomainSet& excluded_domains,
                                     HostPredicate predicate) const;
+  // True if `host` has far more spares than the mean. A spare adds almost nothing to the load, so
+  // the least loaded host would otherwise receive them all, and later their copies.
+  bool has_excess_spares(const HostView& host) const;
   // Counts the domains that have a host in service.
   size_t count_domains() const { return host_count_by_domain_.size(); }
   bool has_other_domain(const DomainSet& excluded_domains) const;
@@ -49,6 +52,7 @@ class HostTable {
 
   std::map<std::string, HostView> hosts_;
   absl::flat_hash_map<std::string, HostView*> hosts_by_name_;  // Faster; never iterated.
+  int spare_count_ = 0;
   // These two cover the hosts in service.
   std::map<std::pair<double, std::string_view>, const HostView*> hosts_by_load_;
   std::map<std::string, int> host_count_by_domain_;

@@ -85,6 +85,7 @@ struct HostView {
   std::vector<StoreView> stores;
   std::vector<ReplicaView> replicas;  // By ascending id.
   std::map<StoreId, StoreAllocation> allocations;
+  int spare_count = 0;
   std::map<VolumeId, Reservation> reservations;
   // Kept until the next report, because the last one lacks the final bytes of their copies.
   std::vector<Reservation> ended_reservations;

@@ -29,7 +29,8 @@ VolumeCatalog::VolumeCatalog(KeyValueStore& store, HostTable& hosts,
           std::move(on_cache_update)) {}
 
 const VersionedVolume* VolumeCatalog::find_volume(VolumeId volume) const {
-  return records_.find(metadata::get_volume_key(volume));
+  const auto found = volume_by_id_.find(volume);
+  return found == volume_by_id_.end() ? nullptr : found->second;
 }
 
 const VersionedVolume* VolumeCatalog::find_volume(const std::string& name) const {
@@ -121,6 +122,7 @@ void VolumeCatalog::read_through_name_key(const std::string& name,
 
 void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   const VolumeId id(volume.record.id());
+  volume_by_id_[id] = &volume;
   // The watch may still deliver a deleted volume whose name a newer volume has.
   const VersionedVolume* namesake = find_volume(volume.record.name());
   if (namesake == nullptr || namesake->revision < volume.revision) {
@@ -134,6 +136,7 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
 
 void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   const VolumeId id(record.id());
+  volume_by_id_.erase(id);
   const auto name = volume_by_name_.find(record.name());
   if (name != volume_by_name_.end() && name->second == id) volume_by_name_.erase(name);
   for (const std::string& host : collect_hosts(record)) volumes_by_host_[host].erase(id);

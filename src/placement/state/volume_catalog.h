@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <set>
 #include <string>
@@ -59,7 +62,9 @@ class VolumeCatalog {
   HostTable& hosts_;
   Callback<void(VolumeId)> on_change_;
   std::map<std::string, VolumeId> volume_by_name_;
-  std::map<std::string, VolumeIndex> volumes_by_host_;
+  // These two are never iterated.
+  absl::flat_hash_map<VolumeId, const VersionedVolume*> volume_by_id_;
+  absl::node_hash_map<std::string, VolumeIndex> volumes_by_host_;
   std::map<VolumeId, DirectDestination> direct_destinations_;  // Until a later epoch is recorded.
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
