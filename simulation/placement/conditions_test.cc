@@ -105,6 +105,18 @@ TEST_F(ConditionsTest, VolumeThatItsOwnerDoesNotReportIsUnknown) {
   EXPECT_THAT(list_conditions(), ElementsAre("volume_state_unknown db"));
 }
 
+TEST_F(ConditionsTest, SwitchoverIsNoConditionBeforeTheFourthCopyIsReportedComplete) {
+  start_cluster();
+  fleet.set_report_filter("host0", [](proto::HostReport& report) {
+    auto& members = *report.mutable_owned_volumes(0)->mutable_members();
+    if (members.size() == 5) members.rbegin()->set_is_complete(false);
+  });
+  ASSERT_TRUE(call_on_volume(rpc::kPrepareMigration, "db", "host4").ok());
+  ASSERT_TRUE(scheduler.run_until([&] { return list_hosts("db").size() == 4; }));
+  fleet.set_report_filter("host0", [](proto::HostReport& report) { report.clear_owned_volumes(); });
+  EXPECT_THAT(list_conditions(), IsEmpty());
+}
+
 TEST_F(ConditionsTest, WaitingTakeoverNamesItsMembersAndRemedies) {
   start_cluster();
   const proto::Member member = get_record("db").members(1);

@@ -56,7 +56,9 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
     if (layout.is_stalled() || layout.is_takeover_waiting()) return &kVolumeStalled;
     if (online_count < kCopyCount - 1) return &kVolumeCopiesCritical;
     if (online_count + excused_count < kCopyCount) return &kVolumeDegraded;
-    if (!has_report && std::ranges::any_of(layout.get_members(), is_unverified)) {
+    // A migration's destination may be promoted between the source's last report and its release.
+    const int unverified_count = layout.count_hosts(is_unverified);
+    if (!has_report && unverified_count != 0 && online_count - unverified_count < kCopyCount) {
       return &kVolumeStateUnknown;
     }
     if (std::ssize(layout.collect_domains(&MemberView::is_live_full)) < kCopyCount) {
