@@ -62,6 +62,15 @@ TEST_F(FailoverTest, LeaderChangesFewRecordsWhileItLosesAndRegainsTheFleet) {
   EXPECT_LT(record_change_count, kHostCount / 10);
 }
 
+TEST_F(FailoverTest, LeaderChangesFewRecordsWhileAllHostsAreKilled) {
+  for (int index = 0; index < kHostCount; ++index) {
+    stop_host(get_name(index * 67 % kHostCount));
+    scheduler.run_for(10ms);
+  }
+  scheduler.run_for(5s);
+  EXPECT_LT(record_change_count, kHostCount / 10);
+}
+
 TEST_F(FailoverTest, StandbyPlansEveryVolumeOnceElected) {
   start_instance("placement1");
   scheduler.run_for(1s);

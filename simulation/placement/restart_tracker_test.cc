@@ -38,6 +38,18 @@ TEST_F(MassRestartTest, ReplacesTheCopyOfAHostThatStaysDown) {
               testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(late_host))));
 }
 
+TEST_F(MassRestartTest, NewInstanceDerivesTheGracePeriodFromTheUptimes) {
+  for (const auto& [name, host] : hosts) {
+    if (name == late_host) continue;
+    fleet.set_report_filter(name, [](proto::HostReport& report) { report.set_uptime_ms(20000); });
+  }
+  start_instance("placement0");
+  scheduler.run_for(RestartTracker::kGracePeriod - 25s);
+  EXPECT_EQ(list_hosts("db"), copy_hosts);
+  scheduler.run_for(20s);
+  EXPECT_THAT(list_hosts("db"), testing::Not(testing::Contains(late_host)));
+}
+
 TEST(RestartTrackerTest, IgnoresRestartsThatAreSpreadOverTime) {
   RestartTracker tracker;
   for (int index = 0; index < 100; ++index) {

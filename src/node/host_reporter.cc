@@ -49,6 +49,7 @@ void HostReporter::send_report(uint64_t known_digest, rpc::Responder responder) 
 // A thread that has not answered keeps its replicas, but its stores and volumes serve nothing.
 proto::HostReport HostReporter::join_reports(std::vector<std::optional<proto::HostReport>> parts) {
   proto::HostReport report;
+  report.set_uptime_ms((host_.loop.get_time() - start_time_) / 1ms);
   report.mutable_time()->set_boot_count(host_.boot_count);
   report.mutable_time()->set_clock_ns(host_.loop.get_time().time_since_epoch().count());
   std::vector<proto::StoreReport> stores = stores_.make_reports();

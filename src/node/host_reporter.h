@@ -25,6 +25,7 @@ class HostReporter {
   void limit_copies(const proto::StoreCopyLimits& limits, rpc::Responder responder);
 
   const HostContext& host_;
+  const Instant start_time_ = host_.loop.get_time();
   const StoreSet& stores_;
   WorkerSet& workers_;
   std::vector<proto::HostReport> last_parts_;  // By worker.

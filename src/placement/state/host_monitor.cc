@@ -138,9 +138,9 @@ void HostMonitor::poll_all_hosts(Callback<void()> done) {
   run_in_parallel(list_hosts(), poll_unless_silent, std::move(done));
 }
 
-void HostMonitor::set_silent(Host& host, bool is_silent) {
-  if (std::exchange(host.is_silent, is_silent) == is_silent) return;
-  silence_.record_change(is_silent, loop_.get_time());
+void HostMonitor::set_unreachable(Host& host, bool is_unreachable) {
+  if (std::exchange(host.is_unreachable, is_unreachable) == is_unreachable) return;
+  reachability_.record_change(is_unreachable, loop_.get_time());
 }
 
 void HostMonitor::start_leading() {
@@ -172,7 +172,7 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
   if (record == nullptr) {
     parsed_report_.Clear();
     hosts_.at(name).state.apply_report(parsed_report_, events_.on_volume_report);
-    set_silent(hosts_.at(name), false);
+    set_unreachable(hosts_.at(name), false);
     hosts_.erase(name);
     update_view(name, [](HostView& view) {
       view.is_up = false;
@@ -182,7 +182,7 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
     return;
   }
   Host& host = hosts_.try_emplace(name, loop_).first->second;
-  set_silent(host, false);
+  host.is_silent = false;
   host.applied_poll_id = poll_count_;  // Pending polls may have gone to the previous boot.
   const HostView& previous = table_.get_host(name);
   if (previous.boot_count != 0 && record->boot_count() > previous.boot_count &&
@@ -271,7 +271,14 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
   }
   const bool is_up = status.ok();
   if (!is_up) parsed_report_.Clear();
-  set_silent(host, absl::IsDeadlineExceeded(status));
+  host.is_silent = absl::IsDeadlineExceeded(status);
+  const HostView& previous = table_.get_host(name);
+  set_unreachable(host, !is_up && !previous.has_grant());
+  // After a power cut this instance starts too, and may not have seen the host's previous record.
+  if (is_up && previous.report_time == Instant::min() && previous.boot_count > 1 &&
+      parsed_report_.has_uptime_ms() && !previous.has_grant()) {
+    restarts_.record_restart(name, loop_.get_time(), parsed_report_.uptime_ms() * 1ms);
+  }
   if (is_up && host.down_since) {
     spdlog::info("host {} is up", name);
     host.down_since.reset();

@@ -11,9 +11,9 @@
 #include "metadata/record_cache.h"
 #include "placement/state/command_deadline.h"
 #include "placement/state/host_table.h"
+#include "placement/state/reachability_tracker.h"
 #include "placement/state/reported_state.h"
 #include "placement/state/restart_tracker.h"
-#include "placement/state/silence_tracker.h"
 #include "proto/host_control.pb.h"
 #include "rpc/host_channels.h"
 
@@ -58,9 +58,9 @@ class HostMonitor {
   void start_leading();
   // Calls `done` once each host that is not silent has answered a new poll, or failed it.
   void poll_all_hosts(Callback<void()> done);
-  // True while many hosts are falling silent or returning. The table then shows an arbitrary part
+  // True while many hosts are going down or returning. The table then shows an arbitrary part
   // of the fleet as down, and steps planned from it would add to the load.
-  bool is_reachability_changing() const { return silence_.is_changing(loop_.get_time()); }
+  bool is_reachability_changing() const { return reachability_.is_changing(loop_.get_time()); }
   // Records a policy that the caller has just written.
   void merge_policy(const std::string& name, metadata::Versioned<proto::HostPolicy> policy);
 
@@ -89,7 +89,8 @@ class HostMonitor {
     ReportedState state;
     HostClock clock;
     std::optional<Instant> down_since;
-    bool is_silent = false;  // The last poll timed out, so commands do not wait for another.
+    bool is_silent = false;       // The last poll timed out, so commands do not wait for another.
+    bool is_unreachable = false;  // The last poll failed, outside a granted maintenance.
     bool is_report_requested = false;
     uint64_t last_poll_id = 0;  // The newest one that was sent.
     uint64_t applied_poll_id = 0;
@@ -106,7 +107,7 @@ class HostMonitor {
   static absl::Status annotate_error(const std::string& name, const absl::Status& status);
 
   void check_reports(std::vector<std::string> names, uint64_t poll_id, Callback<void()> done);
-  void set_silent(Host& host, bool is_silent);
+  void set_unreachable(Host& host, bool is_unreachable);
   void handle_record(const std::string& name, const proto::HostRecord* record);
   void update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update);
   void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
@@ -128,7 +129,7 @@ class HostMonitor {
   proto::HostReport parsed_report_;
   uint64_t poll_count_ = 0;
   Duration poll_interval_;
-  SilenceTracker silence_;
+  ReachabilityTracker reachability_;
   RestartTracker restarts_;
   std::list<SnapshotRead> snapshot_reads_;
   metadata::RecordCache<proto::HostRecord> records_;

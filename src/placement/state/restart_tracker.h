@@ -15,10 +15,11 @@ class RestartTracker {
   static constexpr size_t kMinHostCount = 16;
   static constexpr Duration kGracePeriod = 60s;
 
-  void record_restart(const std::string& host, Instant now) {
+  void record_restart(const std::string& host, Instant now, Duration uptime = {}) {
+    if (uptime >= kGracePeriod) return;
     std::erase_if(restarts_, [now](const auto& entry) { return entry.second.deadline <= now; });
     // A host that keeps restarting does not extend its period.
-    restarts_.try_emplace(host, Restart{.deadline = now + kGracePeriod});
+    restarts_.try_emplace(host, Restart{.deadline = now - uptime + kGracePeriod});
     if (restarts_.size() < kMinHostCount) return;
     for (auto& [name, restart] : restarts_) restart.is_mass_restart = true;
   }
