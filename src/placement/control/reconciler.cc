@@ -7,8 +7,8 @@ namespace {
 constexpr int kMaxVolumesPerBatch = 16;
 constexpr int kMaxAdmissionChecksPerBatch = 512;
 constexpr Duration kPostponedBatchDelay = 100ms;
-// After a batch of checks that admitted nothing. Bounds their share of the thread.
-constexpr Duration kAdmissionPause = 10ms;
+// After each batch of checks, which also scans every host. Bounds their share of the thread.
+constexpr Duration kAdmissionPause = 25ms;
 
 Reconciler::QueueKey make_queue_key(VolumeId volume, const Copy& copy) {
   const bool is_drain = copy.purpose == proto::COPY_PURPOSE_DRAIN;
@@ -164,7 +164,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
 // Continues a pass over the queue, from the most urgent purpose. Only the volumes whose sources
 // have room, and for which a target may have, are planned again.
 void Reconciler::admit_copies() {
-  if (admission_timer_.is_running()) return;
+  if (admission_timer_.is_running() || copy_queue_.empty()) return;
   if (!admission_cursor_ && !std::exchange(needs_admission_, false)) return;
   auto next = admission_cursor_ ? copy_queue_.upper_bound(*admission_cursor_) : copy_queue_.begin();
   int run_count = 0;
@@ -189,10 +189,7 @@ void Reconciler::admit_copies() {
     }
   }
   if (next == copy_queue_.end()) admission_cursor_.reset();
-  if (admission_cursor_ && run_count == 0) {
-    return admission_timer_.start(kAdmissionPause, [this] { schedule_batch(); });
-  }
-  if (admission_cursor_ || needs_admission_) schedule_batch();
+  admission_timer_.start(kAdmissionPause, [this] { schedule_batch(); });
 }
 
 }  // namespace remora::placement
