@@ -20,7 +20,8 @@ from bench.fleet.machine import Machine, sleep_until
 def add_guest_options(step: argparse.ArgumentParser) -> None:
     for name, description in [("--databases", "each also runs a database"),
                               ("--drain", "drained when the load starts"),
-                              ("--lost", "will be destroyed, so no VM migrates there")]:
+                              ("--destinations", "each migration goes to one of them, at random"),
+                              ("--lost", "will be destroyed, so their VMs start anew")]:
         step.add_argument(name, nargs="*", default=[], metavar="HOST", help=description)
     step.add_argument("--guests-per-host", type=int, default=2)
     step.add_argument("--workload", default="--write-rate 50 --read-rate 50",
@@ -73,7 +74,10 @@ def parse_options() -> argparse.Namespace:
     add_step("measure", observation.measure_daemons, duration_s=10)
     add_step("health", observation.watch_health, duration_s=0).add_argument(
         "--host-count", type=int, default=0, help="also wait for this many hosts")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if getattr(options, "drain", None) and not options.destinations:
+        parser.error("--drain requires --destinations")
+    return options
 
 
 def main() -> int:

@@ -34,12 +34,12 @@ class Hypervisor:
         self._executor = ThreadPoolExecutor(MAX_GUEST_COUNT)
         self._guests: dict[str, tuple[Future[None], Event]] = {}
 
-    def run_guests(self, destinations: list[str]) -> None:
+    def run_guests(self) -> None:
         volumes = sorted(self._host.list_owned_volumes(), key=parse_volume_name)
         self._start_guests(volumes, has_migrated=False)
         sleep_until(self._load_time)
         if self._host.name in self._options.drain:
-            self._drain_host(volumes, destinations)
+            self._drain_host(volumes)
         while time.time() + 2 * ARRIVAL_POLL_INTERVAL_S < self._end_time:
             time.sleep(ARRIVAL_POLL_INTERVAL_S * random.uniform(0.5, 1.5))
             self._start_guests(self._host.list_owned_volumes(), has_migrated=True)
@@ -109,10 +109,10 @@ class Hypervisor:
             if statistics[operation]["count"] != 0:
                 record_sample(f"{group}_{operation}_{field}", statistics[operation][field])
 
-    def _drain_host(self, volumes: list[str], destinations: list[str]) -> None:
+    def _drain_host(self, volumes: list[str]) -> None:
         self._machine.run_remora(f"host drain {self._host.name}")
         for volume in volumes:
-            self._migrate_guest(volume, random.Random(volume).choice(destinations))
+            self._migrate_guest(volume, random.Random(volume).choice(self._options.destinations))
         self._machine.record_sample("evacuated_s", time.time() - self._load_time)
         self._machine.run_remora(f"host drain {self._host.name} --wait")
         self._machine.record_sample("drained_s", time.time() - self._load_time)
@@ -133,9 +133,5 @@ class Hypervisor:
 
 def run_guests(machine: Machine, options: argparse.Namespace) -> None:
     """Runs checked VMs on each host, and drains those in --drain."""
-    destinations = []
-    if any(host.name in options.drain for host in machine.list_hosts()):
-        destinations = [host["name"] for host in machine.run_remora("host list")["hosts"]
-                        if host["is_up"] and host["name"] not in options.drain + options.lost]
-    run_in_parallel(lambda host: Hypervisor(machine, host, options).run_guests(destinations),
+    run_in_parallel(lambda host: Hypervisor(machine, host, options).run_guests(),
                     machine.list_hosts())

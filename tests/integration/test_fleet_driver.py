@@ -60,7 +60,7 @@ def test_every_volume_is_checked_after_a_restart_and_a_drain(root):
     run_step(root, "health", [0])
     start_time = int(time.time())
     drain = run_step(root, f"guests --start-time {start_time} --preparation-time 3 --duration 2 "
-                     "--guests-per-host 1 --drain host1")
+                     "--guests-per-host 1 --drain host1 --destinations host2 host3")
     assert drain["wrong_read_count"] == 0
     assert "drained_s" in drain
     verification = run_step(root, "verify")
