@@ -113,7 +113,9 @@ TEST_F(ConditionsTest, SwitchoverIsNoConditionBeforeTheFourthCopyIsReportedCompl
   });
   ASSERT_TRUE(call_on_volume(rpc::kPrepareMigration, "db", "host4").ok());
   ASSERT_TRUE(scheduler.run_until([&] { return list_hosts("db").size() == 4; }));
+  scheduler.run_for(1s);
   fleet.set_report_filter("host0", [](proto::HostReport& report) { report.clear_owned_volumes(); });
+  scheduler.run_for(1s);
   EXPECT_THAT(list_conditions(), IsEmpty());
 }
 

@@ -24,7 +24,7 @@ TEST_F(FleetLoadTest, LeastLoadedHostDoesNotReceiveAllSparesOfADrain) {
         std::ranges::count(list_hosts(std::to_string(index), proto::ROLE_SPARE), "host40");
   }
   EXPECT_GT(spare_count, kVolumesPerHost);
-  EXPECT_LT(spare_count, 100);
+  EXPECT_LT(spare_count, 7 * kVolumesPerHost);
 }
 
 TEST_F(FleetLoadTest, PreparationReachesTheDestinationWithoutAnEtcdRead) {
