@@ -21,6 +21,13 @@ constexpr Duration kLeaseRenewalMargin = 400ms;
 // first writes of this guest and of those that migrate with it. A command does not wait for this.
 constexpr Duration kHandoverRecordDelay = 50ms;
 
+// A host's owners send their heartbeats at the same moments, so that those share wake-ups and
+// packets. Hosts differ in phase, lest a store receive all of them at once.
+Duration get_time_to_next_tick(const HostContext& host, Duration interval) {
+  const Duration phase(host.process_ids.current % interval.count());
+  return interval - (host.loop.get_time().time_since_epoch() + phase) % interval;
+}
+
 }  // namespace
 
 Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::VersionedVolume volume,
@@ -289,13 +296,14 @@ void Owner::sync_members() {
   idle_round_count_ =
       is_idle ? kIdleRoundCount : std::min(idle_round_count_ + 1, kIdleRoundCount - 1);
   sync_interval_ = std::min(2 * sync_interval_, kActiveSyncInterval);
-  sync_timer_.start(is_idle ? kIdleSyncInterval : sync_interval_, [this] {
-    if (is_serving() && idle_round_count_ < kIdleRoundCount - 1 &&
-        !lease_.is_valid_for(kLeaseRenewalMargin)) {
-      renew_lease_from_etcd();
-    }
-    sync_members();
-  });
+  sync_timer_.start(get_time_to_next_tick(host_, is_idle ? kIdleSyncInterval : sync_interval_),
+                    [this] {
+                      if (is_serving() && idle_round_count_ < kIdleRoundCount - 1 &&
+                          !lease_.is_valid_for(kLeaseRenewalMargin)) {
+                        renew_lease_from_etcd();
+                      }
+                      sync_members();
+                    });
 }
 
 void Owner::renew_lease_from_etcd() {
