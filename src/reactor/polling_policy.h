@@ -7,19 +7,22 @@
 namespace remora {
 
 // Decides whether a reactor without work polls or sleeps. Polling avoids the latency of a wake-up,
-// but only pays off while events arrive at short intervals and no other thread needs the core.
+// but only pays off while events are frequent and no other thread needs the core.
+//
+// Each event earns poll_duration of polling. The credit accumulates, so that a thread with frequent
+// bursts stays awake between them.
 class PollingPolicy {
  public:
-  // Consecutive events, each within poll_duration of the last, that start polling.
+  // The credit of this many events is never spent, so that sporadic ones start no polling.
   static constexpr int kBusyEventCount = 16;
+  static constexpr int kMaxCreditedEventCount = 64;
   static constexpr Duration kSuspensionDuration = 100ms;
 
   explicit PollingPolicy(Duration poll_duration) : poll_duration_(poll_duration) {}
 
   void record_event(Instant now) {
-    if (now - last_event_time_ > poll_duration_) event_count_ /= 2;
-    event_count_ = std::min(event_count_ + 1, 4 * kBusyEventCount);
-    last_event_time_ = now;
+    credit_end_time_ = std::min(std::max(credit_end_time_, now) + poll_duration_,
+                                now + kMaxCreditedEventCount * poll_duration_);
   }
 
   // For a thread that must share its core: one that wakes can preempt another, unlike one that
@@ -27,14 +30,12 @@ class PollingPolicy {
   void suspend_polling(Instant now) { suspension_end_time_ = now + kSuspensionDuration; }
 
   bool should_poll(Instant now) const {
-    return event_count_ >= kBusyEventCount && now - last_event_time_ < poll_duration_ &&
-           now >= suspension_end_time_;
+    return now + kBusyEventCount * poll_duration_ < credit_end_time_ && now >= suspension_end_time_;
   }
 
  private:
   Duration poll_duration_;
-  int event_count_ = 0;
-  Instant last_event_time_;
+  Instant credit_end_time_;
   Instant suspension_end_time_;
 };
 
