@@ -23,17 +23,19 @@ TEST_F(PollingPolicyTest, IsolatedBurstsDoNotStartPolling) {
   }
 }
 
-TEST_F(PollingPolicyTest, PollsForOneDurationAfterSustainedEvents) {
-  record_events(PollingPolicy::kBusyEventCount, 300us);
-  EXPECT_TRUE(policy.should_poll(now + 999us));
-  EXPECT_FALSE(policy.should_poll(now + 1ms));
+TEST_F(PollingPolicyTest, PollsBetweenFrequentBursts) {
+  record_events(PollingPolicy::kBusyEventCount, 10us);
+  for (int burst_index = 0; burst_index < 100; ++burst_index) {
+    record_events(12, 50us);
+    ASSERT_TRUE(policy.should_poll(now += 10ms));
+  }
 }
 
-TEST_F(PollingPolicyTest, KeepsPollingAfterOneGapButNotAfterSeveral) {
-  record_events(1000, 50us);
+TEST_F(PollingPolicyTest, StopsPollingOnceEventsAreRare) {
+  record_events(100'000, 50us);
   record_events(1, 10ms);
   EXPECT_TRUE(policy.should_poll(now));
-  record_events(2, 10ms);
+  record_events(5, 10ms);
   EXPECT_FALSE(policy.should_poll(now));
 }
 

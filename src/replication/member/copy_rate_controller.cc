@@ -13,6 +13,8 @@ constexpr Duration kIdleDelay = 250ms;
 constexpr int kWindowsPerPause = 16;
 constexpr double kReferenceWeight = 0.25;  // Of the newest window without copies.
 constexpr double kToleratedSlowdown = 1.2;
+// Copies may always raise the p99 to this. On a fast device, a fifth is less than one slice takes.
+constexpr Duration kToleratedLatency = 300us;
 constexpr size_t kMaxWindowLatencyCount = 1000;
 // A queue this long outlasts the windows without copies, which then look no better.
 constexpr Duration kOverloadLatency = kWindowDuration / 4;
@@ -41,8 +43,10 @@ std::optional<double> CopyRateController::Signal::finish_window(bool has_copied)
   }
   if (!reference_log_p99 || is_overloaded) return 1 / kMaxRateFactor;
   // Proportional and symmetric in the logarithm, so that the noise of one window's p99 cancels out.
-  const double slowdown = std::exp(log_p99 - *reference_log_p99);
-  return std::clamp(std::sqrt(kToleratedSlowdown / slowdown), 1 / kMaxRateFactor, kMaxRateFactor);
+  const double tolerated_p99 = std::max<double>(kToleratedSlowdown * std::exp(*reference_log_p99),
+                                                kToleratedLatency.count());
+  return std::clamp(std::sqrt(tolerated_p99 / std::exp(log_p99)), 1 / kMaxRateFactor,
+                    kMaxRateFactor);
 }
 
 void CopyRateController::record_latency(Signal& signal, Instant start_time) {
@@ -75,7 +79,8 @@ CopyRateController::Bottleneck CopyRateController::get_bottleneck() const {
 
 void CopyRateController::advance_window(Instant now) {
   if (now < window_end_time_) return;
-  window_end_time_ = now + kWindowDuration;
+  const Duration wall_time = loop_.get_wall_time().time_since_epoch();
+  window_end_time_ = now + (kWindowDuration - wall_time % kWindowDuration);
   const uint64_t copied_bytes = std::exchange(window_copied_bytes_, 0);
   const double achieved_rate =
       static_cast<double>(copied_bytes) / convert_to_seconds(kWindowDuration);
@@ -87,7 +92,7 @@ void CopyRateController::advance_window(Instant now) {
     return;
   }
   double factor = kMaxRateFactor;
-  bool needs_reference = false;
+  bool needs_reference = wall_time / kWindowDuration % kWindowsPerPause == 0;
   for (Signal* signal : {&device_, &commits_}) {
     const std::optional<double> signal_factor = signal->finish_window(copied_bytes > 0);
     if (signal_factor && *signal_factor < factor) {
@@ -101,7 +106,6 @@ void CopyRateController::advance_window(Instant now) {
     return set_rate(factor * std::min(bytes_per_second_, kMaxLimitPerAchievedRate * achieved_rate),
                     needs_reference);
   }
-  windows_since_reference_ = 0;
   // Copies that begin under load begin slowly.
   if (last_copy_time_ + kIdleDelay < now) bytes_per_second_ = rates_.min_bytes_per_second;
 }
@@ -110,10 +114,7 @@ void CopyRateController::set_rate(double bytes_per_second, bool needs_reference)
   if (rates_.min_bytes_per_second >= rates_.max_bytes_per_second) return;
   bytes_per_second_ = std::clamp<double>(bytes_per_second, rates_.min_bytes_per_second,
                                          rates_.max_bytes_per_second);
-  if (++windows_since_reference_ >= kWindowsPerPause || needs_reference) {
-    windows_since_reference_ = 0;
-    resume_time_ = window_end_time_;
-  }
+  if (needs_reference) resume_time_ = window_end_time_;
 }
 
 }  // namespace remora

@@ -16,6 +16,7 @@ struct CopyRates {
 //
 // It compares the p99 latency of windows with copies against that of windows without, and pauses
 // the copies now and then so that the reference follows the guests' load and the device's state.
+// All stores pause at the same wall time, lest one take the others' copies for its reference.
 class CopyRateController {
  public:
   // What keeps the copies from running faster.
@@ -74,7 +75,6 @@ class CopyRateController {
   uint64_t window_copied_bytes_ = 0;
   Instant last_request_time_ = Instant::min();
   Instant last_copy_time_ = Instant::min();
-  int windows_since_reference_ = 0;
   Instant resume_time_;
 };
 

@@ -89,6 +89,12 @@ TEST_F(CopyThrottleTest, ApproachesTheMaximumRateIfGuestsAreUnaffected) {
   EXPECT_GT(measure_settled_rate([](double) { return Duration(500us); }), 900);
 }
 
+TEST_F(CopyThrottleTest, ToleratesAnySlowdownWhileTheLatencyStaysLow) {
+  EXPECT_NEAR(
+      measure_settled_rate([](double rate) { return 100us + static_cast<int>(rate) * 400ns; }), 500,
+      100);
+}
+
 TEST_F(CopyThrottleTest, SettlesNearTheRateAtWhichGuestsSlowDown) {
   const double rate = measure_settled_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
