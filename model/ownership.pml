@@ -26,7 +26,7 @@
 #define KEPT_SUCCESSOR_GETS_NEW_EPOCH 17 /* When a source recovers a prepared volume. */
 #define DIRECT_EPOCH_IS_SKIPPED 18   /* A claim's epoch is above the one after the opened one. */
 #define DIRECT_SUCCESSOR_IS_STORED 19 /* The members know a direct successor before it serves. */
-#define SOURCE_RECORDS_DIRECT_SUCCESSOR 20
+#define DIRECT_SOURCE_RECLAIMS 20
 
 #ifndef DISABLED_RULE
 #define DISABLED_RULE 0
@@ -47,7 +47,8 @@
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define BIT(index) (1 << (index))
 
-mtype = { IDLE, PREPARED, TRIGGERED, CLAIMED, SEALED, SERVING, SWAPPING, SWAPPED, RELEASING };
+mtype = { IDLE, PREPARED, TRIGGERED, CLAIMED, SEALED, SERVING, SWAPPING, SWAPPED, RELEASING,
+          ACCEPTING };
 #define SENT 1
 #define COMMITTED 2
 
@@ -132,8 +133,7 @@ byte ended_attachments;      /* May never serve again. */
    (self.source_epoch == NONE || !RULE(RECORD_UPDATE_PRECEDES_RELEASE)))
 #define IS_DIRECT_RELEASE_DONE(index)                                                    \
   (hosts[index].phase == RELEASING && tails[hosts[index].epoch].release == COMMITTED && \
-   tails[hosts[index].epoch].direct_successor >=                                        \
-       (RULE(DIRECT_SUCCESSOR_IS_STORED) -> COMMITTED : SENT))
+   tails[hosts[index].epoch].direct_successor != NONE)
 #define CAN_ACCEPT_DIRECT(index)                                             \
   (IS_DIRECT_RELEASE_DONE(index) && !hosts[index].honoured.has_restarted && \
    host_of[hosts[index].honoured.attachment] == host)
@@ -396,11 +396,7 @@ end:
        own_tail.source = self.attachment;
        own_tail.direct_successor = SENT;
        send_release(attachment_count) }
-  :: d_step { self.phase == RELEASING && own_tail.direct_successor == SENT && !IS_FENCED ->
-       own_tail.direct_successor = COMMITTED }
-  :: d_step { IS_DIRECT_RELEASE_DONE(host) && record.epoch == self.epoch &&
-              record.successor.attachment != own_tail.recipient &&
-              RULE(SOURCE_RECORDS_DIRECT_SUCCESSOR) -> record_direct_successor() }
+  :: d_step { IS_DIRECT_RELEASE_DONE(host) && RULE(DIRECT_SOURCE_RECLAIMS) -> reset_host(host) }
   :: atomic { self.phase == IDLE &&
               (CAN_ACCEPT_DIRECT(0) || CAN_ACCEPT_DIRECT(1) || CAN_ACCEPT_DIRECT(HOST_COUNT - 1)) ->
        other = (CAN_ACCEPT_DIRECT(0) -> 0 : (CAN_ACCEPT_DIRECT(1) -> 1 : HOST_COUNT - 1));
@@ -409,7 +405,14 @@ end:
        self.source_epoch = hosts[other].epoch;
        self.epoch = hosts[other].epoch + 1;
        other = 0;
+       self.phase = ACCEPTING }
+  :: d_step { self.phase == ACCEPTING && (!IS_FENCED || !RULE(DIRECT_SUCCESSOR_IS_STORED)) ->
+       tails[self.source_epoch].direct_successor = (IS_FENCED -> SENT : COMMITTED);
        open_epoch() }
+  :: d_step { self.source_epoch == record.opened_epoch && opened_tail.direct_successor == COMMITTED &&
+              record.epoch > self.epoch && !record.is_forced ->
+       record_direct_successor();
+       reset_host(host) }
 
   /* The successor. */
   :: d_step { self.phase == IDLE && record.successor.attachment != NONE &&

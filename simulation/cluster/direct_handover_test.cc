@@ -43,7 +43,7 @@ class DirectHandoverTest : public IdleClusterFixture {
   }
 };
 
-TEST_P(DirectHandoverTest, SourceAnswersOnlyOnceThreeHostsHaveStoredTheSuccessor) {
+TEST_P(DirectHandoverTest, MigrationSucceedsOnlyOnceThreeHostsHaveStoredTheSuccessor) {
   expect_reply_awaits_stored_successor(/*is_prepared=*/false);
 }
 
@@ -122,6 +122,34 @@ TEST_P(DirectHandoverTest, DestinationAdoptsAResizeThatOverlapsTheRelease) {
   start_write_of_last_sector(*first_peer);
   EXPECT_TRUE(wait_for_write(1s));
   check_recovery_after_healing();
+}
+
+TEST_P(DirectHandoverTest, FailedMigrationDoesNotCompleteWhenTheSourceRestarts) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  send_migration(*first_peer);
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return volume->ownership.get_last_release_epoch() == Epoch(volume->record.epoch()); },
+      1s));
+  get_fabric().block_link(first_peer->get_name(), owner->get_name());
+  get_fabric().block_link(second_peer->get_name(), owner->get_name());
+  ASSERT_TRUE(simulation->run_for(10ms));
+  owner->get_process().crash();
+  get_fabric().heal_partitions();
+  ASSERT_FALSE(wait_for_command().ok());
+  ASSERT_FALSE(run_command(Command::kMigrate, *first_peer));
+  ASSERT_TRUE(simulation->run_for(60s));
+  check_recovery_after_healing();
+  EXPECT_EQ(get_owner().get_name(), owner->get_name());
+}
+
+TEST_P(DirectHandoverTest, FailedMigrationDoesNotCompleteWhenTheMembersReturn) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  partition_hosts({owner}, {second_peer, spare});
+  send_migration(*first_peer);
+  ASSERT_FALSE(wait_for_command().ok());
+  ASSERT_TRUE(simulation->run_for(60s));
+  check_recovery_after_healing();
+  EXPECT_EQ(get_owner().get_name(), owner->get_name());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, DirectHandoverTest, ::testing::Range<uint64_t>(1, 5));

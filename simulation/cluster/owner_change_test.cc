@@ -92,6 +92,36 @@ TEST_P(OwnerChangeTest, DeputyRepairsTheVolumeOfAnAbsentHostAndReturnsIt) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(OwnerChangeTest, DeputyDoesNotFenceAnOwnerThatOnlyPlacementCannotReach) {
+  const uint64_t epoch = volume->record.epoch();
+  for (const auto& placement : cluster->placements) {
+    cluster->environment.fabric.block_link(placement->get_process().get_name(),
+                                           get_owner().get_name());
+  }
+  ASSERT_TRUE(simulation->run_for(40s));
+  EXPECT_TRUE(wait_for_write(10s));
+  EXPECT_EQ(volume->record.epoch(), epoch);
+}
+
+TEST_P(OwnerChangeTest, VolumeIsRepairedWhileItsUnrecordedDestinationIsAbsent) {
+  Host& destination = *list_hosts(proto::ROLE_FULL).at(0);
+  simulation->get_operator().send_command(Command::kMigrate, *volume, destination.get_name());
+  ASSERT_TRUE(simulation->run_for(20ms));
+  destination.get_process().crash(CrashKind::kPowerLoss);
+  EXPECT_TRUE(
+      cluster->run_until([&] { return get_role(destination) == proto::ROLE_UNSPECIFIED; }, 120s));
+  destination.start_daemon();
+  expect_owner(destination);
+}
+
+TEST_P(OwnerChangeTest, DeputyLeavesADrainingHost) {
+  get_owner().get_process().crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_deputy(); }, 60s));
+  const std::string host = volume->record.deputy().host();
+  simulation->get_operator().set_draining(host, true);
+  EXPECT_TRUE(cluster->run_until([&] { return volume->record.deputy().host() != host; }, 120s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, OwnerChangeTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace

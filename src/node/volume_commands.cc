@@ -9,6 +9,8 @@
 namespace remora {
 namespace {
 
+constexpr Duration kProbeTimeout = 2s;
+
 absl::Status make_released_error(const HostContext& host, const proto::VolumeRecord& record) {
   return absl::AbortedError(
       fmt::format("host {} has already released volume {}", host.host_name, record.name()));
@@ -100,6 +102,26 @@ void VolumeCommands::run_with_record(const Request& request, rpc::Responder resp
 void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
                                    const metadata::VersionedVolume& volume,
                                    rpc::Responder responder) {
+  const auto& members = volume.record.members();
+  const auto local = std::ranges::find(members, host_.host_name, &proto::Member::host);
+  if (!request.is_deputy() || volume.record.has_deputy() || local == members.end()) {
+    return claim_volume(request, volume, std::move(responder));
+  }
+  // The guest may still run on a host that only the placement service cannot reach.
+  proto::InspectReplicaRequest probe;
+  *probe.mutable_replica() = metadata::make_replica_address(VolumeId(volume.record.id()), *local);
+  host_.share_channel(*local)->call(
+      rpc::kProbeReplica, probe, kProbeTimeout,
+      lifetime_.guard([=, this, responder = std::move(responder)](const auto& response) mutable {
+        if (!response.ok() || !response->has_live_owner())
+          return claim_volume(request, volume, std::move(responder));
+        responder.fail(absl::FailedPreconditionError("the owner still reaches its members"));
+      }));
+}
+
+void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
+                                  const metadata::VersionedVolume& volume,
+                                  rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   if (attachment == nullptr || attachment->get_identity().is_internal() != request.is_internal() ||
       attachment->get_identity().transfer_id() != request.transfer_id()) {

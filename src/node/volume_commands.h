@@ -18,6 +18,8 @@ class VolumeCommands {
 
   void attach_volume(const proto::HostAttachRequest& request,
                      const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void claim_volume(const proto::HostAttachRequest& request,
+                    const metadata::VersionedVolume& volume, rpc::Responder responder);
   void detach_volume(const proto::HostDetachRequest& request,
                      const metadata::VersionedVolume& volume, rpc::Responder responder);
   void prepare_migration(const proto::HostMigrationRequest& request,
@@ -43,6 +45,7 @@ class VolumeCommands {
 
   HostContext& host_;
   AttachmentTable& attachments_;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora

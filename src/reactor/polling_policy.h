@@ -16,7 +16,7 @@ class PollingPolicy {
   // The credit of this many events is never spent, so that sporadic ones start no polling.
   static constexpr int kBusyEventCount = 16;
   static constexpr int kMaxCreditedEventCount = 64;
-  static constexpr Duration kSuspensionDuration = 100ms;
+  static constexpr Duration kSuspensionDuration = 20ms;
 
   explicit PollingPolicy(Duration poll_duration) : poll_duration_(poll_duration) {}
 

@@ -71,6 +71,15 @@ bool needs_deputy(const Context& context, const VolumeLayout& layout) {
          layout.count_members(&MemberView::is_live_full) < kCopyCount;
 }
 
+bool must_move_deputy(const proto::VolumeRecord& record, const HostTable& hosts) {
+  const auto is_leaving = [](const HostView& host) {
+    return host.is_draining || host.maintenance != proto::MAINTENANCE_STATE_NONE;
+  };
+  if (!record.has_deputy() || !is_leaving(hosts.get_host(record.deputy().host()))) return false;
+  const HostView* next = choose_internal_owner(record, hosts);
+  return next != nullptr && !is_leaving(*next);
+}
+
 // True if the owner and another member's host are in a mass restart, and a member is not back yet.
 bool is_awaiting_restarts(const Context& context, const VolumeLayout& layout) {
   const auto has_restarted = [&](const std::string& host) {
@@ -142,6 +151,10 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
         pacer_.request_slot(id_)) {
       attach_internally(volume);
     }
+    return {};
+  }
+  if (may_attach && must_move_deputy(record, context_.hosts)) {
+    attach_internally(volume);
     return {};
   }
   if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();

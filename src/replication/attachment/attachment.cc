@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kPrepareTimeout = 10s;
 // After this long without an answer, the destination takes the volume over.
 constexpr Duration kReleaseTimeout = 2s;
-// After this long the source records a direct successor, which may have crashed or lost the reply.
-constexpr Duration kSuccessorRecordDelay = 1s;
+// A direct successor that stays unrecorded for this long may have crashed, or missed the reply.
+constexpr Duration kSuccessorRecordTimeout = 2s;
 
 }  // namespace
 
@@ -108,6 +108,8 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
       return;
     case RecordReaction::kRecordSuccessor:
       return record_successor(volume);
+    case RecordReaction::kAwaitSuccessor:
+      return await_successor();
     case RecordReaction::kClaim:
       return start_takeover(volume, ClaimKind::kRecovery);
     case RecordReaction::kRenewPreparation:
@@ -130,15 +132,21 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
 // The handover then continues as a prepared one would.
 void Attachment::record_successor(const metadata::VersionedVolume& volume) {
   if (successor_writer_ && !successor_writer_->is_idle()) return;
-  const bool is_source = facts_.last_handover.source().id() == identity_.id();
   successor_writer_.emplace(host_, volume, [] {})
       .submit_change(
           [successor = facts_.last_handover](proto::VolumeRecord& record) {
             if (lacks_successor(record, successor)) *record.mutable_successor() = successor;
             return absl::OkStatus();
           },
-          [this](const absl::Status&) { request_record_(); },
-          is_source ? kSuccessorRecordDelay : Duration::zero());
+          [this](const absl::Status&) { request_record_(); });
+}
+
+void Attachment::await_successor() {
+  if (retry_timer_.is_running()) return;
+  retry_timer_.start(kSuccessorRecordTimeout, [this] {
+    facts_.is_successor_overdue = true;
+    request_record_();
+  });
 }
 
 bool Attachment::is_direct_successor_of(const proto::VolumeRecord& record) const {
@@ -272,7 +280,8 @@ void Attachment::handle_release(const absl::StatusOr<proto::ReleaseResponse>& re
     return request_record_();
   }
   set_state(State::kOwning);
-  facts_.may_claim = true;  // If this epoch is fenced, it is never opened again.
+  // If this epoch is fenced, it is never opened again. A direct successor must have served first.
+  facts_.may_claim = !response->has_direct_successor();
   facts_.last_handover = get_successor(*response);
   released_to_ = {};
   owner_ = std::make_unique<Owner>(
@@ -298,6 +307,7 @@ void Attachment::handle_serving_change() {
   queue_.set_owner(owner);
   if (owner == nullptr) return;
   last_failure_ = absl::OkStatus();
+  facts_.may_claim |= Epoch(facts_.last_handover.reserved_epoch()) == owner->get_epoch();
   facts_.is_return_requested = false;
   notify_waiters(preparation_waiters_, absl::OkStatus());
   notify_waiters(serving_waiters_, absl::OkStatus());
@@ -312,7 +322,8 @@ void Attachment::handle_epoch_end(const absl::Status& status, const proto::Succe
     facts_.released_epoch = owner_->get_epoch();
     facts_.last_handover = successor;
     released_to_ = AttachmentId(successor.attachment().id());
-    if (facts_.is_return_requested) {
+    facts_.is_successor_overdue = false;
+    if (facts_.is_return_requested || lacks_successor(owner_->get_record(), successor)) {
       set_state(State::kResolving);
     } else {
       end_attachment(absl::FailedPreconditionError(

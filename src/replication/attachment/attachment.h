@@ -77,6 +77,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void set_state(State state);
   void end_attachment(const absl::Status& reason);
   void record_successor(const metadata::VersionedVolume& volume);
+  void await_successor();
   void renew_preparation(const proto::VolumeRecord& record);
   void abort_migration(const proto::VolumeRecord& record);
   void connect_members(const proto::VolumeRecord& record);

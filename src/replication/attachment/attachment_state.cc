@@ -31,7 +31,12 @@ RecordReaction choose_reaction(AttachmentId id, const AttachmentFacts& facts,
   const bool is_current = is_named(record.attachment());
   if (is_named(record.deputy()) || (is_current && Epoch(record.epoch()) > facts.released_epoch))
     return kClaim;
-  if (lacks_successor(record, facts.last_handover)) return kRecordSuccessor;
+  if (lacks_successor(record, facts.last_handover)) {
+    if (is_named(facts.last_handover.attachment()))
+      return facts.may_claim ? kRecordSuccessor : kAwaitSuccessor;
+    // Only a takeover can tell whether the successor has accepted the volume.
+    if (is_current) return facts.is_successor_overdue ? kClaim : kAwaitSuccessor;
+  }
   if (is_current) return kNone;
   if (is_named(record.successor().attachment())) {
     if (facts.state == kPrepared || facts.state == kSwitching) return kNone;

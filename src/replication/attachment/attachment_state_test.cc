@@ -61,12 +61,16 @@ TEST_F(AttachmentStateTest, SuccessorRenewsOrClaimsButYieldsToForce) {
   EXPECT_EQ(choose_for(destination), kNone);
 }
 
-TEST_F(AttachmentStateTest, BothSidesRecordADirectHandoverUnlessATakeoverIsForced) {
+TEST_F(AttachmentStateTest, SourceReclaimsFromADirectSuccessorThatStaysUnrecorded) {
   facts.last_handover = make_direct_successor(record, destination, 1);
   facts.released_epoch = Epoch(4);
-  EXPECT_EQ(choose_for(source), kRecordSuccessor);
+  EXPECT_EQ(choose_for(source), kAwaitSuccessor);
+  facts.is_successor_overdue = true;
+  EXPECT_EQ(choose_for(source), kClaim);
   ASSERT_TRUE(claim_epoch(record, source, ClaimKind::kRecovery).ok());
   EXPECT_GT(record.epoch(), facts.last_handover.reserved_epoch());
+  EXPECT_EQ(choose_for(destination), kAwaitSuccessor);
+  facts.may_claim = true;
   EXPECT_EQ(choose_for(destination), kRecordSuccessor);
   ASSERT_TRUE(claim_epoch(record, other, ClaimKind::kForcedAttach).ok());
   EXPECT_EQ(choose_for(destination), kEnd);

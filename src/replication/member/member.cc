@@ -14,6 +14,8 @@ namespace {
 
 // One such sync is normal: a booting store reads the record while a seal is in flight.
 constexpr int kOutdatedSyncWarningCount = 10;
+constexpr Duration kOwnerSilence = 5s;  // Exceeds two heartbeat intervals of an idle volume.
+
 void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool is_hole) {
   if (block_count == 0) return;
   if (extents.empty() || (extents.back().is_hole != 0) != is_hole) extents.push_back({0, is_hole});
@@ -183,6 +185,7 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
     store_record(replica_, request.record());
     direct_successor_ = load_record(replica_).direct_successor();
   }
+  last_sync_time_ = context_.host.loop.get_time();
   close_epochs(request);
   replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));
   // Once promoted, the replica's reports count toward removals, so a delayed trim must not apply.
@@ -240,6 +243,7 @@ void Member::handle_inspect(rpc::Responder responder) {
   *report.mutable_coverage() = replica_.get_coverage().encode();
   *report.mutable_damaged_chunks() = encode_intervals(get_chunks(replica_.get_damaged_blocks()));
   response.set_data_chunks(replica_.get_data_chunks().encode());
+  response.set_has_live_owner(context_.host.loop.get_time() < last_sync_time_ + kOwnerSilence);
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
   *response.mutable_store_load() = describe_store_load(context_);

@@ -62,6 +62,7 @@ class Member {
   // The store may have been rolled back unnoticed, so a takeover does not trust this replica alone.
   bool is_unconfirmed_;
   proto::Successor direct_successor_;  // Of the stored record.
+  Instant last_sync_time_ = context_.host.loop.get_time();
   Sequence trimmed_through_;
   int outdated_sync_count_ = 0;  // Consecutive ones.
   SlotPool<rpc::Responder> pending_appends_;

@@ -143,8 +143,6 @@ void EpochCloser::release_directly(const proto::ReleaseRequest& request,
   on_handover_ = std::move(done);
   is_release_direct_ = true;
   append_release(make_direct_successor(record, attachment, request.boot_count()));
-  sync_.set_direct_successor(released_successor_);
-  sync_.start_round();
 }
 
 void EpochCloser::retry_waiting_release() {
@@ -176,10 +174,7 @@ void EpochCloser::append_release(const proto::Successor& successor) {
 }
 
 void EpochCloser::advance() {
-  if (!release_ || is_release_committed_ || stream_.get_commit_point() < release_->sequence ||
-      !sync_.is_direct_successor_stored()) {
-    return;
-  }
+  if (!release_ || is_release_committed_ || stream_.get_commit_point() < release_->sequence) return;
   REMORA_CHECK_EQ(release_->sequence, stream_.get_last_sequence());
   is_release_committed_ = true;
   if (on_handover_) {

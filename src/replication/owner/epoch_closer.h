@@ -35,14 +35,13 @@ class EpochCloser {
   void adopt_preparation();
   // Fails with kAborted once a release has begun.
   void cancel_handover(StatusCallback done);
-  // The owner keeps serving until three hosts have stored the preparation. A direct handover has
-  // none: the members store its successor while they store the release, and `done` waits for both.
+  // The owner keeps serving until three hosts have stored the preparation, if there is one.
   void release_to_successor(const proto::ReleaseRequest& request,
                             ResultCallback<proto::ReleaseResponse> done);
   // Call after every report, while serving.
   void retry_waiting_release();
   void detach(Instant deadline, StatusCallback done);
-  // Call after every commit and report.
+  // Call after every commit.
   void advance();
 
  private:

@@ -112,7 +112,7 @@ void Owner::open_epoch() {
   closer_.adopt_preparation();
   stream_.publish_commits();
   sync_.start_round();
-  set_phase(Phase::kAwaitingLeaseExpiry);
+  set_phase(Phase::kOpening);
   const Duration wait =
       can_earlier_epoch_hold_lease_
           ? takeover_->get_seal_time() + ReadLease::kExpiryWait - host_.loop.get_time()
@@ -122,8 +122,8 @@ void Owner::open_epoch() {
 
 // If etcd is lost, the members must know every epoch that has served, and where the last one ended.
 void Owner::start_serving_if_ready() {
-  if (phase_ == Phase::kAwaitingLeaseExpiry && !lease_expiry_timer_.is_running() &&
-      sync_.is_opening_stored()) {
+  if (phase_ == Phase::kOpening && !lease_expiry_timer_.is_running() && sync_.is_opening_stored() &&
+      sync_.is_direct_successor_stored()) {
     set_phase(Phase::kServing);
   }
 }
@@ -162,7 +162,8 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
         adopt_record();
       },
       kHandoverRecordDelay);
-  set_phase(Phase::kServing);
+  // A takeover ignores a direct release unless it finds that the successor has accepted it.
+  set_phase(release.has_direct_successor() ? Phase::kOpening : Phase::kServing);
 }
 
 void Owner::handle_record_change() {
@@ -252,11 +253,10 @@ void Owner::handle_report() {
   start_serving_if_ready();
   if (links_.update_announcements()) stream_.handle_link_change();
   if (is_sealed() && phase_ != Phase::kEnded) exclusion_.include_returned_members();
-  if (phase_ == Phase::kAwaitingLeaseExpiry || is_serving()) {
+  if (phase_ == Phase::kOpening || is_serving()) {
     exclusion_.exclude_failed_members();
     membership_.advance();
   }
-  closer_.advance();
   if (!is_serving()) return;
   reads_->retry_waiting_reads();
   listener_.handle_write_progress();

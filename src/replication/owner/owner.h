@@ -38,7 +38,8 @@ class Owner final : public BlockReader,
         Listener& listener);
   // No claim is sent from `deadline` on.
   void start_takeover(ClaimKind kind, Instant deadline);
-  // `volume` was the record in the source's reply to the release. Serves at once.
+  // `volume` was the record in the source's reply to the release. Serves at once after
+  // a preparation, and otherwise once three hosts have stored the handover.
   void start_after_handover(const proto::ReleaseResponse& release);
 
   bool is_serving() const { return phase_ == Phase::kServing; }
@@ -78,7 +79,7 @@ class Owner final : public BlockReader,
     kClaiming,
     kTakingOver,
     kRecordingEnd,
-    kAwaitingLeaseExpiry,
+    kOpening,
     kServing,
     kReleasing,
     kEnded,
