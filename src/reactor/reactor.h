@@ -23,7 +23,7 @@ namespace remora {
 struct ReactorOptions {
   // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
   // Otherwise the thread that creates the reactor also gets a short time slice.
-  Duration poll_duration = 1ms;
+  Duration poll_duration = 500us;
   // Labels the stalls in the log and in metrics. A reactor without a name reports none.
   std::string name;
   // An iteration whose handlers take longer is a stall.
