@@ -19,6 +19,7 @@ using placement::AttachmentCommands;
 using placement::HostCommands;
 using placement::Leader;
 using placement::MaintenanceCommands;
+using placement::MigrationCommands;
 using placement::VolumeCommands;
 
 namespace {
@@ -32,7 +33,9 @@ bool is_repetition(const Request& request) {
 
 template <class Commands>
 bool is_awaited_by_guest(const rpc::RawMethod& method) {
-  return std::is_same_v<Commands, AttachmentCommands> && method.roles == rpc::kHypervisors;
+  return (std::is_same_v<Commands, AttachmentCommands> ||
+          std::is_same_v<Commands, MigrationCommands>) &&
+         method.roles == rpc::kHypervisors;
 }
 
 // One method serves both `host drain` and `host undrain`.
@@ -67,9 +70,9 @@ class PlacementService::Instance {
     add_command(rpc::kFindSalvageSources, &VolumeCommands::find_salvage_sources);
     add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);
     add_command(rpc::kDetachVolume, &AttachmentCommands::detach_volume);
-    add_command(rpc::kPrepareMigration, &AttachmentCommands::prepare_migration);
-    add_command(rpc::kMigrateVolume, &AttachmentCommands::migrate_volume);
-    add_command(rpc::kAbortMigration, &AttachmentCommands::abort_migration);
+    add_command(rpc::kPrepareMigration, &MigrationCommands::prepare_migration);
+    add_command(rpc::kMigrateVolume, &MigrationCommands::migrate_volume);
+    add_command(rpc::kAbortMigration, &MigrationCommands::abort_migration);
     add_command(rpc::kListAttachments, &AttachmentCommands::list_attachments);
     add_command(rpc::kSetHostDraining, &HostCommands::set_draining);
     add_command(rpc::kRankVolumes, &HostCommands::rank_volumes);

@@ -1,0 +1,167 @@
+#include "placement/commands/migration_commands.h"
+
+#include "placement/planning/planner.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+using enum OwnershipAction;
+
+// Reserves `byte_count` in `store` until the returned callback runs. That callback calls `done`.
+ResultCallback<proto::AttachmentInfo> reserve_until_done(
+    HostTable& hosts, const std::string& host, StoreId store, uint64_t byte_count,
+    ResultCallback<proto::AttachmentInfo> done) {
+  hosts.update_host(host, [&](HostView& view) { view.preparing_bytes[store] += byte_count; });
+  return [&hosts, host, store, byte_count, done = std::move(done)](auto result) mutable {
+    hosts.update_host(host, [&](HostView& view) { view.preparing_bytes[store] -= byte_count; });
+    done(std::move(result));
+  };
+}
+
+}  // namespace
+
+void MigrationCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
+                                          AttachmentCallback done) {
+  migrate_from_cache(OwnershipCommand::kPrepare, request, std::move(done));
+}
+
+void MigrationCommands::migrate_volume(const proto::MigrateVolumeRequest& request,
+                                       AttachmentCallback done) {
+  migrate_from_cache(OwnershipCommand::kMigrate, request, std::move(done));
+}
+
+// The destination refuses a request from a stale record, so etcd is read only after a failure.
+void MigrationCommands::migrate_from_cache(OwnershipCommand command,
+                                           const proto::MigrateVolumeRequest& request,
+                                           AttachmentCallback done) {
+  const CommandDeadline deadline(context_.loop);
+  const VersionedVolume* cached = context_.catalog.find_volume(request.name());
+  const proto::VolumeRecord& record =
+      cached != nullptr ? cached->record : proto::VolumeRecord::default_instance();
+  const std::string& destination = context_.catalog.get_destination(record);
+  const bool is_plausible = has_guest(record) && context_.monitor.is_registered(request.host()) &&
+                            (destination.empty() ? record.attachment().host() != request.host()
+                                                 : destination == request.host());
+  // A preparation chooses a store from the host's report, and waits for a running switchover.
+  const bool needs_refresh =
+      command == OwnershipCommand::kPrepare &&
+      (!destination.empty() || !context_.hosts.get_host(request.host()).is_up);
+  if (!is_plausible || needs_refresh)
+    return read_and_migrate(command, request, deadline, std::move(done));
+  migrate_with_record(
+      command, request, record, deadline,
+      [this, command, request, deadline, done = std::move(done)](auto result) mutable {
+        if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
+          return done(std::move(result));
+        }
+        read_and_migrate(command, request, deadline, std::move(done));
+      });
+}
+
+void MigrationCommands::read_and_migrate(OwnershipCommand command,
+                                         const proto::MigrateVolumeRequest& request,
+                                         CommandDeadline deadline, AttachmentCallback done) {
+  auto migrate = [this, command, request, deadline](const VersionedVolume& volume,
+                                                    AttachmentCallback done) {
+    migrate_with_record(command, request, volume.record, deadline, std::move(done));
+  };
+  auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
+    read_settled_volume(context_, request.name(), on_success(std::move(done), migrate));
+  };
+  context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
+}
+
+void MigrationCommands::migrate_with_record(OwnershipCommand command,
+                                            const proto::MigrateVolumeRequest& request,
+                                            proto::VolumeRecord record, CommandDeadline deadline,
+                                            AttachmentCallback done) {
+  const auto action = choose_action(command, record);
+  if (!action.ok()) return done(action.status());
+  if (*action == kSwitchOver) {
+    if (absl::Status status = check_switchover(request, record); !status.ok()) return done(status);
+  } else if (request.has_vm()) {
+    *record.mutable_attachment()->mutable_vm() = request.vm();
+  }
+  call_destination(*action, record, request.host(), deadline, std::move(done));
+}
+
+void MigrationCommands::call_destination(OwnershipAction action, const proto::VolumeRecord& record,
+                                         const std::string& host, CommandDeadline deadline,
+                                         AttachmentCallback done) {
+  const bool is_abort = action == kReturnToSource;
+  const HostView& view = context_.hosts.get_host(host);
+  if (absl::Status status = check_maintenance(view, record, is_abort); !status.ok()) {
+    return done(status);
+  }
+  proto::HostMigrationRequest request;
+  *request.mutable_source_deadline() =
+      context_.monitor.convert_deadline(record.attachment().host(), deadline);
+  // A switchover leaves the new replica to the planner, which keeps its creation out of the pause.
+  if (action == kPrepareDestination) {
+    if (record.attachment().has_vm()) *request.mutable_vm() = record.attachment().vm();
+    const VolumeLayout layout = context_.make_layout(record);
+    if (const StoreView* store = choose_copy_store(layout, view, kAdmissionPercent)) {
+      request.set_adds_replica(true);
+      request.set_store_id(store->id.value());
+      done = reserve_until_done(context_.hosts, host, store->id, layout.get_copy_bytes(),
+                                std::move(done));
+    }
+    // The planner's reservation and migrate_volume() find the preparation in the cache.
+    done = reread_before(context_, VolumeId(record.id()), std::move(done));
+  }
+  if (action == kSwitchOver && !has_guest_on(record, host)) {
+    *request.mutable_record() = record;
+    done = [&catalog = context_.catalog, record, host,
+            done = std::move(done)](auto result) mutable {
+      if (result.ok()) catalog.add_direct_handover(record, host);
+      done(std::move(result));
+    };
+  }
+  request.set_is_abort(is_abort);
+  const auto& method =
+      action == kPrepareDestination ? rpc::kHostPrepareMigration : rpc::kHostCommitMigration;
+  request_ownership(context_, host, method, request, record, deadline, kHandoverTimeout,
+                    std::move(done));
+}
+
+void MigrationCommands::abort_migration(const proto::NamedVolumeRequest& request,
+                                        EmptyCallback done) {
+  auto abort = [this, deadline = CommandDeadline(context_.loop)](const VersionedVolume& volume,
+                                                                 EmptyCallback done) {
+    run_abort_action(choose_action(OwnershipCommand::kAbort, volume.record), volume.record,
+                     deadline, std::move(done));
+  };
+  read_settled_volume(context_, request.name(), on_success(std::move(done), abort));
+}
+
+void MigrationCommands::run_abort_action(const absl::StatusOr<OwnershipAction>& action,
+                                         const proto::VolumeRecord& record,
+                                         CommandDeadline deadline, EmptyCallback done) {
+  if (!action.ok()) return done(action.status());
+  if (*action == kNone) return done(proto::Empty());
+  if (*action == kCancelPreparation) return cancel_preparation(record, deadline, std::move(done));
+  call_destination(*action, record, record.predecessor().attachment().host(), deadline,
+                   on_success(std::move(done), [](const proto::AttachmentInfo& /*info*/,
+                                                  EmptyCallback done) { done(proto::Empty()); }));
+}
+
+void MigrationCommands::cancel_preparation(const proto::VolumeRecord& record,
+                                           CommandDeadline deadline, EmptyCallback done) {
+  auto resume = [this, record, deadline](const VersionedVolume& volume, EmptyCallback done) {
+    if (absl::Status status = deadline.check(); !status.ok()) return done(status);
+    run_abort_action(choose_resumed_abort_action(record, volume.record), volume.record, deadline,
+                     std::move(done));
+  };
+  context_.monitor.call_host(
+      record.attachment().host(), rpc::kHostCancelMigration,
+      bind_request(context_, record.attachment().host(), proto::HostCancelRequest(), record,
+                   deadline),
+      kHandoverTimeout,
+      [this, name = record.name(), resume, done = std::move(done)](auto result) mutable {
+        if (!absl::IsAborted(result.status())) return done(std::move(result));
+        read_settled_volume(context_, name, on_success(std::move(done), resume));
+      });
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,33 @@
+#include "placement/commands/ownership_calls.h"
+
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
+  proto::VolumeRequest request;
+  request.set_volume_id(record.id());
+  return request;
+}
+
+}  // namespace
+
+void read_settled_volume(Context context, const std::string& name,
+                         ResultCallback<VersionedVolume> done) {
+  auto await_switchover = [context](VersionedVolume volume, ResultCallback<VersionedVolume> done) {
+    // The watch may have overtaken the read, and ended the note of a direct handover.
+    const VersionedVolume* cached = context.catalog.find_volume(VolumeId(volume.record.id()));
+    if (cached != nullptr && cached->revision > volume.revision) volume = *cached;
+    const std::string host = context.catalog.get_destination(volume.record);
+    if (!context.hosts.get_host(host).is_up) return done(std::move(volume));
+    context.monitor.call_host(
+        host, rpc::kAwaitSwitchover, make_volume_request(volume.record), kOptionalCallTimeout,
+        [context, id = VolumeId(volume.record.id()), done = std::move(done)](const auto&) mutable {
+          context.catalog.read_volume(id, std::move(done));
+        });
+  };
+  context.catalog.read_volume(name, on_success(std::move(done), await_switchover));
+}
+
+}  // namespace remora::placement

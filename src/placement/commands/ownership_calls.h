@@ -1,0 +1,56 @@
+// The reads and host calls that the commands which change a volume's owner share.
+#pragma once
+
+#include "placement/control/context.h"
+#include "proto/admin.pb.h"
+
+namespace remora::placement {
+
+using AttachmentCallback = ResultCallback<proto::AttachmentInfo>;
+using EmptyCallback = ResultCallback<proto::Empty>;
+
+inline constexpr Duration kHandoverTimeout = 15s;
+// For calls whose failure the command can tolerate.
+inline constexpr Duration kOptionalCallTimeout = 1s;
+
+// Reads a volume's record for a command. A destination answers a migration before it updates the
+// record, so if the record has a successor, this first waits for any switchover that has begun.
+void read_settled_volume(Context context, const std::string& name,
+                         ResultCallback<VersionedVolume> done);
+
+// Returns a callback that brings the cached record up to date, then calls `done`.
+template <class Response>
+ResultCallback<Response> reread_before(Context context, VolumeId volume,
+                                       ResultCallback<Response> done) {
+  return [context, volume, done = std::move(done)](absl::StatusOr<Response> result) mutable {
+    context.catalog.read_volume(volume, [result = std::move(result), done = std::move(done)](
+                                            const auto&) mutable { done(std::move(result)); });
+  };
+}
+
+// Makes a request to `host` valid only until `deadline`, and only while the volume has the owner
+// and the successor of `record`.
+template <class Request>
+Request bind_request(Context context, const std::string& host, Request request,
+                     const proto::VolumeRecord& record, CommandDeadline deadline) {
+  request.set_volume_id(record.id());
+  *request.mutable_observed_ownership() = metadata::make_ownership(record);
+  *request.mutable_deadline() = context.monitor.convert_deadline(host, deadline);
+  return request;
+}
+
+// The client repeats an unavailable command, which is then decided from the new record.
+template <class Request>
+void request_ownership(Context context, const std::string& host,
+                       const rpc::Method<Request, proto::AttachmentInfo>& method, Request request,
+                       const proto::VolumeRecord& observed_record, CommandDeadline deadline,
+                       Duration timeout, ResultCallback<proto::AttachmentInfo> done) {
+  context.monitor.call_host(
+      host, method, bind_request(context, host, std::move(request), observed_record, deadline),
+      timeout, [done = std::move(done)](auto result) mutable {
+        if (!absl::IsAborted(result.status())) return done(std::move(result));
+        done(absl::UnavailableError(result.status().message()));
+      });
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,137 @@
+#include "placement/commands/ownership_table.h"
+
+#include <array>
+#include <variant>
+
+#include "base/status_macros.h"
+#include "placement/planning/volume_layout.h"
+
+namespace remora::placement {
+namespace {
+
+using enum OwnershipAction;
+
+using Decision = std::variant<OwnershipAction, const char*>;  // An action, or why there is none.
+constexpr const char* kNoGuest = "is not attached";
+constexpr const char* kNoMigration = "has no migration to abort";
+
+// clang-format off
+constexpr std::array<std::array<Decision, 5>, 5> kDecisions{{
+  // kDetach kForcedDetach    kPrepare             kMigrate     kAbort
+  {kNone,    kNone,           kNoGuest,            kNoGuest,    kNoGuest},            // kDetached
+  {kRelease, kReleaseOrFence, kNoGuest,            kNoGuest,    kNoGuest},            // kFencing
+  {kRelease, kReleaseOrFence, kPrepareDestination, kSwitchOver, kNoMigration},        // kAttached
+  {kRelease, kReleaseOrFence, kPrepareDestination, kSwitchOver, kCancelPreparation},  // kPrepared
+  {kRelease, kReleaseOrFence, kPrepareDestination, kSwitchOver, kReturnToSource},     // kMigrated
+}};
+// clang-format on
+
+absl::Status check_no_running_vm(const proto::VolumeRecord& record) {
+  const proto::Attachment& attachment = record.attachment();
+  if (!attachment.has_vm()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "volume '{}' is in use by the libvirt domain '{}' on host '{}'; stop or migrate the domain, "
+      "or use --force if it no longer runs there",
+      record.name(), attachment.vm().name(), attachment.host()));
+}
+
+}  // namespace
+
+OwnershipState get_ownership_state(const proto::VolumeRecord& record) {
+  using enum OwnershipState;
+  if (!has_guest(record)) {
+    return record.has_attachment() && record.opened_epoch() < record.epoch() ? kFencing : kDetached;
+  }
+  if (record.has_successor() && !record.successor().is_abort()) return kPrepared;
+  return record.has_predecessor() ? kMigrated : kAttached;
+}
+
+absl::StatusOr<OwnershipAction> choose_action(OwnershipCommand command,
+                                              const proto::VolumeRecord& record) {
+  const auto& row = kDecisions.at(static_cast<size_t>(get_ownership_state(record)));
+  const Decision& decision = row.at(static_cast<size_t>(command));
+  if (const auto* action = std::get_if<OwnershipAction>(&decision)) return *action;
+  return absl::FailedPreconditionError(
+      fmt::format("volume '{}' {}", record.name(), std::get<const char*>(decision)));
+}
+
+absl::StatusOr<OwnershipAction> choose_detach_action(const proto::DetachVolumeRequest& request,
+                                                     const proto::VolumeRecord& record) {
+  const proto::Attachment& attachment = record.attachment();
+  if (request.transfer_id() != 0 && request.transfer_id() != attachment.transfer_id()) return kNone;
+  if (!request.host().empty() && request.host() != attachment.host()) return kNone;
+  if (request.is_forced()) return choose_action(OwnershipCommand::kForcedDetach, record);
+  REMORA_ASSIGN_OR_RETURN(const auto action, choose_action(OwnershipCommand::kDetach, record));
+  if (action != kNone && !request.ignores_vm()) REMORA_RETURN_IF_ERROR(check_no_running_vm(record));
+  return action;
+}
+
+absl::StatusOr<OwnershipAction> choose_resumed_abort_action(const proto::VolumeRecord& observed,
+                                                            const proto::VolumeRecord& current) {
+  if (!has_guest(current)) return choose_action(OwnershipCommand::kAbort, current);
+  const uint64_t successor_id = observed.successor().attachment().id();
+  if (current.has_successor() && current.successor().attachment().id() != successor_id) {
+    return absl::AbortedError(
+        fmt::format("a migration of volume '{}' to host '{}' was prepared "
+                    "during the command, and is not aborted",
+                    current.name(), current.successor().attachment().host()));
+  }
+  if (current.attachment().id() == successor_id) {
+    // A successor that takes over stays recorded until its epoch opens.
+    proto::VolumeRecord switched = current;
+    switched.clear_successor();
+    return choose_action(OwnershipCommand::kAbort, switched);
+  }
+  if (current.attachment().id() != observed.attachment().id()) {
+    return absl::AbortedError(
+        fmt::format("host '{}' became the owner of volume '{}' during the command",
+                    current.attachment().host(), current.name()));
+  }
+  if (!current.has_successor()) return kNone;
+  if (current.epoch() != observed.epoch()) return kCancelPreparation;  // The source has restarted.
+  return absl::AbortedError(
+      fmt::format("the switchover of volume '{}' has begun, and the destination has not "
+                  "recorded it yet; repeat the command, or use attach --force if that host is lost",
+                  current.name()));
+}
+
+bool has_guest_on(const proto::VolumeRecord& record, const std::string& host) {
+  return (has_guest(record) && record.attachment().host() == host) ||
+         record.successor().attachment().host() == host;
+}
+
+absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id) {
+  if (expected_id == 0 || expected_id == record.id()) return absl::OkStatus();
+  return absl::NotFoundError(
+      fmt::format("volume '{}' was deleted, and another volume has its name", record.name()));
+}
+
+absl::Status check_attach(const proto::AttachVolumeRequest& request, const HostView& host,
+                          const proto::VolumeRecord& record) {
+  REMORA_RETURN_IF_ERROR(check_volume_id(record, request.volume_id()));
+  REMORA_RETURN_IF_ERROR(check_maintenance(host, record, /*is_abort=*/false));
+  if (!record.is_importing() || request.transfer_id() != 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the import of volume '{}' has not finished; if it was killed, detach and delete the volume",
+      request.name()));
+}
+
+absl::Status check_switchover(const proto::MigrateVolumeRequest& request,
+                              const proto::VolumeRecord& record) {
+  if (request.is_forced() || record.attachment().host() == request.host()) return absl::OkStatus();
+  return check_no_running_vm(record);
+}
+
+// A guest that arrived on such a host could be stopped by its reboot. Until the grant, a host may
+// still complete a migration, or take back an aborted one.
+absl::Status check_maintenance(const HostView& host, const proto::VolumeRecord& record,
+                               bool is_abort) {
+  if (host.maintenance == proto::MAINTENANCE_STATE_NONE || has_guest_on(record, host.name) ||
+      (is_abort && !host.has_grant())) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "host '{0}' is in maintenance; end it with `remora host maintenance {0} --end`", host.name));
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,56 @@
+// What the placement service does for a command that changes a volume's owner. Performs no I/O.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "placement/state/host_view.h"
+#include "proto/admin.pb.h"
+
+namespace remora::placement {
+
+enum class OwnershipState : uint8_t {
+  kDetached,  // No guest can write. There may be an internal attachment.
+  kFencing,   // An internal attachment has yet to open its epoch, so a displaced guest can write.
+  kAttached,
+  kPrepared,  // Attached, with a successor that is not an abort.
+  kMigrated,  // Attached by a migration, whose source the record still names.
+};
+
+// An attach is not listed: it goes to its host in every state.
+enum class OwnershipCommand : uint8_t { kDetach, kForcedDetach, kPrepare, kMigrate, kAbort };
+
+enum class OwnershipAction : uint8_t {
+  kNone,  // The command has succeeded.
+  kRelease,
+  kReleaseOrFence,
+  kPrepareDestination,
+  kSwitchOver,
+  kCancelPreparation,
+  kReturnToSource,
+};
+
+OwnershipState get_ownership_state(const proto::VolumeRecord& record);
+// Fails with kFailedPrecondition if `command` does not apply to the state of `record`.
+absl::StatusOr<OwnershipAction> choose_action(OwnershipCommand command,
+                                              const proto::VolumeRecord& record);
+// Also applies the conditions of `request`.
+absl::StatusOr<OwnershipAction> choose_detach_action(const proto::DetachVolumeRequest& request,
+                                                     const proto::VolumeRecord& record);
+// Continues an abort after the owner has refused to cancel the preparation in `observed`.
+absl::StatusOr<OwnershipAction> choose_resumed_abort_action(const proto::VolumeRecord& observed,
+                                                            const proto::VolumeRecord& current);
+
+// True if the guest's attachment or its successor is on `host`.
+bool has_guest_on(const proto::VolumeRecord& record, const std::string& host);
+
+// Fails with kNotFound unless `expected_id` is zero or the id in `record`.
+absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id);
+absl::Status check_attach(const proto::AttachVolumeRequest& request, const HostView& host,
+                          const proto::VolumeRecord& record);
+absl::Status check_switchover(const proto::MigrateVolumeRequest& request,
+                              const proto::VolumeRecord& record);
+// Fails if `host` may not receive the guest of `record`.
+absl::Status check_maintenance(const HostView& host, const proto::VolumeRecord& record,
+                               bool is_abort);
+
+}  // namespace remora::placement
