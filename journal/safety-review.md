@@ -42,5 +42,5 @@ handover, and a resize that overlaps the release.
 | Integration and QEMU tests | They follow changed behaviour, or wait for the asynchronous log; no check of data was dropped. `test_prometheus_fires_and_resolves_alerts` ignores the new `RemoraMemberSlow`, which `alerts_test.yml` covers. The fleet's tests moved to `FleetTest`. |
 | `CleaningAddsFewCheckpointsWhileWritesExceedItsRate`: 130 to 135 | **Weaker, left.** It bounds work and injects no fault. Its commit reports that five of eight other seeds already exceeded 130; the review did not repeat that. |
 
-Three tests had lost their rule without any edit, which only running the mutations showed. The review ran the 29 nearest to
-these changes. The first edit for `direct_successor_stored` only stalled the handover; it now omits the stored name from a seal's reply.
+Three tests had lost their rule without any edit, which only running the mutations showed. The review ran every mutation that has a scenario,
+and the eight others nearest to these changes. The first edit for `direct_successor_stored` only stalled the handover; it now omits the stored name from a seal's reply.
