@@ -125,7 +125,8 @@ def replace_lost_hosts(machine: Machine, options: argparse.Namespace) -> None:
     def replace_host(name: str) -> None:
         run_in_parallel(take_over_volume, volumes_by_host[name])
         with machine.record_duration_ms("remove_ms"):
-            machine.run_remora(f"host remove {name}")
+            # Its certificate was issued from the lost machine's copy of the authority.
+            machine.run_remora(f"host remove {name} --keep-credentials")
 
     def take_over_volume(volume: str) -> None:
         with machine.record_duration_ms("takeover_ms"):
