@@ -52,7 +52,7 @@ std::vector<WriteNumber> RegisterHistory::get_allowed_values(Tick start) const {
   return values;
 }
 
-std::optional<WriteNumber> RegisterHistory::get_settled_value() const {
+std::optional<WriteNumber> RegisterHistory::get_certain_value() const {
   if (candidates_.size() != 1 || !read_starts_.empty()) return std::nullopt;
   return candidates_.front().get_read_value();
 }

@@ -49,7 +49,7 @@ class RegisterHistory {
   // The values that a read which began at `start` may return.
   std::vector<WriteNumber> get_allowed_values(Tick start) const;
   // The register's value, if it is certain and no request that depends on the history is in flight.
-  std::optional<WriteNumber> get_settled_value() const;
+  std::optional<WriteNumber> get_certain_value() const;
 
  private:
   static constexpr Tick kNever{std::numeric_limits<uint64_t>::max()};

@@ -149,9 +149,9 @@ TEST(RegisterHistoryTest, KeepsFewValuesWhileReadsAlwaysOverlap) {
     history.end_read(std::exchange(read_start, now));
     ASSERT_EQ(history.get_allowed_values(Tick(1)).size(), 1);
   }
-  EXPECT_EQ(history.get_settled_value(), std::nullopt);
+  EXPECT_EQ(history.get_certain_value(), std::nullopt);
   history.end_read(read_start);
-  EXPECT_EQ(history.get_settled_value(), value);
+  EXPECT_EQ(history.get_certain_value(), value);
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ void VolumeModel::update_sector(uint64_t sector_index, uint64_t& entry, Update& 
   }
   RegisterHistory& history = histories_[entry];
   update(sector_index, history);
-  if (const std::optional<WriteNumber> value = history.get_settled_value()) {
+  if (const std::optional<WriteNumber> value = history.get_certain_value()) {
     histories_.release_entry(std::exchange(entry, value->value()));
   }
 }

@@ -71,7 +71,7 @@ class VolumeModel {
 
  private:
   // An entry holds a write number, or kIndexFlag plus an index: into sector_tables_ for a block
-  // whose sectors differ or are unsettled, and into histories_ for an unsettled sector.
+  // whose sectors differ or are uncertain, and into histories_ for an uncertain sector.
   static constexpr uint64_t kIndexFlag = uint64_t{1} << 63;
   static constexpr uint64_t kBlockSectorCount = kBlockBytes / kSectorBytes;
   using SectorTable = std::array<uint64_t, kBlockSectorCount>;

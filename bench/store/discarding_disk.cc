@@ -8,7 +8,7 @@
 namespace remora::store_bench {
 namespace {
 
-// Several checkpoint intervals of full commits.
+// Several checkpoint intervals of full batches.
 constexpr size_t kMaxHeaderCount = 8192;
 
 }  // namespace

@@ -13,7 +13,7 @@
 namespace remora::store_bench {
 
 // A disk of any size, without latency, for a store whose guests write only zeros. It keeps the
-// superblock, the attestation and the most recent commit headers, which is all that the store reads
+// superblock, the attestation and the most recent batch headers, which is all that the store reads
 // back other than zeros.
 class DiscardingDisk final : public Disk {
  public:

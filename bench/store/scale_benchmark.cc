@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Epoch kEpoch(1);
-// Per commit. With more, the loop would not finish a checkpoint's slices before the next is due.
+// Per batch. With more, the loop would not finish a checkpoint's slices before the next is due.
 constexpr uint64_t kBatchBlocks = 16;
 
 double read_clock_seconds(clockid_t clock) {

@@ -37,7 +37,7 @@ class VolumeMonitorTest : public ::testing::Test {
   MonitoredVolume& get_volume() { return monitor.get_volume(kVolume); }
   void store_record() {
     const Transaction::Put put{metadata::get_volume_key(kVolume), metadata::encode_value(record)};
-    ASSERT_TRUE(environment.etcd.commit({.puts = {put}}).ok());
+    ASSERT_TRUE(environment.etcd.execute({.puts = {put}}).ok());
   }
   void open_epoch(AttachmentId id, const std::string& host) {
     record.set_epoch(record.epoch() + 1);
@@ -78,7 +78,7 @@ class VolumeMonitorTest : public ::testing::Test {
     proto::Generation generation;
     generation.set_is_frozen(true);
     const Transaction::Put put{metadata::kGenerationKey, metadata::encode_value(generation)};
-    ASSERT_TRUE(environment.etcd.commit({.puts = {put}}).ok());
+    ASSERT_TRUE(environment.etcd.execute({.puts = {put}}).ok());
     record = previous;
     store_record();
   }

@@ -8,7 +8,7 @@
 namespace remora::sim {
 
 // Returns the offsets of the allocated blocks in which a store must detect bit rot: all but the
-// attestation and the log commits that it does not cover yet. Rot in those can look like a torn
+// attestation and the log batches that it does not cover yet. Rot in those can look like a torn
 // write, and is then an undetected rollback (docs/guarantees.md).
 std::vector<uint64_t> list_attested_offsets(const DiskImage& image);
 

@@ -185,8 +185,8 @@ TEST_P(BootScenarioTest, StoreOfAVersionOneWatermarkIsCheckedAgainstIt) {
     watermark.set_boot_count(stored.boot_count);
     watermark.set_log_position(stored.log_position + added_position);
     ASSERT_TRUE(cluster->environment.etcd
-                    .commit({.puts = {{metadata::get_watermark_key(host.get_name()),
-                                       metadata::encode_value(watermark)}}})
+                    .execute({.puts = {{metadata::get_watermark_key(host.get_name()),
+                                        metadata::encode_value(watermark)}}})
                     .ok());
     boot_from_snapshot(host, host.get_device().take_snapshot());
     EXPECT_EQ(get_store_id(host) == old_id, added_position == 0);

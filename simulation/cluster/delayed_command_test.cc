@@ -74,7 +74,7 @@ TEST_P(DelayedCommandTest, MigrationDoesNotUndoAnAbort) {
   expect_unchanged_owner();
 }
 
-TEST_P(DelayedCommandTest, MigrationDoesNotCommitALaterPreparation) {
+TEST_P(DelayedCommandTest, MigrationDoesNotSwitchOverToALaterPreparation) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
   ASSERT_TRUE(simulation->run_for(100ms));

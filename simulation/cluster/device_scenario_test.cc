@@ -168,7 +168,8 @@ TEST_P(DeviceScenarioTest, TwoLocalMembersWithoutSpaceDoNotRestartEachOther) {
   ASSERT_TRUE(simulation->run_for(1s));
   ASSERT_EQ(list_member_stores(owner).size(), 2);
 
-  // Both accept syncs, and refuse the uncommitted write that each sync makes the owner resend.
+  // Both accept heartbeats, and refuse the uncommitted write that each heartbeat makes the owner
+  // resend.
   for (const auto& each : owner.get_devices()) each->set_full(true);
   owner.get_guests().begin()->second->schedule_request(RequestKind::kWrite, {0, 1});
   ASSERT_TRUE(simulation->run_for(3s));

@@ -20,7 +20,8 @@ class DirectHandoverTest : public IdleClusterFixture {
     Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
     partition_hosts({&destination}, {first_peer, second_peer, spare});
     partition_hosts({owner}, {spare});
-    // Each peer has a sync running behind a slow write, so the release overtakes the next sync.
+    // Each peer has a heartbeat running behind a slow write, so the release overtakes the next
+    // heartbeat.
     for (Host* peer : {first_peer, second_peer}) {
       peer->get_device().get_disk().get_options().latency = {500ms, 500ms};
     }

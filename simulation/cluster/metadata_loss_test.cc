@@ -198,7 +198,8 @@ TEST_P(MetadataLossTest, RebuiltRecordOmitsAMemberWhoseRemovalNoReplicaStored) {
 
 TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
-  // The first peer has the write, and then a sync that does not finish. A third host is missing.
+  // The first peer has the write, and then a heartbeat that does not finish. A third host is
+  // missing.
   partition_hosts({owner}, {second_peer, spare});
   ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 50ms));
   first_peer->get_process().pause();
@@ -230,7 +231,7 @@ TEST_P(MetadataLossTest, HandoverThatEtcdNeverRecordedSurvives) {
 
 TEST_P(MetadataLossTest, ReleaseDoesNotOvertakeTheRecordThatNamesItsSuccessor) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
-  // Each member has a sync running, behind a slow write, so the next one waits.
+  // Each member has a heartbeat running, behind a slow write, so the next one waits.
   for (const auto& host : cluster->hosts) {
     host->get_device().get_disk().get_options().latency = {500ms, 500ms};
   }

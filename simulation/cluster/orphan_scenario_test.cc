@@ -24,7 +24,7 @@ class OrphanScenarioTest : public IdleClusterFixture {
     const auto tombstones =
         etcd.read_prefix(metadata::get_tombstone_prefix(first_peer->get_name()));
     ASSERT_EQ(tombstones.size(), 1);
-    ASSERT_TRUE(etcd.commit({.deletes = {tombstones.front().key}}).ok());
+    ASSERT_TRUE(etcd.execute({.deletes = {tombstones.front().key}}).ok());
     first_peer->start_daemon();
     ASSERT_TRUE(cluster->run_until([&] { return first_peer->is_in_service(); }, 5s));
   }

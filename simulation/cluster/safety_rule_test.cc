@@ -231,7 +231,7 @@ TEST_P(SafetyRuleTest, PromotedSpareIgnoresADelayedTrim) {
   constexpr Duration kDelay = 20s;
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   get_fabric().stall_streams(owner->get_name(), spare->get_name(), kDelay);
-  ASSERT_TRUE(simulation->run_for(300ms));  // The owner sends a sync, with a trim.
+  ASSERT_TRUE(simulation->run_for(300ms));  // The owner sends a heartbeat, with a trim.
   get_fabric().abort_streams(owner->get_name(), spare->get_name());
   simulation->get_operator().set_draining(second_peer->get_name(), true);
   ASSERT_TRUE(cluster->run_until([&] { return get_role(*second_peer) == proto::ROLE_UNSPECIFIED; },
@@ -273,7 +273,7 @@ TEST_P(SafetyRuleTest, MemberThatAnswersTheSealLateGetsTheRecordBeforeAnyWrite) 
     ASSERT_FALSE(run_request(claimant, RequestKind::kWrite, 1ms));
   }
 
-  // A sync that followed these writes would arrive after the first one's acknowledgement.
+  // A heartbeat that followed these writes would arrive after the first one's acknowledgement.
   get_fabric().get_options() = {.latency = {5ms, 5ms}, .window_bytes = 2 * kBlockBytes};
   spare->get_process().resume();
   EXPECT_TRUE(wait_for_write(1s));

@@ -12,7 +12,7 @@ constexpr Duration kModelledTimeout = 365 * 24h;
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kInstanceDowntime = 10s;
 // Covers a poll's timeout and the longest backoff of a step.
-constexpr Duration kSettleMargin = 12s;
+constexpr Duration kIdleMargin = 12s;
 
 }  // namespace
 
@@ -118,7 +118,7 @@ absl::StatusOr<double> Testbed::run_until_converged() {
       copy_time = scheduler.get_time();
       copy_hour = get_modelled_hours();
     }
-    return scheduler.get_time() - copy_time < replacement_delay + kSettleMargin
+    return scheduler.get_time() - copy_time < replacement_delay + kIdleMargin
                ? absl::UnavailableError("copies still run")
                : check_convergence();
   }));

@@ -58,8 +58,8 @@ class DataModelTest : public ::testing::Test {
   }
 
   void put_volume(uint64_t id, const Members& members) {
-    ASSERT_TRUE(etcd.commit({.puts = {{metadata::get_volume_key(VolumeId(id)),
-                                       metadata::encode_value(make_record(id, members))}}})
+    ASSERT_TRUE(etcd.execute({.puts = {{metadata::get_volume_key(VolumeId(id)),
+                                        metadata::encode_value(make_record(id, members))}}})
                     .ok());
     scheduler.run_for(10ms);
   }

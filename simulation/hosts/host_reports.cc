@@ -27,7 +27,7 @@ proto::HostReport make_host_report(const DataModel& data, const std::string& hos
     report.add_replica_volume_ids(replica.volume.value());
     report.add_replica_bytes(replica.stored_bytes);
     report.add_replica_filled_bytes(replica.filled_bytes);
-    if (replica.is_unconfirmed) report.add_unsettled_volume_ids(replica.volume.value());
+    if (replica.is_unconfirmed) report.add_suspect_volume_ids(replica.volume.value());
   }
   return report;
 }

@@ -97,7 +97,7 @@ void SimulatedHost::add_handlers() {
   add_volume_handler(rpc::kHostAttach, &SimulatedHost::attach_volume);
   add_volume_handler(rpc::kHostDetach, &SimulatedHost::detach_volume);
   add_volume_handler(rpc::kHostPrepareMigration, &SimulatedHost::prepare_migration);
-  add_volume_handler(rpc::kHostCommitMigration, &SimulatedHost::commit_migration);
+  add_volume_handler(rpc::kHostSwitchOver, &SimulatedHost::handle_switchover);
 }
 
 template <class Request, class Response>
@@ -108,8 +108,8 @@ void SimulatedHost::add_volume_handler(const rpc::Method<Request, Response>& met
   server_.add_handler(method, [=, this](const Request& request, rpc::Responder responder) {
     const VolumeId id(request.volume_id());
     // As on a Node, a prepared migration's pause does not include etcd.
-    if (method.id == rpc::kHostCommitMigration.id && prepared_sources_.contains(id)) {
-      return commit_handover(id, prepared_sources_.extract(id).mapped(), std::move(responder));
+    if (method.id == rpc::kHostSwitchOver.id && prepared_sources_.contains(id)) {
+      return start_switchover(id, prepared_sources_.extract(id).mapped(), std::move(responder));
     }
     metadata::read_volume(
         io_.key_values, id,
@@ -157,15 +157,15 @@ void SimulatedHost::prepare_migration(const proto::HostMigrationRequest& request
       });
 }
 
-void SimulatedHost::commit_migration(const proto::HostMigrationRequest& request,
-                                     const VersionedVolume& volume, rpc::Responder responder) {
+void SimulatedHost::handle_switchover(const proto::HostMigrationRequest& request,
+                                      const VersionedVolume& volume, rpc::Responder responder) {
   const VolumeId id(request.volume_id());
   if (find_owner(id) != nullptr) return reply_with_epoch(id, responder);
   prepare_handover(request, volume.record,
                    [this, id, source_host = volume.record.attachment().host(),
                     responder = std::move(responder)](const absl::Status& status) mutable {
                      if (!status.ok()) return responder.fail(status);
-                     commit_handover(id, source_host, std::move(responder));
+                     start_switchover(id, source_host, std::move(responder));
                    });
 }
 
@@ -191,8 +191,8 @@ void SimulatedHost::prepare_handover(const proto::HostMigrationRequest& request,
                            lifetime_.guard(std::move(done)));
 }
 
-void SimulatedHost::commit_handover(VolumeId volume, const std::string& source_host,
-                                    rpc::Responder responder) {
+void SimulatedHost::start_switchover(VolumeId volume, const std::string& source_host,
+                                     rpc::Responder responder) {
   SimulatedOwner* source = find_remote_owner(source_host, volume);
   if (source == nullptr || source->get_record().successor().attachment().host() != record_.name()) {
     return responder.fail(absl::FailedPreconditionError("the migration is no longer prepared"));

@@ -58,11 +58,11 @@ class SimulatedHost {
                      rpc::Responder responder);
   void prepare_migration(const proto::HostMigrationRequest& request, const VersionedVolume& volume,
                          rpc::Responder responder);
-  void commit_migration(const proto::HostMigrationRequest& request, const VersionedVolume& volume,
-                        rpc::Responder responder);
+  void handle_switchover(const proto::HostMigrationRequest& request, const VersionedVolume& volume,
+                         rpc::Responder responder);
   void prepare_handover(const proto::HostMigrationRequest& request,
                         const proto::VolumeRecord& record, StatusCallback done);
-  void commit_handover(VolumeId volume, const std::string& source_host, rpc::Responder responder);
+  void start_switchover(VolumeId volume, const std::string& source_host, rpc::Responder responder);
   void start_takeover(const proto::Attachment& identity, const VersionedVolume& volume,
                       ClaimKind kind, rpc::Responder responder);
   SimulatedOwner& open_owner(const proto::Attachment& identity, const VersionedVolume& volume);

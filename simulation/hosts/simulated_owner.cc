@@ -125,7 +125,7 @@ proto::OwnedVolumeReport SimulatedOwner::make_report() const {
   proto::OwnedVolumeReport report;
   report.set_volume_id(get_record().id());
   report.set_epoch(epoch_.value());
-  report.set_is_settled(is_serving_);
+  report.set_is_converged(is_serving_);
   int online_count = 0;
   for (const proto::Member& member : get_record().members()) {
     const ModelledReplica* replica = data_.find_replica(ReplicaId(member.replica_id()));
@@ -135,10 +135,11 @@ proto::OwnedVolumeReport SimulatedOwner::make_report() const {
     ++online_count;
     state.set_is_accepting_writes(true);
     state.set_is_complete(replica->missing_bytes == 0);
-    if (!state.is_complete() && member.role() != proto::ROLE_SPARE) report.set_is_settled(false);
+    if (!state.is_complete() && member.role() != proto::ROLE_SPARE) report.set_is_converged(false);
   }
-  // An owner is neither settled nor stalled before its first syncs, which create the replicas.
-  if (online_count == 0) report.set_is_settled(false);
+  // An owner is neither converged nor stalled before its first heartbeats, which create the
+  // replicas.
+  if (online_count == 0) report.set_is_converged(false);
   report.set_is_stalled(online_count > 0 && online_count < kCopyCount);
   return report;
 }

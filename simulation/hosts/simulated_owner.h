@@ -9,7 +9,7 @@
 namespace remora::fleet {
 
 // One attachment of a simulated host. It makes the swaps that an Owner makes, in the same order,
-// and takes its members' state from the DataModel instead of from syncs.
+// and takes its members' state from the DataModel instead of from heartbeats.
 // Thread ownership: the event loop's thread. Its callbacks may destroy it.
 class SimulatedOwner {
  public:

@@ -57,7 +57,7 @@ void SimulatedRegistration::write_watermark() {
   for (const ReplicaId id : tombstones) {
     transaction.deletes.push_back(metadata::get_tombstone_key(name, id));
   }
-  key_values_.commit(std::move(transaction), lifetime_.guard([=, this](const auto& result) {
+  key_values_.execute(std::move(transaction), lifetime_.guard([=, this](const auto& result) {
     if (result.ok()) {
       if (!std::exchange(is_registered_, true)) data_.set_host_online(record_.name(), true);
       for (const ReplicaId id : tombstones) obsolete_tombstones_.erase(id);

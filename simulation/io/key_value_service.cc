@@ -32,7 +32,7 @@ std::vector<KeyValue> KeyValueService::read_prefix(const std::string& prefix) co
   return result;
 }
 
-absl::StatusOr<TransactionResult> KeyValueService::commit(const Transaction& transaction) {
+absl::StatusOr<TransactionResult> KeyValueService::execute(const Transaction& transaction) {
   REMORA_RETURN_IF_ERROR(validate_transaction(transaction));
   TransactionResult result{.is_applied = true, .revision = revision_};
   for (const Transaction::Condition& condition : transaction.conditions) {

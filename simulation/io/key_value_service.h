@@ -21,7 +21,7 @@ class KeyValueService {
   KeyValue read(const std::string& key) const;
   std::vector<KeyValue> read_prefix(const std::string& prefix) const;  // By ascending key.
   // Rejects what etcd rejects: a repeated key, more than 128 operations, or an expired lease.
-  absl::StatusOr<TransactionResult> commit(const Transaction& transaction);
+  absl::StatusOr<TransactionResult> execute(const Transaction& transaction);
   Revision get_revision() const { return revision_; }
 
   LeaseId grant_lease(Duration time_to_live);

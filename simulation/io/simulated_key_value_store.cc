@@ -119,12 +119,12 @@ void SimulatedKeyValueStore::read_page(const std::string& prefix, const std::str
   send_request(read_entries, std::move(done));
 }
 
-void SimulatedKeyValueStore::commit(Transaction transaction,
-                                    ResultCallback<TransactionResult> done) {
+void SimulatedKeyValueStore::execute(Transaction transaction,
+                                     ResultCallback<TransactionResult> done) {
   const bool is_read_only = transaction.puts.empty() && transaction.deletes.empty();
   KeyValueService* source = is_read_only && stale_source_ != nullptr ? stale_source_ : &service_;
   send_request([source, transaction = std::move(transaction)](
-                   KeyValueService&) { return source->commit(transaction); },
+                   KeyValueService&) { return source->execute(transaction); },
                std::move(done));
 }
 

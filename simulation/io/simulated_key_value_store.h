@@ -28,7 +28,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   void read(const std::string& key, ResultCallback<KeyValue> done) override;
   void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
                  ResultCallback<std::vector<KeyValue>> done) override;
-  void commit(Transaction transaction, ResultCallback<TransactionResult> done) override;
+  void execute(Transaction transaction, ResultCallback<TransactionResult> done) override;
   std::unique_ptr<Watch> watch(const std::string& prefix,
                                Callback<void(const WatchUpdate&)> on_update) override;
   void grant_lease(Duration time_to_live, ResultCallback<LeaseId> done) override;

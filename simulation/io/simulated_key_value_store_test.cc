@@ -7,9 +7,9 @@ namespace {
 
 class SimulatedKeyValueStoreTest : public ::testing::Test {
  protected:
-  absl::StatusOr<TransactionResult> commit_transaction(Transaction transaction) {
+  absl::StatusOr<TransactionResult> execute_transaction(Transaction transaction) {
     std::optional<absl::StatusOr<TransactionResult>> result;
-    client.commit(std::move(transaction), [&](auto reply) { result = std::move(reply); });
+    client.execute(std::move(transaction), [&](auto reply) { result = std::move(reply); });
     EXPECT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
     return result.value_or(absl::UnknownError("no reply"));
   }
@@ -21,15 +21,15 @@ class SimulatedKeyValueStoreTest : public ::testing::Test {
 };
 
 TEST_F(SimulatedKeyValueStoreTest, FailedConditionReturnsTheCurrentValue) {
-  EXPECT_TRUE(commit_transaction({.conditions = {{"a", 0}}, .puts = {{"a", "1"}}})->is_applied);
-  const auto result = commit_transaction({.conditions = {{"a", 0}}, .puts = {{"a", "2"}}});
+  EXPECT_TRUE(execute_transaction({.conditions = {{"a", 0}}, .puts = {{"a", "1"}}})->is_applied);
+  const auto result = execute_transaction({.conditions = {{"a", 0}}, .puts = {{"a", "2"}}});
   EXPECT_FALSE(result->is_applied);
   EXPECT_EQ(result->current.at(0).value, "1");
 }
 
 TEST_F(SimulatedKeyValueStoreTest, LateTransactionIsAppliedAfterItsTimeout) {
   client.get_options().late_request_probability = 1;
-  EXPECT_TRUE(absl::IsDeadlineExceeded(commit_transaction({.puts = {{"a", "1"}}}).status()));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(execute_transaction({.puts = {{"a", "1"}}}).status()));
   EXPECT_EQ(service.read("a").revision, 0);
   scheduler.run_until_idle();
   EXPECT_EQ(service.read("a").value, "1");
@@ -47,8 +47,8 @@ TEST_F(SimulatedKeyValueStoreTest, WatchConvergesDespiteLagAndCompaction) {
     }
   });
   for (int i = 0; i < 200; ++i) {
-    ASSERT_TRUE(commit_transaction({.puts = {{"p/" + std::to_string(i), "v"}, {"other", "v"}},
-                                    .deletes = {"p/" + std::to_string(i - 2)}})
+    ASSERT_TRUE(execute_transaction({.puts = {{"p/" + std::to_string(i), "v"}, {"other", "v"}},
+                                     .deletes = {"p/" + std::to_string(i - 2)}})
                     .ok());
   }
   scheduler.run_until_idle();
@@ -57,9 +57,9 @@ TEST_F(SimulatedKeyValueStoreTest, WatchConvergesDespiteLagAndCompaction) {
 
 TEST_F(SimulatedKeyValueStoreTest, LeaseSurvivesAnOutageAndThenExpires) {
   const LeaseId lease = service.grant_lease(1s);
-  ASSERT_TRUE(commit_transaction({.puts = {{"a", "1", lease}}}).ok());
+  ASSERT_TRUE(execute_transaction({.puts = {{"a", "1", lease}}}).ok());
   service.set_available(false);
-  EXPECT_FALSE(commit_transaction({.deletes = {"a"}}).ok());
+  EXPECT_FALSE(execute_transaction({.deletes = {"a"}}).ok());
   service.set_available(true);
   scheduler.run_for(900ms);
   EXPECT_EQ(service.read("a").value, "1");

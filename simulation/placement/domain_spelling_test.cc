@@ -15,7 +15,7 @@ TEST_F(DomainSpellingTest, SeparatesCopiesInOneDomainOfSeveralStoredSpellings) {
     const std::string key = metadata::get_host_key(host);
     proto::HostRecord record = metadata::decode_value<proto::HostRecord>(etcd.read(key)).value();
     record.set_domain(domain);
-    ASSERT_TRUE(etcd.commit({.puts = {{key, metadata::encode_value(record)}}}).ok());
+    ASSERT_TRUE(etcd.execute({.puts = {{key, metadata::encode_value(record)}}}).ok());
   }
   add_hosts(2);
   scheduler.run_for(120s);

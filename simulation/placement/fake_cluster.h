@@ -109,7 +109,7 @@ class FakeCluster {
     const metadata::VersionedVolume current = read_volume(id);
     proto::VolumeRecord next = current.record;
     change(next);
-    etcd.commit(metadata::make_volume_transaction(current, &next)).IgnoreError();
+    etcd.execute(metadata::make_volume_transaction(current, &next)).IgnoreError();
   }
 
   sim::Scheduler scheduler{1};

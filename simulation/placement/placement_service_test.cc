@@ -35,8 +35,8 @@ TEST_F(PlacementServiceTest, ShowDescribesTheCurrentRecordDespiteWatchLag) {
   const metadata::VersionedVolume deleted = read_volume(get_record("db").id());
   proto::VolumeRecord namesake = deleted.record;
   namesake.set_id(1);
-  ASSERT_TRUE(etcd.commit(metadata::make_volume_transaction(deleted, nullptr)).ok());
-  ASSERT_TRUE(etcd.commit(metadata::make_volume_transaction({}, &namesake)).ok());
+  ASSERT_TRUE(etcd.execute(metadata::make_volume_transaction(deleted, nullptr)).ok());
+  ASSERT_TRUE(etcd.execute(metadata::make_volume_transaction({}, &namesake)).ok());
   EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->volume_id(), 1);
 }
 
@@ -56,7 +56,7 @@ TEST_F(PlacementServiceTest, HostThatRewritesItsRecordDuringACommandIsNotReporte
   add_hosts(4);
   const auto rewrite_record = [this] {
     const std::string key = metadata::get_host_key("host0");
-    ASSERT_TRUE(etcd.commit({.puts = {{key, etcd.read(key).value}}}).ok());
+    ASSERT_TRUE(etcd.execute({.puts = {{key, etcd.read(key).value}}}).ok());
   };
   scheduler.run_for(1s);
   fabric.stall_streams("host0", "placement0", 200ms);

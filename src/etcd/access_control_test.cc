@@ -34,9 +34,9 @@ TEST_F(AccessControlTest, ConfinesHostToItsKeysAcrossRestart) {
        {metadata::get_volume_key(VolumeId(1)), metadata::get_tombstone_key("host10", ReplicaId(1)),
         metadata::get_attachment_key("host10", VolumeId(1)), metadata::get_host_key("host1"),
         metadata::get_watermark_key("host1")}) {
-    EXPECT_EQ(host.commit({.conditions = {{key, 0}}, .puts = {{.key = key}}}).status(),
+    EXPECT_EQ(host.execute({.conditions = {{key, 0}}, .puts = {{.key = key}}}).status(),
               absl::OkStatus());
-    EXPECT_EQ(host.commit({.deletes = {key}}).status(), absl::OkStatus());
+    EXPECT_EQ(host.execute({.deletes = {key}}).status(), absl::OkStatus());
   }
   for (const std::string& key :
        {metadata::get_host_key("host10"), metadata::get_watermark_key("host10"),
@@ -52,8 +52,8 @@ TEST_F(AccessControlTest, ConfinesHostToItsKeysAcrossRestart) {
   bool has_change = false;
   const auto watch = host.get_store().watch(metadata::kHostPrefix, [&](const WatchUpdate& update) {
     has_change = !update.is_snapshot;
-    host.get_store().commit({.puts = {{.key = metadata::get_host_key("host1")}}},
-                            [](const auto&) {});
+    host.get_store().execute({.puts = {{.key = metadata::get_host_key("host1")}}},
+                             [](const auto&) {});
   });
   EXPECT_TRUE(run_until(*reactor, [&] { return has_change; }));
 }

@@ -101,7 +101,7 @@ class EtcdStore final : public KeyValueStore {
                   adapt_callback(lifetime_, std::move(done), convert_page));
   }
 
-  void commit(Transaction transaction, ResultCallback<TransactionResult> done) override {
+  void execute(Transaction transaction, ResultCallback<TransactionResult> done) override {
     client_->call(
         &api::KV::Stub::PrepareAsyncTxn, convert_transaction(transaction),
         adapt_callback(lifetime_, std::move(done),

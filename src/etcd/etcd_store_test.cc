@@ -93,18 +93,18 @@ class EtcdStoreTest : public testing::Test {
 TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
   EXPECT_THAT(client.read("a").value(), FieldsAre("a", "", 0));
   const TransactionResult creation =
-      client.commit({.conditions = {{"a", 0}}, .puts = {{"a", "1"}, {"b", "2"}}}).value();
+      client.execute({.conditions = {{"a", 0}}, .puts = {{"a", "1"}, {"b", "2"}}}).value();
   ASSERT_TRUE(creation.is_applied);
   EXPECT_THAT(client.read("a").value(), FieldsAre("a", "1", creation.revision));
 
   const TransactionResult conflict =
-      client.commit({.conditions = {{"absent", 0}, {"a", 0}}, .deletes = {"b"}}).value();
+      client.execute({.conditions = {{"absent", 0}, {"a", 0}}, .deletes = {"b"}}).value();
   EXPECT_FALSE(conflict.is_applied);
   EXPECT_THAT(conflict.current,
               ElementsAre(FieldsAre("absent", "", 0), FieldsAre("a", "1", creation.revision)));
   EXPECT_EQ(client.read("b").value().value, "2");
 
-  EXPECT_TRUE(client.commit({.conditions = {{"a", creation.revision}}, .deletes = {"b"}})
+  EXPECT_TRUE(client.execute({.conditions = {{"a", creation.revision}}, .deletes = {"b"}})
                   .value()
                   .is_applied);
   EXPECT_EQ(client.read("b").value().revision, 0);
@@ -112,7 +112,7 @@ TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
 
 TEST_F(EtcdStoreTest, ReadsAPrefixInPages) {
   for (const char* key : {"o", "p/1", "p/2", "p/3", "q"}) {
-    ASSERT_TRUE(client.commit({.puts = {{.key = key}}}).ok());
+    ASSERT_TRUE(client.execute({.puts = {{.key = key}}}).ok());
   }
   const auto store = connect_etcd(*reactor, cluster.get_endpoints(), files);
   const auto read_keys = [&](const std::string& first_key) {
@@ -129,7 +129,7 @@ TEST_F(EtcdStoreTest, ReadsAPrefixInPages) {
 
 TEST_F(EtcdStoreTest, DeletesKeysOfExpiredLease) {
   const LeaseId lease = client.grant_lease(2s).value();
-  ASSERT_TRUE(client.commit({.puts = {{"leader", "a", lease}}}).ok());
+  ASSERT_TRUE(client.execute({.puts = {{"leader", "a", lease}}}).ok());
   EXPECT_EQ(client.renew_lease(lease), absl::OkStatus());
   ASSERT_TRUE(run_until(*reactor, [&] { return client.read("leader").value().revision == 0; }));
   EXPECT_TRUE(absl::IsNotFound(client.renew_lease(lease)));
@@ -141,14 +141,14 @@ TEST_F(EtcdStoreTest, WatchDeliversPaginatedSnapshotAndThenChanges) {
     Transaction transaction;
     while (transaction.puts.size() < 100)
       transaction.puts.push_back({.key = fmt::format("p/{}", index++)});
-    ASSERT_TRUE(client.commit(transaction).ok());
+    ASSERT_TRUE(client.execute(transaction).ok());
   }
   const WatchedPrefix prefix(client.get_store(), "p/");
   ASSERT_TRUE(wait_for_key(prefix, "p/0"));
   EXPECT_EQ(prefix.values.size(), kKeyCount);
 
-  ASSERT_TRUE(client.commit({.puts = {{"p0", "outside the prefix"}}, .deletes = {"p/7"}}).ok());
-  const Revision revision = client.commit({.puts = {{"p/new", "1"}}}).value().revision;
+  ASSERT_TRUE(client.execute({.puts = {{"p0", "outside the prefix"}}, .deletes = {"p/7"}}).ok());
+  const Revision revision = client.execute({.puts = {{"p/new", "1"}}}).value().revision;
   ASSERT_TRUE(wait_for_key(prefix, "p/new"));
   EXPECT_THAT(prefix.changes,
               ElementsAre(FieldsAre("p/7", "", 0), FieldsAre("p/new", "1", revision)));
@@ -175,7 +175,7 @@ TEST_F(EtcdStoreTest, WatchResumesAfterRestartWithoutRepeatingChanges) {
 }
 
 TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfNextDeletionWasCompacted) {
-  ASSERT_TRUE(client.commit({.puts = {{"p/kept", "1"}, {"p/deleted", "2"}}}).ok());
+  ASSERT_TRUE(client.execute({.puts = {{"p/kept", "1"}, {"p/deleted", "2"}}}).ok());
   // The watch has a reactor of its own, which does not run during the deletion and compaction.
   const std::unique_ptr<Reactor> watch_reactor = *Reactor::create();
   BlockingStore watch_client(*watch_reactor, cluster.get_endpoints(), files);
@@ -186,7 +186,7 @@ TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfNextDeletionWasCompacted) {
   cluster.start_member(0);
   ASSERT_TRUE(client.wait_until_available());
 
-  ASSERT_TRUE(compact_history(client.commit({.deletes = {"p/deleted"}}).value().revision));
+  ASSERT_TRUE(compact_history(client.execute({.deletes = {"p/deleted"}}).value().revision));
 
   ASSERT_TRUE(run_until(*watch_reactor, [&] { return prefix.values.size() == 1; }));
   EXPECT_THAT(prefix.values, ElementsAre(Pair("p/kept", "1")));
@@ -207,7 +207,7 @@ TEST_F(EtcdStoreTest, WatchChecksForCompactionAfterItsProcessWasSuspended) {
   ASSERT_TRUE(wait_for_updates(1));
   ASSERT_TRUE(client.put("p/a").ok());
   ASSERT_TRUE(wait_for_updates(2));
-  ASSERT_TRUE(compact_history(client.commit({.puts = {{"other", "1"}}}).value().revision));
+  ASSERT_TRUE(compact_history(client.execute({.puts = {{"other", "1"}}}).value().revision));
 
   loop.advance_time(5min);
   ASSERT_TRUE(wait_for_updates(3));
@@ -251,7 +251,7 @@ TEST_F(EtcdStoreTest, DestructionDropsPendingCallbacks) {
     store->read("a", expect_store_exists);
     run_for(*reactor, delay);
     store->renew_lease(1, expect_store_exists);
-    store->commit({.puts = {{.key = "p/a"}}}, expect_store_exists);
+    store->execute({.puts = {{.key = "p/a"}}}, expect_store_exists);
     store.reset();
     run_for(*reactor, delay);
   }
@@ -282,7 +282,7 @@ TEST_F(EtcdStoreTest, ReportsUnusableCertificates) {
   EXPECT_TRUE(absl::IsUnavailable(keyless.read("a").status()));
 }
 
-TEST_F(EtcdStoreTest, ExceededQuotaMakesCommitsUnavailable) {
+TEST_F(EtcdStoreTest, ExceededQuotaMakesTransactionsUnavailable) {
   const TestCluster full_cluster(1, {"--quota-backend-bytes=1"});
   BlockingStore full_store(*reactor, full_cluster.get_endpoints(),
                            full_cluster.get_authority().issue({.name = "client"}));

@@ -109,11 +109,11 @@ class BlockingStore {
   absl::StatusOr<KeyValue> read(const std::string& key) {
     return call<absl::StatusOr<KeyValue>>(&KeyValueStore::read, key);
   }
-  absl::StatusOr<TransactionResult> commit(const Transaction& transaction) {
-    return call<absl::StatusOr<TransactionResult>>(&KeyValueStore::commit, transaction);
+  absl::StatusOr<TransactionResult> execute(const Transaction& transaction) {
+    return call<absl::StatusOr<TransactionResult>>(&KeyValueStore::execute, transaction);
   }
   absl::Status put(const std::string& key, const std::string& value = "value") {
-    return commit({.puts = {{key, value}}}).status();
+    return execute({.puts = {{key, value}}}).status();
   }
   absl::StatusOr<LeaseId> grant_lease(Duration time_to_live) {
     return call<absl::StatusOr<LeaseId>>(&KeyValueStore::grant_lease, time_to_live);

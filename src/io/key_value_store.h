@@ -66,7 +66,7 @@ class KeyValueStore {
   virtual void read_page(const std::string& prefix, const std::string& first_key,
                          size_t max_key_count, ResultCallback<std::vector<KeyValue>> done) = 0;
   // After an error the transaction may have been applied, and may still be applied later.
-  virtual void commit(Transaction transaction, ResultCallback<TransactionResult> done) = 0;
+  virtual void execute(Transaction transaction, ResultCallback<TransactionResult> done) = 0;
   // Calls `on_update` repeatedly, reconnecting by itself. Updates can lag without bound.
   virtual std::unique_ptr<Watch> watch(const std::string& prefix,
                                        Callback<void(const WatchUpdate&)> on_update) = 0;

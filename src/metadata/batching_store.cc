@@ -58,10 +58,10 @@ class CombinedTransaction {
 }  // namespace
 
 void BatchingStore::read(const std::string& key, ResultCallback<KeyValue> done) {
-  commit(make_read_transaction({key}), adapt_read_callback(std::move(done)));
+  execute(make_read_transaction({key}), adapt_read_callback(std::move(done)));
 }
 
-void BatchingStore::commit(Transaction transaction, ResultCallback<TransactionResult> done) {
+void BatchingStore::execute(Transaction transaction, ResultCallback<TransactionResult> done) {
   const bool is_read = is_read_only(transaction);
   const bool has_volume_condition = std::ranges::any_of(
       transaction.conditions,
@@ -103,10 +103,10 @@ void BatchingStore::RequestQueue::send_batch() {
   schedule_batch(requests_.empty() ? kMaxBatchDelay * (1 << (2 * in_flight_count_))
                                    : Duration::zero());
   ++in_flight_count_;
-  store_.commit(std::move(combined).take_transaction(),
-                lifetime_.guard([this, batch = std::move(batch)](const auto& result) mutable {
-                  finish_batch(std::move(batch), result);
-                }));
+  store_.execute(std::move(combined).take_transaction(),
+                 lifetime_.guard([this, batch = std::move(batch)](const auto& result) mutable {
+                   finish_batch(std::move(batch), result);
+                 }));
 }
 
 void BatchingStore::RequestQueue::finish_batch(std::vector<Request> batch,

@@ -36,7 +36,7 @@ class BatchingStore final : public KeyValueStore {
                  ResultCallback<std::vector<KeyValue>> done) override {
     store_.read_page(prefix, first_key, max_key_count, std::move(done));
   }
-  void commit(Transaction transaction, ResultCallback<TransactionResult> done) override;
+  void execute(Transaction transaction, ResultCallback<TransactionResult> done) override;
   std::unique_ptr<Watch> watch(const std::string& prefix,
                                Callback<void(const WatchUpdate&)> on_update) override {
     return store_.watch(prefix, std::move(on_update));

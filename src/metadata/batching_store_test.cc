@@ -20,7 +20,7 @@ class BatchingStoreTest : public testing::Test {
   }
 
   Revision put_value(const std::string& key, const std::string& value) {
-    return etcd.commit({.puts = {{key, value}}})->revision;
+    return etcd.execute({.puts = {{key, value}}})->revision;
   }
   // The results of these two are set while the scheduler runs.
   const absl::StatusOr<KeyValue>& start_read(const std::string& key) {
@@ -31,8 +31,8 @@ class BatchingStoreTest : public testing::Test {
   const absl::StatusOr<TransactionResult>& start_swap(const std::string& key, Revision revision,
                                                       const std::string& value = "swapped") {
     auto& result = swap_results.emplace_back();
-    store->commit({.conditions = {{key, revision}}, .puts = {{key, value}}},
-                  [&result](auto value) { result = std::move(value); });
+    store->execute({.conditions = {{key, revision}}, .puts = {{key, value}}},
+                   [&result](auto value) { result = std::move(value); });
     return result;
   }
   uint64_t count_requests() const { return client.get_request_count() - initial_request_count; }
@@ -89,8 +89,8 @@ TEST_F(BatchingStoreTest, AppliesOneOfTwoSwapsOfTheSameRevision) {
 TEST_F(BatchingStoreTest, SeparatesATransactionFromOneThatWritesItsCondition) {
   int applied_count = 0;
   const auto count_applied = [&](const auto& result) { applied_count += result->is_applied; };
-  store->commit({.conditions = {{"a", 0}}, .puts = {{"b", ""}}}, count_applied);
-  store->commit({.conditions = {{"b", 0}}, .puts = {{"a", ""}}}, count_applied);
+  store->execute({.conditions = {{"a", 0}}, .puts = {{"b", ""}}}, count_applied);
+  store->execute({.conditions = {{"b", 0}}, .puts = {{"a", ""}}}, count_applied);
   scheduler.run_for(1s);
   EXPECT_EQ(applied_count, 1);
 }
@@ -142,8 +142,8 @@ TEST_F(BatchingStoreTest, NeverSendsACallThatExpiredInTheQueue) {
 
 TEST_F(BatchingStoreTest, BacksOffWhileRequestsFail) {
   for (int index = 0; index < 1000; ++index) {
-    store->commit({.puts = {{std::to_string(index), "", /*lease=*/1}}},
-                  [](const auto& result) { EXPECT_FALSE(result.ok()); });
+    store->execute({.puts = {{std::to_string(index), "", /*lease=*/1}}},
+                   [](const auto& result) { EXPECT_FALSE(result.ok()); });
     scheduler.run_for(10ms);
   }
   EXPECT_LE(count_requests(), 25);

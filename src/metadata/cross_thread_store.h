@@ -6,7 +6,7 @@
 
 namespace remora::metadata {
 
-// Lets `loop` read and commit through a store that belongs to `store_loop`, in call order. Watches
+// Lets `loop` read and write through a store that belongs to `store_loop`, in call order. Watches
 // and leases stay on that loop.
 class CrossThreadStore final : public KeyValueStore {
  public:
@@ -21,8 +21,8 @@ class CrossThreadStore final : public KeyValueStore {
                  ResultCallback<std::vector<KeyValue>> done) override {
     forward_call(&KeyValueStore::read_page, std::move(done), prefix, first_key, max_key_count);
   }
-  void commit(Transaction transaction, ResultCallback<TransactionResult> done) override {
-    forward_call(&KeyValueStore::commit, std::move(done), std::move(transaction));
+  void execute(Transaction transaction, ResultCallback<TransactionResult> done) override {
+    forward_call(&KeyValueStore::execute, std::move(done), std::move(transaction));
   }
   std::unique_ptr<Watch> watch(const std::string& /*prefix*/,
                                Callback<void(const WatchUpdate&)> /*on_update*/) override {

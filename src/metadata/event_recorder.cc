@@ -73,7 +73,7 @@ void EventRecorder::write_events() {
     transaction.puts.push_back({node.key(), encode_value(node.mapped())});
     sent_events_.insert(std::move(node));
   }
-  store_.commit(std::move(transaction), lifetime_.guard([this](const auto& result) {
+  store_.execute(std::move(transaction), lifetime_.guard([this](const auto& result) {
     if (!result.ok()) queued_events_.merge(sent_events_);  // Keeps newer replacements.
     sent_events_.clear();
     drop_excess_events();

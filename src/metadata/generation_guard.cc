@@ -120,10 +120,10 @@ void GenerationGuard::require_revision(const std::vector<std::string>& keys, Rev
 
 void GenerationGuard::report_loss(const std::string& key, Revision revision,
                                   const std::string& cause) {
-  commit({.conditions = {{key, revision}}, .deletes = {get_barrier_key()}},
-         [this, cause](const absl::StatusOr<TransactionResult>& result) {
-           if (result.ok() && result->is_applied) handle_confirmed_loss(cause);
-         });
+  execute({.conditions = {{key, revision}}, .deletes = {get_barrier_key()}},
+          [this, cause](const absl::StatusOr<TransactionResult>& result) {
+            if (result.ok() && result->is_applied) handle_confirmed_loss(cause);
+          });
 }
 
 void GenerationGuard::handle_confirmed_loss(const std::string& cause) {
@@ -134,7 +134,7 @@ void GenerationGuard::handle_confirmed_loss(const std::string& cause) {
 }
 
 void GenerationGuard::read(const std::string& key, ResultCallback<KeyValue> done) {
-  commit(make_read_transaction({key}), adapt_read_callback(std::move(done)));
+  execute(make_read_transaction({key}), adapt_read_callback(std::move(done)));
 }
 
 // The page may come from an etcd that has lost data, so it waits for a request that succeeds.
@@ -156,7 +156,7 @@ void GenerationGuard::read_page(const std::string& prefix, const std::string& fi
   store_.read_page(prefix, first_key, max_key_count, lifetime_.guard(std::move(check_page)));
 }
 
-void GenerationGuard::commit(Transaction transaction, ResultCallback<TransactionResult> done) {
+void GenerationGuard::execute(Transaction transaction, ResultCallback<TransactionResult> done) {
   send_request({.transaction = std::move(transaction), .done = std::move(done)});
 }
 
@@ -176,11 +176,11 @@ void GenerationGuard::send_request(Request request) {
   transaction.conditions.push_back(
       {kGenerationKey, status_.ok() ? generation_.revision : kImpossibleRevision});
   if (!status_.ok()) request.assumed_generation.revision = kImpossibleRevision;
-  store_.commit(std::move(transaction),
-                lifetime_.guard([this, request = std::move(request)](auto result) mutable {
-                  result.ok() ? handle_result(std::move(request), *std::move(result))
-                              : request.done(result.status());
-                }));
+  store_.execute(std::move(transaction),
+                 lifetime_.guard([this, request = std::move(request)](auto result) mutable {
+                   result.ok() ? handle_result(std::move(request), *std::move(result))
+                               : request.done(result.status());
+                 }));
 }
 
 void GenerationGuard::handle_result(Request request, TransactionResult result) {
@@ -236,9 +236,9 @@ void GenerationGuard::freeze_generation(Versioned<proto::Generation>& generation
                                         const std::string& cause) {
   generation.record.set_cause(fmt::format("{} found that {}", daemon_name_, cause));
   generation.record.set_is_frozen(true);
-  store_.commit({.conditions = {{kGenerationKey, generation.revision}},
-                 .puts = {{kGenerationKey, encode_value(generation.record)}}},
-                [](const absl::StatusOr<TransactionResult>& /*result*/) {});
+  store_.execute({.conditions = {{kGenerationKey, generation.revision}},
+                  .puts = {{kGenerationKey, encode_value(generation.record)}}},
+                 [](const absl::StatusOr<TransactionResult>& /*result*/) {});
 }
 
 void GenerationGuard::suspend_use(const std::string& cause) {

@@ -16,7 +16,7 @@ Versioned<proto::Generation> decode_generation(const KeyValue& entry);
 
 // A daemon's view of etcd, in which an etcd that has lost data is unavailable.
 //
-// Each read and commit also checks the generation key, atomically, and revisions include the
+// Each read and transaction also checks the generation key, atomically, and revisions include the
 // generation. etcd has lost data if its revision is below that of an earlier result, or if a
 // condition finds a key older than expected. etcd can return a stale read, so a read that shows a
 // loss is repeated through its Raft log. If that confirms the loss, the guard freezes the
@@ -49,7 +49,7 @@ class GenerationGuard final : public KeyValueStore {
   void read(const std::string& key, ResultCallback<KeyValue> done) override;
   void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
                  ResultCallback<std::vector<KeyValue>> done) override;
-  void commit(Transaction transaction, ResultCallback<TransactionResult> done) override;
+  void execute(Transaction transaction, ResultCallback<TransactionResult> done) override;
   std::unique_ptr<Watch> watch(const std::string& prefix,
                                Callback<void(const WatchUpdate&)> on_update) override;
   void grant_lease(Duration time_to_live, ResultCallback<LeaseId> done) override {

@@ -12,7 +12,7 @@ namespace {
 class GenerationGuardTest : public testing::Test {
  protected:
   Revision put(const std::string& key, const std::string& value = "") {
-    return etcd.commit({.puts = {{key, value}}})->revision;
+    return etcd.execute({.puts = {{key, value}}})->revision;
   }
   void open_generation(uint64_t number) {
     proto::Generation generation;
@@ -33,7 +33,7 @@ class GenerationGuardTest : public testing::Test {
   }
   absl::StatusOr<TransactionResult> swap(const std::string& key, Revision revision) {
     return wait_for_result<absl::StatusOr<TransactionResult>>([&](auto done) {
-      guard.commit({.conditions = {{key, revision}}, .puts = {{key, "swapped"}}}, done);
+      guard.execute({.conditions = {{key, revision}}, .puts = {{key, "swapped"}}}, done);
     });
   }
   absl::Status require_revision(Revision revision) {

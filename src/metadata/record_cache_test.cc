@@ -15,7 +15,7 @@ class RecordCacheTest : public ::testing::Test {
   void put_host(uint64_t boot_count) {
     proto::HostRecord host;
     host.set_boot_count(boot_count);
-    ASSERT_TRUE(etcd.commit({.puts = {{"p/a", encode_value(host)}}}).ok());
+    ASSERT_TRUE(etcd.execute({.puts = {{"p/a", encode_value(host)}}}).ok());
   }
 
   sim::Scheduler scheduler{1};
@@ -46,7 +46,7 @@ TEST_F(RecordCacheTest, DelayedReadDoesNotUndoADeletion) {
   cache.read("p/a", [](const auto& entry) { EXPECT_TRUE(entry.ok()); });
   scheduler.run_for(150ms);
   store.get_options() = {};  // The watch overtakes the reply.
-  ASSERT_TRUE(etcd.commit({.deletes = {"p/a"}}).ok());
+  ASSERT_TRUE(etcd.execute({.deletes = {"p/a"}}).ok());
   scheduler.run_until_idle();
   EXPECT_EQ(cache.find("p/a"), nullptr);
   put_host(2);
@@ -58,14 +58,14 @@ TEST_F(RecordCacheTest, SnapshotRemovesDeletedKeys) {
   put_host(1);
   scheduler.run_until_idle();
   store.get_options().compaction_probability = 1;
-  ASSERT_TRUE(etcd.commit({.deletes = {"p/a"}}).ok());
+  ASSERT_TRUE(etcd.execute({.deletes = {"p/a"}}).ok());
   scheduler.run_until_idle();
   EXPECT_THAT(boot_counts, ::testing::ElementsAre(1, 0));
 }
 
 TEST_F(RecordCacheTest, MalformedValueIsAbsent) {
   put_host(1);
-  ASSERT_TRUE(etcd.commit({.puts = {{"p/a", "malformed value"}}}).ok());
+  ASSERT_TRUE(etcd.execute({.puts = {{"p/a", "malformed value"}}}).ok());
   scheduler.run_until_idle();
   EXPECT_EQ(cache.find("p/a"), nullptr);
 }

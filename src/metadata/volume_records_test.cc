@@ -22,11 +22,11 @@ class VolumeRecordsTest : public ::testing::Test {
       member.set_replica_id(id);
       member.set_host(fmt::format("host{}", id));
     }
-    commit_next();
+    store_next_record();
   }
 
-  void commit_next() {
-    const auto result = etcd.commit(make_volume_transaction(current, &next));
+  void store_next_record() {
+    const auto result = etcd.execute(make_volume_transaction(current, &next));
     ASSERT_TRUE(result.ok() && result->is_applied);
     current = {next, result->revision};
   }
@@ -45,18 +45,18 @@ class VolumeRecordsTest : public ::testing::Test {
 
 TEST_F(VolumeRecordsTest, CreationFailsIfTheNameExists) {
   next.set_id(8);
-  EXPECT_FALSE(etcd.commit(make_volume_transaction({}, &next))->is_applied);
+  EXPECT_FALSE(etcd.execute(make_volume_transaction({}, &next))->is_applied);
 }
 
 TEST_F(VolumeRecordsTest, SwapFromAnOldRevisionFails) {
   const VersionedVolume stale = current;
-  commit_next();
-  EXPECT_FALSE(etcd.commit(make_volume_transaction(stale, &next))->is_applied);
+  store_next_record();
+  EXPECT_FALSE(etcd.execute(make_volume_transaction(stale, &next))->is_applied);
 }
 
 TEST_F(VolumeRecordsTest, RemovedMemberGetsATombstone) {
   next.mutable_members()->RemoveLast();
-  commit_next();
+  store_next_record();
   EXPECT_THAT(list_keys(kOrderPrefix),
               UnorderedElementsAre(get_tombstone_key("host2", ReplicaId(2))));
 }
@@ -64,32 +64,32 @@ TEST_F(VolumeRecordsTest, RemovedMemberGetsATombstone) {
 TEST_F(VolumeRecordsTest, AttachmentKeysFollowAHandover) {
   next.mutable_attachment()->set_host("host1");
   next.mutable_successor()->mutable_attachment()->set_host("host2");
-  commit_next();
+  store_next_record();
   EXPECT_THAT(list_keys(kOrderPrefix), UnorderedElementsAre(get_attachment_key("host1", kVolume),
                                                             get_attachment_key("host2", kVolume)));
   next.mutable_attachment()->set_host("host2");
   next.clear_successor();
-  commit_next();
+  store_next_record();
   EXPECT_THAT(list_keys(kOrderPrefix), UnorderedElementsAre(get_attachment_key("host2", kVolume)));
 }
 
 TEST_F(VolumeRecordsTest, AttachmentKeyIsRewrittenForANewEpochOnly) {
   const std::string key = get_attachment_key("host1", kVolume);
   next.mutable_attachment()->set_host("host1");
-  commit_next();
+  store_next_record();
   next.set_last_end(5);
-  commit_next();
+  store_next_record();
   EXPECT_LT(etcd.read(key).revision, current.revision);
   next.set_epoch(2);
-  commit_next();
+  store_next_record();
   EXPECT_EQ(etcd.read(key).revision, current.revision);
   EXPECT_LT(etcd.read(get_volume_name_key("db")).revision, current.revision);
 }
 
 TEST_F(VolumeRecordsTest, DeletionLeavesOnlyTombstones) {
   next.mutable_attachment()->set_host("host1");
-  commit_next();
-  ASSERT_TRUE(etcd.commit(make_volume_transaction(current, nullptr))->is_applied);
+  store_next_record();
+  ASSERT_TRUE(etcd.execute(make_volume_transaction(current, nullptr))->is_applied);
   EXPECT_THAT(list_keys(kRootPrefix),
               UnorderedElementsAre(get_tombstone_key("host1", ReplicaId(1)),
                                    get_tombstone_key("host2", ReplicaId(2))));

@@ -43,8 +43,9 @@ class PlacementContent final : public Content {
       : store_(store), address_(std::move(address)), client_(loop, network, store) {}
 
   absl::Status collect_metrics(ReactorBridge& bridge, MetricSet& metrics) override {
-    const auto probe = bridge.call<TransactionResult>(
-        [this](auto done) { store_.commit(placement::make_probe_transaction(), std::move(done)); });
+    const auto probe = bridge.call<TransactionResult>([this](auto done) {
+      store_.execute(placement::make_probe_transaction(), std::move(done));
+    });
     metrics.add_gauge("placement_etcd_up", "1 if this instance can write to etcd.", probe.ok());
     if (probe.ok()) {
       metrics.add_gauge("placement_metadata_frozen", "1 while etcd's records await a recovery.",

@@ -29,7 +29,7 @@ SocketStream::SocketStream(Reactor& reactor, State state, StreamQuotas* quotas)
   if (state.input.empty()) return;
   copy_bytes(std::as_bytes(std::span(state.input)),
              input_.reserve_space(state.input.size()).data());
-  input_.commit_space(state.input.size());
+  input_.extend_contents(state.input.size());
 }
 
 SocketStream::~SocketStream() {
@@ -172,7 +172,7 @@ void SocketStream::receive_input() {
   } else if (tls_) {
     status = tls_->decrypt(ciphertext.bytes().first(size_bytes), input_, socket_output_);
   } else {
-    input_.commit_space(size_bytes);
+    input_.extend_contents(size_bytes);
   }
   if (!status.ok()) {
     close_stream(std::move(status));

@@ -16,9 +16,9 @@ size_t count_bytes(std::span<const iovec> vectors);
 // Contiguous, so that a handler can parse messages in place.
 class InputBuffer {
  public:
-  // Returns at least `size_bytes` of space after the contents, to be filled and then committed.
+  // Returns at least `size_bytes` of space after the contents, to fill before extend_contents().
   MutableBytes reserve_space(size_t size_bytes);
-  void commit_space(size_t size_bytes) { end_offset_ += size_bytes; }
+  void extend_contents(size_t size_bytes) { end_offset_ += size_bytes; }
   // Keeps the bytes valid even if this object is destroyed. Requires a non-empty buffer.
   Buffer share_contents() const { return storage_.slice(begin_offset_, get_size_bytes()); }
   void consume(size_t size_bytes);

@@ -47,7 +47,7 @@ absl::Status TlsSession::decrypt(Bytes ciphertext, InputBuffer& plaintext, Outpu
     const MutableBytes space = plaintext.reserve_space(input_.size() + kMaxRecordBytes);
     size_t size_bytes = 0;
     if (SSL_read_ex(ssl_.get(), space.data(), space.size(), &size_bytes) == 1) {
-      plaintext.commit_space(size_bytes);
+      plaintext.extend_contents(size_bytes);
     } else if ((SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0 ||
                !SSL_want_read(ssl_.get())) {
       return make_tls_error();

@@ -137,10 +137,10 @@ void AttachmentTable::release_leases(Callback<void()> done) {
   run_in_parallel(entries_, release_lease, std::move(done));
 }
 
-void AttachmentTable::sync_members() {
+void AttachmentTable::send_heartbeats() {
   for (const auto& [id, entry] : entries_) {
     Owner* owner = entry.attachment->get_owner();
-    if (owner != nullptr && owner->get_epoch() != Epoch()) owner->sync_members();
+    if (owner != nullptr && owner->get_epoch() != Epoch()) owner->send_heartbeats();
   }
 }
 

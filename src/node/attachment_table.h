@@ -31,7 +31,7 @@ class AttachmentTable {
   // wait for a lease. `done` runs once the records show that, which may be at once or never.
   void release_leases(Callback<void()> done);
   // Lets each owner find its member on a store of this host that has opened.
-  void sync_members();
+  void send_heartbeats();
 
   Attachment* find_attachment(AttachmentId id) const;
   // Returns an attachment of the volume for which `predicate` holds, or null.

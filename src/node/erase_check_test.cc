@@ -30,8 +30,8 @@ class EraseCheckTest : public testing::Test {
       member.set_is_excluded(host == excluded_host);
       member.set_role(proto::ROLE_FULL);
     }
-    ASSERT_TRUE(etcd.commit({.puts = {{metadata::get_volume_key(kVolumeId),
-                                       metadata::encode_value(record)}}})
+    ASSERT_TRUE(etcd.execute({.puts = {{metadata::get_volume_key(kVolumeId),
+                                        metadata::encode_value(record)}}})
                     .ok());
   }
 

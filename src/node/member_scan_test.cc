@@ -25,8 +25,8 @@ TEST(MemberScanTest, FindsEachMemberOfTheHostOnceWithOneRequestPerPage) {
       record.add_members()->set_host("host1");
       expected_ids.emplace_back(id);
     }
-    ASSERT_TRUE(etcd.commit({.puts = {{metadata::get_volume_key(VolumeId(id)),
-                                       metadata::encode_value(record)}}})
+    ASSERT_TRUE(etcd.execute({.puts = {{metadata::get_volume_key(VolumeId(id)),
+                                        metadata::encode_value(record)}}})
                     .ok());
   }
   const Lifetime lifetime;

@@ -105,7 +105,7 @@ void Node::handle_store_change() {
   } else if (services_) {
     for (size_t index = 0; index < threads_.io.size(); ++index) {
       services_->workers.post_task(
-          index, [](IoWorker& worker) { worker.get_attachments().sync_members(); });
+          index, [](IoWorker& worker) { worker.get_attachments().send_heartbeats(); });
     }
     register_host();
   } else if (stores_.is_opening_complete()) {

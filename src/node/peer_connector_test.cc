@@ -14,7 +14,7 @@ class PeerConnectorTest : public rpc::RpcFixture {
     proto::HostRecord record;
     record.set_address(address);
     ASSERT_TRUE(
-        etcd.commit({.puts = {{metadata::get_host_key(name), metadata::encode_value(record)}}})
+        etcd.execute({.puts = {{metadata::get_host_key(name), metadata::encode_value(record)}}})
             .ok());
   }
 

@@ -69,16 +69,16 @@ class FuzzedNode {
     member.set_replica_id(1);
     member.set_host("host");
     member.set_store_id(node_->get_stores().begin()->first.value());
-    REMORA_CHECK(etcd_.commit(metadata::make_volume_transaction({}, &record)).ok());
+    REMORA_CHECK(etcd_.execute(metadata::make_volume_transaction({}, &record)).ok());
     *addressed_request_.mutable_replica() = metadata::make_replica_address(VolumeId(1), member);
-    send_request(rpc::kSync, addressed_request_.SerializeAsString(), {});
+    send_request(rpc::kHeartbeat, addressed_request_.SerializeAsString(), {});
     REMORA_CHECK(status_->ok());
   }
 
   void send_fuzzed_request(FuzzedDataProvider& input) {
     const rpc::RawMethod method = input.PickValueInArray<rpc::RawMethod>(
-        {rpc::kAppend, rpc::kRead, rpc::kSync, rpc::kReadTail, rpc::kFill, rpc::kPrepareHandover,
-         rpc::kRelease, rpc::kForwardRead});
+        {rpc::kAppend, rpc::kRead, rpc::kHeartbeat, rpc::kReadTail, rpc::kFill,
+         rpc::kPrepareHandover, rpc::kRelease, rpc::kForwardRead});
     // Most requests get the replica's address, so that they pass the identity check. It is field 1
     // of every message that has one.
     std::string body;
@@ -123,7 +123,7 @@ class FuzzedNode {
   RefusingExporter exporter_;
   std::optional<Node> node_;
   rpc::Channel channel_{process_, "host", [this] { return network_.connect("host:1", "host"); }};
-  proto::SyncRequest addressed_request_;
+  proto::HeartbeatRequest addressed_request_;
   std::optional<absl::Status> status_;
 };
 

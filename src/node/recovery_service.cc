@@ -57,7 +57,7 @@ void RecoveryService::publish_address() {
   etcd_.read(metadata::get_address_key(host.name()),
              lifetime_.guard([this, value = metadata::encode_value(host)](const auto& entry) {
                if (!entry.ok() || entry->value == value) return;
-               etcd_.commit(
+               etcd_.execute(
                    {.conditions = {{entry->key, entry->revision}}, .puts = {{entry->key, value}}},
                    [](const absl::StatusOr<TransactionResult>& /*result*/) {});
              }));

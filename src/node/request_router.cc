@@ -54,7 +54,7 @@ void RequestRouter::add_store_handlers(rpc::Server& server) {
   const auto add_methods = [&](const auto&... methods) {
     (add_forwarder(server, methods, forward), ...);
   };
-  add_methods(rpc::kSync, rpc::kReadTail, rpc::kInspectTail, rpc::kFill, rpc::kInspectReplica,
+  add_methods(rpc::kHeartbeat, rpc::kReadTail, rpc::kInspectTail, rpc::kFill, rpc::kInspectReplica,
               rpc::kProbeReplica);
 }
 
@@ -69,10 +69,10 @@ void RequestRouter::add_volume_handlers(rpc::Server& server) {
   const auto add_methods = [&](const auto&... methods) {
     (add_forwarder(server, methods, forward), ...);
   };
-  add_methods(rpc::kHostAttach, rpc::kHostDetach, rpc::kHostPrepareMigration,
-              rpc::kHostCommitMigration, rpc::kHostCancelMigration, rpc::kAwaitSwitchover,
-              rpc::kHostUpdateVolume, rpc::kChangeMembers, rpc::kCountConnections,
-              rpc::kPrepareHandover, rpc::kRelease, rpc::kForwardRead, rpc::kReadTap);
+  add_methods(rpc::kHostAttach, rpc::kHostDetach, rpc::kHostPrepareMigration, rpc::kHostSwitchOver,
+              rpc::kHostCancelMigration, rpc::kAwaitSwitchover, rpc::kHostUpdateVolume,
+              rpc::kChangeMembers, rpc::kCountConnections, rpc::kPrepareHandover, rpc::kRelease,
+              rpc::kForwardRead, rpc::kReadTap);
 }
 
 Network::AcceptCallback RequestRouter::find_destination(const rpc::Route& route) {

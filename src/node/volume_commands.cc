@@ -64,18 +64,17 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
   add_handler(rpc::kHostCancelMigration, &VolumeCommands::cancel_migration);
   add_handler(rpc::kAwaitSwitchover, &VolumeCommands::await_switchover);
   add_handler(rpc::kHostUpdateVolume, &VolumeCommands::update_volume);
-  server.add_handler(rpc::kHostCommitMigration, [this](const auto& request,
-                                                       rpc::Responder responder) {
+  server.add_handler(rpc::kHostSwitchOver, [this](const auto& request, rpc::Responder responder) {
     // A migration's pause does not include etcd.
     Attachment* prepared = attachments_.find_attachment(
         VolumeId(request.volume_id()), [](const Attachment& other) { return other.is_prepared(); });
     if (prepared != nullptr && !request.is_abort() &&
         prepared->get_identity().id() == request.observed_ownership().successor_id() &&
         host_.loop.get_time() < get_deadline(host_, request)) {
-      return commit_handover(*prepared, std::move(responder));
+      return start_switchover(*prepared, std::move(responder));
     }
     if (request.has_record()) return migrate_directly(request, std::move(responder));
-    run_with_record(request, std::move(responder), &VolumeCommands::commit_migration);
+    run_with_record(request, std::move(responder), &VolumeCommands::handle_switchover);
   });
   server.add_handler(rpc::kChangeMembers, [this](const auto& request, rpc::Responder responder) {
     change_members(request, std::move(responder));
@@ -168,16 +167,16 @@ void VolumeCommands::prepare_migration(const proto::HostMigrationRequest& reques
   (*attachment)->await_preparation(make_attachment_reply(**attachment, std::move(responder)));
 }
 
-void VolumeCommands::commit_migration(const proto::HostMigrationRequest& request,
-                                      const metadata::VersionedVolume& volume,
-                                      rpc::Responder responder) {
+void VolumeCommands::handle_switchover(const proto::HostMigrationRequest& request,
+                                       const metadata::VersionedVolume& volume,
+                                       rpc::Responder responder) {
   Attachment* current = find_live_attachment(volume.record.attachment());
   if (current != nullptr && !current->get_identity().is_internal()) {
     return current->await_serving(make_attachment_reply(*current, std::move(responder)));
   }
   const auto attachment = open_destination(request, volume.record);
   if (!attachment.ok()) return responder.fail(attachment.status());
-  commit_handover(**attachment, std::move(responder));
+  start_switchover(**attachment, std::move(responder));
 }
 
 // The request's record may be outdated. The source refuses the handover if the owner has changed,
@@ -185,7 +184,7 @@ void VolumeCommands::commit_migration(const proto::HostMigrationRequest& request
 void VolumeCommands::migrate_directly(const proto::HostMigrationRequest& request,
                                       rpc::Responder responder) {
   if (Attachment* repeated = find_direct_successor(request.record())) {
-    return commit_handover(*repeated, std::move(responder));
+    return start_switchover(*repeated, std::move(responder));
   }
   const absl::Status status = check_migration(host_, request, request.record());
   if (!status.ok()) return responder.fail(status);
@@ -196,7 +195,7 @@ void VolumeCommands::migrate_directly(const proto::HostMigrationRequest& request
   attachment.await_serving([this, &attachment](const absl::Status& result) {
     if (result.ok()) attachments_.adopt_owner_settings(attachment);
   });
-  commit_handover(attachment, std::move(responder));
+  start_switchover(attachment, std::move(responder));
 }
 
 Attachment* VolumeCommands::find_direct_successor(const proto::VolumeRecord& record) const {
@@ -205,7 +204,7 @@ Attachment* VolumeCommands::find_direct_successor(const proto::VolumeRecord& rec
   });
 }
 
-void VolumeCommands::commit_handover(Attachment& attachment, rpc::Responder responder) {
+void VolumeCommands::start_switchover(Attachment& attachment, rpc::Responder responder) {
   attachments_.get_reporter(AttachmentId(attachment.get_identity().id())).handle_migrate_command();
   attachment.request_handover();
   attachment.await_serving(make_attachment_reply(attachment, std::move(responder)));

@@ -24,8 +24,8 @@ class VolumeCommands {
                      const metadata::VersionedVolume& volume, rpc::Responder responder);
   void prepare_migration(const proto::HostMigrationRequest& request,
                          const metadata::VersionedVolume& volume, rpc::Responder responder);
-  void commit_migration(const proto::HostMigrationRequest& request,
-                        const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void handle_switchover(const proto::HostMigrationRequest& request,
+                         const metadata::VersionedVolume& volume, rpc::Responder responder);
   void cancel_migration(const proto::HostCancelRequest& request,
                         const metadata::VersionedVolume& volume, rpc::Responder responder);
   void await_switchover(const proto::VolumeRequest& request,
@@ -38,7 +38,7 @@ class VolumeCommands {
                                                const proto::VolumeRecord& record);
   void migrate_directly(const proto::HostMigrationRequest& request, rpc::Responder responder);
   Attachment* find_direct_successor(const proto::VolumeRecord& record) const;
-  void commit_handover(Attachment& attachment, rpc::Responder responder);
+  void start_switchover(Attachment& attachment, rpc::Responder responder);
   Attachment* find_live_attachment(const proto::Attachment& identity) const;
   proto::Attachment make_identity(bool is_internal) const;
   StatusCallback make_attachment_reply(Attachment& attachment, rpc::Responder responder) const;

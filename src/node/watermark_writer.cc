@@ -52,7 +52,7 @@ void WatermarkWriter::fence_watermark(const KeyValue& entry) {
   if (!previous.ok()) return on_counted_(previous.status());
   proto::HostWatermark next = *previous;
   next.set_boot_count(previous->boot_count() + 1);
-  key_values_.commit(
+  key_values_.execute(
       {.conditions = {{key_, entry.revision}}, .puts = {{key_, metadata::encode_value(next)}}},
       lifetime_.guard([this, previous = VersionedWatermark{*previous, entry.revision}](
                           const absl::StatusOr<TransactionResult>& result) {
@@ -101,10 +101,10 @@ void WatermarkWriter::start_write() {
     transaction.deletes.push_back(metadata::get_tombstone_key(host_name_, id));
   }
   is_writing_ = true;
-  key_values_.commit(std::move(transaction),
-                     lifetime_.guard([this, write = std::move(write)](const auto& result) {
-                       finish_write(write, result);
-                     }));
+  key_values_.execute(std::move(transaction),
+                      lifetime_.guard([this, write = std::move(write)](const auto& result) {
+                        finish_write(write, result);
+                      }));
 }
 
 void WatermarkWriter::finish_write(const Write& write,

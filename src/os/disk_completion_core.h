@@ -1,5 +1,5 @@
 // A disk with one hardware queue completes every request on one core, where a kernel thread then
-// issues the flush of each synced write. A thread that computes there stalls all commits for up to
+// issues the flush of each synced write. A thread that computes there stalls all batches for up to
 // a scheduler tick, whatever its policy or priority; see journal/tail-latency.md.
 #pragma once
 

@@ -12,8 +12,8 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                {.on_cache_update = [this] { start_if_ready(); },
                 .on_host_change = std::bind_front(&Leader::handle_host_change, this),
                 .on_volume_report =
-                    [this](VolumeId volume, bool is_newly_unsettled) {
-                      if (is_elected_) reconciler_.handle_volume_report(volume, is_newly_unsettled);
+                    [this](VolumeId volume, bool is_newly_suspect) {
+                      if (is_elected_) reconciler_.handle_volume_report(volume, is_newly_suspect);
                     }}),
       catalog_(
           store_, hosts_,

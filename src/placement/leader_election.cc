@@ -57,9 +57,9 @@ void LeaderElection::handle_lease_result(const absl::StatusOr<LeaseId>& lease) {
 // The watch reports the outcome. An attempt that fails is repeated after the next renewal.
 void LeaderElection::claim_key() {
   if (lease_ == 0 || !vacant_revision_) return;
-  store_.commit({.conditions = {{metadata::kLeaderKey, *vacant_revision_}},
-                 .puts = {{metadata::kLeaderKey, metadata::encode_value(identity_), lease_}}},
-                [](const absl::StatusOr<TransactionResult>& /*result*/) {});
+  store_.execute({.conditions = {{metadata::kLeaderKey, *vacant_revision_}},
+                  .puts = {{metadata::kLeaderKey, metadata::encode_value(identity_), lease_}}},
+                 [](const absl::StatusOr<TransactionResult>& /*result*/) {});
 }
 
 void LeaderElection::set_leading(bool is_leading) {

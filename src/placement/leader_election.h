@@ -12,7 +12,7 @@ namespace remora::placement {
 // Campaigns for the leader key, which is held under a lease.
 //
 // An instance stops leading only when it sees that another holds the key. While etcd is
-// unreachable it continues to lead, so that prepared migrations can still be committed.
+// unreachable it continues to lead, so that prepared migrations can still switch over.
 class LeaderElection {
  public:
   // `on_change` runs when this instance starts (true) or stops (false) leading. If the key names

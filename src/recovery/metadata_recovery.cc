@@ -125,19 +125,19 @@ void MetadataRecovery::freeze_generation() {
   auto generation = metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey));
   generation.record.set_is_frozen(true);
   generation.record.set_cause("a recovery has started");
-  store_.commit({.conditions = {{metadata::kGenerationKey, generation.revision}},
-                 .puts = {{metadata::kGenerationKey, metadata::encode_value(generation.record)}}},
-                lifetime_.guard([this](const absl::StatusOr<TransactionResult>& result) {
-                  if (!result.ok()) return retry_round(result.status());
-                  if (!result->is_applied) return retry_round(make_superseded_error());
-                  lock_revision_ = result->revision;
-                  generation_ = rebuilt_.report.generation();
-                  spdlog::info("sealing {} hosts for generation {}", inventories_.size(),
-                               generation_);
-                  deadline_ = loop_.get_time() + kPhaseTimeout;
-                  inventories_.clear();
-                  start_round();
-                }));
+  store_.execute({.conditions = {{metadata::kGenerationKey, generation.revision}},
+                  .puts = {{metadata::kGenerationKey, metadata::encode_value(generation.record)}}},
+                 lifetime_.guard([this](const absl::StatusOr<TransactionResult>& result) {
+                   if (!result.ok()) return retry_round(result.status());
+                   if (!result->is_applied) return retry_round(make_superseded_error());
+                   lock_revision_ = result->revision;
+                   generation_ = rebuilt_.report.generation();
+                   spdlog::info("sealing {} hosts for generation {}", inventories_.size(),
+                                generation_);
+                   deadline_ = loop_.get_time() + kPhaseTimeout;
+                   inventories_.clear();
+                   start_round();
+                 }));
 }
 
 void MetadataRecovery::plan_transactions() {
@@ -168,7 +168,7 @@ void MetadataRecovery::write_next_transaction() {
   }
   Transaction transaction = std::move(transactions_.front());
   transactions_.pop_front();
-  commit_with_retries(std::move(transaction), [this](const TransactionResult& result) {
+  execute_with_retries(std::move(transaction), [this](const TransactionResult& result) {
     result.is_applied ? write_next_transaction() : finish(make_superseded_error());
   });
 }
@@ -177,26 +177,26 @@ void MetadataRecovery::open_generation() {
   proto::Generation generation;
   generation.set_number(generation_);
   const std::string value = metadata::encode_value(generation);
-  commit_with_retries({.conditions = {{metadata::kGenerationKey, lock_revision_}},
-                       .puts = {{metadata::kGenerationKey, value}}},
-                      [this, value](const TransactionResult& result) {
-                        // An attempt that timed out may have been applied.
-                        const bool is_open =
-                            result.is_applied || result.current.at(0).value == value;
-                        is_open ? finish(rebuilt_.report) : finish(make_superseded_error());
-                      });
+  execute_with_retries({.conditions = {{metadata::kGenerationKey, lock_revision_}},
+                        .puts = {{metadata::kGenerationKey, value}}},
+                       [this, value](const TransactionResult& result) {
+                         // An attempt that timed out may have been applied.
+                         const bool is_open =
+                             result.is_applied || result.current.at(0).value == value;
+                         is_open ? finish(rebuilt_.report) : finish(make_superseded_error());
+                       });
 }
 
-void MetadataRecovery::commit_with_retries(Transaction transaction,
-                                           Callback<void(const TransactionResult&)> done) {
-  store_.commit(
+void MetadataRecovery::execute_with_retries(Transaction transaction,
+                                            Callback<void(const TransactionResult&)> done) {
+  store_.execute(
       transaction, lifetime_.guard([this, transaction, done = std::move(done)](
                                        const absl::StatusOr<TransactionResult>& result) mutable {
         if (result.ok()) return done(*result);
         if (loop_.get_time() >= deadline_) return finish(result.status());
         loop_.start_timer(loop_.get_time() + kRoundInterval,
                           lifetime_.guard([this, transaction, done = std::move(done)]() mutable {
-                            commit_with_retries(std::move(transaction), std::move(done));
+                            execute_with_retries(std::move(transaction), std::move(done));
                           }));
       }));
 }

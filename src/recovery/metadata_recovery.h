@@ -41,7 +41,7 @@ class MetadataRecovery {
   void plan_transactions();
   void write_next_transaction();
   void open_generation();
-  void commit_with_retries(Transaction transaction, Callback<void(const TransactionResult&)> done);
+  void execute_with_retries(Transaction transaction, Callback<void(const TransactionResult&)> done);
   void finish(absl::StatusOr<proto::RecoveryReport> result);
 
   EventLoop& loop_;

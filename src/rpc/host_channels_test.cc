@@ -81,7 +81,7 @@ TEST_F(HostChannelsTest, LocalHandlerMayCallItsOwnChannelUnderBackpressure) {
     server->adopt(server_process, std::move(streams.second));
     return std::move(streams.first);
   });
-  server->add_raw_handler(kSync, [&](Payload request, Responder responder) {
+  server->add_raw_handler(kHeartbeat, [&](Payload request, Responder responder) {
     local.call_raw(kRead, request, kNoTimeout,
                    [responder = std::move(responder)](const absl::Status&, Payload reply) mutable {
                      responder.reply(reply);
@@ -89,7 +89,7 @@ TEST_F(HostChannelsTest, LocalHandlerMayCallItsOwnChannelUnderBackpressure) {
   });
   std::string replies;
   for (char fill = 'a'; fill <= 'j'; ++fill) {
-    local.call_raw(kSync, {.data = view_text(std::string(kMiB, fill))}, kNoTimeout,
+    local.call_raw(kHeartbeat, {.data = view_text(std::string(kMiB, fill))}, kNoTimeout,
                    [&](const absl::Status&, Payload reply) {
                      replies += copy_text(reply.data).substr(kMiB - 1);
                    });

@@ -60,7 +60,7 @@ class StartMaintenanceRequest;
 class StoreCopyActivity;
 class StoreCopyLimits;
 class StoreRequest;
-class SyncRequest;
+class HeartbeatRequest;
 class VerifyVolumeResponse;
 class VolumeActivityRequest;
 class VolumeAttachments;
@@ -104,7 +104,7 @@ struct Method : RawMethod {};
 // Host to host. Id 0 is reserved for the channel's keepalive.
 inline constexpr RawMethod kAppend{1, "append", kHosts};
 inline constexpr RawMethod kRead{2, "read", kHosts};
-inline constexpr Method<proto::SyncRequest, proto::ReplicaReport> kSync{{3, "sync", kHosts}};
+inline constexpr Method<proto::HeartbeatRequest, proto::ReplicaReport> kHeartbeat{{3, "heartbeat", kHosts}};
 inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kReadTail{{4, "read tail", kHosts}};
 inline constexpr Method<proto::ForwardedReadRequest, proto::Empty> kForwardRead{{5, "forward read", kHosts}};
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kProbeReplica{{104, "probe replica", kHosts}};
@@ -119,7 +119,7 @@ inline constexpr Method<proto::HostAttachRequest, proto::AttachmentInfo> kHostAt
 inline constexpr Method<proto::HostDetachRequest, proto::Empty> kHostDetach{{35, "detach", kAdministrators}};
 inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostPrepareMigration{{36, "prepare migration", kAdministrators}};
 // Prepares first if needed. Returns once the destination serves I/O, before it updates the record.
-inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostCommitMigration{{37, "commit migration", kAdministrators}};
+inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostSwitchOver{{37, "commit migration", kAdministrators}};
 // To the owner: revokes the preparation. Fails with kAborted if the owner has already released.
 inline constexpr Method<proto::HostCancelRequest, proto::Empty> kHostCancelMigration{{38, "cancel migration", kAdministrators}};
 // To the successor: returns once the record shows any switchover that has begun.

@@ -22,13 +22,14 @@ class ServerTest : public RpcFixture {
 
 TEST_F(ServerTest, HandlerErrorArrivesUnchanged) {
   const absl::Status error = absl::NotFoundError("volume db does not exist");
-  server->add_raw_handler(kSync, [&](Payload, Responder responder) { responder.finish(error); });
-  EXPECT_EQ(call_and_wait(kSync), error);
+  server->add_raw_handler(kHeartbeat,
+                          [&](Payload, Responder responder) { responder.finish(error); });
+  EXPECT_EQ(call_and_wait(kHeartbeat), error);
 }
 
 TEST_F(ServerTest, RejectsUnknownMethodAndKeepsConnection) {
-  EXPECT_EQ(call_and_wait(kSync),
-            absl::UnimplementedError(R"("sync" call to host1 failed: unknown method_id=3)"));
+  EXPECT_EQ(call_and_wait(kHeartbeat),
+            absl::UnimplementedError(R"("heartbeat" call to host1 failed: unknown method_id=3)"));
   EXPECT_TRUE(call_and_wait(kRead).ok());
   EXPECT_EQ(connection_count, 1);
 }
@@ -63,16 +64,16 @@ TEST_F(ServerTest, DestroyedOrOverwrittenResponderFailsItsCall) {
 }
 
 TEST_F(ServerTest, OversizedReplyFailsItsCall) {
-  server->add_raw_handler(kSync, [](Payload, Responder responder) {
+  server->add_raw_handler(kHeartbeat, [](Payload, Responder responder) {
     responder.reply({.data = view_text(std::string(kMaxFrameBytes, 'd'))});
   });
-  EXPECT_TRUE(absl::IsResourceExhausted(call_and_wait(kSync)));
+  EXPECT_TRUE(absl::IsResourceExhausted(call_and_wait(kHeartbeat)));
 }
 
 TEST_F(ServerTest, HandlerMayDestroyServerWhileRespondersRemain) {
-  server->add_raw_handler(kSync, [this](Payload, Responder) { server.reset(); });
+  server->add_raw_handler(kHeartbeat, [this](Payload, Responder) { server.reset(); });
   start_call(kAppend, "before");
-  start_call(kSync, "destroys");
+  start_call(kHeartbeat, "destroys");
   start_call(kAppend, "after");
   ASSERT_TRUE(wait_for_results(3));
   ASSERT_EQ(responders.size(), 1);
@@ -102,14 +103,14 @@ TEST_F(ServerTest, PausesInputWhilePeerDoesNotRead) {
   constexpr size_t kRequestCount = 20;
   const std::string data(kMiB, 'd');
   size_t handled_count = 0;
-  server->add_raw_handler(kSync, [&](Payload, Responder responder) {
+  server->add_raw_handler(kHeartbeat, [&](Payload, Responder responder) {
     ++handled_count;
     responder.reply({.data = view_text(data)});
   });
   RawPeer peer(open_stream());
   peer.stream->pause_input();
   for (RequestId id(1); id.value() <= kRequestCount; ++id) {
-    write_frame(*peer.stream, {.code = kSync.id, .request_id = id});
+    write_frame(*peer.stream, {.code = kHeartbeat.id, .request_id = id});
   }
   scheduler.run_for(1min);
   EXPECT_LE(handled_count, Server::kMaxQueuedBytes / data.size() + 1);

@@ -242,7 +242,7 @@ TEST_F(CleanerTest, FullStoreServesReadsAndMetadataAndRecoversByDiscard) {
   const uint64_t block_count = write_until_refused_permanently();
   EXPECT_GT(block_count, kCapacityBlocks * 85 / 100);
   EXPECT_TRUE(store->get_usage().is_nearly_full());
-  // More commits than the whole reserve holds, and slow checkpoints.
+  // More batches than the whole reserve holds, and slow checkpoints.
   map_state.max_latency = 500ms;
   for (uint64_t epoch = 2; epoch < 2000; ++epoch) {
     get_replica().raise_promised_epoch(Epoch(epoch));
@@ -283,12 +283,12 @@ TEST_F(CleanerTest, SlowReadKeepsItsSegmentFromReuse) {
   EXPECT_EQ(result, IoError::kNone);
 }
 
-// The smallest store that cleans in full batches, with one segment of log per checkpoint.
+// The smallest store that cleans in full rounds, with one segment of log per checkpoint.
 class LargeStoreCleanerTest : public CleanerTest {
  protected:
   static constexpr uint64_t kLargeSegmentCount = 2048;
   static constexpr uint64_t kSegmentBlocks = kMinSegmentBytes / kBlockBytes;
-  static constexpr uint32_t kWriteBlocks = 10;  // Six commits fill a segment.
+  static constexpr uint32_t kWriteBlocks = 10;  // Six batches fill a segment.
   static constexpr uint64_t kExtentCount =
       kLargeSegmentCount * kSegmentBlocks * 8 / 10 / kWriteBlocks;
 

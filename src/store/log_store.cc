@@ -180,7 +180,7 @@ class LogStore final : public Store {
     parts_->checkpointer.initialize(std::move(superblock), std::move(checkpoint));
   }
 
-  // The new nonce invalidates the commits behind a torn one. Returns the first unused segment.
+  // The new nonce invalidates the batches behind a torn one. Returns the first unused segment.
   SegmentIndex start_log(LogCursor cursor) {
     cursor.nonce = draw_id();
     parts_->log.start(cursor);

@@ -166,7 +166,7 @@ TEST_F(LogStoreTest, RecreatedReplicaHasNoneOfDeletedReplicasData) {
   EXPECT_TRUE(list(get_replica()).empty());
 }
 
-TEST_F(LogStoreTest, CheckpointWaitsForCommitsThatItRefersTo) {
+TEST_F(LogStoreTest, CheckpointWaitsForBatchesThatItRefersTo) {
   disk.get_options().latency = {1s, 1s};
   bool is_acknowledged = false;
   const RecordHeader header = make_header(0, 1, RecordKind::kData);

@@ -47,7 +47,7 @@ TEST_F(ReplicaLabelTest, LabelOfAnySizeSurvivesReplayAndCheckpoint) {
 
 TEST_F(ReplicaLabelTest, CrashKeepsTheOldLabelOrTheNewOne) {
   const std::string old_label(100, 'a');
-  const std::string new_label(20000, 'b');  // Spans several commits.
+  const std::string new_label(20000, 'b');  // Spans several batches.
   for (Duration delay = 1us; delay < 100ms; delay *= 2) {
     get_replica().set_label(old_label);
     ASSERT_EQ(flush(get_replica()), IoError::kNone);

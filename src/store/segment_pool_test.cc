@@ -171,7 +171,7 @@ TEST_F(SegmentPoolTest, DiscardFreesSpaceInAFullFileSystem) {
   expect_resumed_store();
 }
 
-TEST_F(SegmentPoolTest, CommitThatFindsNoSpaceIsRepeated) {
+TEST_F(SegmentPoolTest, BatchThatFindsNoSpaceIsRepeated) {
   file.reserves_space = false;
   file.free_block_count = 0;
   bool was_full = false;

@@ -74,20 +74,20 @@ void fuzz_superblock(std::string_view input) {
   decode_superblock(slots).IgnoreError();
 }
 
-void fuzz_commit(std::string_view input) {
+void fuzz_batch(std::string_view input) {
   const Address address = kGeometry.get_address(1);
-  decode_commit_header(copy_to_blocks(input, 0, 1), 0, address);
-  const CommitHeader header{
+  decode_batch_header(copy_to_blocks(input, 0, 1), 0, address);
+  const BatchHeader header{
       .address = address,
       .record_bytes = static_cast<uint16_t>(std::min(input.size(), kMaxRecordBytes)),
       .data_block_count = 3};
-  absl::StatusOr<DecodedCommit> commit =
-      decode_commit(header, copy_to_blocks(input, sizeof(header), 4));
-  if (!commit.ok()) return;
+  absl::StatusOr<DecodedBatch> batch =
+      decode_batch(header, copy_to_blocks(input, sizeof(header), 4));
+  if (!batch.ok()) return;
   LoadedStore store;
   store.checkpoint.replicas.emplace_back(kKey, proto::ReplicaCheckpoint())
       .second.set_chunk_count(4);
-  store.log.commits.push_back(*std::move(commit));
+  store.log.batches.push_back(*std::move(batch));
   recover(std::move(store));
 }
 
@@ -116,7 +116,7 @@ void fuzz_map_rows(std::string_view input) {
 
 // The first byte selects the parser.
 void fuzz_target(std::string_view input) {
-  static constexpr std::array kTargets{fuzz_superblock, fuzz_commit, fuzz_replica_row,
+  static constexpr std::array kTargets{fuzz_superblock, fuzz_batch, fuzz_replica_row,
                                        fuzz_map_rows};
   if (!input.empty())
     kTargets.at(static_cast<uint8_t>(input[0]) % kTargets.size())(input.substr(1));

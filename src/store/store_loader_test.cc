@@ -10,8 +10,8 @@ using testing::HasSubstr;
 
 class StoreLoaderTest : public StoreFixture {
  protected:
-  // Leaves each block in a commit of its own, after the last checkpoint.
-  void write_commits(uint64_t count, uint32_t block_count = 1) {
+  // Leaves each block in a batch of its own, after the last checkpoint.
+  void write_batches(uint64_t count, uint32_t block_count = 1) {
     map_state.max_latency = 1000h;
     for (uint64_t index = 0; index < count; ++index) {
       ASSERT_EQ(write(index * block_count, block_count), IoError::kNone);
@@ -52,16 +52,16 @@ class StoreLoaderTest : public StoreFixture {
     return sequences;
   }
 
-  CommitHeader read_commit_header(uint64_t offset_bytes) {
+  BatchHeader read_batch_header(uint64_t offset_bytes) {
     std::vector<std::byte> block(kBlockBytes);
     disk.get_image().read(offset_bytes, block);
     Bytes bytes = block;
-    return consume_struct<CommitHeader>(bytes).value_or(CommitHeader());
+    return consume_struct<BatchHeader>(bytes).value_or(BatchHeader());
   }
 };
 
 TEST_F(StoreLoaderTest, RefusesStoreOfAnotherHost) {
-  write_commits(1);
+  write_batches(1);
   crash();
   options.host_name = "host2";
   expect_refusal("data file belongs to host 'host1', not to host 'host2'");
@@ -95,7 +95,7 @@ TEST_F(StoreLoaderTest, RefusesDiskWithTooFewSegments) {
 }
 
 TEST_F(StoreLoaderTest, UnreadableDiskIsNotFormatted) {
-  write_commits(1);
+  write_batches(1);
   crash();
   disk.get_options().read_failure_probability = 1;
   EXPECT_EQ(open().code(), absl::StatusCode::kUnavailable);
@@ -105,7 +105,7 @@ TEST_F(StoreLoaderTest, UnreadableDiskIsNotFormatted) {
 }
 
 TEST_F(StoreLoaderTest, EmptyMapDatabaseIsDamage) {
-  write_commits(1);
+  write_batches(1);
   crash();
   map_state.rows.clear();
   expect_damage();
@@ -120,7 +120,7 @@ TEST_F(StoreLoaderTest, RefusesToFormatDataFileOfAnotherHost) {
 }
 
 TEST_F(StoreLoaderTest, MissingDataFileIsDamage) {
-  write_commits(1);
+  write_batches(1);
   restart();
   crash();
   disk.get_image() = {};
@@ -129,7 +129,7 @@ TEST_F(StoreLoaderTest, MissingDataFileIsDamage) {
 
 TEST_F(StoreLoaderTest, MapDatabaseOneCheckpointBehindIsDamage) {
   const SimulatedMapState snapshot = map_state;
-  write_commits(1);
+  write_batches(1);
   restart();
   crash();
   map_state = snapshot;
@@ -138,7 +138,7 @@ TEST_F(StoreLoaderTest, MapDatabaseOneCheckpointBehindIsDamage) {
 
 TEST_F(StoreLoaderTest, DataFileOneCheckpointBehindIsDamage) {
   const sim::DiskImage snapshot = disk.get_image();
-  write_commits(1);
+  write_batches(1);
   restart();
   crash();
   disk.get_image() = snapshot;
@@ -146,7 +146,7 @@ TEST_F(StoreLoaderTest, DataFileOneCheckpointBehindIsDamage) {
 }
 
 TEST_F(StoreLoaderTest, CorruptReplicaRowIsDamage) {
-  write_commits(1);
+  write_batches(1);
   restart();
   crash();
   ++map_state.rows.lower_bound("R")->second.back();
@@ -154,7 +154,7 @@ TEST_F(StoreLoaderTest, CorruptReplicaRowIsDamage) {
 }
 
 TEST_F(StoreLoaderTest, SurvivesLossOfEitherSuperblockSlot) {
-  write_commits(1);
+  write_batches(1);
   for (const uint64_t slot : {0, 1}) {
     disk.get_image().flip_bit((slot * kBlockBytes) + 30);
     restart();
@@ -162,13 +162,13 @@ TEST_F(StoreLoaderTest, SurvivesLossOfEitherSuperblockSlot) {
   }
 }
 
-TEST_F(StoreLoaderTest, CorruptHeaderOfDurableCommitIsDamage) {
-  constexpr uint64_t kCommitCount = 6;  // Two in each segment.
-  write_commits(kCommitCount, kMaxTransferBlocks);
+TEST_F(StoreLoaderTest, CorruptHeaderOfDurableBatchIsDamage) {
+  constexpr uint64_t kBatchCount = 6;  // Two in each segment.
+  write_batches(kBatchCount, kMaxTransferBlocks);
   crash();
   const sim::DiskImage image = disk.get_image();
   const SimulatedMapState map_snapshot = map_state;
-  for (uint64_t index = 0; index + 1 < kCommitCount; ++index) {
+  for (uint64_t index = 0; index + 1 < kBatchCount; ++index) {
     SCOPED_TRACE(index);
     disk.get_image() = image;
     map_state = map_snapshot;
@@ -178,8 +178,8 @@ TEST_F(StoreLoaderTest, CorruptHeaderOfDurableCommitIsDamage) {
   }
 }
 
-TEST_F(StoreLoaderTest, CorruptDataOfDurableCommitIsOneDamagedBlock) {
-  write_commits(3);
+TEST_F(StoreLoaderTest, CorruptDataOfDurableBatchIsOneDamagedBlock) {
+  write_batches(3);
   disk.get_image().flip_bit(find_copies(1).at(0));
   restart();
   ASSERT_EQ(store->get_watermark().store_id, store_id);
@@ -188,8 +188,8 @@ TEST_F(StoreLoaderTest, CorruptDataOfDurableCommitIsOneDamagedBlock) {
   EXPECT_EQ(read_block(1), IoError::kDamaged);
 }
 
-TEST_F(StoreLoaderTest, CorruptDataOfLastCommitIsOneDamagedBlockOnceAttested) {
-  write_commits(2);
+TEST_F(StoreLoaderTest, CorruptDataOfLastBatchIsOneDamagedBlockOnceAttested) {
+  write_batches(2);
   scheduler.run_for(2 * LogAttester::kDelay);
   disk.get_image().flip_bit(find_copies(1).at(0));
   restart();
@@ -198,8 +198,8 @@ TEST_F(StoreLoaderTest, CorruptDataOfLastCommitIsOneDamagedBlockOnceAttested) {
   EXPECT_EQ(read_block(0), IoError::kNone);
 }
 
-TEST_F(StoreLoaderTest, CorruptHeaderOfLastCommitIsDamageAfterACleanShutdown) {
-  write_commits(2);
+TEST_F(StoreLoaderTest, CorruptHeaderOfLastBatchIsDamageAfterACleanShutdown) {
+  write_batches(2);
   close_store();
   crash();
   disk.get_image().flip_bit(find_copies(1).at(0) - kBlockBytes + 60);
@@ -207,7 +207,7 @@ TEST_F(StoreLoaderTest, CorruptHeaderOfLastCommitIsDamageAfterACleanShutdown) {
 }
 
 TEST_F(StoreLoaderTest, CorruptAttestationAloneLosesNothing) {
-  write_commits(2);
+  write_batches(2);
   scheduler.run_for(2 * LogAttester::kDelay);
   disk.get_image().flip_bit((kAttestationAddress.value() * kBlockBytes) + 30);
   restart();
@@ -216,15 +216,15 @@ TEST_F(StoreLoaderTest, CorruptAttestationAloneLosesNothing) {
 }
 
 TEST_F(StoreLoaderTest, IdleLogIsAttestedOnce) {
-  write_commits(1);
+  write_batches(1);
   const uint64_t write_count = disk.get_counters().synced_write_count;
   scheduler.run_for(20 * LogAttester::kDelay);
   EXPECT_EQ(disk.get_counters().synced_write_count, write_count + 1);
 }
 
-TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {
-  write_commits(1);
-  // Two commits in flight, of which the first is torn. The large record closes the second.
+TEST_F(StoreLoaderTest, BatchBehindTornOneNeverReturns) {
+  write_batches(1);
+  // Two batches in flight, of which the first is torn. The large record closes the second.
   disk.get_options().latency = {1ms, 1ms};
   for (const uint64_t block : {1, 2, 32}) {
     const RecordHeader header = make_header(block, block < 32 ? 1 : 32, RecordKind::kData);
@@ -234,7 +234,7 @@ TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {
   }
   scheduler.run_for(1ms);
   disk.get_image().flip_bit(find_copies(1).at(0));
-  // The third commit is in flight, and would show that the first was durable.
+  // The third batch is in flight, and would show that the first was durable.
   const sim::DiskImage image = disk.get_image();
   crash();
   disk.get_image() = image;
@@ -242,16 +242,16 @@ TEST_F(StoreLoaderTest, CommitBehindTornOneNeverReturns) {
   ASSERT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(2)));
 
   last_sequence = Sequence(1);
-  ASSERT_EQ(write(1, 1), IoError::kNone);  // Replaces exactly the torn commit.
+  ASSERT_EQ(write(1, 1), IoError::kNone);  // Replaces exactly the torn batch.
   ASSERT_EQ(find_copies(1).at(0) + (2 * kBlockBytes), find_copies(2).at(0));
   restart();
   EXPECT_EQ(get_received_sequences(), SequenceSet(Sequence(1), Sequence(3)));
 }
 
-TEST_F(StoreLoaderTest, GuestDataThatImitatesCommitIsNotReplayed) {
-  write_commits(1);
-  // Everything but the secret nonce is right: it claims that the commit which holds it was durable.
-  CommitHeader header = read_commit_header(find_copies(0).at(0) - kBlockBytes);
+TEST_F(StoreLoaderTest, GuestDataThatImitatesBatchIsNotReplayed) {
+  write_batches(1);
+  // Everything but the secret nonce is right: it claims that the batch which holds it was durable.
+  BatchHeader header = read_batch_header(find_copies(0).at(0) - kBlockBytes);
   const uint64_t enclosing_offset = (header.address.value() + 2) * kBlockBytes;
   header = {.nonce = store_id.value(),
             .position = header.position + 2,
@@ -259,13 +259,13 @@ TEST_F(StoreLoaderTest, GuestDataThatImitatesCommitIsNotReplayed) {
             .address = header.address + 3,
             .next_segment = header.next_segment};
   std::vector<std::byte> imitation(kBlockBytes);
-  encode_commit_header(header, imitation);
+  encode_batch_header(header, imitation);
   const std::array checksums{compute_checksum(imitation)};
   const RecordView record{make_header(1, 1, RecordKind::kData), checksums, imitation};
   const IoError error = run_operation(
       [&](auto done) { ASSERT_EQ(get_replica().append(record, done), IoError::kNone); });
   ASSERT_EQ(error, IoError::kNone);
-  ASSERT_EQ(read_commit_header(enclosing_offset + kBlockBytes).position, header.position);
+  ASSERT_EQ(read_batch_header(enclosing_offset + kBlockBytes).position, header.position);
   disk.get_image().flip_bit(enclosing_offset);
   restart();
   ASSERT_EQ(store->get_watermark().store_id, store_id);

@@ -9,8 +9,8 @@ constexpr size_t kSliceRecords = 128;
 
 std::map<ReplicaKey, uint64_t> find_synced_fill_numbers(const RecoveredLog& log) {
   std::map<ReplicaKey, uint64_t> fill_numbers;
-  for (const DecodedCommit& commit : log.commits) {
-    for (const LogRecord& record : commit.records) {
+  for (const DecodedBatch& batch : log.batches) {
+    for (const LogRecord& record : batch.records) {
       if (const auto* entry = std::get_if<FillSyncedEntry>(&record.entry)) {
         fill_numbers[record.replica_key] = entry->fill_number;
       }
@@ -70,8 +70,8 @@ absl::StatusOr<bool> StoreRecovery::recover_slice() {
     status = restore_replica();
   } else if (next_group_ != rows_.get_groups().end()) {
     status = restore_groups();
-  } else if (next_commit_ < store_.log.commits.size()) {
-    status = replay_commits();
+  } else if (next_batch_ < store_.log.batches.size()) {
+    status = replay_batches();
   } else {
     retain_segment(segments_, store_.checkpoint.header.log_segment());
     return true;
@@ -124,18 +124,18 @@ absl::Status StoreRecovery::restore_groups() {
   return absl::OkStatus();
 }
 
-absl::Status StoreRecovery::replay_commits() {
-  for (size_t count = 0; count < kSliceRecords && next_commit_ < store_.log.commits.size();) {
-    const DecodedCommit& commit = store_.log.commits[next_commit_++];
-    retain_segment(segments_, store_.geometry.get_segment(commit.header.address));
-    for (const LogRecord& record : commit.records) {
+absl::Status StoreRecovery::replay_batches() {
+  for (size_t count = 0; count < kSliceRecords && next_batch_ < store_.log.batches.size();) {
+    const DecodedBatch& batch = store_.log.batches[next_batch_++];
+    retain_segment(segments_, store_.geometry.get_segment(batch.header.address));
+    for (const LogRecord& record : batch.records) {
       if (get_fill_number(record.entry) > synced_fill_numbers_[record.replica_key]) continue;
       if (!replay_record(store_.geometry, record, segments_, replicas_)) {
         return absl::DataLossError(fmt::format("log commit {} has an invalid record for replica {}",
-                                               commit.header.position, record.replica_key));
+                                               batch.header.position, record.replica_key));
       }
     }
-    count += 1 + commit.records.size();
+    count += 1 + batch.records.size();
   }
   return absl::OkStatus();
 }

@@ -19,7 +19,7 @@ class StoreRecovery {
   absl::Status restore_segments();
   absl::Status restore_replica();
   absl::Status restore_groups();
-  absl::Status replay_commits();
+  absl::Status replay_batches();
 
   const LoadedStore& store_;
   const ResidentRows& rows_;
@@ -29,7 +29,7 @@ class StoreRecovery {
   size_t next_segment_ = 0;
   size_t next_replica_ = 0;
   ResidentRows::Groups::const_iterator next_group_;
-  size_t next_commit_ = 0;
+  size_t next_batch_ = 0;
 };
 
 }  // namespace remora::store

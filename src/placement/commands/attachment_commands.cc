@@ -36,7 +36,7 @@ void AttachmentCommands::attach_volume(const proto::AttachVolumeRequest& request
     attach_on_host(volume, request, deadline, std::move(done));
   };
   auto read_volume = [this, request, attach](const HostView* /*host*/, AttachmentCallback done) {
-    read_settled_volume(context_, request.name(), on_success(std::move(done), attach));
+    read_current_volume(context_, request.name(), on_success(std::move(done), attach));
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
 }
@@ -72,7 +72,7 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
     if (*action == OwnershipAction::kNone) return done(proto::Empty());
     detach_with_retries(volume.record, *action, deadline, std::move(done));
   };
-  read_settled_volume(context_, request.name(), on_success(std::move(done), detach));
+  read_current_volume(context_, request.name(), on_success(std::move(done), detach));
 }
 
 // The client cannot repeat the command, because it might end a later attachment.
@@ -93,7 +93,7 @@ void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record,
     context_.loop.start_timer(
         context_.loop.get_time() + kDetachRetryDelay,
         lifetime_.guard([this, name = record.name(), retry = std::move(retry)]() mutable {
-          read_settled_volume(context_, name, std::move(retry));
+          read_current_volume(context_, name, std::move(retry));
         }));
   };
   attempt_detach(
@@ -144,7 +144,7 @@ void AttachmentCommands::list_attachments(const proto::NamedVolumeRequest& reque
                          ResultCallback<proto::VolumeAttachments> done) {
     describe_attachments(context_, volume.record, std::move(done));
   };
-  read_settled_volume(context_, request.name(), on_success(std::move(done), describe));
+  read_current_volume(context_, request.name(), on_success(std::move(done), describe));
 }
 
 }  // namespace remora::placement

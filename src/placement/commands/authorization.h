@@ -95,7 +95,7 @@ void authorize_command(Context context, const PeerIdentity& caller, const rpc::R
       if (owner.is_up || !context.monitor.is_registered(owner.name)) return decide(&owner);
       context.monitor.refresh_host(owner.name, std::move(decide));
     };
-    read_settled_volume(context, request.name(), on_success(std::move(done), check_volume));
+    read_current_volume(context, request.name(), on_success(std::move(done), check_volume));
   } else {
     done(policy.make_denial(fmt::format("call \"{}\"", method.name)));
   }

@@ -52,7 +52,7 @@ void CopyLimiter::limit_copies(const proto::CopyLimits& request,
                   cache_.merge(metadata::kCopyLimitsKey, {next.record, result.revision});
                   done(next.record);
                 };
-                context_.store.commit(
+                context_.store.execute(
                     {.conditions = {{metadata::kCopyLimitsKey, next.revision}},
                      .puts = {{metadata::kCopyLimitsKey, metadata::encode_value(next.record)}}},
                     lifetime_.guard(on_success(std::move(done), finish_swap)));
@@ -65,7 +65,7 @@ void CopyLimiter::apply_limits(const proto::CopyLimits& limits) {
   schedule_round(0s);
   if (!is_leading_ || was_paused == limits.is_paused()) return;
   reconciler_.get_admission().visit_copies([this](VolumeId volume, const Copy& /*copy*/) {
-    reconciler_.handle_volume_report(volume, /*is_newly_unsettled=*/false);
+    reconciler_.handle_volume_report(volume, /*is_newly_suspect=*/false);
   });
 }
 

@@ -47,7 +47,7 @@ void HostCommands::write_policy(const std::string& host, const proto::HostPolicy
     context_.monitor.merge_policy(host, {policy, result.revision});
     done(absl::OkStatus());
   };
-  context_.store.commit(
+  context_.store.execute(
       {.puts = {{metadata::get_host_policy_key(host), metadata::encode_value(policy)}}},
       lifetime_.guard(on_success(std::move(done), merge_policy)));
 }
@@ -84,7 +84,7 @@ void HostCommands::unregister_if_empty(const HostView& host, ReadinessReply done
   maintenance_.erase_entry(
       host.name, [this, &host, done = std::move(done)](const absl::Status& status) mutable {
         if (!status.ok()) return done(status);
-        context_.store.commit(
+        context_.store.execute(
             {.deletes = {metadata::get_host_key(host.name)}},
             lifetime_.guard(on_success(std::move(done), [](const auto& /*result*/, auto done) {
               done(make_ready_result());

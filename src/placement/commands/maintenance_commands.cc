@@ -136,7 +136,7 @@ void MaintenanceCommands::await_switchovers(Callback<void()> done) {
     }
   };
   const auto read_volume = [this](const std::string& name, const auto& finish) {
-    read_settled_volume(context_, name, [finish](const auto& /*volume*/) { finish(); });
+    read_current_volume(context_, name, [finish](const auto& /*volume*/) { finish(); });
   };
   visit_in_slices(context_.loop, lifetime_, context_.monitor.list_hosts(), kHostsPerSlice,
                   add_prepared_volumes, [=, done = std::move(done)]() mutable {

@@ -67,7 +67,7 @@ void MigrationCommands::read_and_migrate(OwnershipCommand command,
     migrate_with_record(command, request, volume.record, deadline, std::move(done));
   };
   auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
-    read_settled_volume(context_, request.name(), on_success(std::move(done), migrate));
+    read_current_volume(context_, request.name(), on_success(std::move(done), migrate));
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
 }
@@ -120,7 +120,7 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
   }
   request.set_is_abort(is_abort);
   const auto& method =
-      action == kPrepareDestination ? rpc::kHostPrepareMigration : rpc::kHostCommitMigration;
+      action == kPrepareDestination ? rpc::kHostPrepareMigration : rpc::kHostSwitchOver;
   request_ownership(context_, host, method, request, record, deadline, kHandoverTimeout,
                     std::move(done));
 }
@@ -132,7 +132,7 @@ void MigrationCommands::abort_migration(const proto::NamedVolumeRequest& request
     run_abort_action(choose_action(OwnershipCommand::kAbort, volume.record), volume.record,
                      deadline, std::move(done));
   };
-  read_settled_volume(context_, request.name(), on_success(std::move(done), abort));
+  read_current_volume(context_, request.name(), on_success(std::move(done), abort));
 }
 
 void MigrationCommands::run_abort_action(const absl::StatusOr<OwnershipAction>& action,
@@ -160,7 +160,7 @@ void MigrationCommands::cancel_preparation(const proto::VolumeRecord& record,
       kHandoverTimeout,
       [this, name = record.name(), resume, done = std::move(done)](auto result) mutable {
         if (!absl::IsAborted(result.status())) return done(std::move(result));
-        read_settled_volume(context_, name, on_success(std::move(done), resume));
+        read_current_volume(context_, name, on_success(std::move(done), resume));
       });
 }
 

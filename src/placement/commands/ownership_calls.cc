@@ -13,7 +13,7 @@ proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
 
 }  // namespace
 
-void read_settled_volume(Context context, const std::string& name,
+void read_current_volume(Context context, const std::string& name,
                          ResultCallback<VersionedVolume> done) {
   auto await_switchover = [context](VersionedVolume volume, ResultCallback<VersionedVolume> done) {
     // The watch may have overtaken the read, and ended the note of a direct handover.

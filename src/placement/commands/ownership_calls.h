@@ -15,7 +15,7 @@ inline constexpr Duration kOptionalCallTimeout = 1s;
 
 // Reads a volume's record for a command. A destination answers a migration before it updates the
 // record, so if the record has a successor, this first waits for any switchover that has begun.
-void read_settled_volume(Context context, const std::string& name,
+void read_current_volume(Context context, const std::string& name,
                          ResultCallback<VersionedVolume> done);
 
 // Returns a callback that brings the cached record up to date, then calls `done`.

@@ -78,20 +78,20 @@ void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
                                   const HostView* first_host, StatusReply done) {
   const auto members = plan_initial_members(context_.hosts, first_host);
   if (members.ok() && std::ssize(*members) > kCopyCount) {
-    return commit_creation(request, *members, {}, std::move(done));
+    return execute_creation(request, *members, {}, std::move(done));
   }
   context_.monitor.refresh_all_hosts([this, request, first_host, done = std::move(done)]() mutable {
     const auto members = plan_initial_members(context_.hosts, first_host);
     if (!members.ok()) return done(members.status());
-    commit_creation(request, *members, {}, std::move(done));
+    execute_creation(request, *members, {}, std::move(done));
   });
 }
 
 // An attempt that timed out may still be applied. It must not bring back a deleted volume, so each
 // requires that no volume has been deleted since it was sent.
-void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
-                                     const std::vector<Addition>& members,
-                                     std::set<VolumeId> attempted_ids, StatusReply done) {
+void VolumeCommands::execute_creation(const proto::CreateVolumeRequest& request,
+                                      const std::vector<Addition>& members,
+                                      std::set<VolumeId> attempted_ids, StatusReply done) {
   const proto::VolumeRecord record = make_record(context_, request, members);
   attempted_ids.emplace(record.id());
   context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
@@ -99,7 +99,7 @@ void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
                            const absl::StatusOr<TransactionResult>& result) mutable {
     context_.hosts.count_members(record, -1);
     if (!result.ok() && std::ssize(attempted_ids) < kMaxCreationAttempts) {
-      return commit_creation(request, members, attempted_ids, std::move(done));
+      return execute_creation(request, members, attempted_ids, std::move(done));
     }
     if (!result.ok()) {
       return done(absl::UnknownError(fmt::format("volume '{}' may or may not have been created: {}",
@@ -109,7 +109,7 @@ void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
     if (result->current.at(1).revision == 0) {
       last_deletion_revision_ = result->current.at(2).revision;
       attempted_ids.erase(VolumeId(record.id()));
-      return commit_creation(request, members, attempted_ids, std::move(done));
+      return execute_creation(request, members, attempted_ids, std::move(done));
     }
     const auto name = metadata::decode_value<proto::VolumeName>(result->current.at(1));
     if (!name.ok() || !attempted_ids.contains(VolumeId(name->volume_id()))) {
@@ -122,7 +122,7 @@ void VolumeCommands::commit_creation(const proto::CreateVolumeRequest& request,
   };
   Transaction transaction = metadata::make_volume_transaction({}, &record);
   transaction.conditions.push_back({metadata::kLastDeletionKey, last_deletion_revision_});
-  context_.store.commit(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+  context_.store.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
 }
 
 void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusReply done) {
@@ -147,7 +147,7 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, Emp
                               attempt_deletion(id, deletion, std::move(done));
                             });
   };
-  read_settled_volume(context_, request.name(), on_success(std::move(done), start_deletion));
+  read_current_volume(context_, request.name(), on_success(std::move(done), start_deletion));
 }
 
 // The host of a remaining attachment ends it when it sees its key disappear.
@@ -168,18 +168,18 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
           absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
                                          record.name(), kMaxDeletionAttempts)));
     }
-    auto commit_if_unserved = [this, current, deletion,
+    auto delete_if_unserved = [this, current, deletion,
                                done = std::move(done)](const absl::Status& status) mutable {
       if (!status.ok()) return done(status);
-      commit_deletion(*current, deletion, std::move(done));
+      execute_deletion(*current, deletion, std::move(done));
     };
-    check_unserved(context_, record, std::move(commit_if_unserved));
+    check_unserved(context_, record, std::move(delete_if_unserved));
   });
 }
 
 // A takeover changes the record before it serves, which fails the transaction.
-void VolumeCommands::commit_deletion(const VersionedVolume& volume, Deletion deletion,
-                                     EmptyCallback done) {
+void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion deletion,
+                                      EmptyCallback done) {
   if (absl::Status status = deletion.deadline.check(); !status.ok()) return done(status);
   Transaction transaction = metadata::make_volume_transaction(volume, nullptr);
   transaction.puts.push_back({.key = metadata::kLastDeletionKey});
@@ -188,7 +188,7 @@ void VolumeCommands::commit_deletion(const VersionedVolume& volume, Deletion del
     if (result.ok() && result->is_applied) return done(proto::Empty());
     attempt_deletion(id, deletion, std::move(done));
   };
-  context_.store.commit(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+  context_.store.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
 }
 
 void VolumeCommands::update_volume(const proto::VolumeUpdate& update,
@@ -224,7 +224,7 @@ void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, Statu
 
 void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
                                    ResultCallback<proto::VerifyVolumeResponse> done) {
-  read_settled_volume(context_, request.name(),
+  read_current_volume(context_, request.name(),
                       on_success(std::move(done), [this](VersionedVolume volume, auto done) {
                         verify_copies(context_, std::move(volume.record), std::move(done));
                       }));

@@ -45,12 +45,12 @@ class VolumeCommands {
   void choose_hosts(const proto::CreateVolumeRequest& request, const HostView* first_host,
                     StatusReply done);
   // `attempted_ids` are those of earlier attempts whose outcome is unknown.
-  void commit_creation(const proto::CreateVolumeRequest& request,
-                       const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,
-                       StatusReply done);
+  void execute_creation(const proto::CreateVolumeRequest& request,
+                        const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,
+                        StatusReply done);
   void reply_to_creation(const VersionedVolume& volume, StatusReply done);
   void attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done);
-  void commit_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
+  void execute_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
 
   Context context_;
   Reconciler& reconciler_;

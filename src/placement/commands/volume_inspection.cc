@@ -48,7 +48,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
  private:
   void read_record() {
     cached_revision_.reset();
-    read_settled_volume(context_, name_, [self = shared_from_this()](auto volume) {
+    read_current_volume(context_, name_, [self = shared_from_this()](auto volume) {
       if (!volume.ok()) return self->done_(volume.status());
       self->record_ = std::move(volume->record);
       self->inspect_members();

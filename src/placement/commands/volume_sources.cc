@@ -21,7 +21,7 @@ void find_volume_sources(Context context, const std::string& name,
     }
     done(std::move(sources));
   };
-  read_settled_volume(context, name, on_success(std::move(done), add_hosts));
+  read_current_volume(context, name, on_success(std::move(done), add_hosts));
 }
 
 }  // namespace remora::placement

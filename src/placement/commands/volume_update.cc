@@ -29,7 +29,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
 
   // The read also makes a prepared destination reload the record.
   void read_record() {
-    read_settled_volume(context_, update_.name(), [self = shared_from_this()](const auto& volume) {
+    read_current_volume(context_, update_.name(), [self = shared_from_this()](const auto& volume) {
       volume.ok() ? self->handle_record(*volume) : self->done_(volume.status());
     });
   }
@@ -56,12 +56,12 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     // The internal attachment that follows passes the record to the replicas. The swap token stays,
     // because the last owner may still be resolving its detach.
     next.set_needs_repair(next.opened_epoch() != 0);
-    context_.store.commit(metadata::make_volume_transaction(volume, &next),
-                          lifetime_.guard([self = shared_from_this()](const auto& result) {
-                            self->handle_attempt(result.ok() && !result->is_applied
-                                                     ? make_conflict_error()
-                                                     : result.status());
-                          }));
+    context_.store.execute(metadata::make_volume_transaction(volume, &next),
+                           lifetime_.guard([self = shared_from_this()](const auto& result) {
+                             self->handle_attempt(result.ok() && !result->is_applied
+                                                      ? make_conflict_error()
+                                                      : result.status());
+                           }));
   }
 
   void call_owner(const proto::VolumeRecord& record) {

@@ -21,7 +21,7 @@ double get_share(const HostView& host, uint64_t bytes) {
          static_cast<double>(std::max<uint64_t>(host.get_capacity_bytes(), 1));
 }
 
-double get_usage(const HostView* host) { return get_share(*host, host->get_committed_bytes()); }
+double get_usage(const HostView* host) { return get_share(*host, host->get_bytes_after_copies()); }
 
 bool needs_relief(const StoreView& store) {
   return store.is_in_service() && (store.is_overfull() || store.is_nearly_full);

@@ -86,7 +86,7 @@ void MaintenanceRegistry::swap_record() {
   if (next.SerializeAsString() == current.record.SerializeAsString()) {
     return finish_operation(absl::OkStatus());
   }
-  context_.store.commit(
+  context_.store.execute(
       {.conditions = {{metadata::kMaintenanceKey, current.revision}},
        .puts = {{metadata::kMaintenanceKey, metadata::encode_value(next)}}},
       lifetime_.guard([this, next](const absl::StatusOr<TransactionResult>& result) {

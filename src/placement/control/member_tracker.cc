@@ -85,8 +85,8 @@ void MemberTracker::update_exclusions(const HostTable& hosts, DeadlineCheck has_
   for (const auto& [host, exclusion] : failing_hosts_) history.failing_hosts.insert(host);
 }
 
-// A new owner knows nothing about its members until their first syncs. Meanwhile they keep their
-// state, so that a migration does not count as a loss of all copies.
+// A new owner knows nothing about its members until their first heartbeats. Meanwhile they keep
+// their state, so that a migration does not count as a loss of all copies.
 std::set<ReplicaId> MemberTracker::update_verifications(const proto::VolumeRecord& record,
                                                         const proto::OwnedVolumeReport* report,
                                                         Instant now, DeadlineCheck has_passed) {

@@ -56,8 +56,8 @@ void Reconciler::handle_record_change(VolumeId volume) {
   request_run(volume);
 }
 
-void Reconciler::handle_volume_report(VolumeId volume, bool is_newly_unsettled) {
-  if (is_newly_unsettled) get_entry(volume).controller.allow_internal_attachment();
+void Reconciler::handle_volume_report(VolumeId volume, bool is_newly_suspect) {
+  if (is_newly_suspect) get_entry(volume).controller.allow_internal_attachment();
   request_run(volume);
 }
 

@@ -38,7 +38,7 @@ class Reconciler {
   // is paused.
   void call_when_current(Callback<void()> done);
   void handle_record_change(VolumeId volume);
-  void handle_volume_report(VolumeId volume, bool is_newly_unsettled);
+  void handle_volume_report(VolumeId volume, bool is_newly_suspect);
   void handle_host_change(const HostView& host);
   // Returns whether the planner and admission accepted the move.
   bool start_move(VolumeId volume, const BalanceMove& move);

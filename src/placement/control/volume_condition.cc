@@ -21,10 +21,9 @@ bool is_owner_down(Context context, const proto::VolumeRecord& record) {
 
 }  // namespace
 
-bool is_replica_unsettled(Context context, const proto::VolumeRecord& record,
-                          const MemberView& member) {
-  return context.monitor.get_reported_state(member.host->name)
-             .is_unsettled(VolumeId(record.id())) ||
+bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
+                        const MemberView& member) {
+  return context.monitor.get_reported_state(member.host->name).is_suspect(VolumeId(record.id())) ||
          (record.opened_epoch() != 0 && member.host->is_replica_missing(*member.entry));
 }
 
@@ -35,7 +34,7 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
     return member.is_online_full() && layout.get_history().unverified_members.contains(member.id);
   };
   const auto is_current = [&](const MemberView& member) {
-    return member.is_online_full() && !is_replica_unsettled(context, record, member) &&
+    return member.is_online_full() && !is_replica_suspect(context, record, member) &&
            !(has_report && is_unverified(member));
   };
   const int current_count = layout.count_hosts(is_current);
@@ -96,7 +95,7 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
     if (!member.is_full()) continue;
     if (!member.is_reachable || (has_report && !member.is_accepting)) {
       causes.push_back(host + " " + member.describe_outage());
-    } else if (is_replica_unsettled(context, record, member) ||
+    } else if (is_replica_suspect(context, record, member) ||
                (has_report && !member.is_reported_complete)) {
       causes.push_back(host + " is catching up");
     }

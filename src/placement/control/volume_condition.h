@@ -20,8 +20,8 @@ struct VolumeCondition {
 VolumeCondition assess_volume(Context context, const VolumeLayout& layout);
 
 // True if the member's own host reports its replica as unconfirmed, damaged or missing.
-bool is_replica_unsettled(Context context, const proto::VolumeRecord& record,
-                          const MemberView& member);
+bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
+                        const MemberView& member);
 
 // Returns the message of a volume's condition. `wait_reason` is that of its controller.
 std::string describe_condition(Context context, const VolumeLayout& layout,

@@ -184,7 +184,7 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   } else if (plan.has_step()) {
     if (has_slot()) change_members(volume, layout, plan);
     return {};
-  } else if (may_change_attachment && !plan.copy && is_settled(record, report) && has_slot()) {
+  } else if (may_change_attachment && !plan.copy && is_converged(record, report) && has_slot()) {
     detach_internally(volume);
   }
   return plan;
@@ -296,7 +296,7 @@ bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& reco
       record.needs_repair() ||
       std::ranges::any_of(record.members(), [&](const proto::Member& member) {
         const HostView& host = context_.hosts.get_host(member.host());
-        return context_.monitor.get_reported_state(member.host()).is_unsettled(id_) ||
+        return context_.monitor.get_reported_state(member.host()).is_suspect(id_) ||
                (record.opened_epoch() != 0 && host.is_replica_missing(member)) ||
                (member.role() == proto::ROLE_INCOMING && host.can_serve(member));
       });
@@ -311,9 +311,9 @@ bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& reco
 }
 
 // The report must describe this record: it may predate the last change.
-bool VolumeController::is_settled(const proto::VolumeRecord& record,
-                                  const proto::OwnedVolumeReport* report) const {
-  return report != nullptr && report->is_settled() && report->epoch() == record.epoch() &&
+bool VolumeController::is_converged(const proto::VolumeRecord& record,
+                                    const proto::OwnedVolumeReport* report) const {
+  return report != nullptr && report->is_converged() && report->epoch() == record.epoch() &&
          std::ranges::all_of(record.members(), [&](const proto::Member& member) {
            const auto* state = find_member_state(report, member);
            if (state == nullptr) return false;

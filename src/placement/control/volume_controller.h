@@ -67,7 +67,8 @@ class VolumeController {
                                const proto::OwnedVolumeReport& report);
   void record_step(const VolumeLayout& layout, const Plan& plan);
   bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
-  bool is_settled(const proto::VolumeRecord& record, const proto::OwnedVolumeReport* report) const;
+  bool is_converged(const proto::VolumeRecord& record,
+                    const proto::OwnedVolumeReport* report) const;
   void attach_internally(const VersionedVolume& volume);
   void detach_internally(const VersionedVolume& volume);
   template <class Request, class Response>

@@ -68,7 +68,7 @@ void EventLog::delete_oldest_events() {
   for (auto entry = events_.begin(); keys.size() < kBatchSize; ++entry) {
     keys.push_back(entry->first);
   }
-  store_.commit({.deletes = keys}, lifetime_.guard([this, keys](const auto& result) {
+  store_.execute({.deletes = keys}, lifetime_.guard([this, keys](const auto& result) {
     is_deleting_ = false;
     if (!result.ok()) return;
     for (const std::string& key : keys) events_.erase(key);

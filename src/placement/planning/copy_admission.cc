@@ -91,7 +91,7 @@ TargetSpace CopyAdmission::measure_target_space(proto::CopyPurpose purpose,
     int64_t& max_bytes = admits_target(purpose, host) ? space.available_bytes : space.busy_bytes;
     for (const StoreView& store : host.stores) {
       const auto free_bytes = static_cast<int64_t>(store.capacity_bytes * max_store_percent / 100 -
-                                                   host.get_committed_bytes(store));
+                                                   host.get_bytes_after_copies(store));
       if (free_bytes > max_bytes && host.admits_bytes(store, 0, max_store_percent))
         max_bytes = free_bytes;
     }

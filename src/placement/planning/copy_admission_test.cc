@@ -62,15 +62,15 @@ TEST_F(CopyAdmissionTest, ReservesWhatACopyHasYetToWrite) {
     host.replicas = {{ReplicaId(7), VolumeId(1), 30}};
   });
   admission.set_copies(VolumeId(1), {{kPurpose, {}, target, {StoreId(1), ReplicaId(7), 100}}});
-  EXPECT_EQ(target->get_committed_bytes(), 100);
+  EXPECT_EQ(target->get_bytes_after_copies(), 100);
   admission.set_copies(VolumeId(1), {});
   // Only the next report tells how much the copy has written.
-  EXPECT_EQ(target->get_committed_bytes(), 100);
+  EXPECT_EQ(target->get_bytes_after_copies(), 100);
   proto::HostReport report;
   report.add_stores()->set_id(1);
   report.mutable_stores(0)->set_live_bytes(30);
   hosts.update_host(target->name, [&](HostView& host) { host.apply_report(report, {}, 10min); });
-  EXPECT_EQ(target->get_committed_bytes(), 30);
+  EXPECT_EQ(target->get_bytes_after_copies(), 30);
 }
 
 }  // namespace

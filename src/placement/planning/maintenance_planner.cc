@@ -36,7 +36,7 @@ MaintenancePlanner::MaintenancePlanner(const std::vector<const HostView*>& hosts
         .is_draining = host->is_draining,
         .accepts_guests =
             host->is_in_service() && host->maintenance == proto::MAINTENANCE_STATE_NONE,
-        .free_bytes = max_bytes - std::min(max_bytes, host->get_committed_bytes()),
+        .free_bytes = max_bytes - std::min(max_bytes, host->get_bytes_after_copies()),
         .peers = std::vector<bool>(hosts.size()),
     });
   }

@@ -22,7 +22,7 @@ void EtcdProbe::check_etcd(bool allows_cached, StatusCallback done) {
   if (waiters_.size() > 1) return;
   timer_.start(kProbeTimeout,
                [this] { finish_probe(absl::DeadlineExceededError("no answer within 2 s")); });
-  store_.commit(make_probe_transaction(), probe_lifetime_.guard([this](const auto& result) {
+  store_.execute(make_probe_transaction(), probe_lifetime_.guard([this](const auto& result) {
     finish_probe(result.status());
   }));
 }

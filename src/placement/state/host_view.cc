@@ -16,7 +16,8 @@ constexpr uint64_t kMemberWeightBytes = 256 * kMiB;
 
 uint64_t get_weighted_bytes(const HostView& host, const StoreView& store) {
   const StoreAllocation allocation = host.get_allocation(store.id);
-  return host.get_committed_bytes(store) + allocation.provisioned_bytes / kProvisionedBytesDivisor +
+  return host.get_bytes_after_copies(store) +
+         allocation.provisioned_bytes / kProvisionedBytesDivisor +
          allocation.member_count * kMemberWeightBytes;
 }
 
@@ -178,7 +179,7 @@ uint64_t HostView::get_unfilled_bytes(const Reservation& reservation) const {
          std::min(reservation.total_bytes, get_replica_bytes(reservation.replica));
 }
 
-uint64_t HostView::get_committed_bytes(const StoreView& store) const {
+uint64_t HostView::get_bytes_after_copies(const StoreView& store) const {
   const auto preparing = preparing_bytes.find(store.id);
   uint64_t bytes = store.live_bytes + (preparing != preparing_bytes.end() ? preparing->second : 0);
   for (const auto& [volume, reservation] : reservations) {
@@ -192,7 +193,7 @@ uint64_t HostView::get_committed_bytes(const StoreView& store) const {
 
 bool HostView::admits_bytes(const StoreView& store, uint64_t added_bytes,
                             uint64_t max_percent) const {
-  const uint64_t bytes = get_committed_bytes(store);
+  const uint64_t bytes = get_bytes_after_copies(store);
   return store.is_in_service() && !store.is_copy_blocked &&
          bytes + added_bytes <= store.copy_limit_bytes &&
          bytes * 100 < store.capacity_bytes * kAdmissionPercent &&
@@ -218,9 +219,9 @@ uint64_t HostView::get_live_bytes() const {
   return sum_stores_in_service(*this, std::mem_fn(&StoreView::live_bytes));
 }
 
-uint64_t HostView::get_committed_bytes() const {
+uint64_t HostView::get_bytes_after_copies() const {
   return sum_stores_in_service(
-      *this, [this](const StoreView& store) { return get_committed_bytes(store); });
+      *this, [this](const StoreView& store) { return get_bytes_after_copies(store); });
 }
 
 uint64_t HostView::get_provisioned_bytes() const {

@@ -131,7 +131,7 @@ struct HostView {
 
   uint64_t get_unfilled_bytes(const Reservation& reservation) const;
   // Returns the live bytes of `store` once its copies have finished.
-  uint64_t get_committed_bytes(const StoreView& store) const;
+  uint64_t get_bytes_after_copies(const StoreView& store) const;
   // True if `store` is in service, below kAdmissionPercent, and at most `max_percent` full with
   // `added_bytes`. Copies in flight count.
   bool admits_bytes(const StoreView& store, uint64_t added_bytes, uint64_t max_percent) const;
@@ -145,7 +145,7 @@ struct HostView {
   // These five are totals of the stores in service.
   uint64_t get_capacity_bytes() const;
   uint64_t get_live_bytes() const;
-  uint64_t get_committed_bytes() const;
+  uint64_t get_bytes_after_copies() const;
   uint64_t get_provisioned_bytes() const;
   double compute_load() const;
 };

@@ -9,13 +9,13 @@ void ReportedState::apply_report(proto::HostReport& report, ChangeCallback& on_c
   const uint64_t previous_digest = std::exchange(digest_, report.owned_volumes_digest());
   if (digest_ == 0 || digest_ != previous_digest) replace_owned_volumes(report, on_change);
 
-  const auto previous_unsettled = std::exchange(unsettled_volumes_, {});
-  for (const uint64_t id : report.unsettled_volume_ids()) {
-    unsettled_volumes_.emplace(id);
-    if (!previous_unsettled.contains(VolumeId(id))) on_change(VolumeId(id), true);
+  const auto previous_suspect = std::exchange(suspect_volumes_, {});
+  for (const uint64_t id : report.suspect_volume_ids()) {
+    suspect_volumes_.emplace(id);
+    if (!previous_suspect.contains(VolumeId(id))) on_change(VolumeId(id), true);
   }
-  for (const VolumeId volume : previous_unsettled) {
-    if (!is_unsettled(volume)) on_change(volume, false);
+  for (const VolumeId volume : previous_suspect) {
+    if (!is_suspect(volume)) on_change(volume, false);
   }
 }
 

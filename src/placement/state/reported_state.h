@@ -14,7 +14,7 @@ namespace remora::placement {
 class ReportedState {
  public:
   using StoreReports = google::protobuf::RepeatedPtrField<proto::StoreReport>;
-  // The flag is true if the host has begun to list the volume as unsettled.
+  // The flag is true if the host has begun to list the volume as suspect.
   using ChangeCallback = Callback<void(VolumeId, bool)>;
 
   // Calls `on_change` for each volume whose state has changed. `report` omits its owned volumes
@@ -26,7 +26,7 @@ class ReportedState {
   uint64_t get_digest() const { return digest_; }
   const proto::OwnedVolumeReport* find_owned_volume(VolumeId volume) const;
   bool has_owned_volume() const { return !owned_volumes_.empty(); }
-  bool is_unsettled(VolumeId volume) const { return unsettled_volumes_.contains(volume); }
+  bool is_suspect(VolumeId volume) const { return suspect_volumes_.contains(volume); }
 
  private:
   struct OwnedVolume {
@@ -39,7 +39,7 @@ class ReportedState {
   StoreReports stores_;
   uint64_t digest_ = 0;
   std::map<VolumeId, OwnedVolume> owned_volumes_;
-  std::set<VolumeId> unsettled_volumes_;
+  std::set<VolumeId> suspect_volumes_;
 };
 
 }  // namespace remora::placement

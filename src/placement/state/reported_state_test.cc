@@ -20,7 +20,7 @@ class ReportedStateTest : public ::testing::Test {
   // Returns the changed volumes.
   std::vector<uint64_t> apply_reply() {
     std::vector<uint64_t> volumes;
-    ReportedState::ChangeCallback record_change = [&](VolumeId volume, bool /*is_unsettled*/) {
+    ReportedState::ChangeCallback record_change = [&](VolumeId volume, bool /*is_suspect*/) {
       volumes.push_back(volume.value());
     };
     state.apply_report(reply, record_change);

@@ -22,7 +22,7 @@ TEST(VolumeCatalogTest, ForgetsADirectDestinationThatWasForcedOutBeforeItsRecord
     record.set_epoch(epoch);
     record.set_opened_epoch(epoch);
     const std::string key = metadata::get_volume_key(VolumeId(1));
-    ASSERT_TRUE(etcd.commit({.puts = {{key, metadata::encode_value(record)}}}).ok());
+    ASSERT_TRUE(etcd.execute({.puts = {{key, metadata::encode_value(record)}}}).ok());
     scheduler.run_for(1s);
   };
   record_owner("source", 1);

@@ -20,12 +20,12 @@ class Attachment final : public BlockDevice, private Owner::Listener {
 
   uint64_t get_size_bytes() const override { return size_bytes_; }
   void read(uint64_t offset_bytes, Buffer destination, BlockDevice::Completion done) override;
-  // The first write to a prepared destination commits the handover.
+  // The first write to a prepared destination starts the switchover.
   void write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) override;
   void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
                     BlockDevice::Completion done) override;
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override;
-  // A guest that starts on a prepared destination commits the handover. A guest that was paused on
+  // A guest that starts on a prepared destination starts the switchover. A guest that was paused on
   // the owner and resumes after the release aborts the migration; its requests wait for the result.
   void handle_guest_event(GuestEvent event) override;
 

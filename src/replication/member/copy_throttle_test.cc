@@ -42,7 +42,7 @@ class CopyThrottleTest : public testing::Test {
     return static_cast<double>(copied_bytes - start_bytes) / kMiB;
   }
 
-  double measure_settled_rate(const std::function<Duration(double)>& get_latency) {
+  double measure_steady_rate(const std::function<Duration(double)>& get_latency) {
     measure_rate(get_latency);
     copy_continuously();
     for (int second = 0; second < 3; ++second) measure_rate(get_latency);
@@ -60,12 +60,12 @@ class CopyThrottleTest : public testing::Test {
 };
 
 TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
-  EXPECT_NEAR(measure_settled_rate({}), 1000, 10);
+  EXPECT_NEAR(measure_steady_rate({}), 1000, 10);
 }
 
 TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {
   controller.set_limit(20 * kMiB);
-  EXPECT_NEAR(measure_settled_rate({}), 20, 1);
+  EXPECT_NEAR(measure_steady_rate({}), 20, 1);
   EXPECT_EQ(controller.get_bottleneck(), CopyRateController::Bottleneck::kLimit);
   controller.set_limit(std::nullopt);
   EXPECT_NEAR(measure_rate(), 1000, 10);
@@ -86,24 +86,24 @@ TEST_F(CopyThrottleTest, ZeroLimitPausesAllButRepairs) {
 }
 
 TEST_F(CopyThrottleTest, ApproachesTheMaximumRateIfGuestsAreUnaffected) {
-  EXPECT_GT(measure_settled_rate([](double) { return Duration(500us); }), 900);
+  EXPECT_GT(measure_steady_rate([](double) { return Duration(500us); }), 900);
 }
 
 TEST_F(CopyThrottleTest, ToleratesAnySlowdownWhileTheLatencyStaysLow) {
   EXPECT_NEAR(
-      measure_settled_rate([](double rate) { return 100us + static_cast<int>(rate) * 400ns; }), 500,
+      measure_steady_rate([](double rate) { return 100us + static_cast<int>(rate) * 400ns; }), 500,
       100);
 }
 
-TEST_F(CopyThrottleTest, SettlesNearTheRateAtWhichGuestsSlowDown) {
-  const double rate = measure_settled_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
+TEST_F(CopyThrottleTest, StabilizesNearTheRateAtWhichGuestsSlowDown) {
+  const double rate = measure_steady_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
 }
 
-TEST_F(CopyThrottleTest, SettlesNearTheRateAtWhichOnlyTheTailSlowsDown) {
+TEST_F(CopyThrottleTest, StabilizesNearTheRateAtWhichOnlyTheTailSlowsDown) {
   requests_per_step = 20;
   int request_count = 0;
-  const double rate = measure_settled_rate(
+  const double rate = measure_steady_rate(
       [&](double rate) { return rate > 300 && ++request_count % 25 == 0 ? 1ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
 }
@@ -112,7 +112,7 @@ TEST_F(CopyThrottleTest, NoisyTailThatIsUnaffectedAllowsAHighRate) {
   requests_per_step = 20;
   std::mt19937_64 random(1);
   std::lognormal_distribution<double> latency_us(5, 1.5);
-  EXPECT_GT(measure_settled_rate(
+  EXPECT_GT(measure_steady_rate(
                 [&](double) { return Duration(std::llround(1000 * latency_us(random))); }),
             600);
 }
@@ -138,19 +138,19 @@ TEST_F(CopyThrottleTest, SlowStoreBoundsItsQueueAndTheRateLimit) {
 
 TEST_F(CopyThrottleTest, SlowsDownForCommitsWhileTheDeviceIsUnaffected) {
   is_network_limiting = true;
-  const double rate = measure_settled_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
+  const double rate = measure_steady_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
 }
 
 TEST_F(CopyThrottleTest, KeepsTheMinimumRateAndRecoversWhenGuestsStop) {
-  const double rate = measure_settled_rate([](double rate) { return rate > 1 ? 5ms : 500us; });
+  const double rate = measure_steady_rate([](double rate) { return rate > 1 ? 5ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(44), testing::Lt(60)));
   measure_rate();
   EXPECT_NEAR(measure_rate(), 1000, 10);
 }
 
 TEST_F(CopyThrottleTest, KeepsTheMinimumRateWhileGuestsAreOverloaded) {
-  EXPECT_LT(measure_settled_rate([](double) { return Duration(40ms); }), 60);
+  EXPECT_LT(measure_steady_rate([](double) { return Duration(40ms); }), 60);
 }
 
 TEST_F(CopyThrottleTest, HigherPurposesGoFirst) {

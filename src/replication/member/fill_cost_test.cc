@@ -56,13 +56,13 @@ class FillCostTest : public FillFixture {
     queue.prioritize_chunk(chunk);
     const RequestHeader header{.commit_point = kOrderedSequence};
     const ReadQuery query{get_first_block(chunk), 1};
-    proto::SyncRequest sync;
-    sync.set_role(proto::ROLE_FULL);
-    *sync.mutable_fill() = order;
+    proto::HeartbeatRequest heartbeat;
+    heartbeat.set_role(proto::ROLE_FULL);
+    *heartbeat.mutable_fill() = order;
     return {
         {"write", count_instructions([&] { replica.commit(Epoch(1), Sequence(5)); })},
         {"read", count_instructions([&] { member.handle_read(header, view_struct(query), {}); })},
-        {"sync", count_instructions([&] { member.handle_sync(sync, {}); })},
+        {"heartbeat", count_instructions([&] { member.handle_heartbeat(heartbeat, {}); })},
         {"claim", count_instructions([&] { queue.claim_chunks(); })},
         {"completion",
          count_instructions([&] { replica.add_coverage(chunk, chunk + 1, sequences); })}};

@@ -12,8 +12,8 @@
 namespace remora {
 namespace {
 
-// One such sync is normal: a booting store reads the record while a seal is in flight.
-constexpr int kOutdatedSyncWarningCount = 10;
+// One such heartbeat is normal: a booting store reads the record while a seal is in flight.
+constexpr int kOutdatedHeartbeatWarningCount = 10;
 constexpr Duration kOwnerSilence = 5s;  // Exceeds two heartbeat intervals of an idle volume.
 
 void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool is_hole) {
@@ -22,7 +22,7 @@ void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool
   extents.back().block_count += block_count;
 }
 
-bool has_valid_sequences(const proto::SyncRequest& request) {
+bool has_valid_sequences(const proto::HeartbeatRequest& request) {
   uint64_t highest = std::max({request.commit_point(), request.trim_through(),
                                request.confirm_through(), request.fill().through_sequence()});
   for (const proto::EpochEnd& end : request.ends()) highest = std::max(highest, end.sequence());
@@ -164,15 +164,15 @@ void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Re
                        });
 }
 
-void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder responder) {
+void Member::handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder) {
   if (!has_valid_sequences(request)) {
-    return responder.fail(
-        absl::InvalidArgumentError(fmt::format("sync names a sequence above {}", kMaxSequence)));
+    return responder.fail(absl::InvalidArgumentError(
+        fmt::format("heartbeat names a sequence above {}", kMaxSequence)));
   }
   if (request.has_record()) {
     const proto::VolumeRecord& record = request.record().record();
     if (is_outdated_record(record, load_record(replica_))) {
-      if (++outdated_sync_count_ == kOutdatedSyncWarningCount) {
+      if (++outdated_heartbeat_count_ == kOutdatedHeartbeatWarningCount) {
         spdlog::warn(
             "volume {}: its owner keeps sending an outdated record; if etcd has lost data, run "
             "`remora metadata recover`",
@@ -181,11 +181,11 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
       return responder.fail(
           absl::UnavailableError("the sender's record is older than an opened epoch"));
     }
-    outdated_sync_count_ = 0;
+    outdated_heartbeat_count_ = 0;
     store_record(replica_, request.record());
     direct_successor_ = load_record(replica_).direct_successor();
   }
-  last_sync_time_ = context_.host.loop.get_time();
+  last_heartbeat_time_ = context_.host.loop.get_time();
   close_epochs(request);
   replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));
   // Once promoted, the replica's reports count toward removals, so a delayed trim must not apply.
@@ -204,7 +204,7 @@ void Member::handle_sync(const proto::SyncRequest& request, rpc::Responder respo
   reply_when_durable(make_report().encode(), std::move(responder));
 }
 
-void Member::close_epochs(const proto::SyncRequest& request) {
+void Member::close_epochs(const proto::HeartbeatRequest& request) {
   for (const EpochTail& tail : replica_.get_tails()) {
     if (tail.epoch >= Epoch(request.opened_epoch())) continue;
     // An end is pruned after every member applied it. What such an epoch still has in a tail is a
@@ -243,7 +243,7 @@ void Member::handle_inspect(rpc::Responder responder) {
   *report.mutable_coverage() = replica_.get_coverage().encode();
   *report.mutable_damaged_chunks() = encode_intervals(get_chunks(replica_.get_damaged_blocks()));
   response.set_data_chunks(replica_.get_data_chunks().encode());
-  response.set_has_live_owner(context_.host.loop.get_time() < last_sync_time_ + kOwnerSilence);
+  response.set_has_live_owner(context_.host.loop.get_time() < last_heartbeat_time_ + kOwnerSilence);
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
   *response.mutable_store_load() = describe_store_load(context_);

@@ -39,7 +39,7 @@ class Member {
 
   void handle_append(const RequestHeader& header, rpc::Payload payload, rpc::Responder responder);
   void handle_read(const RequestHeader& header, Bytes encoded_query, rpc::Responder responder);
-  void handle_sync(const proto::SyncRequest& request, rpc::Responder responder);
+  void handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder);
   void handle_read_tail(const proto::ReadTailRequest& request, rpc::Responder responder);
   void handle_fill(const proto::FillRequest& request, rpc::Responder responder);
   void handle_inspect(rpc::Responder responder);
@@ -51,7 +51,7 @@ class Member {
   bool lacks_space() const;
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
-  void close_epochs(const proto::SyncRequest& request);
+  void close_epochs(const proto::HeartbeatRequest& request);
   void trim_spare(Sequence through);
   ReplicaReport make_report() const;
   template <class Message>
@@ -62,9 +62,9 @@ class Member {
   // The store may have been rolled back unnoticed, so a takeover does not trust this replica alone.
   bool is_unconfirmed_;
   proto::Successor direct_successor_;  // Of the stored record.
-  Instant last_sync_time_ = context_.host.loop.get_time();
+  Instant last_heartbeat_time_ = context_.host.loop.get_time();
   Sequence trimmed_through_;
-  int outdated_sync_count_ = 0;  // Consecutive ones.
+  int outdated_heartbeat_count_ = 0;  // Consecutive ones.
   SlotPool<rpc::Responder> pending_appends_;
   FillSource fill_source_;
   FillTarget fill_target_;

@@ -36,8 +36,8 @@ void MemberService::add_handlers() {
       member->handle_read(*header, payload.body, std::move(responder));
     }
   });
-  server_.add_handler(rpc::kSync, [this](const auto& request, rpc::Responder responder) {
-    handle_sync(request, std::move(responder));
+  server_.add_handler(rpc::kHeartbeat, [this](const auto& request, rpc::Responder responder) {
+    handle_heartbeat(request, std::move(responder));
   });
   server_.add_handler(rpc::kReadTail, [this](const auto& request, rpc::Responder responder) {
     if (Member* member = admit_request(decode_address(request.replica()),
@@ -99,30 +99,32 @@ Member* MemberService::admit_guest_request(const absl::StatusOr<RequestHeader>& 
   return admit_request(header->replica, header->sender_epoch, responder);
 }
 
-void MemberService::handle_sync(const proto::SyncRequest& request, rpc::Responder responder) {
+void MemberService::handle_heartbeat(const proto::HeartbeatRequest& request,
+                                     rpc::Responder responder) {
   const ReplicaAddress address = decode_address(request.replica());
   if (address.store_id != store_id_ || members_.contains(address.replica_id)) {
     if (Member* member = admit_request(address, Epoch(request.sender_epoch()), responder)) {
       orphans_.remove_candidate(address.replica_id);
-      member->handle_sync(request, std::move(responder));
+      member->handle_heartbeat(request, std::move(responder));
     }
     return;
   }
   // Only the record can create a replica: a delayed request must not revive a deleted one.
   Creation& creation = creations_[address.replica_id];
-  creation.syncs.push_back({request, std::move(responder)});
-  if (creation.syncs.size() > 1) return;
+  creation.heartbeats.push_back({request, std::move(responder)});
+  if (creation.heartbeats.size() > 1) return;
   metadata::read_volume(
       host_.key_values, address.volume_id,
       creation.lifetime.guard([this, address](absl::StatusOr<metadata::VersionedVolume> volume) {
-        std::vector<WaitingSync> syncs = std::move(creations_.at(address.replica_id).syncs);
+        std::vector<WaitingHeartbeat> heartbeats =
+            std::move(creations_.at(address.replica_id).heartbeats);
         creations_.erase(address.replica_id);
         const absl::Status status = volume.ok() ? create_member(address, *volume) : volume.status();
-        for (WaitingSync& sync : syncs) {
-          status.ok() ? handle_sync(sync.request, std::move(sync.responder))
-                      : sync.responder.fail(absl::IsFailedPrecondition(status)
-                                                ? status
-                                                : absl::UnavailableError(status.message()));
+        for (WaitingHeartbeat& heartbeat : heartbeats) {
+          status.ok() ? handle_heartbeat(heartbeat.request, std::move(heartbeat.responder))
+                      : heartbeat.responder.fail(absl::IsFailedPrecondition(status)
+                                                     ? status
+                                                     : absl::UnavailableError(status.message()));
         }
       }));
 }
@@ -181,8 +183,7 @@ void MemberService::fill_report(proto::HostReport& report) const {
     report.add_replica_volume_ids(member->get_info().volume_id.value());
     report.add_replica_bytes(member->estimate_live_bytes());
     report.add_replica_filled_bytes(member->get_filled_bytes());
-    if (member->needs_owner())
-      report.add_unsettled_volume_ids(member->get_info().volume_id.value());
+    if (member->needs_owner()) report.add_suspect_volume_ids(member->get_info().volume_id.value());
   }
 }
 

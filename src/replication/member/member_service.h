@@ -30,12 +30,12 @@ class MemberService {
   void fill_report(proto::HostReport& report) const;
 
  private:
-  struct WaitingSync {
-    proto::SyncRequest request;
+  struct WaitingHeartbeat {
+    proto::HeartbeatRequest request;
     rpc::Responder responder;
   };
   struct Creation {
-    std::vector<WaitingSync> syncs;
+    std::vector<WaitingHeartbeat> heartbeats;
     Lifetime lifetime;
   };
 
@@ -46,7 +46,7 @@ class MemberService {
                         rpc::Responder& responder);
   Member* admit_guest_request(const absl::StatusOr<RequestHeader>& header,
                               rpc::Responder& responder);
-  void handle_sync(const proto::SyncRequest& request, rpc::Responder responder);
+  void handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder);
   absl::Status create_member(const ReplicaAddress& address,
                              const metadata::VersionedVolume& volume);
 

@@ -9,7 +9,7 @@
 namespace remora {
 namespace {
 
-// By then an owner has synced most replicas, which shows that they are listed.
+// By then an owner has sent most replicas a heartbeat, which shows that they are listed.
 constexpr Duration kFirstCheckDelay = 3s;
 constexpr Duration kMaxCheckDelay = 60s;
 constexpr Duration kProbeTimeout = 2s;

@@ -12,8 +12,8 @@ namespace {
 // that member a gap. So the handover waits this long for members that are slightly behind.
 constexpr Duration kHandoverDrainTimeout = 500us;
 constexpr Duration kHandoverPollInterval = 50us;
-// A detach waits this long for the members to settle, which spares a later internal attachment.
-constexpr Duration kDetachSettleTimeout = 300ms;
+// A detach waits this long for the members to converge, which spares a later internal attachment.
+constexpr Duration kDetachConvergenceTimeout = 300ms;
 constexpr Duration kDetachPollInterval = 5ms;
 
 absl::Status make_released_error() {
@@ -180,10 +180,11 @@ void EpochCloser::advance() {
   if (on_handover_) {
     finish_handover(loop_.get_time() + kHandoverDrainTimeout);
   } else {
-    sync_.start_round();
-    timer_.start(kDetachPollInterval, [this, deadline = loop_.get_time() + kDetachSettleTimeout] {
-      finish_detach(deadline);
-    });
+    heartbeats_.start_round();
+    timer_.start(kDetachPollInterval,
+                 [this, deadline = loop_.get_time() + kDetachConvergenceTimeout] {
+                   finish_detach(deadline);
+                 });
   }
 }
 
@@ -211,10 +212,10 @@ void EpochCloser::finish_handover(Instant deadline) {
 
 void EpochCloser::finish_detach(Instant deadline) {
   const bool needs_repair =
-      !sync_.is_settled() || sync_.get_complete_through() < release_->sequence ||
+      !heartbeats_.is_converged() || heartbeats_.get_complete_through() < release_->sequence ||
       links_.select([](const MemberLink& link) { return !link.is_streaming(); }) != 0;
   if (needs_repair && loop_.get_time() < deadline) {
-    sync_.start_round();
+    heartbeats_.start_round();
     return timer_.start(kDetachPollInterval, [this, deadline] { finish_detach(deadline); });
   }
   writer_.submit_change(

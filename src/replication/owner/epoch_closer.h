@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/owner/member_sync.h"
+#include "replication/owner/heartbeats.h"
 #include "replication/owner/record_writer.h"
 
 namespace remora {
@@ -20,12 +20,12 @@ class EpochCloser {
   };
 
   EpochCloser(const HostContext& host, RecordWriter& writer, const MemberLinks& links,
-              WriteStream& stream, MemberSync& sync, Listener& listener)
+              WriteStream& stream, Heartbeats& heartbeats, Listener& listener)
       : host_(host),
         writer_(writer),
         links_(links),
         stream_(stream),
-        sync_(sync),
+        heartbeats_(heartbeats),
         listener_(listener),
         timer_(host.loop) {}
 
@@ -65,7 +65,7 @@ class EpochCloser {
   RecordWriter& writer_;
   const MemberLinks& links_;
   WriteStream& stream_;
-  MemberSync& sync_;
+  Heartbeats& heartbeats_;
   Listener& listener_;
   // Set only while the record certainly names it: cleared before a swap that replaces it is sent.
   std::optional<proto::Successor> successor_;

@@ -7,7 +7,7 @@
 namespace remora {
 
 MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revision) {
-  // An epoch's first sync, with its record, precedes its writes.
+  // An epoch's first heartbeat, with its record, precedes its writes.
   const Revision listing_revision = links_.empty() ? 0 : revision;
   REMORA_CHECK_LE(record.members_size(), metadata::kMaxMembers);
   const MemberMask removed = select([&](const MemberLink& link) {

@@ -23,7 +23,7 @@ struct MemberLink {
   enum class State : uint8_t {
     kNew,        // Has not answered yet.
     kStreaming,  // Is sent every record from `next_sequence` on, in order.
-    kFailed,     // A request failed. Is sent no record until it answers a sync.
+    kFailed,     // A request failed. Is sent no record until it answers a heartbeat.
   };
 
   // Valid from the member's last failure, or the link's creation, until its next failure.
@@ -40,8 +40,8 @@ struct MemberLink {
     bool is_complete = false;
     bool has_applied_ends = false;  // Of all epochs before the owner's.
     Revision stored_revision = 0;   // Of the newest record that the member has been given.
-    bool is_sync_running = false;
-    bool is_sync_requested = false;
+    bool is_heartbeat_running = false;
+    bool is_heartbeat_requested = false;
     // The last sequence that had been issued when the member reconnected.
     Sequence confirm_through;
   };
@@ -64,7 +64,7 @@ struct MemberLink {
   bool is_reported_lost = false;  // Its host has answered that it has lost the store.
   State state = State::kNew;
   Instant failure_time{};                // When the state last became kFailed.
-  Instant lease_start = Instant::min();  // When the last sync that it accepted was sent.
+  Instant lease_start = Instant::min();  // When the last heartbeat that it accepted was sent.
   Instant timed_append_time{};
   LatencyMeter append_latency;
   Session session;

@@ -48,7 +48,7 @@ void Membership::start_removal(ReplicaId id, StatusCallback done) {
   // Counting stops first, so that no later commit depends on the member.
   removed->is_suspended = true;
   stream_.handle_link_change();
-  removal_ = Removal{id, stream_.get_commit_point(), sync_.start_round(), std::move(done)};
+  removal_ = Removal{id, stream_.get_commit_point(), heartbeats_.start_round(), std::move(done)};
   removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
 }
 

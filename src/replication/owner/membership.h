@@ -1,7 +1,7 @@
 #pragma once
 
 #include "proto/host_control.pb.h"
-#include "replication/owner/member_sync.h"
+#include "replication/owner/heartbeats.h"
 #include "replication/owner/record_writer.h"
 
 namespace remora {
@@ -11,8 +11,12 @@ namespace remora {
 class Membership {
  public:
   Membership(EventLoop& loop, RecordWriter& writer, MemberLinks& links, WriteStream& stream,
-             MemberSync& sync)
-      : writer_(writer), links_(links), stream_(stream), sync_(sync), removal_timer_(loop) {}
+             Heartbeats& heartbeats)
+      : writer_(writer),
+        links_(links),
+        stream_(stream),
+        heartbeats_(heartbeats),
+        removal_timer_(loop) {}
 
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
   // Call after every report in an opened epoch. Continues a removal, promotes complete members, and
@@ -37,7 +41,7 @@ class Membership {
   RecordWriter& writer_;
   MemberLinks& links_;
   WriteStream& stream_;
-  MemberSync& sync_;
+  Heartbeats& heartbeats_;
   std::optional<Removal> removal_;
   Timer removal_timer_;
 };

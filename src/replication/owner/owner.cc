@@ -9,16 +9,17 @@ namespace remora {
 namespace {
 
 // Short enough to keep the read lease valid.
-constexpr Duration kActiveSyncInterval = 250ms;
-// After kIdleRoundCount settled rounds without a guest request. The next read waits for a lease.
-constexpr Duration kIdleSyncInterval = 2s;
+constexpr Duration kActiveHeartbeatInterval = 250ms;
+// After kIdleRoundCount converged rounds without a guest request. The next read waits for a lease.
+constexpr Duration kIdleHeartbeatInterval = 2s;
 constexpr int kIdleRoundCount = 120;
-// After a member's failure. It doubles in each round, up to kActiveSyncInterval.
+// After a member's failure. It doubles in each round, up to kActiveHeartbeatInterval.
 constexpr Duration kReconnectDelay = 10ms;
 // If the members have left less of the lease than this, etcd renews it.
 constexpr Duration kLeaseRenewalMargin = 400ms;
-// The swap that records a handover starts syncs, watches and plans, which would compete with the
-// first writes of this guest and of those that migrate with it. A command does not wait for this.
+// The swap that records a handover starts heartbeats, watches and plans, which would compete with
+// the first writes of this guest and of those that migrate with it. A command does not wait for
+// this.
 constexpr Duration kHandoverRecordDelay = 50ms;
 
 // A host's owners send their heartbeats at the same moments, so that those share wake-ups and
@@ -41,13 +42,13 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       links_(host),
       share_(host.loop),
       stream_(host.loop, links_, share_, *this),
-      sync_(host.loop, record_, record_revision_, links_, stream_, heat_, *this),
+      heartbeats_(host.loop, record_, record_revision_, links_, stream_, heat_, *this),
       lease_(host.loop),
-      membership_(host.loop, writer_, links_, stream_, sync_),
+      membership_(host.loop, writer_, links_, stream_, heartbeats_),
       exclusion_(host, writer_, links_, stream_),
-      closer_(host, writer_, links_, stream_, sync_, *this),
-      sync_interval_(kActiveSyncInterval),
-      sync_timer_(host.loop),
+      closer_(host, writer_, links_, stream_, heartbeats_, *this),
+      heartbeat_interval_(kActiveHeartbeatInterval),
+      heartbeat_timer_(host.loop),
       lease_expiry_timer_(host.loop) {}
 
 void Owner::start_takeover(ClaimKind kind, Instant deadline) {
@@ -111,7 +112,7 @@ void Owner::open_epoch() {
   REMORA_CHECK_EQ(stream_.get_commit_point(), stream_.get_last_sequence());
   closer_.adopt_preparation();
   stream_.publish_commits();
-  sync_.start_round();
+  heartbeats_.start_round();
   set_phase(Phase::kOpening);
   const Duration wait =
       can_earlier_epoch_hold_lease_
@@ -122,8 +123,8 @@ void Owner::open_epoch() {
 
 // If etcd is lost, the members must know every epoch that has served, and where the last one ended.
 void Owner::start_serving_if_ready() {
-  if (phase_ == Phase::kOpening && !lease_expiry_timer_.is_running() && sync_.is_opening_stored() &&
-      sync_.is_direct_successor_stored()) {
+  if (phase_ == Phase::kOpening && !lease_expiry_timer_.is_running() &&
+      heartbeats_.is_opening_stored() && heartbeats_.is_direct_successor_stored()) {
     set_phase(Phase::kServing);
   }
 }
@@ -134,7 +135,7 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   const proto::Successor& successor = get_successor(release);
   *record_.mutable_successor() = successor;
   record_handover(record_, release_sequence);
-  if (release.has_direct_successor()) sync_.set_direct_successor(successor);
+  if (release.has_direct_successor()) heartbeats_.set_direct_successor(successor);
   const Epoch epoch(record_.epoch());
   links_.update(record_, record_revision_);
   for (const uint64_t id : release.uncounted_replica_ids()) {
@@ -142,9 +143,9 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   }
   stream_.start(epoch, release_sequence);
   stream_.publish_commits();
-  // The first writes follow the first sync without waiting for its reply.
+  // The first writes follow the first heartbeat without waiting for its reply.
   for (const auto& link : links_) stream_.start_link(*link);
-  sync_members();
+  send_heartbeats();
   writer_.submit_change(
       [this, source_epoch, release_sequence, successor](proto::VolumeRecord& record) {
         if (record.epoch() != source_epoch) return absl::AbortedError("a takeover has begun");
@@ -158,7 +159,7 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
         if (!status.ok()) return end_epoch(status);
         // No swap of the source can be applied any more, so the record says who counts.
         for (const auto& link : links_) link->is_suspended = false;
-        sync_.set_direct_successor(std::nullopt);
+        heartbeats_.set_direct_successor(std::nullopt);
         adopt_record();
       },
       kHandoverRecordDelay);
@@ -181,7 +182,7 @@ void Owner::adopt_record() {
   record_revision_ = writer_.get_volume().revision;
   stream_.forget_members(links_.update(record_, record_revision_));
   stream_.handle_link_change();
-  sync_members();
+  send_heartbeats();
 }
 
 void Owner::set_phase(Phase phase) {
@@ -194,7 +195,7 @@ void Owner::set_phase(Phase phase) {
     spdlog::info("volume {}: serving epoch {} from sequence {}", record_.name(), get_epoch(),
                  stream_.get_commit_point());
     reads_.emplace(host_.loop, links_, stream_, lease_, heat_, share_,
-                   [this] { sync_.start_round(); });
+                   [this] { heartbeats_.start_round(); });
   } else {
     reads_.reset();
   }
@@ -269,8 +270,8 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   if (link.state != MemberLink::State::kFailed && !(is_full && link.is_nearly_full)) {
     spdlog::warn("volume {}: member on {} failed: {}", record_.name(), link.member.host(),
                  is_full ? "its store has no free space" : status.ToString());
-    sync_interval_ = kReconnectDelay;
-    sync_timer_.start(kReconnectDelay, [this] { sync_members(); });
+    heartbeat_interval_ = kReconnectDelay;
+    heartbeat_timer_.start(kReconnectDelay, [this] { send_heartbeats(); });
   }
   if (link.state != MemberLink::State::kFailed) link.failure_time = host_.loop.get_time();
   link.state = MemberLink::State::kFailed;
@@ -286,24 +287,24 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
 }
 
 void Owner::record_guest_request() {
-  if (std::exchange(idle_round_count_, 0) >= kIdleRoundCount) sync_members();
+  if (std::exchange(idle_round_count_, 0) >= kIdleRoundCount) send_heartbeats();
 }
 
-void Owner::sync_members() {
-  sync_.start_round();
+void Owner::send_heartbeats() {
+  heartbeats_.start_round();
   const bool is_idle =
-      is_serving() && sync_.is_settled() && idle_round_count_ >= kIdleRoundCount - 1;
+      is_serving() && heartbeats_.is_converged() && idle_round_count_ >= kIdleRoundCount - 1;
   idle_round_count_ =
       is_idle ? kIdleRoundCount : std::min(idle_round_count_ + 1, kIdleRoundCount - 1);
-  sync_interval_ = std::min(2 * sync_interval_, kActiveSyncInterval);
-  sync_timer_.start(get_time_to_next_tick(host_, is_idle ? kIdleSyncInterval : sync_interval_),
-                    [this] {
-                      if (is_serving() && idle_round_count_ < kIdleRoundCount - 1 &&
-                          !lease_.is_valid_for(kLeaseRenewalMargin)) {
-                        renew_lease_from_etcd();
-                      }
-                      sync_members();
-                    });
+  heartbeat_interval_ = std::min(2 * heartbeat_interval_, kActiveHeartbeatInterval);
+  heartbeat_timer_.start(
+      get_time_to_next_tick(host_, is_idle ? kIdleHeartbeatInterval : heartbeat_interval_), [this] {
+        if (is_serving() && idle_round_count_ < kIdleRoundCount - 1 &&
+            !lease_.is_valid_for(kLeaseRenewalMargin)) {
+          renew_lease_from_etcd();
+        }
+        send_heartbeats();
+      });
 }
 
 void Owner::renew_lease_from_etcd() {
@@ -369,7 +370,7 @@ proto::OwnedVolumeReport Owner::make_report() const {
   report.set_is_stalled(is_sealed() && !links_.has_quorum([](const MemberLink& link) {
     return link.is_accepting_writes();
   }));
-  report.set_is_settled(is_serving() && sync_.is_settled());
+  report.set_is_converged(is_serving() && heartbeats_.is_converged());
   if (reads_) *report.mutable_read_counts() = reads_->get_counts();
   return report;
 }

@@ -15,7 +15,7 @@ namespace remora {
 // epoch's state machines and routes the events between them.
 class Owner final : public BlockReader,
                     private WriteStream::Listener,
-                    private MemberSync::Listener,
+                    private Heartbeats::Listener,
                     private EpochCloser::Listener {
  public:
   class Listener {
@@ -61,8 +61,9 @@ class Owner final : public BlockReader,
   }
   EpochCloser& get_closer() { return closer_; }
 
-  // Starts a round of syncs before the periodic one, because a failed member may have returned.
-  void sync_members();
+  // Starts a round of heartbeats before the periodic one, because a failed member may have
+  // returned.
+  void send_heartbeats();
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
   // If serving, stops for good and records that, so that the next takeover serves at once. `done`
   // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
@@ -119,7 +120,7 @@ class Owner final : public BlockReader,
   FairShare share_;
   WriteStream stream_;
   ReadHeat heat_;
-  MemberSync sync_;
+  Heartbeats heartbeats_;
   ReadLease lease_;
   std::optional<ReadRouter> reads_;  // While serving.
   Membership membership_;
@@ -129,8 +130,8 @@ class Owner final : public BlockReader,
 
   int idle_round_count_ = 0;
   bool is_reading_record_ = false;
-  Duration sync_interval_;
-  Timer sync_timer_;
+  Duration heartbeat_interval_;
+  Timer heartbeat_timer_;
   Timer lease_expiry_timer_;
   Lifetime lifetime_;
 };

@@ -32,7 +32,7 @@ void RecordWriter::start_change() {
 
 void RecordWriter::send_swap(bool is_expired) {
   const std::string key = metadata::get_volume_key(VolumeId(proposed_.id()));
-  host_.key_values.commit(
+  host_.key_values.execute(
       is_expired ? metadata::make_read_transaction({key})
                  : metadata::make_volume_transaction(volume_, &proposed_),
       lifetime_.guard([this](absl::StatusOr<TransactionResult> result) {

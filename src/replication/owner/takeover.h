@@ -9,7 +9,7 @@ namespace remora {
 
 // Steps 2 and 3 of a takeover: waits until enough members have promised the new epoch, finds the
 // end of the stream, and copies the records before it that may be uncommitted to three members.
-// The owner's syncs are the seal, and its stream does the copying.
+// The owner's heartbeats are the seal, and its stream does the copying.
 class Takeover {
  public:
   // `on_copy_start` runs when is_copying() becomes true.

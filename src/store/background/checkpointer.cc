@@ -45,7 +45,7 @@ void Checkpointer::fail_waiters(const absl::Status& status) {
 
 void Checkpointer::start_checkpoint() {
   waiters_ = std::exchange(next_waiters_, {});
-  const LogCursor cursor = log_.close_commit();
+  const LogCursor cursor = log_.close_batch();
   if (device_.is_failed()) return sync_data();  // It fails, and so completes the waiters.
   next_.set_number(next_.number() + 1);
   next_.set_last_replica_key(replicas_.get_last_key());
@@ -129,8 +129,8 @@ void Checkpointer::confirm_checkpoint() {
 // An iteration of the event loop runs one slice, but any number of mutations. With slices of a
 // constant size, a saturated thread would add changes faster than it retires them.
 uint64_t Checkpointer::get_slice_size() const {
-  const double backlog = trigger_.get_backlog() + (1.0 * segments_.get_batch_count() /
-                                                   geometry_.get_cleaning_batch_segments());
+  const double backlog = trigger_.get_backlog() + (1.0 * segments_.get_round_segment_count() /
+                                                   geometry_.get_cleaning_round_segments());
   return static_cast<uint64_t>(kMinSliceSize * std::clamp(2 * backlog * backlog, 1.0, 16.0));
 }
 
@@ -142,7 +142,7 @@ void Checkpointer::update_segments() {
     if (!live_counts.empty()) {
       segments_.set_live_blocks(live_counts.back().first, live_counts.back().second);
       live_counts.pop_back();
-    } else if (!segments_.settle_next_segment()) {
+    } else if (!segments_.mark_next_checkpointed()) {
       segments_.finish_checkpoint();
       on_finished_();
       return mark_emptied_chunks();

@@ -65,8 +65,9 @@ LiveBlockScan::Pace Cleaner::choose_pace() const {
 void Cleaner::start_relocators() {
   writer_.close_segments_if_space_is_low();
   // Bounds the moves that wait for a checkpoint.
-  if (segments_.get_batch_count() > std::max(2 * geometry_.get_cleaning_batch_segments(),
-                                             geometry_.max_delta_work / geometry_.segment_blocks))
+  if (segments_.get_round_segment_count() >
+      std::max(2 * geometry_.get_cleaning_round_segments(),
+               geometry_.max_delta_work / geometry_.segment_blocks))
     return;
   for (SegmentRelocator& relocator : relocators_) {
     if (relocator.is_busy()) continue;
@@ -89,7 +90,7 @@ void Cleaner::set_busy_count(uint64_t busy_count) {
 void Cleaner::handle_cleaned_segment() {
   set_busy_count(busy_count_ - 1);
   device_.get_activity().cleaned_bytes += geometry_.segment_blocks * kBlockBytes;
-  // Otherwise the space is not needed before the batch is complete.
+  // Otherwise the space is not needed before the cleaning round is complete.
   geometry_.is_thin ? trigger_.note_reclaimable_space() : trigger_.note_mutation();
   if (segments_.needs_checkpoint()) trigger_.request_checkpoint();
   schedule_cleaning();

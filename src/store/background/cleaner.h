@@ -8,7 +8,7 @@ namespace remora::store {
 
 // Decides when to clean and how fast. It cleans the segments with the fewest live blocks, while
 // the garbage is large in relation to the live data or few segments are free. Its speed rises
-// gradually with that pressure, so that it settles at the rate which the writes require.
+// gradually with that pressure, so that it stabilizes at the rate which the writes require.
 class Cleaner {
  public:
   Cleaner(const LiveBlockScan::Context& context, SegmentTable& segments, CheckpointTrigger& trigger,

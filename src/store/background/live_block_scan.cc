@@ -11,15 +11,15 @@ constexpr size_t kMaxSliceBlocks = 128;
 constexpr uint64_t kMaxWindowBlocks = 128 * kKiB / kBlockBytes;
 // Reading more garbage than this costs more than another request.
 constexpr uint64_t kMaxGapBlocks = BackgroundQueue::kMinCostBytes / kBlockBytes - 1;
-// The batches of all scans fit in the pool of buffers, so the event loop maps and unmaps nothing.
-constexpr uint64_t kBatchBlocks = 4 * kMiB / kBlockBytes;
+// The sections of all scans fit in the pool of buffers, so the event loop maps and unmaps nothing.
+constexpr uint64_t kSectionBlocks = 4 * kMiB / kBlockBytes;
 
 }  // namespace
 
-void LiveBlockScan::start(SegmentIndex segment, Pace pace, BatchCallback on_batch,
+void LiveBlockScan::start(SegmentIndex segment, Pace pace, SectionCallback on_section,
                           Callback<void()> done) {
   pace_ = pace;
-  on_batch_ = std::move(on_batch);
+  on_section_ = std::move(on_section);
   done_ = std::move(done);
   const bool has_old_rows = has_old_summaries(context_.checkpointer.get_durable_checkpoint());
   context_.device.read_map(
@@ -27,32 +27,32 @@ void LiveBlockScan::start(SegmentIndex segment, Pace pace, BatchCallback on_batc
         REMORA_ASSIGN_OR_RETURN(
             references_, read_segment_summary(reader, context_.geometry, segment, has_old_rows));
         std::ranges::sort(references_, {}, [this](const BlockReference& reference) {
-          return std::tuple(get_batch_index(reference), reference.replica_key, reference.block,
+          return std::tuple(get_section_index(reference), reference.replica_key, reference.block,
                             reference.address);
         });
         return absl::OkStatus();
       },
       [this](IoError error) {
         if (error == IoError::kNone) remainder_ = references_;
-        scan_next_batch();
+        scan_next_section();
       });
 }
 
-void LiveBlockScan::scan_next_batch() {
+void LiveBlockScan::scan_next_section() {
   blocks_.clear();
   windows_.clear();
   if (remainder_.empty()) return std::exchange(done_, {})();
   first_address_ =
       context_.geometry.get_address(context_.geometry.get_segment(remainder_.front().address),
-                                    get_batch_index(remainder_.front()) * kBatchBlocks);
-  blocks_.reserve(kBatchBlocks);  // Keeps `blocks_by_offset_` valid.
-  blocks_by_offset_.assign(kBatchBlocks, nullptr);
+                                    get_section_index(remainder_.front()) * kSectionBlocks);
+  blocks_.reserve(kSectionBlocks);  // Keeps `blocks_by_offset_` valid.
+  blocks_by_offset_.assign(kSectionBlocks, nullptr);
   next_offset_ = 0;
   look_up_slice();
 }
 
-uint64_t LiveBlockScan::get_batch_index(const BlockReference& reference) const {
-  return context_.geometry.get_offset(reference.address) / kBatchBlocks;
+uint64_t LiveBlockScan::get_section_index(const BlockReference& reference) const {
+  return context_.geometry.get_offset(reference.address) / kSectionBlocks;
 }
 
 void LiveBlockScan::look_up_slice() {
@@ -61,7 +61,7 @@ void LiveBlockScan::look_up_slice() {
     const std::span references(
         candidates.begin(), std::ranges::find_if(candidates, [&](const BlockReference& reference) {
           return reference.replica_key != candidates.front().replica_key ||
-                 reference.address >= first_address_ + kBatchBlocks;
+                 reference.address >= first_address_ + kSectionBlocks;
         }));
     if (references.empty()) return read_windows();
     remainder_ = remainder_.subspan(references.size());
@@ -113,10 +113,11 @@ bool LiveBlockScan::read_next_window() {
     retry_offsets_.pop_back();
     return true;
   }
-  while (next_offset_ < kBatchBlocks && blocks_by_offset_[next_offset_] == nullptr) ++next_offset_;
-  if (next_offset_ == kBatchBlocks) return false;
+  while (next_offset_ < kSectionBlocks && blocks_by_offset_[next_offset_] == nullptr)
+    ++next_offset_;
+  if (next_offset_ == kSectionBlocks) return false;
   const uint64_t first_offset = next_offset_;
-  const uint64_t end_offset = std::min(first_offset + kMaxWindowBlocks, kBatchBlocks);
+  const uint64_t end_offset = std::min(first_offset + kMaxWindowBlocks, kSectionBlocks);
   for (uint64_t offset = first_offset;
        offset < end_offset && offset <= next_offset_ + kMaxGapBlocks; ++offset) {
     if (blocks_by_offset_[offset] != nullptr) next_offset_ = offset + 1;
@@ -154,7 +155,7 @@ void LiveBlockScan::verify_window(uint64_t first_offset, MutableBytes data, IoEr
 }
 
 void LiveBlockScan::report_damage() {
-  if (damaged_blocks_.empty()) return on_batch_(blocks_);
+  if (damaged_blocks_.empty()) return on_section_(blocks_);
   const Block& damaged = *damaged_blocks_.back();
   damaged_blocks_.pop_back();
   context_.replicas.load_blocks(damaged.replica_key, std::span(&damaged.block, 1),

@@ -6,7 +6,7 @@ namespace remora::store {
 
 // Finds, reads and verifies the live blocks that checkpoints have recorded in one segment, and
 // marks those that are damaged. Works in small steps with a pause after each, and holds the data of
-// one batch of the segment at a time. The caller holds or pins the segment.
+// one section of the segment at a time. The caller holds or pins the segment.
 class LiveBlockScan {
  public:
   struct Context {
@@ -25,18 +25,18 @@ class LiveBlockScan {
   struct Block : BlockReference {
     Bytes data;
   };
-  using BatchCallback = Callback<void(std::span<const Block>)>;
+  using SectionCallback = Callback<void(std::span<const Block>)>;
 
   explicit LiveBlockScan(const Context& context)
       : context_(context), timer_(context.device.get_loop()) {}
 
-  // `on_batch` receives blocks by replica and block index, and must lead to a call of
-  // scan_next_batch(), until which they are valid. `done` runs after the last batch.
-  void start(SegmentIndex segment, Pace pace, BatchCallback on_batch, Callback<void()> done);
-  void scan_next_batch();
+  // `on_section` receives blocks by replica and block index, and must lead to a call of
+  // scan_next_section(), until which they are valid. `done` runs after the last section.
+  void start(SegmentIndex segment, Pace pace, SectionCallback on_section, Callback<void()> done);
+  void scan_next_section();
 
  private:
-  uint64_t get_batch_index(const BlockReference& reference) const;
+  uint64_t get_section_index(const BlockReference& reference) const;
   void look_up_slice();
   // For blocks of older summaries, whose checksums are only in their pages.
   void look_up_pages(std::span<const BlockReference> references);
@@ -51,11 +51,11 @@ class LiveBlockScan {
   Context context_;
   Timer timer_;
   Pace pace_;
-  BatchCallback on_batch_;
+  SectionCallback on_section_;
   Callback<void()> done_;
   std::vector<BlockReference> references_;  // Belongs to the read job while that is pending.
   std::span<const BlockReference> remainder_;
-  // The rest describes the current batch. Offsets count from its first address.
+  // The rest describes the current section. Offsets count from its first address.
   Address first_address_;
   std::vector<BlockIndex> slice_blocks_;
   std::vector<Block> blocks_;

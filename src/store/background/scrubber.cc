@@ -35,7 +35,7 @@ void Scrubber::scrub_next_segment() {
   }
   segments_.pin(segment);
   scan_.start(
-      segment, {kPause}, [this](auto /*blocks*/) { scan_.scan_next_batch(); },
+      segment, {kPause}, [this](auto /*blocks*/) { scan_.scan_next_section(); },
       [this, segment] { finish_segment(segment); });
 }
 

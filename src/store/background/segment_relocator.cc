@@ -26,7 +26,7 @@ void SegmentRelocator::start(SegmentIndex victim, LiveBlockScan::Pace pace, Call
 
 void SegmentRelocator::write_slices() {
   while (pending_write_count_ < pace_.requests_per_step && write_next_slice()) continue;
-  if (pending_write_count_ == 0) scan_.scan_next_batch();
+  if (pending_write_count_ == 0) scan_.scan_next_section();
 }
 
 bool SegmentRelocator::write_next_slice() {

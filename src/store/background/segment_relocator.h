@@ -14,12 +14,13 @@ class SegmentRelocator {
                    ExtentWriter& writer);
 
   bool is_busy() const { return static_cast<bool>(done_); }
-  // Pauses after each small step. Skips the blocks of a batch while only the log's reserve is free.
+  // Pauses after each small step. Skips the blocks of a section while only the log's reserve is
+  // free.
   void start(SegmentIndex victim, LiveBlockScan::Pace pace, Callback<void()> done);
 
  private:
   void write_slices();
-  // Returns false if no block of the batch is left, or none can be written.
+  // Returns false if no block of the section is left, or none can be written.
   bool write_next_slice();
   void update_map(std::span<const LiveBlockScan::Block> blocks,
                   const ExtentWriter::Addresses& addresses);
@@ -34,7 +35,7 @@ class SegmentRelocator {
   LiveBlockScan::Pace pace_;
   uint64_t pending_write_count_ = 0;
   Callback<void()> done_;
-  std::span<const LiveBlockScan::Block> remainder_;  // Of the current batch.
+  std::span<const LiveBlockScan::Block> remainder_;  // Of the current section.
 };
 
 }  // namespace remora::store

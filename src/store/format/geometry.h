@@ -8,7 +8,7 @@
 
 namespace remora::store {
 
-// A block of the data file. Segment zero holds no commits or data, so zero means "no data".
+// A block of the data file. Segment zero holds no batches or data, so zero means "no data".
 using Address = StrongInteger<struct AddressTag>;
 using SegmentIndex = uint32_t;
 // Names a replica inside one store. Never zero and never reused.
@@ -37,14 +37,14 @@ struct Geometry {
   }
   // A checkpoint starts once this many segments were cleaned. Relocations are not replayed, so a
   // large store, whose checkpoints are expensive, merges more of them at once.
-  uint64_t get_cleaning_batch_segments() const {
+  uint64_t get_cleaning_round_segments() const {
     const uint64_t interval_segments = get_checkpoint_interval_segments();
     return std::clamp(segment_count / 512, interval_segments, 4 * interval_segments);
   }
-  // The free segments that new data leaves to such batches: one being merged, one being cleaned,
+  // The free segments that new data leaves to such rounds: one being merged, one being cleaned,
   // and a margin above SpaceLevel::kBackpressure. Zero in a small store.
   uint64_t get_cleaning_reserve_segments() const {
-    return 3 * (get_cleaning_batch_segments() - get_checkpoint_interval_segments());
+    return 3 * (get_cleaning_round_segments() - get_checkpoint_interval_segments());
   }
   // How many written free segments a thin store keeps for its log.
   uint64_t get_pool_segments() const {

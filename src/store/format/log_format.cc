@@ -27,7 +27,7 @@ std::optional<LogEntry> consume_entry(size_t entry_type, Bytes& bytes) {
 
 uint32_t compute_header_checksum(Bytes block, size_t record_bytes) {
   return compute_checksum(
-      block.first(sizeof(CommitHeader) + record_bytes).subspan(sizeof(CommitHeader::checksum)));
+      block.first(sizeof(BatchHeader) + record_bytes).subspan(sizeof(BatchHeader::checksum)));
 }
 
 // Appends the record's checksums to `checksums`, which must not reallocate.
@@ -61,7 +61,7 @@ void encode_record(const LogRecord& record, std::byte* destination) {
   }
 }
 
-void encode_commit_header(CommitHeader header, MutableBytes block) {
+void encode_batch_header(BatchHeader header, MutableBytes block) {
   std::memcpy(block.data(), &header, sizeof(header));
   header.checksum = compute_header_checksum(block, header.record_bytes);
   std::memcpy(block.data(), &header, sizeof(header));
@@ -69,9 +69,9 @@ void encode_commit_header(CommitHeader header, MutableBytes block) {
   std::memset(padding.data(), 0, padding.size());
 }
 
-std::optional<CommitHeader> decode_commit_header(Bytes block, uint64_t nonce, Address address) {
+std::optional<BatchHeader> decode_batch_header(Bytes block, uint64_t nonce, Address address) {
   Bytes remainder = block;
-  const auto header = consume_struct<CommitHeader>(remainder);
+  const auto header = consume_struct<BatchHeader>(remainder);
   if (!header || header->nonce != nonce || header->address != address ||
       header->format_version != kFormatVersion || header->record_bytes > remainder.size() ||
       header->checksum != compute_header_checksum(block, header->record_bytes)) {
@@ -80,29 +80,29 @@ std::optional<CommitHeader> decode_commit_header(Bytes block, uint64_t nonce, Ad
   return header;
 }
 
-absl::StatusOr<DecodedCommit> decode_commit(const CommitHeader& header, Bytes blocks) {
+absl::StatusOr<DecodedBatch> decode_batch(const BatchHeader& header, Bytes blocks) {
   const auto make_error = [&] {
     return absl::DataLossError(fmt::format("log commit {} is malformed", header.position));
   };
   if (blocks.size() / kBlockBytes <= header.data_block_count) return make_error();
-  DecodedCommit commit{.header = header};
-  commit.checksums.reserve(header.record_bytes / sizeof(uint32_t));
+  DecodedBatch batch{.header = header};
+  batch.checksums.reserve(header.record_bytes / sizeof(uint32_t));
   Bytes records = blocks.subspan(sizeof(header), header.record_bytes);
   uint64_t block_offset = 1;
   while (!records.empty()) {
-    std::optional<LogRecord> record = consume_record(records, commit.checksums);
+    std::optional<LogRecord> record = consume_record(records, batch.checksums);
     if (!record) return make_error();
     if (std::holds_alternative<AppendEntry>(record->entry) && !record->checksums.empty()) {
       const uint64_t block_count = record->checksums.size();
       if (block_offset + block_count > 1U + header.data_block_count) return make_error();
       record->address = header.address + block_offset;
-      commit.has_intact_data &= verify_blocks(
+      batch.has_intact_data &= verify_blocks(
           record->checksums, blocks.subspan(block_offset * kBlockBytes, block_count * kBlockBytes));
       block_offset += block_count;
     }
-    commit.records.push_back(*record);
+    batch.records.push_back(*record);
   }
-  return commit;
+  return batch;
 }
 
 bool verify_blocks(std::span<const uint32_t> checksums, Bytes data) {

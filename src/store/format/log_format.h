@@ -1,4 +1,4 @@
-// The log on disk. A commit is one header block, which holds a CommitHeader and log records,
+// The log on disk. A batch is one header block, which holds a BatchHeader and log records,
 // followed by the data blocks of its AppendEntry records in order.
 #pragma once
 
@@ -15,26 +15,26 @@ namespace remora::store {
 
 inline constexpr uint32_t kFormatVersion = 1;
 
-struct CommitHeader {
+struct BatchHeader {
   uint32_t checksum = 0;  // Of the remaining fields and the records.
   uint32_t format_version = kFormatVersion;
-  // Secret, and drawn at each start. Neither guest data nor a commit of an earlier run has it.
+  // Secret, and drawn at each start. Neither guest data nor a batch of an earlier run has it.
   uint64_t nonce = 0;
-  uint64_t position = 0;          // Counts commits.
-  uint64_t durable_position = 0;  // All commits below it were durable at submission.
+  uint64_t position = 0;          // Counts batches.
+  uint64_t durable_position = 0;  // All batches below it were durable at submission.
   Address address;                // Of this block.
   SegmentIndex next_segment = 0;  // Where the log continues after this segment.
   uint16_t record_bytes = 0;
   uint16_t data_block_count = 0;
 };
-static_assert(sizeof(CommitHeader) == 48 && PackedStruct<CommitHeader>);
+static_assert(sizeof(BatchHeader) == 48 && PackedStruct<BatchHeader>);
 
-inline constexpr size_t kMaxRecordBytes = kBlockBytes - sizeof(CommitHeader);
+inline constexpr size_t kMaxRecordBytes = kBlockBytes - sizeof(BatchHeader);
 
-// Holds a CommitHeader of which only the nonce and the durable position count; see LogAttester.
+// Holds a BatchHeader of which only the nonce and the durable position count; see LogAttester.
 inline constexpr Address kAttestationAddress(2);
 
-// Where the next commit goes.
+// Where the next batch goes.
 struct LogCursor {
   uint64_t nonce = 0;
   uint64_t position = 0;
@@ -116,21 +116,21 @@ struct LogRecord {
 size_t get_encoded_size(const LogRecord& record);
 void encode_record(const LogRecord& record, std::byte* destination);
 // Completes a header block whose records are already encoded.
-void encode_commit_header(CommitHeader header, MutableBytes block);
+void encode_batch_header(BatchHeader header, MutableBytes block);
 
 // Returns the header if `block` is an intact header block with this nonce, written at `address`.
-std::optional<CommitHeader> decode_commit_header(Bytes block, uint64_t nonce, Address address);
+std::optional<BatchHeader> decode_batch_header(Bytes block, uint64_t nonce, Address address);
 
-// A commit's records, whose checksums point into `checksums`.
-struct DecodedCommit {
-  CommitHeader header;
+// A batch's records, whose checksums point into `checksums`.
+struct DecodedBatch {
+  BatchHeader header;
   std::vector<LogRecord> records;
   std::vector<uint32_t> checksums;
   bool has_intact_data = true;
 };
 
 // `blocks` starts with the block from which `header` was decoded. Fails with kDataLoss.
-absl::StatusOr<DecodedCommit> decode_commit(const CommitHeader& header, Bytes blocks);
+absl::StatusOr<DecodedBatch> decode_batch(const BatchHeader& header, Bytes blocks);
 
 // True if each block of `data` matches its checksum.
 bool verify_blocks(std::span<const uint32_t> checksums, Bytes data);

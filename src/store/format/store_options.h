@@ -7,7 +7,7 @@
 
 namespace remora {
 
-// A segment holds at least two commits of the largest record.
+// A segment holds at least two batches of the largest record.
 inline constexpr uint64_t kMinSegmentBytes = 2 * (1 + kMaxTransferBlocks) * kBlockBytes;
 // The disk holds at least this many segments, of which 10 are reserved.
 inline constexpr uint64_t kMinSegmentCount = 16;

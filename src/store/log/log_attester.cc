@@ -16,7 +16,7 @@ void LogAttester::write_attestation() {
   is_writing_ = true;
   const uint64_t position = log_.get_durable_position();
   const Buffer block(kBlockBytes);
-  encode_commit_header(
+  encode_batch_header(
       {.nonce = log_.get_nonce(), .durable_position = position, .address = kAttestationAddress},
       block.bytes());
   device_.write(kAttestationAddress, block, Disk::Durability::kSynced,

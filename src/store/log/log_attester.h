@@ -5,8 +5,8 @@
 
 namespace remora::store {
 
-// Recovery takes a damaged commit for a torn write, and drops it, unless something records that it
-// was durable. Later commits do, but the last one has none. So the log's durable position is also
+// Recovery takes a damaged batch for a torn write, and drops it, unless something records that it
+// was durable. Later batches do, but the last one has none. So the log's durable position is also
 // written to a fixed block, the attestation, shortly after it has advanced.
 class LogAttester {
  public:

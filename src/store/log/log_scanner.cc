@@ -12,7 +12,7 @@ LogScanner::LogScanner(Device& device, const Geometry& geometry, const LogCursor
     if (error != IoError::kNone)
       return done_(absl::UnavailableError("cannot read the attestation"));
     // That of an earlier run has another nonce, and the checkpoint covers it.
-    const auto attestation = decode_commit_header(block.bytes(), start_.nonce, kAttestationAddress);
+    const auto attestation = decode_batch_header(block.bytes(), start_.nonce, kAttestationAddress);
     if (attestation) attested_position_ = attestation->durable_position;
     read_first_segment();
   });
@@ -38,7 +38,7 @@ void LogScanner::read_segment(SegmentIndex segment, uint64_t offset_blocks,
     if (!status.ok()) {
       done_(status);
     } else if (next_segment == 0) {
-      done_(select_commits());
+      done_(select_batches());
     } else {
       read_segment(next_segment, 0, 0);
     }
@@ -48,13 +48,13 @@ void LogScanner::read_segment(SegmentIndex segment, uint64_t offset_blocks,
 absl::Status LogScanner::scan_blocks(Address address, Bytes blocks, SegmentIndex& next_segment) {
   while (!blocks.empty()) {
     uint64_t block_count = 1;
-    const auto header = decode_commit_header(blocks.first(kBlockBytes), start_.nonce, address);
-    // A reused segment still has commits from before the checkpoint.
+    const auto header = decode_batch_header(blocks.first(kBlockBytes), start_.nonce, address);
+    // A reused segment still has batches from before the checkpoint.
     if (header && header->position >= start_.position) {
-      absl::StatusOr<DecodedCommit> commit = decode_commit(*header, blocks);
-      if (!commit.ok()) return commit.status();
+      absl::StatusOr<DecodedBatch> batch = decode_batch(*header, blocks);
+      if (!batch.ok()) return batch.status();
       if (!geometry_.is_data_segment(header->next_segment) ||
-          !commits_.emplace(header->position, *std::move(commit)).second) {
+          !batches_.emplace(header->position, *std::move(batch)).second) {
         return absl::DataLossError(
             fmt::format("log commit {} has an invalid successor", header->position));
       }
@@ -67,23 +67,23 @@ absl::Status LogScanner::scan_blocks(Address address, Bytes blocks, SegmentIndex
   return absl::OkStatus();
 }
 
-absl::StatusOr<RecoveredLog> LogScanner::select_commits() {
+absl::StatusOr<RecoveredLog> LogScanner::select_batches() {
   uint64_t durable_position = std::max(start_.position, attested_position_);
-  for (const auto& [position, commit] : commits_) {
-    durable_position = std::max(durable_position, commit.header.durable_position);
+  for (const auto& [position, batch] : batches_) {
+    durable_position = std::max(durable_position, batch.header.durable_position);
   }
   RecoveredLog log{.end = start_};
-  for (auto& [position, commit] : commits_) {
-    // Bad data in a durable commit is bit rot, which reads and the scrub report.
-    const bool is_torn = position >= durable_position && !commit.has_intact_data;
+  for (auto& [position, batch] : batches_) {
+    // Bad data in a durable batch is bit rot, which reads and the scrub report.
+    const bool is_torn = position >= durable_position && !batch.has_intact_data;
     if (position != log.end.position || is_torn) break;
-    const CommitHeader& header = commit.header;
+    const BatchHeader& header = batch.header;
     ++log.end.position;
     log.end.segment = geometry_.get_segment(header.address);
     log.end.offset_blocks =
         header.address - geometry_.get_address(log.end.segment) + 1 + header.data_block_count;
     log.end.next_segment = header.next_segment;
-    log.commits.push_back(std::move(commit));
+    log.batches.push_back(std::move(batch));
   }
   if (log.end.position < durable_position) {
     return absl::DataLossError(

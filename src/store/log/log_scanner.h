@@ -7,34 +7,34 @@
 
 namespace remora::store {
 
-// The commits that follow a checkpoint, up to the first torn one.
+// The batches that follow a checkpoint, up to the first torn one.
 struct RecoveredLog {
-  std::vector<DecodedCommit> commits;
+  std::vector<DecodedBatch> batches;
   LogCursor end;
 };
 
 // Reads the log from a checkpoint's cursor. It examines every block of a segment that is not known
-// to be data, so it finds the commits behind a damaged one. They and the attestation show whether
+// to be data, so it finds the batches behind a damaged one. They and the attestation show whether
 // that one was durable.
 class LogScanner {
  public:
-  // `done` receives kDataLoss if a commit is missing below a recorded durable position.
+  // `done` receives kDataLoss if a batch is missing below a recorded durable position.
   LogScanner(Device& device, const Geometry& geometry, const LogCursor& start,
              ResultCallback<RecoveredLog> done);
 
  private:
   void read_first_segment();
   void read_segment(SegmentIndex segment, uint64_t offset_blocks, SegmentIndex next_segment);
-  // Sets `next_segment` if it finds a commit.
+  // Sets `next_segment` if it finds a batch.
   absl::Status scan_blocks(Address address, Bytes blocks, SegmentIndex& next_segment);
-  absl::StatusOr<RecoveredLog> select_commits();
+  absl::StatusOr<RecoveredLog> select_batches();
 
   Device& device_;
   Geometry geometry_;
   LogCursor start_;
   ResultCallback<RecoveredLog> done_;
   uint64_t attested_position_ = 0;
-  std::map<uint64_t, DecodedCommit> commits_;  // By position.
+  std::map<uint64_t, DecodedBatch> batches_;  // By position.
 };
 
 }  // namespace remora::store

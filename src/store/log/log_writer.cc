@@ -7,11 +7,11 @@
 namespace remora::store {
 namespace {
 
-constexpr size_t kMaxSubmittedCommits = 8;
-constexpr size_t kMaxPendingCommits = 256;
-// A commit of this size does not wait for earlier ones; see journal/sharing-a-host.md.
+constexpr size_t kMaxSubmittedBatches = 8;
+constexpr size_t kMaxPendingBatches = 256;
+// A batch of this size does not wait for earlier ones; see journal/sharing-a-host.md.
 constexpr uint64_t kMinPipelinedBlocks = 32 * kKiB / kBlockBytes;
-constexpr uint64_t kMaxCommitBlocks = 512 * kKiB / kBlockBytes;
+constexpr uint64_t kMaxBatchBlocks = 512 * kKiB / kBlockBytes;
 
 }  // namespace
 
@@ -23,7 +23,7 @@ LogWriter::LogWriter(Device& device, const Geometry& geometry, SegmentTable& seg
       segments_(segments),
       trigger_(trigger),
       on_durable_(std::move(on_durable)),
-      commits_(&memory),
+      batches_(&memory),
       waiters_(&memory),
       ready_waiters_(&memory),
       delayed_waiters_(&memory),
@@ -45,17 +45,17 @@ Address LogWriter::add_record(const LogRecord& record, Bytes data) {
   if (device_.is_failed()) return {};
   const size_t record_bytes = get_encoded_size(record);
   const uint64_t block_count = data.size() / kBlockBytes;
-  if (has_open_commit_) {
-    const Commit& commit = commits_.back();
-    if (commit.header.record_bytes + record_bytes > kMaxRecordBytes ||
-        1 + commit.header.data_block_count + block_count > commit.buffer.size() / kBlockBytes) {
-      close_commit();
+  if (has_open_batch_) {
+    const Batch& batch = batches_.back();
+    if (batch.header.record_bytes + record_bytes > kMaxRecordBytes ||
+        1 + batch.header.data_block_count + block_count > batch.buffer.size() / kBlockBytes) {
+      close_batch();
     }
   }
-  if (!has_open_commit_ && !open_commit(block_count)) return {};
+  if (!has_open_batch_ && !open_batch(block_count)) return {};
 
-  CommitHeader& header = commits_.back().header;
-  std::byte* const bytes = commits_.back().buffer.data();
+  BatchHeader& header = batches_.back().header;
+  std::byte* const bytes = batches_.back().buffer.data();
   encode_record(record, bytes + sizeof(header) + header.record_bytes);
   header.record_bytes += record_bytes;
   if (data.empty()) return {};
@@ -66,7 +66,7 @@ Address LogWriter::add_record(const LogRecord& record, Bytes data) {
 }
 
 bool LogWriter::can_accept_records() const {
-  return commits_.size() < kMaxPendingCommits && segments_.get_free_count() > 0;
+  return batches_.size() < kMaxPendingBatches && segments_.get_free_count() > 0;
 }
 
 void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done,
@@ -92,9 +92,9 @@ void LogWriter::mark_deleted(ReplicaKey owner) {
   }
 }
 
-LogCursor LogWriter::close_commit() {
-  if (std::exchange(has_open_commit_, false)) {
-    const uint64_t block_count = 1 + commits_.back().header.data_block_count;
+LogCursor LogWriter::close_batch() {
+  if (std::exchange(has_open_batch_, false)) {
+    const uint64_t block_count = 1 + batches_.back().header.data_block_count;
     ++cursor_.position;
     cursor_.offset_blocks += block_count;
     trigger_.add_work(block_count);
@@ -104,32 +104,32 @@ LogCursor LogWriter::close_commit() {
 }
 
 Bytes LogWriter::find_pending_block(Address address) const {
-  for (const Commit& commit : commits_) {
-    const Address first = commit.header.address;
-    if (address > first && address - first <= commit.header.data_block_count) {
-      return commit.buffer.bytes().subspan((address - first) * kBlockBytes, kBlockBytes);
+  for (const Batch& batch : batches_) {
+    const Address first = batch.header.address;
+    if (address > first && address - first <= batch.header.data_block_count) {
+      return batch.buffer.bytes().subspan((address - first) * kBlockBytes, kBlockBytes);
     }
   }
   return {};
 }
 
-bool LogWriter::open_commit(uint64_t data_block_count) {
+bool LogWriter::open_batch(uint64_t data_block_count) {
   if (cursor_.offset_blocks + 1 + data_block_count > geometry_.segment_blocks &&
       !advance_segment()) {
     return false;
   }
-  // With two commits in each segment, one damaged header never hides the next segment.
-  const uint64_t capacity_blocks = std::min({kMaxCommitBlocks, geometry_.segment_blocks / 2,
+  // With two batches in each segment, one damaged header never hides the next segment.
+  const uint64_t capacity_blocks = std::min({kMaxBatchBlocks, geometry_.segment_blocks / 2,
                                              geometry_.segment_blocks - cursor_.offset_blocks});
-  commits_.push_back(
+  batches_.push_back(
       {.header = {.nonce = cursor_.nonce,
                   .position = cursor_.position,
                   .address = geometry_.get_address(cursor_.segment, cursor_.offset_blocks),
                   .next_segment = cursor_.next_segment},
        // A constant size reuses the same few buffers.
-       .buffer = Buffer(std::min(kMaxCommitBlocks, geometry_.segment_blocks / 2) * kBlockBytes)
+       .buffer = Buffer(std::min(kMaxBatchBlocks, geometry_.segment_blocks / 2) * kBlockBytes)
                      .slice(0, capacity_blocks * kBlockBytes)});
-  has_open_commit_ = true;
+  has_open_batch_ = true;
   return true;
 }
 
@@ -149,48 +149,48 @@ void LogWriter::schedule_processing() {
   if (std::exchange(is_processing_scheduled_, true)) return;
   device_.defer([this] {
     is_processing_scheduled_ = false;
-    submit_commits();
+    submit_batches();
     complete_waiters(ready_waiters_);
   });
 }
 
-void LogWriter::submit_commits() {
-  while (submitted_count_ < std::min(kMaxSubmittedCommits, commits_.size())) {
-    if (has_open_commit_ && submitted_count_ + 1 == commits_.size()) {
-      // A small commit grows while another is written; see journal/tail-latency.md.
-      const bool is_small = commits_.back().header.data_block_count < kMinPipelinedBlocks;
+void LogWriter::submit_batches() {
+  while (submitted_count_ < std::min(kMaxSubmittedBatches, batches_.size())) {
+    if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
+      // A small batch grows while another is written; see journal/tail-latency.md.
+      const bool is_small = batches_.back().header.data_block_count < kMinPipelinedBlocks;
       if ((submitted_count_ > 0 && is_small) || waiters_.empty() ||
           waiters_.back().position <= cursor_.position) {
         return;
       }
       if (segments_.get_free_count() < kLogReserveSegments) {
-        // One commit per checkpoint cannot outpace the segments that checkpoints free.
+        // One batch per checkpoint cannot outpace the segments that checkpoints free.
         trigger_.request_checkpoint();
         return;
       }
-      close_commit();
+      close_batch();
     }
-    Commit& commit = commits_[submitted_count_++];
-    commit.header.durable_position = durable_position_;
-    encode_commit_header(commit.header, commit.buffer.bytes().first(kBlockBytes));
-    device_.write(commit.header.address,
-                  commit.buffer.slice(0, (1 + commit.header.data_block_count) * kBlockBytes),
+    Batch& batch = batches_[submitted_count_++];
+    batch.header.durable_position = durable_position_;
+    encode_batch_header(batch.header, batch.buffer.bytes().first(kBlockBytes));
+    device_.write(batch.header.address,
+                  batch.buffer.slice(0, (1 + batch.header.data_block_count) * kBlockBytes),
                   Disk::Durability::kSynced,
-                  [this, position = commit.header.position](IoError error) {
-                    if (error == IoError::kNone) handle_durable_commit(position);
+                  [this, position = batch.header.position](IoError error) {
+                    if (error == IoError::kNone) handle_durable_batch(position);
                   });
   }
 }
 
-void LogWriter::handle_durable_commit(uint64_t position) {
-  commits_[position - durable_position_].is_durable = true;
-  while (!commits_.empty() && commits_.front().is_durable) {
-    commits_.pop_front();
+void LogWriter::handle_durable_batch(uint64_t position) {
+  batches_[position - durable_position_].is_durable = true;
+  while (!batches_.empty() && batches_.front().is_durable) {
+    batches_.pop_front();
     --submitted_count_;
     ++durable_position_;
   }
   on_durable_();
-  if (!commits_.empty()) schedule_processing();
+  if (!batches_.empty()) schedule_processing();
   complete_waiters(waiters_);
 }
 

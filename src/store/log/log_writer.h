@@ -10,12 +10,12 @@
 
 namespace remora::store {
 
-// Group commit. Records collect in the open commit, which is written when it is full or, if
-// something waits for it, at the end of the loop's iteration. Commits are acknowledged in order.
+// Records collect in the open batch, which is written when it is full or, if
+// something waits for it, at the end of the loop's iteration. Batches are acknowledged in order.
 // Allocates nothing in steady state.
 class LogWriter {
  public:
-  // `on_durable` runs after each write of a commit.
+  // `on_durable` runs after each write of a batch.
   LogWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
             CheckpointTrigger& trigger, std::pmr::memory_resource& memory,
             Callback<void()> on_durable);
@@ -26,29 +26,29 @@ class LogWriter {
   // Copies `record` and the data of an AppendEntry. Returns the address of that data. Takes the
   // device out of service if the log needs a segment and none is free.
   Address add_record(const LogRecord& record, Bytes data);
-  // False if records that can be refused should be, until commits or a checkpoint have completed.
+  // False if records that can be refused should be, until batches or a checkpoint have completed.
   bool can_accept_records() const;
 
   // The records added so far are durable when get_durable_position() reaches this.
-  uint64_t get_end_position() const { return cursor_.position + (has_open_commit_ ? 1 : 0); }
+  uint64_t get_end_position() const { return cursor_.position + (has_open_batch_ ? 1 : 0); }
   uint64_t get_durable_position() const { return durable_position_; }
   uint64_t get_nonce() const { return cursor_.nonce; }
-  // Runs `done` when all commits below `position` are durable. `owner` may be zero. While cleaning
+  // Runs `done` when all batches below `position` are durable. `owner` may be zero. While cleaning
   // is behind, a completion with `has_data` is delayed, and so are the later ones of its owner.
   void wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done,
                           bool has_data = false);
   // The pending completions of `owner` will receive kDeleted.
   void mark_deleted(ReplicaKey owner);
-  // Closes the open commit, and returns where the next one starts.
-  LogCursor close_commit();
+  // Closes the open batch, and returns where the next one starts.
+  LogCursor close_batch();
 
   // Returns the block at `address` if the disk may not have it yet, otherwise nothing.
   Bytes find_pending_block(Address address) const;
 
  private:
-  struct Commit {
-    CommitHeader header;
-    Buffer buffer;  // Its size is the commit's capacity.
+  struct Batch {
+    BatchHeader header;
+    Buffer buffer;  // Its size is the batch's capacity.
     bool is_durable = false;
   };
   struct Waiter {
@@ -59,11 +59,11 @@ class LogWriter {
     Disk::Completion done;
   };
 
-  bool open_commit(uint64_t data_block_count);
+  bool open_batch(uint64_t data_block_count);
   bool advance_segment();
   void schedule_processing();
-  void submit_commits();
-  void handle_durable_commit(uint64_t position);
+  void submit_batches();
+  void handle_durable_batch(uint64_t position);
   // Takes `waiter` if it must be delayed.
   bool apply_backpressure(Waiter& waiter);
   void complete_waiters(std::pmr::deque<Waiter>& waiters);
@@ -73,11 +73,11 @@ class LogWriter {
   SegmentTable& segments_;
   CheckpointTrigger& trigger_;
   Callback<void()> on_durable_;
-  LogCursor cursor_;  // Of the open commit, if there is one.
+  LogCursor cursor_;  // Of the open batch, if there is one.
   uint64_t durable_position_ = 0;
-  std::pmr::deque<Commit> commits_;  // From `durable_position_` on.
-  size_t submitted_count_ = 0;       // A prefix of `commits_`.
-  bool has_open_commit_ = false;     // The last of `commits_`.
+  std::pmr::deque<Batch> batches_;  // From `durable_position_` on.
+  size_t submitted_count_ = 0;      // A prefix of `batches_`.
+  bool has_open_batch_ = false;     // The last of `batches_`.
   bool is_processing_scheduled_ = false;
   std::pmr::deque<Waiter> waiters_;          // By position.
   std::pmr::deque<Waiter> ready_waiters_;    // Their position was durable from the start.

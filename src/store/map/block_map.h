@@ -21,7 +21,7 @@ class BlockMap {
   void load_group(GroupIndex index, const ChunkGroup& group);
 
   void put_block(BlockIndex block, const BlockEntry& entry);
-  // Takes effect only if the block is at `from`, in a settled segment. Needs no page.
+  // Takes effect only if the block is at `from`, in a checkpointed segment. Needs no page.
   void move_block(BlockIndex block, Address from, Address to);
   // Returns the work.
   uint64_t zero_blocks(BlockIndex first_block, BlockIndex end_block, Sequence version);

@@ -9,7 +9,7 @@
 
 namespace remora::store {
 
-// Reads and verifies blocks, from the disk or from commits that are still being written. A sector
+// Reads and verifies blocks, from the disk or from batches that are still being written. A sector
 // that cannot be read counts as damaged. The methods have the contracts of Replica's.
 class BlockReader {
  public:

@@ -14,7 +14,7 @@ namespace remora {
 // The files and background threads of one map database, which it outlives. Thread-safe.
 //
 // It sends table files to the device in small writes, one at a time. Written back at once, each
-// table would hold up the log's commits on the same device for about a millisecond. RocksDB's
+// table would hold up the log's batches on the same device for about a millisecond. RocksDB's
 // bytes_per_sync does not prevent that: it leaves out a file's last MiB.
 class RocksDbEnvironment {
  public:

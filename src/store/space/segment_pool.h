@@ -7,7 +7,7 @@ namespace remora::store {
 
 // Manages a thin store's free segments in the file system. It reserves some ahead of their use, so
 // that a full file system is noticed before a write fails. It keeps a few of those written, so that
-// commits change no file system metadata. It returns those that the recent rate does not need.
+// batches change no file system metadata. It returns those that the recent rate does not need.
 class SegmentPool {
  public:
   SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments);

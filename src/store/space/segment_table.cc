@@ -37,7 +37,7 @@ SegmentTable::SegmentTable(const Geometry& geometry, Callback<void()> on_allocat
 void SegmentTable::load_segment(SegmentIndex index, uint32_t live_blocks) {
   get_segment(index).live_blocks = live_blocks;
   live_blocks_ += live_blocks;
-  settle(index);
+  mark_checkpointed(index);
 }
 
 SegmentIndex SegmentTable::finish_recovery() {
@@ -65,8 +65,8 @@ std::optional<SegmentIndex> SegmentTable::allocate(uint64_t spared_count) {
 
 void SegmentTable::hold(SegmentIndex index) {
   Segment& segment = get_segment(index);
-  if (segment.state == State::kSettled) unsettle(index);
-  segment.state = State::kUnsettled;
+  if (segment.state == State::kCheckpointed) mark_pending(index);
+  segment.state = State::kPending;
   ++segment.hold_count;
 }
 
@@ -81,39 +81,40 @@ void SegmentTable::release(SegmentIndex index) {
 void SegmentTable::mark_cleaned(SegmentIndex index) {
   segments_[index].is_cleaned = true;
   ++cleaned_count_;
-  ++batch_count_;
+  ++round_segment_count_;
 }
 
 void SegmentTable::unpin(SegmentIndex index) {
   Segment& segment = segments_[index];
-  if (--segment.pin_count == 0 && segment.live_blocks == 0 && segment.state == State::kSettled) {
-    unsettle(index);
-    settle(index);
+  if (--segment.pin_count == 0 && segment.live_blocks == 0 &&
+      segment.state == State::kCheckpointed) {
+    mark_pending(index);
+    mark_checkpointed(index);
   }
 }
 
 void SegmentTable::begin_checkpoint() {
   ++generation_;
-  batch_count_ = 0;
+  round_segment_count_ = 0;
   merging_blocks_ = std::exchange(unmerged_blocks_, 0);
 }
 
 void SegmentTable::set_live_blocks(SegmentIndex index, uint32_t live_blocks) {
   Segment& segment = get_segment(index);
   REMORA_CHECK(segment.state != State::kFree);
-  const bool was_settled = segment.state == State::kSettled;
-  if (was_settled) unsettle(index);
+  const bool was_checkpointed = segment.state == State::kCheckpointed;
+  if (was_checkpointed) mark_pending(index);
   live_blocks_ = live_blocks_ - segment.live_blocks + live_blocks;
   segment.live_blocks = live_blocks;
-  if (was_settled) settle(index);
+  if (was_checkpointed) mark_checkpointed(index);
 }
 
-bool SegmentTable::settle_next_segment() {
+bool SegmentTable::mark_next_checkpointed() {
   if (released_.empty() || released_.front().first == generation_) return false;
   const auto [generation, index] = released_.front();
   released_.pop_front();
   const Segment& segment = segments_[index];
-  if (segment.hold_count == 0 && segment.release_generation == generation) settle(index);
+  if (segment.hold_count == 0 && segment.release_generation == generation) mark_checkpointed(index);
   return true;
 }
 
@@ -128,7 +129,7 @@ void SegmentTable::finish_checkpoint() {
 }
 
 bool SegmentTable::needs_checkpoint() const {
-  return batch_count_ >= geometry_.get_cleaning_batch_segments() ||
+  return round_segment_count_ >= geometry_.get_cleaning_round_segments() ||
          get_free_count() <= get_level_segments(SpaceLevel::kBackpressure);
 }
 
@@ -172,8 +173,8 @@ bool SegmentTable::has_live_blocks(SegmentIndex index) const {
 }
 
 std::optional<SegmentIndex> SegmentTable::find_victim() const {
-  if (settled_.empty()) return std::nullopt;
-  const auto [live_blocks, index] = *settled_.begin();
+  if (checkpointed_.empty()) return std::nullopt;
+  const auto [live_blocks, index] = *checkpointed_.begin();
   if (live_blocks > geometry_.segment_blocks * 31 / 32) return std::nullopt;
   return index;
 }
@@ -184,7 +185,7 @@ SegmentTable::Segment& SegmentTable::get_segment(SegmentIndex index) {
   return segments_[index];
 }
 
-void SegmentTable::settle(SegmentIndex index) {
+void SegmentTable::mark_checkpointed(SegmentIndex index) {
   Segment& segment = segments_[index];
   if (std::exchange(segment.is_cleaned, false)) --cleaned_count_;
   if (segment.live_blocks == 0 && segment.pin_count == 0) {
@@ -192,15 +193,15 @@ void SegmentTable::settle(SegmentIndex index) {
     free_.add(index, Backing::kWritten);
     return;
   }
-  segment.state = State::kSettled;
-  settled_.emplace(segment.live_blocks, index);
+  segment.state = State::kCheckpointed;
+  checkpointed_.emplace(segment.live_blocks, index);
   garbage_blocks_ += geometry_.segment_blocks - segment.live_blocks;
 }
 
-void SegmentTable::unsettle(SegmentIndex index) {
+void SegmentTable::mark_pending(SegmentIndex index) {
   Segment& segment = segments_[index];
-  segment.state = State::kUnsettled;
-  settled_.erase({segment.live_blocks, index});
+  segment.state = State::kPending;
+  checkpointed_.erase({segment.live_blocks, index});
   garbage_blocks_ -= geometry_.segment_blocks - segment.live_blocks;
 }
 

@@ -23,9 +23,9 @@ enum class SpaceLevel : uint8_t {
 // Decides when a segment may be reused, and accounts for space. Performs no I/O.
 //
 // Whatever may still add references to a segment to the block map *holds* it: a writer, a tail
-// record, the cleaner. A segment is *settled* once a checkpoint that began after its last release
-// has finished. Its live block count is then exact and can only fall, and recovery does not replay
-// it. A settled segment without live blocks becomes free when no read *pins* it.
+// record, the cleaner. A segment is *checkpointed* once a checkpoint that began after its last
+// release has finished. Its live block count is then exact and can only fall, and recovery does not
+// replay it. A checkpointed segment without live blocks becomes free when no read *pins* it.
 class SegmentTable {
  public:
   // `on_allocation` runs inside each allocation.
@@ -41,7 +41,8 @@ class SegmentTable {
   std::optional<SegmentIndex> allocate(uint64_t spared_count = 0);
   void hold(SegmentIndex index);
   void release(SegmentIndex index);
-  // The live blocks of a held segment were relocated, so it is expected to settle as free.
+  // The live blocks of a held segment were relocated, so it is expected to be free once
+  // checkpointed.
   void mark_cleaned(SegmentIndex index);
   void pin(SegmentIndex index) { ++get_segment(index).pin_count; }
   void unpin(SegmentIndex index);
@@ -51,14 +52,14 @@ class SegmentTable {
   // A checkpoint calls these four in order.
   void begin_checkpoint();
   void set_live_blocks(SegmentIndex index, uint32_t live_blocks);
-  bool settle_next_segment();  // Returns false if none is left.
+  bool mark_next_checkpointed();  // Returns false if none is left.
   void finish_checkpoint();
-  // True if a batch of segments was cleaned, or if few are free.
+  // True if a cleaning round is complete, or if few are free.
   bool needs_checkpoint() const;
 
   FreeSegments& get_free_segments() { return free_; }
   uint64_t get_free_count() const { return free_.count_all(); }
-  uint64_t get_batch_count() const { return batch_count_; }
+  uint64_t get_round_segment_count() const { return round_segment_count_; }
   bool has_cleaned_segments() const { return cleaned_count_ > 0; }
   bool is_free_space_below(SpaceLevel level) const;
   // Maps the free space linearly, so that `high` is 0 and `low` is 1. Counts cleaned segments as
@@ -86,13 +87,13 @@ class SegmentTable {
   }
   bool is_nearly_full() const { return get_available_blocks() == 0; }
   bool has_space_for_catch_up() const;  // See StoreUsage.
-  // Blocks of settled segments that are not live.
+  // Blocks of checkpointed segments that are not live.
   uint64_t get_garbage_blocks() const { return garbage_blocks_; }
-  // Returns the settled segment with the fewest live blocks, if cleaning it is worthwhile.
+  // Returns the checkpointed segment with the fewest live blocks, if cleaning it is worthwhile.
   std::optional<SegmentIndex> find_victim() const;
 
  private:
-  enum class State : uint8_t { kFree, kUnsettled, kSettled };
+  enum class State : uint8_t { kFree, kPending, kCheckpointed };
   struct Segment {
     uint32_t live_blocks = 0;  // At the last checkpoint.
     uint32_t hold_count = 0;
@@ -106,19 +107,19 @@ class SegmentTable {
   uint64_t get_usable_count() const;
   uint64_t get_level_segments(SpaceLevel level) const;
   Segment& get_segment(SegmentIndex index);
-  void settle(SegmentIndex index);
-  void unsettle(SegmentIndex index);
+  void mark_checkpointed(SegmentIndex index);
+  void mark_pending(SegmentIndex index);
 
   Geometry geometry_;
   Callback<void()> on_allocation_;
   uint64_t nearly_full_blocks_;
   std::deque<Segment> segments_;  // Grows to the highest segment ever used.
   FreeSegments free_;
-  absl::btree_set<std::pair<uint32_t, SegmentIndex>> settled_;  // By live blocks.
-  std::deque<std::pair<uint64_t, SegmentIndex>> released_;      // By generation.
-  uint64_t generation_ = 1;                                     // Of the next checkpoint to begin.
-  uint64_t cleaned_count_ = 0;                                  // Segments with `is_cleaned`.
-  uint64_t batch_count_ = 0;  // Those cleaned since the last checkpoint began.
+  absl::btree_set<std::pair<uint32_t, SegmentIndex>> checkpointed_;  // By live blocks.
+  std::deque<std::pair<uint64_t, SegmentIndex>> released_;           // By generation.
+  uint64_t generation_ = 1;           // Of the next checkpoint to begin.
+  uint64_t cleaned_count_ = 0;        // Segments with `is_cleaned`.
+  uint64_t round_segment_count_ = 0;  // Those cleaned since the last checkpoint began.
   uint64_t cleaning_reserve_count_ =
       0;  // Grows to the geometry's. Cleaned segments count toward it.
   bool is_growth_blocked_ = false;

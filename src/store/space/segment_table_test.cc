@@ -5,7 +5,7 @@
 namespace remora::store {
 namespace {
 
-// A batch has 16 segments, and the cleaning reserve 36.
+// A cleaning round has 16 segments, and the cleaning reserve 36.
 constexpr Geometry kGeometry{
     .segment_blocks = 100, .segment_count = 8192, .checkpoint_interval_blocks = 400};
 
@@ -30,10 +30,10 @@ class SegmentTableTest : public testing::Test {
   SegmentTable table{kGeometry, [] {}};
 };
 
-TEST_F(SegmentTableTest, RefusesDataBeforeItNeedsACheckpointForLessThanABatch) {
+TEST_F(SegmentTableTest, RefusesDataBeforeItNeedsACheckpointForLessThanACleaningRound) {
   open_table(100);
   while (table.has_space_for_data()) table.allocate();
-  for (uint64_t count = 0; count < kGeometry.get_cleaning_batch_segments(); ++count) {
+  for (uint64_t count = 0; count < kGeometry.get_cleaning_round_segments(); ++count) {
     EXPECT_FALSE(table.needs_checkpoint());
     clean_segment();
     EXPECT_TRUE(table.has_space_for_data());

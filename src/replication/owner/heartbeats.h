@@ -5,10 +5,11 @@
 
 namespace remora {
 
-// Exchanges state between an owner and its members. A sync tells a member the epoch, commit point,
-// epoch ends, the record, its role, and what to fill or trim. The reply is a durable report, renews
-// the read lease, and resumes the stream after a failure. A member has one sync running at a time.
-class MemberSync {
+// Exchanges state between an owner and its members. A heartbeat tells a member the epoch, commit
+// point, epoch ends, the record, its role, and what to fill or trim. The reply is a durable report,
+// renews the read lease, and resumes the stream after a failure. A member has one heartbeat running
+// at a time.
+class Heartbeats {
  public:
   class Listener {
    public:
@@ -17,7 +18,7 @@ class MemberSync {
     virtual void handle_link_failure(MemberLink& link, const absl::Status& status) = 0;
   };
 
-  MemberSync(EventLoop& loop, const proto::VolumeRecord& record, const Revision& record_revision,
+  Heartbeats(EventLoop& loop, const proto::VolumeRecord& record, const Revision& record_revision,
              MemberLinks& links, WriteStream& stream, const ReadHeat& heat, Listener& listener)
       : loop_(loop),
         record_(record),
@@ -27,8 +28,8 @@ class MemberSync {
         heat_(heat),
         listener_(listener) {}
 
-  // Syncs every member as soon as possible. Returns the round's number: a report with at least
-  // that MemberLink::Session::report_round was requested after this call.
+  // Sends every member a heartbeat as soon as possible. Returns the round's number: a report with
+  // at least that MemberLink::Session::report_round was requested after this call.
   uint64_t start_round();
   // Members store `successor` with the record, so that a takeover finds it without etcd.
   void set_direct_successor(std::optional<proto::Successor> successor) {
@@ -40,16 +41,16 @@ class MemberSync {
   // Returns the sequence through which three full members are durably complete.
   Sequence get_complete_through() const;
   // True if every reachable member is complete or trimmed, and confirmed.
-  bool is_settled() const;
+  bool is_converged() const;
   // True if three hosts, or all that receive the stream, have stored a record of the opened epoch.
   bool is_opening_stored() const;
 
  private:
   bool lacks_direct_successor(const MemberLink& link) const;
-  void request_sync(MemberLink& link);
-  proto::SyncRequest make_request(const MemberLink& link) const;
+  void request_heartbeat(MemberLink& link);
+  proto::HeartbeatRequest make_request(const MemberLink& link) const;
   proto::FillOrder make_fill_order(const MemberLink& target) const;
-  void handle_reply(MemberLink& link, const proto::SyncRequest& request, ReplicaReport report);
+  void handle_reply(MemberLink& link, const proto::HeartbeatRequest& request, ReplicaReport report);
 
   EventLoop& loop_;
   const proto::VolumeRecord& record_;

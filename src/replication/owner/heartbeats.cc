@@ -1,26 +1,26 @@
-#include "replication/owner/member_sync.h"
+#include "replication/owner/heartbeats.h"
 
 namespace remora {
 namespace {
 
-constexpr Duration kSyncTimeout = 3s;
+constexpr Duration kHeartbeatTimeout = 3s;
 
 }  // namespace
 
-uint64_t MemberSync::start_round() {
+uint64_t Heartbeats::start_round() {
   ++round_;
-  for (const auto& link : links_) request_sync(*link);
+  for (const auto& link : links_) request_heartbeat(*link);
   return round_;
 }
 
-Sequence MemberSync::get_complete_through() const {
+Sequence Heartbeats::get_complete_through() const {
   return links_.find_quorum_value(Sequence(), [](const MemberLink& link) {
     return link.is_full() && link.session.report ? link.session.report->get_complete_through()
                                                  : Sequence();
   });
 }
 
-bool MemberSync::is_settled() const {
+bool Heartbeats::is_converged() const {
   return links_.select([](const MemberLink& link) {
     if (link.state == MemberLink::State::kFailed) return false;
     const auto& report = link.session.report;
@@ -29,30 +29,30 @@ bool MemberSync::is_settled() const {
   }) == 0;
 }
 
-bool MemberSync::is_opening_stored() const {
+bool Heartbeats::is_opening_stored() const {
   return links_.has_quorum([](const MemberLink& link) { return link.session.has_applied_ends; }) ||
          links_.select([](const MemberLink& link) {
            return link.is_streaming() && !link.session.has_applied_ends;
          }) == 0;
 }
 
-bool MemberSync::lacks_direct_successor(const MemberLink& link) const {
+bool Heartbeats::lacks_direct_successor(const MemberLink& link) const {
   const auto& report = link.session.report;
   return direct_successor_ && (!report || report->direct_successor.reserved_epoch() !=
                                               direct_successor_->reserved_epoch());
 }
 
-bool MemberSync::is_direct_successor_stored() const {
+bool Heartbeats::is_direct_successor_stored() const {
   return !direct_successor_ || links_.has_quorum([this](const MemberLink& link) {
     return !lacks_direct_successor(link) && (links_.get_unannounced_members() & link.bit) == 0;
   });
 }
 
-void MemberSync::request_sync(MemberLink& link) {
-  link.session.is_sync_requested = link.session.is_sync_running;
-  if (std::exchange(link.session.is_sync_running, true)) return;
-  const proto::SyncRequest request = make_request(link);
-  link.channel->call(rpc::kSync, request, kSyncTimeout,
+void Heartbeats::request_heartbeat(MemberLink& link) {
+  link.session.is_heartbeat_requested = link.session.is_heartbeat_running;
+  if (std::exchange(link.session.is_heartbeat_running, true)) return;
+  const proto::HeartbeatRequest request = make_request(link);
+  link.channel->call(rpc::kHeartbeat, request, kHeartbeatTimeout,
                      link.session_lifetime.guard(
                          [this, &link, request, round = round_, send_time = loop_.get_time()](
                              absl::StatusOr<proto::ReplicaReport> message) {
@@ -67,9 +67,9 @@ void MemberSync::request_sync(MemberLink& link) {
                          }));
 }
 
-proto::SyncRequest MemberSync::make_request(const MemberLink& link) const {
+proto::HeartbeatRequest Heartbeats::make_request(const MemberLink& link) const {
   const RequestHeader header = stream_.make_header(link);
-  proto::SyncRequest request;
+  proto::HeartbeatRequest request;
   *request.mutable_replica() = metadata::make_replica_address(link.address.volume_id, link.member);
   request.set_sender_epoch(header.sender_epoch.value());
   request.set_commit_point(header.commit_point.value());
@@ -96,7 +96,7 @@ proto::SyncRequest MemberSync::make_request(const MemberLink& link) const {
   return request;
 }
 
-proto::FillOrder MemberSync::make_fill_order(const MemberLink& target) const {
+proto::FillOrder Heartbeats::make_fill_order(const MemberLink& target) const {
   proto::FillOrder order;
   // Whatever the stream will send of these sequences precedes the order on the same connection.
   const Sequence through = std::min(stream_.get_commit_point(), target.session.next_sequence - 1);
@@ -129,7 +129,7 @@ proto::FillOrder MemberSync::make_fill_order(const MemberLink& target) const {
   return order;
 }
 
-void MemberSync::handle_reply(MemberLink& link, const proto::SyncRequest& request,
+void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& request,
                               ReplicaReport report) {
   MemberLink::Session& session = link.session;
   const bool is_first_report = !session.report;
@@ -143,7 +143,7 @@ void MemberSync::handle_reply(MemberLink& link, const proto::SyncRequest& reques
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
   link.is_nearly_full = report.is_nearly_full;
   session.report = std::move(report);
-  session.is_sync_running = false;
+  session.is_heartbeat_running = false;
   if (request.has_record()) session.stored_revision = request.record().revision();
   // A member stores the record of an opened epoch before any of its writes.
   const bool is_late_seal =
@@ -154,14 +154,15 @@ void MemberSync::handle_reply(MemberLink& link, const proto::SyncRequest& reques
   }
   if (is_first_report) {
     // The member now has a fill order to receive, and the others have another source. Failed
-    // members wait for the periodic round: two that accept syncs but no appends would restart each
-    // other.
+    // members wait for the periodic round: two that accept heartbeats but no appends would restart
+    // each other.
     ++round_;
     for (const auto& each : links_) {
-      if (each.get() == &link || each->state != MemberLink::State::kFailed) request_sync(*each);
+      if (each.get() == &link || each->state != MemberLink::State::kFailed)
+        request_heartbeat(*each);
     }
-  } else if (session.is_sync_requested) {
-    request_sync(link);
+  } else if (session.is_heartbeat_requested) {
+    request_heartbeat(link);
   }
   listener_.handle_report();
 }
