@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import tempfile
 import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -112,5 +113,8 @@ def run_browser() -> Iterator[Any]:
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     driver_path = shutil.which("chromedriver")
     assert driver_path, "chromedriver is not in PATH"
-    with webdriver.Chrome(service=Service(driver_path), options=options) as browser:
-        yield browser
+    # Chromium leaves the directory of its SingletonSocket in TMPDIR when chromedriver ends it.
+    with tempfile.TemporaryDirectory(prefix="remora-test-") as temporary_directory:
+        service = Service(driver_path, env={**os.environ, "TMPDIR": temporary_directory})
+        with webdriver.Chrome(service=service, options=options) as browser:
+            yield browser
