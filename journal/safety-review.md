@@ -7,14 +7,14 @@ from commit 0203682 (inclusive) to 28a963f.
 
 Random seeds had found none of these. Each was suspected from the code, and then reproduced.
 
-| Fault | Scenario | State after the review |
+| Fault | Scenario | State |
 |---|---|---|
 | A stale read. A direct release that waited for the record ran after a planned stop had released the lease. A forced takeover then skipped the lease wait, although the unrecorded successor held one. | `TakeoverWaitsForTheLeaseOfAStoppedSourcesSuccessor` | Fixed |
 | The catalog kept a destination that was forced out in its index by host. That blocks the host's drain, and the pointer dangles once the volume is deleted. | `VolumeCatalogTest` | Fixed |
-| A deputy fences a running guest again and again if only the placement service cannot reach its host: from epoch 5 to 28 within 40 s. | `DeputyDoesNotFenceAnOwnerThatOnlyPlacementCannotReach` | Reported |
-| A `migrate` that failed after the release was appended takes effect when the source or its members return, a minute later. | `FailedMigrationDoesNotCompleteWhenTheSourceRestarts`, `...WhenTheMembersReturn` | Reported |
-| No deputy starts if the destination dies before its record, because the recorded host is up. | `VolumeIsRepairedWhileItsUnrecordedDestinationIsAbsent` | Reported |
-| A deputy never leaves a draining host. | `DeputyLeavesADrainingHost` | Reported |
+| A deputy fences a running guest again and again if only the placement service cannot reach its host: from epoch 5 to 28 within 40 s. | `DeputyDoesNotFenceAnOwnerThatOnlyPlacementCannotReach` | Fixed in 72e5358 |
+| A `migrate` that failed after the release was appended takes effect when the source or its members return, a minute later. | `FailedMigrationDoesNotCompleteWhenTheSourceRestarts`, `...WhenTheMembersReturn` | Fixed in 72e5358 |
+| No deputy starts if the destination dies before its record, because the recorded host is up. | `VolumeIsRepairedWhileItsUnrecordedDestinationIsAbsent` | Fixed in 72e5358 |
+| A deputy never leaves a draining host. | `DeputyLeavesADrainingHost` | Fixed in 72e5358 |
 
 Wrong guesses, which stay as scenarios in `DirectHandoverTest`: the loss of etcd before the record, its rollback to before the
 handover, and a resize that overlaps the release.

@@ -1,0 +1,99 @@
+# Journal
+
+Each file records a decision or an investigation: the options, measurements and failures. Figures and names are
+those of its time. The [manual](../README.md#documentation) describes the current version.
+
+## Replication and ownership
+
+- [commit-on-any-three](commit-on-any-three.md): Why a write commits on any three members, with a spare.
+- [handover-and-takeover](handover-and-takeover.md): Changing the owner through the stream, or through etcd.
+- [migration-pause](migration-pause.md): The pause when many VMs migrate at once.
+- [takeover-with-dead-members](takeover-with-dead-members.md): Takeovers beside dead members, rollbacks and a restored etcd.
+- [command-deadlines](command-deadlines.md): Why a failed command cannot act later.
+- [fill-by-version](fill-by-version.md): Copying chunks by version while writes continue.
+- [fill-at-scale](fill-at-scale.md): A fill whose cost does not grow with the volume.
+- [copy-rate](copy-rate.md): Feedback control of the copy rate, and fair shares of a store.
+- [volume-resize](volume-resize.md): Growing a volume that is in use.
+
+## Store and devices
+
+- [log-structured-store](log-structured-store.md): Why the store is a log.
+- [attestation](attestation.md): Distinguishing bit rot from a torn write at the log's end.
+- [block-map](block-map.md): A block map that does not fit in memory.
+- [bounded-map-work](bounded-map-work.md): Bounding the map's work for discards and deletions.
+- [map-at-scale](map-at-scale.md): The map's write amplification at a host's full size.
+- [file-growth](file-growth.md): The cost of growing the data file.
+- [full-file-system](full-file-system.md): Pausing a store whose file system is full.
+- [store-under-a-full-host](store-under-a-full-host.md): Why stores that were 75% full refused writes.
+- [several-devices](several-devices.md): One store for each device of a host.
+- [hung-devices](hung-devices.md): Confining a hung device to its store.
+- [formatting-stores](formatting-stores.md): When a store may be formatted.
+
+## Placement and fleets
+
+- [placement-per-volume](placement-per-volume.md): Placing whole volumes in distinct domains.
+- [placement-control-loop](placement-control-loop.md): One planner for locality, repair and drains.
+- [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
+- [step-pacing](step-pacing.md): The latency of commands during many drains.
+- [overfull-cluster](overfull-cluster.md): A cluster that is fuller than the sizing rule allows.
+- [fleet-simulation](fleet-simulation.md): The first, accelerated fleet simulation.
+- [patch-cycles](patch-cycles.md): Its replacement: patch cycles on a virtual clock.
+- [real-fleet](real-fleet.md): Runs with 600 real daemons.
+
+## Metadata, backup and recovery
+
+- [etcd-client](etcd-client.md): The choice of etcd client.
+- [etcd-overload](etcd-overload.md): etcd's load after a restart of all hosts.
+- [metadata-recovery](metadata-recovery.md): Rebuilding etcd's records from the hosts.
+- [online-backup](online-backup.md): Exporting volumes that are in use.
+- [salvage](salvage.md): Copying what remains after the loss of three hosts.
+
+## Guests
+
+- [nbd-server](nbd-server.md): The NBD server, and writes of closed connections.
+- [vhost-user-blk](vhost-user-blk.md): The vhost-user-blk frontend.
+- [dirty-log-after-a-disconnection](dirty-log-after-a-disconnection.md): Guest memory after a daemon's crash during a live migration.
+- [libvirt-hook](libvirt-hook.md): Attaching and migrating from libvirt's hook.
+
+## Threads, network and latency
+
+- [reactor](reactor.md): The event loop.
+- [io-threads](io-threads.md): A host's threads and their bottlenecks.
+- [sharing-a-host](sharing-a-host.md): Stall detection, and isolation between volumes.
+- [one-rpc-layer](one-rpc-layer.md): One RPC layer for peers, control and the CLI.
+- [tls-cipher](tls-cipher.md): A faster AES-GCM behind OpenSSL.
+- [owner-throughput](owner-throughput.md): The owner's throughput, and its latency on tmpfs.
+- [tail-latency](tail-latency.md): The components of the write p99.
+- [cli-start-up](cli-start-up.md): The CLI's start-up time.
+
+## Operations
+
+- [set-up-and-packaging](set-up-and-packaging.md): Cluster set-up and the Debian package.
+- [access-control](access-control.md): Roles, and the revocation of certificates.
+- [input-checks](input-checks.md): Validation of domain names and imported images.
+- [planned-restart](planned-restart.md): Keeping guests' connections across a restart.
+- [staged-upgrade](staged-upgrade.md): Upgrades that change the wire format.
+- [release-commits](release-commits.md): The commit of each release.
+- [metrics](metrics.md): Metrics and the status page.
+- [health-conditions](health-conditions.md): Health from one list of conditions.
+- [slow-members](slow-members.md): Identifying slow members.
+- [event-log](event-log.md): Recording who moved or fenced a volume.
+
+## Tests and reviews
+
+- [simulator](simulator.md): The simulator's design, findings and limits.
+- [fault-harness](fault-harness.md): Fault injection into real daemons.
+- [dev-cluster](dev-cluster.md): Identifying a dev cluster's processes and ports.
+- [power-loss-test](power-loss-test.md): Testing syncs on real file systems.
+- [real-guests](real-guests.md): Tests with real guests under QEMU.
+- [ci-lanes](ci-lanes.md): Running CI's stages concurrently.
+- [external-assumptions](external-assumptions.md): Assumptions about etcd, RocksDB, the kernel and QEMU.
+- [promise-audit](promise-audit.md): Each release's audit of the four promises.
+- [safety-review](safety-review.md): A review of the direct handover and of changed fault tests.
+
+## Benchmarks
+
+- [baseline](baseline.md): The first complete version's figures.
+- [benchmark-shapes](benchmark-shapes.md): Drains of large volumes and full hosts.
+- [load-generator](load-generator.md): The load generator's own limit.
+- [read-checker](read-checker.md): Checking every read while timing.
