@@ -76,8 +76,8 @@ bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) co
     if (previous.successor().is_abort()) return has_command(kAbort);
     return can_write(AttachmentId(next.id())) || has_command(kMigrate, next.host());
   }
-  // A direct successor that reaches etcd but no member.
-  if (record_.opened_epoch() == previous.epoch() + 1 &&
+  // A direct successor that reaches etcd but no member. Epoch 0 has no release.
+  if (previous.epoch() != 0 && record_.opened_epoch() == previous.epoch() + 1 &&
       last_release_epoch_ == Epoch(previous.epoch())) {
     return has_command(kMigrate, next.host());
   }
