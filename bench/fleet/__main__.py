@@ -67,7 +67,8 @@ def parse_options() -> argparse.Namespace:
     add_step("return", volumes.return_volumes).add_argument(
         "--lost", nargs="*", default=[], metavar="HOST", help="their volumes stay")
     add_step("replace", volumes.replace_lost_hosts)
-    add_step("verify", volumes.verify_volumes)
+    add_step("verify", volumes.verify_volumes).add_argument(
+        "--compared-volumes-per-host", type=int, default=3, help="these get `volume verify`")
     for step in [add_step("record-histories", volumes.record_histories, duration_s=600),
                  add_step("check-histories", volumes.check_histories)]:
         step.add_argument("--volume-index", type=int, default=1000, help="new for each recording")

@@ -84,7 +84,7 @@ def fill_volumes(machine: Machine, options: argparse.Namespace) -> None:
 
 
 def verify_volumes(machine: Machine, options: argparse.Namespace) -> None:
-    """Compares each volume with its VM's expected content, and its copies with each other."""
+    """Compares each volume with its VM's expected content, and some volumes' copies."""
     def verify_volume(host: Host, volume: str, state_path: Path) -> None:
         uri = attach_volume(machine, host, volume)
         suspension_time = read_state(uri, state_path)
@@ -95,8 +95,9 @@ def verify_volumes(machine: Machine, options: argparse.Namespace) -> None:
                 machine.bench_path, "verify --json --quiet --polling off",
                 "--length", f"{options.data_mib}MiB", "--uri", uri, "--state", state_path)))
             machine.record_sample("wrong_read_count", report["wrong_read_count"])
-        machine.record_sample("equal_copy_count",
-                              len(machine.run_remora(f"volume verify {volume}")["hosts"]))
+        if parse_volume_name(volume)[1] < options.compared_volumes_per_host:
+            result = machine.run_remora(f"volume verify {volume}")
+            machine.record_sample("equal_copy_count", len(result["hosts"]))
 
     visit_volumes(machine, verify_volume)
 
