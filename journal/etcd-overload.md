@@ -4,7 +4,7 @@
 
 200 daemons with 48 empty attached volumes each did not come back after all were killed: no volume served
 after 45 s, while etcd used 12 cores and half the machine was idle. The simulated fleet has no store boot,
-so it never showed this. `bench/fleet_restart.py` reproduces it.
+so it never showed this. `bench/fleet_restart.py` of commit `ca4821d` reproduces it; [real-fleet.md](real-fleet.md) continues.
 
 Each figure here is from one run on a 32-core machine that also ran builds, on a cluster that earlier runs
 had left with surplus members. They show causes, and are no benchmark.

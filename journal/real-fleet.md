@@ -35,8 +35,8 @@ Return migrations overlapped a drain. And 36 machines listed all hosts just befo
 
 - A step takes about 35 ms here, so eight slots meant 230 steps/s. They had been tuned on loopback. With 64, the leader's thread is
   saturated at 1,200 steps/s. A step that times out now reduces the slots; otherwise a hung etcd would get 256 new steps a second.
-- The destination checks a request against etcd anyway, so the leader's two reads before a preparation proved nothing. With 48
-  hosts the p50 fell from 79 to 55 ms, on different VMs and with other changes.
+- The destination checks a request against etcd anyway, so the leader's two reads before a preparation proved nothing. The second row
+  has its gain, together with more slots. With 48 hosts, three sets of VMs gave a p50 of 79 ms before, and 55 and 79 ms after: the VMs differ by as much.
 - Admission had 19% of the leader's samples, and ran in nearly every iteration of its event loop, of which a command needs several.
   The rest of the profile is flat. Two of the catalog's trees became hash tables; that was not measured alone.
 
@@ -60,13 +60,26 @@ The needless changes come from the way **down**. Planning paused while many poll
 requested 981 spares in the second of the kill, from owners that were already dead. If the kill takes seconds, as on one machine, the
 survivors apply such requests. Every failed poll now counts. Killing 200 simulated hosts in 2 s changed 265 records before, and fewer than 20 now.
 
+With real hosts, the kill now requests 12 spares. With 48 hosts it still requests about 600, none of which is applied, because the first 15 hosts are a third of the
+fleet. Killing 592 hosts over 10 s added 5 spares in the first second, and deleted 5 replicas later. Those volumes really had lost two members while their owner ran.
+
 Pausing after 16 *changes*, instead of while 16 hosts are down, failed an existing test: the first 15 hosts that return got spares.
 
 An instance that starts after the hosts have registered saw no restart, and gave no grace period. No run hit that, because the instances took as
 long as the hosts. Reports now carry the uptime.
 
+## Throughput and latency
+
+Both miss their targets, and I did not find the cause. The same six VMs gave 1,225 requests/s per host as a part of the 600 and 1,408 alone, where three
+runs ranged from 1,290 to 1,546. A daemon's CPU use was the same. The VMs may share physical machines and disks, and each has tunnels to 77 peers instead of 8.
+Independent small clusters on all 75 VMs would separate that from the product; I did not run them. The write p99 during the drains was 1.02 times that before in
+run 1, with one step in flight beside commands, and 1.12 times in run 2, with eight. Each is one sample.
+
 ## Other observations
 
+- **Open:** 592 concurrent `volume verify` commands saturate the leader, because each sends at least 768 calls however little the volume holds. All 28,800 had not
+  finished after three minutes. When all hosts also restarted, the leadership changed twice in 3 s. The commands need a queue.
+- **Open:** the leadership also changed three times in 9 s during the plain restart of 592 hosts, presumably because etcd delayed the renewals of the 3 s lease.
 - `status` showed up to 17 volumes as `volume_state_unknown` during migrations. The source had promoted the destination and released the volume between two polls.
   Three verified copies now suffice.
 - 600 clients that create and attach volumes without pause get 550 volumes/s, at about 0.5 s per command and with no failure.
