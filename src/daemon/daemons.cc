@@ -79,6 +79,7 @@ class Daemon {
                                                         const DaemonConfig& config,
                                                         const std::string& thread_name) {
     reserve_descriptor_table();
+    reserve_heaps();
     avoid_disk_completion_core();
     // Both conditions are handled as errors of the write that caused them.
     for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);

@@ -141,6 +141,8 @@ void reserve_heaps() {
   constexpr int kHeapBytes = 64 * kMiB;  // glibc's HEAP_MAX_SIZE. Untouched pages take no memory.
   mallopt(M_TOP_PAD, kHeapBytes);
   mallopt(M_MMAP_THRESHOLD, kHeapBytes / 2);
+  // Otherwise one later call merges all freed small blocks at once, which can take milliseconds.
+  mallopt(M_MXFAST, 0);
 }
 
 }  // namespace remora
