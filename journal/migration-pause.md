@@ -150,3 +150,31 @@ had no samples for 20 ms, presumably because the hypervisor did not run it.
 
 On one disk, a tenth of the load had a pause of p50 132 ms with a memory copy of 0.5 s (and
 `SCHED_FIFO`), and 20 ms with one of 3 s.
+
+## Across a network
+
+[The audit](promise-audit.md) of 9809d87 timed one VM's pause on seven hosts: virtual machines of 8 cores, joined by tunnels, whose
+speed varies. etcd and the placement service had an eighth, at the same distance. The measured round trips were 4.9 to 6.7 ms
+when set to 5, and 3.0 to 4.7 when set to 3. At 100 IOPS, etcd's mean sync took 23 ms instead of 1.
+
+A volume of 500 GiB with 64 MiB of data moved to the next host every 1.5 s, and the modes alternated. Its owner sent 1,000 writes/s until
+10 ms before the pause. A running process on the destination timed `remora volume migrate` through the host's command socket,
+the NBD connection and one write of 4 KiB. A preparation began 0.8 s earlier. Each cell has 30 migrations.
+
+| p50 / maximum in ms (pauses over 50 ms) | First write | Prepared `migrate` | Unprepared `migrate` |
+|---|---|---|---|
+| 5 ms | 22 / 31 (0) | 45 / 65 (6) | 56 / 68 (27) |
+| 5 ms, etcd at 100 IOPS | 25 / 34 (0) | 46 / 62 (8) | 62 / 83 (29) |
+| 3 ms | 17 / 77 (1) | 36 / 48 (0) | 49 / 66 (11) |
+
+| Medians of the second row, ms | First write | Prepared `migrate` | Unprepared `migrate` |
+|---|---|---|---|
+| Command | | 38 | 52 |
+| Connection | 1.0 | 0.7 | 0.7 |
+| First write; an ordinary one took 6.7 | 24 | 7.4 | 9.0 |
+
+So at 5 ms both modes with a command miss 50 ms. The slow etcd added 2 to 5 ms to the medians, far less than one of its syncs; the rows were not
+alternated. `remora --version` alone took 7.4 ms on these machines.
+
+The first write of 77 ms spent 52 ms between the source's release and the destination's service. Neither daemon logged a stall then, and the cause is
+unknown. The next longest took 24 ms.

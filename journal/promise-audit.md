@@ -5,6 +5,88 @@ Each release was audited by a model that wrote none of its code. The result for 
 
 ## Release 0.4.0
 
+The last commit checked is **9809d87**. Recorded histories on separate machines had 3.8 million successful requests,
+and no lost write, wrong read or second owner. **Two promises were violated** on that commit:
+
+- [The pause exceeds 50 ms](migration-pause.md#across-a-network) with a round trip of 3 or 5 ms, mostly with `volume migrate`.
+- After a failed unprepared `migrate`, [`volume show` can name the wrong owner](#a-failed-migration-appears-2-s-later) for 2 s.
+
+The method is that of [the earlier commits](#earlier-commits-of-040): seven hosts, three I/O threads, both frontends and
+volumes of 500 GiB. They had data in 24,000 chunks; in 15,000 on the nearly full stores, and in 3,000 in the scripted cases and
+the runs for promises 28 and 30 to 32. The round trip was set to 3 ms after the first row, and the replacement delay was 8 s.
+
+| Concurrent runs | On all of them | Successful requests |
+|---|---|---|
+| Direct handovers; absent owners; exports; mixed, with 12 of 14 stores of 104 MiB nearly full | | 592,122 |
+| Mixed, on cleaning stores; two hosts wiped; mixed, with slow, throttled, hung and full disks | Power loss of one host 1, of all 2, once with etcd (only a kill in the third run); 2 partitions, 1 one-way | 1,243,370 |
+| Direct handovers twice; absent owners twice | | 490,206 |
+| The scripted cases, and a second machine that starts with the owner's name and certificate | | 182,749 |
+| Direct handovers; exports | A disk at 300 IOPS; a host with 5% packet loss | 222,137 |
+| No fault; etcd snapshots; direct handovers whose destination is killed | | 1,079,777 |
+
+| # | Promise | Check | Result |
+|---|---|---|---|
+| 1, 3, 4, 7 to 9, 12, 14, 19, 20 | [As before](#the-promises) | The histories, with 32 rounds that wiped up to two hosts just after a migration, and 4 restores of etcd | No violation |
+| 6 | Relocation never lowers the number of copies. | Samples of `min_durable_copies`, with migrations and drains only | 0 of 242 below 3 |
+| 11 | Three equal copies after the faults | The end of each run | Met. No daemon exited by itself. |
+| 28 | A direct handover keeps one owner and every write. | Source, destination, other hosts, etcd or the placement service, alone or together, are killed, paused or cut off; source and destination also reloaded or wiped. The hypervisor then waits, migrates again or forces an attachment. | No violation in 286 migrations, of which 65 failed. The fault was scheduled during the command in 158, and within 50 ms after it in 117. |
+| 29 | A crashed daemon skips the lease wait safely. | SIGKILL of the owner under `remora-bench`, with 256 requests in flight on 1 MiB | No wrong or failed request in 140 crashes. From claim to service took a median of 0.17 s, and under 1 s in 139. |
+| 30 | A volume is repaired while its host is down, and stays attached. | The host of two volumes is killed, paused or cut off for 24 s, 6 times. In 3, two more hosts are wiped after the repair. | Three copies after 10.1 to 13.0 s. The same clients wrote within 2.3 s of the host's return. |
+| 31 | `host fence` fences every volume, and needs `--force` for a host that is up. | 5 fences of an absent host; 11 of a running one, first without `--force` | All 11 were refused without it. No request succeeded after a fence. |
+| 32 | An export holds one instant, and every earlier write. | Two volumes are exported together during migrations, takeovers and mixed faults. One instant of the command must explain every written sector of both images. | All 58 exports, of which 34 were incremental and 13 took several passes. The check rejected a stale image, and images of two different exports. |
+| 33 | A failed command begins no change later, and `volume show` tells whether it took effect. | Polls of `volume show` after failed direct handovers | **Violated** in 3 of 19 |
+
+The second machine with the owner's name was accepted, and declared the first one's stores lost. The guest waited 49 s, until that
+machine was stopped and the real daemon restarted. No data was lost.
+
+A false alarm: one volume did not become local within 120 s. A power loss had killed the fault injector while the owner's disks
+were hung. The volume converged once the fault was removed; it had one final scan, not two.
+
+Not covered: QEMU, promise 2 with a fixed set of stopped hosts, the trace of syncs, rolled-back disks, bit rot, upgrades, maintenance grants,
+`volume restore`, a power loss timed to a handover, and an etcd of several members.
+
+### A failed migration appears 2 s later
+
+The destination was killed during an unprepared `volume migrate`, and the command failed. After 16 of 19 such failures
+the source kept the volume. After the other 3:
+
+| Time after the failure | `volume show` | The source's guest |
+|---|---|---|
+| 0 to 2 s | The source as `owner`, with no `migration_destination` and no `wait_reason` | No error |
+| From 2.0 to 2.2 s on | The destination as `owner`, twice while it was still down | Its requests fail. |
+
+So a hypervisor that follows guarantees.md, checks `volume show` and resumes the source, gives its guest I/O errors. The inferred cause is that
+the members have stored the handover, and the source waits 2 s for the record before it passes the volume on. Repeating the
+`migrate`, or `attach --force`, always gave a working owner. 9809d87 has no fix.
+
+### Read latency through a move
+
+![Read p50 and p99 of each second through a migration, with and without copies](../docs/locality.svg)
+
+A volume of 500 GiB had 2 GiB of random data. An unprepared `migrate` moved it to a host without a member, first after
+`copies pause` and then, between the same hosts, with the default copy rates. Each case ran once. The round trip was set to 3 ms, and
+measured 3.0 to 4.1. The machines are those of [the pauses](migration-pause.md#across-a-network).
+
+A polling Python client on the owner's host sent 2,000 Poisson reads/s of 4 KiB over NBD, and compared each; none was wrong. It chose
+chunks by Zipf's law with exponent 0.99, and blocks within them uniformly. There were no writes. Latency counts from the intended
+send time, so the first second includes the pause, and 5 ms for the source's last reads.
+
+| Read latency, ms | Seconds | p50 | p99 | p99.9 | Maximum | Worst one-second p99 |
+|---|---|---|---|---|---|---|
+| Data follows | -10 to 0 | 0.10 | 0.25 | 0.48 | 3.0 | 0.35 |
+| | 0 to 1 | 3.6 | 62 | 69 | 70 | 62 |
+| | 1 to 10 | 0.15 | 5.0 | 6.8 | 9.8 | 5.6 |
+| | 10 to 40 | 0.13 | 0.40 | 2.4 | 21 | 13 |
+| Copies paused | -10 to 0 | 0.18 | 0.94 | 3.0 | 9.8 | 1.5 |
+| | 0 to 1 | 3.6 | 102 | 108 | 109 | 102 |
+| | 1 to 10 | 3.7 | 8.7 | 16 | 18 | 14 |
+| | 10 to 40 | 3.7 | 9.3 | 14 | 20 | 14 |
+
+The copy took 10 s. Between seconds 1 and 2, 63% of the reads were local, with 8 to 22% of the chunks copied. With copies paused, none was.
+The two baselines differ although their set-up is the same, and the slow second at 12 s was not traced.
+
+## Earlier commits of 0.4.0
+
 The last commit checked is **d140bf5**. Recorded histories on separate machines had 8.5 million successful
 requests and no violation, 2.8 million of them on that commit. On 9bfa45a, `remora-bench` with 256 requests in flight
 found **one violation of [promise 3](#the-promises)**, linearizable reads, which d140bf5 fixes.
