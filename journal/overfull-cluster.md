@@ -26,11 +26,21 @@ Each rule that protected a full store also blocked a step that would have freed 
 The first three and the last were changed together, so the effect of each alone is known only from its unit test,
 where it has one. The fourth came from a later failure of the same test.
 
-## Still open
+## Uneven initial placement
 
 In one run at 83%, two stores had seven copies each and filled while the volumes were first written. Two volumes had
 a copy on both. They went on through their spares, so both copies fell behind, and the cluster had space to replace
 only one of each volume. With two complete copies nothing could be removed, and nine volumes stayed stalled.
+
+The load gave a spare the same 256 MiB as a copy, so it balanced members and not copies. A new volume's copies now go
+to the hosts with the lowest load without spares, which gives each host six. The case at 83% had failed about once in
+six runs; it then passed 24 of 24, and the two cases at 76% passed 8 of 8 each.
+
+## Still open
+
+That removes one cause of the deadlock, which volumes that outgrow two of their stores can still reach. With a
+replacement delay of 2 s, the balancer also moves copies while the volumes are first written, and stores still refuse
+writes briefly. Delaying those moves while the cluster's usage grows was not tried.
 
 Stopping a volume's writes while two of its copies are on full stores would keep them complete. But its guest would
 then wait for a whole copy in every cluster, also one with space. The fix is to let an incomplete member go once the

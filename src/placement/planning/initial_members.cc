@@ -3,8 +3,27 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <utility>
 
 namespace remora::placement {
+namespace {
+
+// A spare normally holds no data, so its weight only breaks ties. Otherwise hosts with few spares
+// would receive more copies than the others, and fill first.
+const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded_domains) {
+  const HostView* best_host = nullptr;
+  std::pair<double, double> best_rank;
+  for (const auto& [name, host] : hosts.get_hosts()) {
+    if (!host.is_eligible() || excluded_domains.contains(host.domain)) continue;
+    const std::pair rank(host.compute_load_without_spares(), host.load);
+    if (best_host != nullptr && rank >= best_rank) continue;
+    best_host = &host;
+    best_rank = rank;
+  }
+  return best_host;
+}
+
+}  // namespace
 
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
                                                            const HostView* first_host) {
@@ -16,10 +35,12 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
   std::vector<Addition> members;
   DomainSet domains;
   for (int index = 0; index <= kCopyCount; ++index) {
-    const HostView* host =
-        index == 0 && first_host != nullptr
-            ? first_host
-            : hosts.find_least_loaded(domains, std::mem_fn(&HostView::has_space));
+    const HostView* host = first_host;
+    if (index == kCopyCount) {
+      host = hosts.find_least_loaded(domains, std::mem_fn(&HostView::has_space));
+    } else if (index != 0 || first_host == nullptr) {
+      host = find_copy_host(hosts, domains);
+    }
     if (host == nullptr) break;
     domains.insert(host->domain);
     members.push_back({host, host->choose_store(0)->id,

@@ -322,5 +322,23 @@ TEST(PlannerVmTest, CopyGoesToAnEligibleHostWithAnotherVolumeOfTheVm) {
   EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "+G");
 }
 
+TEST(InitialMembersTest, SparesDoNotUnbalanceCopies) {
+  HostTable hosts;
+  for (const std::string& name : split_words("A B C D E F")) add_host(hosts, name, 0);
+  for (const std::string& name : split_words("A B C D E F A B C D E F")) {
+    const auto additions = plan_initial_members(hosts, &hosts.get_host(name));
+    ASSERT_TRUE(additions.ok());
+    proto::VolumeRecord record;
+    record.set_size_bytes(64 * kMiB);
+    for (const Addition& addition : *additions) {
+      *record.add_members() = make_member(addition, ReplicaId());
+    }
+    hosts.count_members(record, 1);
+  }
+  for (const auto& [name, host] : hosts.get_hosts()) {
+    EXPECT_EQ(host.get_provisioned_bytes() / (64 * kMiB), 6) << name;
+  }
+}
+
 }  // namespace
 }  // namespace remora::placement

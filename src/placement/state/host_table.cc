@@ -27,7 +27,9 @@ void HostTable::count_members(const proto::VolumeRecord& record, int sign) {
       const StoreId store(member.store_id());
       StoreAllocation& allocation = host.allocations[store];
       allocation.member_count += sign;
-      if (member.role() != proto::ROLE_SPARE) {
+      if (member.role() == proto::ROLE_SPARE) {
+        allocation.spare_count += sign;
+      } else {
         allocation.provisioned_bytes += sign * record.size_bytes();
       } else {
         host.spare_count += sign;

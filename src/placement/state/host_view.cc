@@ -224,6 +224,14 @@ uint64_t HostView::get_bytes_after_copies() const {
       *this, [this](const StoreView& store) { return get_bytes_after_copies(store); });
 }
 
+double HostView::compute_load_without_spares() const {
+  const auto get_bytes = [this](const StoreView& store) {
+    return get_weighted_bytes(*this, store) -
+           get_allocation(store.id).spare_count * kMemberWeightBytes;
+  };
+  return divide_by_capacity(sum_stores_in_service(*this, get_bytes), get_capacity_bytes());
+}
+
 uint64_t HostView::get_provisioned_bytes() const {
   return sum_stores_in_service(
       *this, [this](const StoreView& store) { return get_allocation(store.id).provisioned_bytes; });

@@ -56,6 +56,7 @@ struct ReplicaView {
 struct StoreAllocation {
   uint64_t provisioned_bytes = 0;  // Sum of the volume sizes of its full and incoming members.
   int member_count = 0;
+  uint64_t spare_count = 0;
 };
 
 // Space for a copy that is requested or running.
@@ -148,6 +149,7 @@ struct HostView {
   uint64_t get_bytes_after_copies() const;
   uint64_t get_provisioned_bytes() const;
   double compute_load() const;
+  double compute_load_without_spares() const;
 };
 
 }  // namespace remora::placement
