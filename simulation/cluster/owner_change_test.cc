@@ -105,6 +105,11 @@ TEST_P(OwnerChangeTest, DeputyDoesNotFenceAnOwnerThatOnlyPlacementCannotReach) {
 
 TEST_P(OwnerChangeTest, VolumeIsRepairedWhileItsUnrecordedDestinationIsAbsent) {
   Host& destination = *list_hosts(proto::ROLE_FULL).at(0);
+  if (GetParam() % 2 == 0) {
+    simulation->get_operator().send_command(Command::kPrepareMigration, *volume,
+                                            destination.get_name());
+    ASSERT_TRUE(simulation->run_for(1s));
+  }
   simulation->get_operator().send_command(Command::kMigrate, *volume, destination.get_name());
   ASSERT_TRUE(simulation->run_for(20ms));
   destination.get_process().crash(CrashKind::kPowerLoss);

@@ -65,8 +65,9 @@ bool lacks_replica(const MemberView& member) {
 }
 
 // Only an owner can replace a member. The guest's host takes the volume back when it returns.
-bool needs_deputy(const Context& context, const VolumeLayout& layout) {
-  const HostView& host = context.hosts.get_host(layout.get_record().attachment().host());
+bool needs_deputy(const Context& context, const VolumeLayout& layout,
+                  const proto::Attachment& guest) {
+  const HostView& host = context.hosts.get_host(guest.host());
   return !host.is_up && (host.is_absent || host.is_retiring) &&
          layout.count_members(&MemberView::is_live_full) < kCopyCount;
 }
@@ -147,13 +148,17 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
 
   if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
     wait_reason_ = fmt::format("the owner, host {}, is down", owner);
-    if (may_attach && (!has_guest(record) || needs_deputy(context_, layout)) &&
+    if (may_attach && (!has_guest(record) || needs_deputy(context_, layout, record.attachment())) &&
         pacer_.request_slot(id_)) {
       attach_internally(volume);
     }
     return {};
   }
-  if (may_attach && must_move_deputy(record, context_.hosts)) {
+  // A source that has released the volume no longer reports it.
+  const bool is_successor_absent = report == nullptr && record.has_successor() &&
+                                   !record.has_deputy() &&
+                                   needs_deputy(context_, layout, record.successor().attachment());
+  if (may_attach && (is_successor_absent || must_move_deputy(record, context_.hosts))) {
     attach_internally(volume);
     return {};
   }

@@ -27,11 +27,10 @@ void HostTable::count_members(const proto::VolumeRecord& record, int sign) {
       const StoreId store(member.store_id());
       StoreAllocation& allocation = host.allocations[store];
       allocation.member_count += sign;
-      if (member.role() == proto::ROLE_SPARE) {
-        allocation.spare_count += sign;
-      } else {
+      if (member.role() != proto::ROLE_SPARE) {
         allocation.provisioned_bytes += sign * record.size_bytes();
       } else {
+        allocation.spare_count += sign;
         host.spare_count += sign;
         spare_count_ += sign;
       }
