@@ -153,6 +153,27 @@ TEST_P(DirectHandoverTest, FailedMigrationDoesNotCompleteWhenTheMembersReturn) {
   EXPECT_EQ(get_owner().get_name(), owner->get_name());
 }
 
+TEST_P(DirectHandoverTest, RecordShowsTheOutcomeWhenAMigrationFails) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  send_migration(*first_peer);
+  ASSERT_TRUE(cluster->run_until(
+      [&] {
+        return !first_peer->get_guests().empty() &&
+               volume->ownership.get_last_release_epoch() != Epoch();
+      },
+      1s));
+  get_fabric().block_link(first_peer->get_name(),
+                          cluster->placements.at(0)->get_process().get_name());
+  ASSERT_TRUE(simulation->run_for(20ms));
+  first_peer->get_process().crash();
+  get_fabric().heal_partitions();
+  get_fabric().reset_streams(first_peer->get_name(),
+                             cluster->placements.at(0)->get_process().get_name());
+  ASSERT_FALSE(wait_for_command().ok());
+  EXPECT_EQ(&get_owner(), first_peer);
+  check_recovery_after_healing();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, DirectHandoverTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace

@@ -255,8 +255,12 @@ void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
   Attachment* attachment = find_direct_successor(volume.record);
   if (attachment == nullptr)
     attachment = find_live_attachment(volume.record.successor().attachment());
-  if (attachment == nullptr) return responder.reply();
-  attachment->await_switchover(rpc::make_status_reply(std::move(responder)));
+  if (attachment != nullptr)
+    return attachment->await_switchover(rpc::make_status_reply(std::move(responder)));
+  // The source of a direct handover either serves again, or ends.
+  Attachment* source = find_live_attachment(volume.record.attachment());
+  if (source == nullptr) return responder.reply();
+  source->await_serving(rpc::make_status_reply(std::move(responder)));
 }
 
 void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,

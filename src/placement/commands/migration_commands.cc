@@ -8,6 +8,9 @@ namespace {
 
 using enum OwnershipAction;
 
+// Covers the source's wait for its successor, and its takeover.
+constexpr Duration kOutcomeTimeout = 4s;
+
 // Reserves `byte_count` in `store` until the returned callback runs. That callback calls `done`.
 ResultCallback<proto::AttachmentInfo> reserve_until_done(
     HostTable& hosts, const std::string& host, StoreId store, uint64_t byte_count,
@@ -16,6 +19,26 @@ ResultCallback<proto::AttachmentInfo> reserve_until_done(
   return [&hosts, host, store, byte_count, done = std::move(done)](auto result) mutable {
     hosts.update_host(host, [&](HostView& view) { view.preparing_bytes[store] -= byte_count; });
     done(std::move(result));
+  };
+}
+
+// The destination may have accepted the volume before its call failed. So a failure is reported
+// only once the source knows the outcome, and the record shows it.
+ResultCallback<proto::AttachmentInfo> await_direct_outcome(
+    Context context, const proto::VolumeRecord& record, const std::string& host,
+    ResultCallback<proto::AttachmentInfo> done) {
+  return [=, done = std::move(done)](absl::StatusOr<proto::AttachmentInfo> result) mutable {
+    if (result.ok()) {
+      context.catalog.add_direct_handover(record, host);
+      return done(std::move(result));
+    }
+    proto::VolumeRequest request;
+    request.set_volume_id(record.id());
+    context.monitor.call_host(
+        record.attachment().host(), rpc::kAwaitSwitchover, request, kOutcomeTimeout,
+        [result = std::move(result), done = std::move(done)](const auto&) mutable {
+          done(std::move(result));
+        });
   };
 }
 
@@ -112,11 +135,7 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
   }
   if (action == kSwitchOver && !has_guest_on(record, host)) {
     *request.mutable_record() = record;
-    done = [&catalog = context_.catalog, record, host,
-            done = std::move(done)](auto result) mutable {
-      if (result.ok()) catalog.add_direct_handover(record, host);
-      done(std::move(result));
-    };
+    done = await_direct_outcome(context_, record, host, std::move(done));
   }
   request.set_is_abort(is_abort);
   const auto& method =
