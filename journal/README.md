@@ -58,6 +58,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 ## Threads, network and latency
 
 - [reactor](reactor.md): The event loop.
+- [write-roofline](write-roofline.md): What a write costs, and the variants tried on a full host.
 - [io-threads](io-threads.md): A host's threads and their bottlenecks.
 - [sharing-a-host](sharing-a-host.md): Stall detection, and isolation between volumes.
 - [one-rpc-layer](one-rpc-layer.md): One RPC layer for peers, control and the CLI.

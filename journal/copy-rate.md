@@ -99,3 +99,50 @@ could queue 1,536. And each step starts from at most 1.5 times the achieved rate
 that delivers 200 MiB/s needed ten windows to have any effect.
 
 These changes are tested against simulated latencies only.
+
+## A latency budget
+
+In memory, the p99 without copies is about 0.25 ms, and a fifth of that is less than one slice takes. So the rate stayed at its minimum.
+Copies may now always raise the p99 to 0.3 ms. All stores also pause at the same wall time; that gain was not measured by itself.
+
+Single runs of `small` on tmpfs. The first three rows have 1 GiB and the others 4 GiB, on two VMs.
+
+| Variant | Write p99 before; during, µs | MiB/s |
+|---|---|---|
+| A budget of 450 µs | 296; 733 | 682 |
+| The same, slices of 64 KiB, one per iteration | 294; 548 | 464 |
+| No effective budget | 292; 1,044 | 633 |
+| A budget of 400 µs | 387; 622 | 730 |
+| The same, slices of 64 KiB, one per iteration | 440; 675 | 758 |
+| The same, 8 chunks in flight | 450; 638 | 597 |
+| The same, three logs: the retiring member gets writes only when another is late | 399; 643 | 489 |
+
+Three logs gained nothing, and `busy` had 4.7 ms with them against 1.5. That variant was a temporary edit without the rules that would make it safe.
+Reading in the source's physical order was not built.
+
+With the final code and a quiet hypervisor, 1 GiB relocated at 994 MiB/s with a p99 of 378 µs, and `large` at 714 MiB/s with 344. So the goals for rate and latency
+can be met together, but not the one of 1.2 times the p99 before: it is 1.5 to 1.9 times, partly because a drain of one second consists mostly of its
+switchover. 0203682 had 72 to 84 MiB/s.
+
+## One shared disk
+
+Write p99 across a drain in ms, in this order in each round, without aging. The floor ran for 4 s with four members and a copy of 90 MiB/s.
+
+| Round | Floor | `large` | Its load on 1 GiB | That on 0203682 | | Floor | 512 MiB | That on 0203682 |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1.5 | 4.1 | 25 | 38 | | 6.9 | 6,035 | 9.0 |
+| 2 | 5.3 | 63 | 51 | 5.0 | | 7.9 | 28 | 9.7 |
+| 3 | 1.3 | 13 | 16 | 1,938 | | 3.6 | 16 | 5.3 |
+
+`baseline` had 495 once, thin stores 2,936, and a fixed 200 MiB/s 22 against a floor of 3.6. The right half looks like a regression, so I suspected pipelined batches and
+the threads that guard against a hung device. A temporary build switched among them every second of one drain:
+
+| Variant | Median of the seconds' p50; p99 |
+|---|---|
+| As it is | 1.0; 7.4 |
+| Batches pipelined from 512 KiB, as in 0203682 | 1.2; 6.7 |
+| Writes always through the ring | 1.1; 5.9 |
+| Both | 1.3; 5.2 |
+
+Each variant's seconds ranged from about 2 to over 18 ms, so none explains it. The disk's [limit on sustained bandwidth](tail-latency.md#the-slow-phases) decides these runs,
+the short probe mostly escapes it, and the new build always ran directly after the probe. A regression is neither shown nor excluded.

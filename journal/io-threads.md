@@ -7,8 +7,7 @@ All figures are from one 32-core VM with stores on tmpfs, and are single runs un
 Stores and volumes each belong to one thread, and a connection moves to the thread of the store or volume that it
 names. Passing each request through a queue instead would have cost every remote write two more thread crossings.
 Volumes run apart from stores, so that the local append overlaps the round trip. `io_thread_count = 1` is the
-other placement. **The two were not timed against each other,** nor were batched frames timed alone, and no roofline
-was computed.
+other placement. [write-roofline.md](write-roofline.md) compares them, and continues from here.
 
 | Write p99 across a drain, ms | 0203682 | Threads and batched frames |
 |---|---|---|
@@ -25,7 +24,7 @@ was computed.
 | It reads pages from RocksDB's block cache itself | All 80,000 writes/s, with a p99 of 3.5 ms before the drain. The lookups take 20% of that thread, `pwrite` 15%, appends 13% and `pread` 8%. A volume's thread spends 54% in `sendmsg` and `recv`. |
 | With neighbours of 20 GiB, first 12 s of the drain | p99 82 ms for the databases, but 9 ms for their neighbours. The delay window took the others' queue for its own, and shrank below the database's rate. |
 | The window always allows 96 MiB/s | p99 8 ms. |
-| Full size again | p99 29 s. I first blamed the block cache's size. The logs show stores without free space, from the drain's first seconds on. |
+| Full size again | p99 29 s. I first blamed the block cache's size. The logs show stores without free space, from the drain's first seconds on: see [store-under-a-full-host.md](store-under-a-full-host.md). |
 
 The guaranteed rate has a price: once saturating volumes times 96 MiB/s reach a device's rate, its queue is no longer
 short. The unit test with four such volumes on 390 MiB/s had 3.5 to 4 times the base latency, and now uses three.
@@ -41,10 +40,3 @@ A drain of 256 MiB, three alternating rounds, p99 in ms. The floor with four mem
 | 512 KiB | 1.4, 2.1, 1.4 |
 
 The disk's noise exceeds any difference, so the value that the delay window needs stays.
-
-## Open
-
-- In a slow phase of the disk, copies ran at 163 MiB/s while the p99 was 55 ms. A standing queue probably also raises
-  the controller's reference. In memory they stay near `copy_rate_min`, although the p99 is far below 1 ms.
-- In `host`, a database shares its thread and its store's queue with requests of 1 MiB, and nothing lets it pass them.
-- The first use of a buffer's page costs about 22 µs on this VM, so a burst of large requests can stall a thread for 18 ms.

@@ -178,3 +178,18 @@ alternated. `remora --version` alone took 7.4 ms on these machines.
 
 The first write of 77 ms spent 52 ms between the source's release and the destination's service. Neither daemon logged a stall then, and the cause is
 unknown. The next longest took 24 ms.
+
+## Taking etcd out
+
+Every claim now skips one epoch, so each owner has the next one reserved without writing that down. The question was where a takeover learns the successor's name.
+
+| Option | Round trips of the pause | Outcome |
+|---|---|---|
+| In the release record | 5 | Changes two stored formats. Not built. |
+| The source sends it to the members beside the release (3cab3eb) | 5 | A review showed a `migrate` that failed, because the source had crashed, taking effect a minute later. |
+| **The destination sends it, and serves once three hosts have it** | 6 | A release that no destination accepted is void. |
+| The same, but the command returns before that | 5 | A successful command could be undone. Not built. |
+
+The last two decide the miss at 5 ms: one round trip less would put the median near 50 ms, but only by giving up one of those guarantees.
+The model found that a destination must not record itself before it has served, and the simulator that it left a displaced preparation waiting for ever.
+On tmpfs, 48 unprepared migrations at once have a longest pause of 41 ms, and `busy` has 29.

@@ -57,7 +57,8 @@ the source kept the volume. After the other 3:
 
 So a hypervisor that follows guarantees.md, checks `volume show` and resumes the source, gives its guest I/O errors. The inferred cause is that
 the members have stored the handover, and the source waits 2 s for the record before it passes the volume on. Repeating the
-`migrate`, or `attach --force`, always gave a working owner. 9809d87 has no fix.
+`migrate`, or `attach --force`, always gave a working owner. The command now reports such a failure only once the
+source knows the outcome; that fix has a simulator scenario, and was not audited.
 
 ### Read latency through a move
 
