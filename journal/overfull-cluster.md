@@ -40,7 +40,8 @@ six runs; it then passed 24 of 24, and the two cases at 76% passed 8 of 8 each.
 
 That removes one cause of the deadlock, which volumes that outgrow two of their stores can still reach. With a
 replacement delay of 2 s, the balancer also moves copies while the volumes are first written, and stores still refuse
-writes briefly. Delaying those moves while the cluster's usage grows was not tried.
+writes briefly. The case then failed again on a loaded machine. So while the cluster's usage is rising, a move
+must now also leave its target with no more provisioned bytes than its source had.
 
 Stopping a volume's writes while two of its copies are on full stores would keep them complete. But its guest would
 then wait for a whole copy in every cluster, also one with space. The fix is to let an incomplete member go once the

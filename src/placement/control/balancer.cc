@@ -15,6 +15,8 @@ constexpr Duration kReliefRetryInterval = 10s;
 // The band's half-width is the larger of these shares of the mean usage and of the capacity.
 constexpr double kRelativeTolerance = 0.05;
 constexpr double kAbsoluteTolerance = 0.01;
+// The cluster counts as filling for this long after its usage has risen by kAbsoluteTolerance.
+constexpr Duration kFillingPeriod = 10s;
 
 double get_share(const HostView& host, uint64_t bytes) {
   return static_cast<double>(bytes) /
@@ -46,7 +48,23 @@ Balancer::Balancer(Context context, Reconciler& reconciler, Duration quiet_perio
   });
 }
 
+void Balancer::update_mean_usage() {
+  double live_bytes = 0;
+  double capacity_bytes = 0;
+  for (const auto& [name, host] : context_.hosts.get_hosts()) {
+    if (!host.is_in_service()) continue;
+    live_bytes += static_cast<double>(host.get_live_bytes());
+    capacity_bytes += static_cast<double>(host.get_capacity_bytes());
+  }
+  mean_usage_ = live_bytes / std::max(capacity_bytes, 1.0);
+  reference_usage_ = std::min(reference_usage_, mean_usage_);
+  if (mean_usage_ < reference_usage_ + kAbsoluteTolerance) return;
+  reference_usage_ = mean_usage_;
+  filling_end_time_ = context_.loop.get_time() + kFillingPeriod;
+}
+
 void Balancer::start_round() {
+  update_mean_usage();
   std::vector<const HostView*> sources;
   targets_.clear();
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
@@ -125,15 +143,9 @@ bool Balancer::has_copy(proto::CopyPurpose purpose) const {
 // Also computes the band and the targets.
 std::vector<const HostView*> Balancer::list_sources() {
   std::vector<const HostView*> hosts;
-  double live_bytes = 0;
-  double capacity_bytes = 0;
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
-    if (!host.is_in_service()) continue;
-    hosts.push_back(&host);
-    live_bytes += static_cast<double>(host.get_live_bytes());
-    capacity_bytes += static_cast<double>(host.get_capacity_bytes());
+    if (host.is_in_service()) hosts.push_back(&host);
   }
-  mean_usage_ = live_bytes / std::max(capacity_bytes, 1.0);
   const double tolerance = std::max(mean_usage_ * kRelativeTolerance, kAbsoluteTolerance);
   min_usage_ = mean_usage_ - tolerance;
   max_usage_ = mean_usage_ + tolerance;
@@ -198,7 +210,14 @@ bool Balancer::start_move(const Candidate& candidate, HostPredicate predicate) {
   if (!admission.admits_copy({proto::COPY_PURPOSE_BALANCE, layout.list_copy_sources()})) {
     return false;
   }
+  const HostView& source = *layout.get_member(candidate.replica).host;
   for (const HostView* target : targets_) {
+    // While volumes fill at different speeds, a host that is merely behind would fill first later.
+    if (context_.loop.get_time() < filling_end_time_ &&
+        get_share(*target, target->get_provisioned_bytes() + candidate.record->size_bytes()) >
+            get_share(source, source.get_provisioned_bytes())) {
+      continue;
+    }
     const BalanceMove move{candidate.replica, target};
     if (!predicate(*target) || !admission.admits_target(proto::COPY_PURPOSE_BALANCE, *target) ||
         !can_move_copy(layout, move)) {

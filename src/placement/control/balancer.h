@@ -39,6 +39,7 @@ class Balancer {
     uint64_t retry_live_bytes = 0;
   };
 
+  void update_mean_usage();
   void start_round();
   void relieve_store(const HostView& source, const StoreView& store);
   bool evict_copy(const HostView& source, const StoreView& store);
@@ -63,6 +64,8 @@ class Balancer {
   double max_usage_ = 0;
   std::vector<const HostView*> targets_;  // By ascending usage.
   std::map<StoreId, FailedRelief> failed_reliefs_;
+  double reference_usage_ = 1;  // The lowest mean since it last counted as a rise.
+  Instant filling_end_time_ = Instant::min();
   Timer timer_;
   Lifetime lifetime_;
 };
