@@ -59,6 +59,7 @@ class StoreBoot {
   // Null unless the store is open. It may not have passed its check.
   StoreHandle* get_store() const { return store_; }
   const std::string& get_mount_point() const { return state_.mount_point; }
+  bool has_served() const { return state_.watermark_revision != 0; }
   // After kFoundOutdated: true if the store may lack writes that it has acknowledged.
   bool is_rolled_back() const { return is_rolled_back_; }
   // After kFoundDamaged or kFoundOutdated: fails if etcd may not list all of the store's volumes.

@@ -85,6 +85,7 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
   // An absent watermark readmits every store, also after a crash, so it stays absent until all are
   // known. And an error of configuration leaves it as it is.
   if (on_started_ && has_slot_in_transition()) return;
+  if (on_started_ && std::ranges::any_of(slots_, &StoreSlot::is_waiting_for_space)) return;
   if (on_started_ && !check_configuration().ok()) return on_started_(check_configuration());
   publish_stores([this] {
     if (on_started_) std::exchange(on_started_, {})(absl::OkStatus());

@@ -49,6 +49,11 @@ class StoreSlot {
   bool is_open() const { return state_ == DirectoryState::kOpen; }
   // True in the states that end without an operator or a decision: opening, discarding, formatting.
   bool is_in_transition() const;
+  // The directory has served before, and its store opens once the file system has space.
+  bool is_waiting_for_space() const {
+    return get_state() == DirectoryState::kUnmounted && absl::IsResourceExhausted(get_failure()) &&
+           boot_.has_served();
+  }
   // False if the directory is known to hold no store other than an open one.
   bool may_hold_missing_store() const;
   const std::string& get_path() const { return path_; }
