@@ -42,8 +42,10 @@ def test_command_from_status_ends_the_wait_for_good(cluster):
         guest.check_content()
         guest.fill()
     cluster.restart(host)
-    wait_until(lambda: cluster.get_host(host)["stores"][0],
-               lambda store: not store["failure"] and store["id"] not in command, "a new store")
+    wait_until(
+        lambda: cluster.get_host(host)["stores"],
+        lambda stores: stores and not stores[0]["failure"] and stores[0]["id"] not in command,
+        "a new store")
     guest.volume.wait_until_converged()
     guest.check_content()
 
