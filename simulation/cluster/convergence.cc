@@ -41,13 +41,10 @@ std::string describe_host_divergence(Cluster& cluster, Host& host) {
   return "";
 }
 
-std::string describe_member_divergence(Cluster& cluster, const MonitoredVolume& volume,
-                                       const proto::Member& member) {
+std::string describe_replica_divergence(Cluster& cluster, const MonitoredVolume& volume,
+                                        const proto::Member& member) {
   Store* store = find_store(cluster, member);
   if (store == nullptr) return "lost member is listed";
-  if (is_draining(cluster, member.host()) && member.host() != volume.record.attachment().host()) {
-    return "member is on a draining host";
-  }
   if (member.role() == proto::ROLE_INCOMING) return "member is incoming";
   const Sequence commit_point = volume.durability.get_commit_point();
   if (member.role() == proto::ROLE_SPARE || commit_point == Sequence()) return "";
@@ -60,6 +57,14 @@ std::string describe_member_divergence(Cluster& cluster, const MonitoredVolume& 
                                   replica->get_release().sequence == commit_point;
   if (complete_through < commit_point && !lacks_only_release) return "member is incomplete";
   return "";
+}
+
+std::string describe_member_divergence(Cluster& cluster, const MonitoredVolume& volume,
+                                       const proto::Member& member) {
+  if (is_draining(cluster, member.host()) && member.host() != volume.record.attachment().host()) {
+    return "member is on a draining host";
+  }
+  return describe_replica_divergence(cluster, volume, member);
 }
 
 std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& volume) {
@@ -146,6 +151,17 @@ std::string describe_divergence(Cluster& cluster) {
     if (!divergence.empty()) return fmt::format("{}: host={}", divergence, host->get_name());
   }
   return "";
+}
+
+bool has_three_complete_copies(Cluster& cluster, const MonitoredVolume& volume) {
+  std::set<std::string> hosts;
+  for (const proto::Member& member : volume.record.members()) {
+    if (member.role() == proto::ROLE_FULL &&
+        describe_replica_divergence(cluster, volume, member).empty()) {
+      hosts.insert(member.host());
+    }
+  }
+  return hosts.size() >= kCopyCount;
 }
 
 bool check_stored_data(Cluster& cluster) {

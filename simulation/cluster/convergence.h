@@ -16,6 +16,9 @@ namespace remora::sim {
 // - every stored replica is listed in a record, and no tombstone is left for a live host.
 std::string describe_divergence(Cluster& cluster);
 
+// True if full members on three running hosts hold every committed write.
+bool has_three_complete_copies(Cluster& cluster, const MonitoredVolume& volume);
+
 // Reads the windows of every full member from its store, and checks the data like a guest's read.
 // Returns false if a block was damaged, which the cluster then has to repair.
 bool check_stored_data(Cluster& cluster);

@@ -113,6 +113,11 @@ void Simulation::send_recovery_commands() {
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     const proto::VolumeRecord& record = volume->record;
     if (!volume->has_guest()) continue;
+    // Half of the VMs on lost hosts restart only once a deputy has repaired their volume.
+    if (cluster_.get_host(record.attachment().host()).is_lost() && record.id() % 2 == 0 &&
+        !has_three_complete_copies(cluster_, *volume)) {
+      continue;
+    }
     // A source that has released the volume to a lost destination cannot take it back.
     const bool is_successor_lost =
         record.has_successor() &&

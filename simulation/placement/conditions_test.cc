@@ -105,6 +105,17 @@ TEST_F(ConditionsTest, VolumeThatItsOwnerDoesNotReportIsUnknown) {
   EXPECT_THAT(list_conditions(), ElementsAre("volume_state_unknown db"));
 }
 
+// L10.
+TEST_F(ConditionsTest, DestinationThatStopsBeforeRecordingTheHandoverIsTheOwner) {
+  start_cluster();
+  ASSERT_TRUE(call_on_volume(rpc::kPrepareMigration, "db", "host4").ok());
+  fleet.set_report_filter("host0", [](proto::HostReport& report) { report.clear_owned_volumes(); });
+  stop_host("host4");
+  scheduler.run_for(3s);
+  EXPECT_THAT(list_conditions(), ElementsAre("volume_owner_down db", "host_down host4"));
+  EXPECT_THAT(get_status().conditions(0).message(), HasSubstr("host host4, is down"));
+}
+
 TEST_F(ConditionsTest, SwitchoverIsNoConditionBeforeTheFourthCopyIsReportedComplete) {
   start_cluster();
   fleet.set_report_filter("host0", [](proto::HostReport& report) {

@@ -14,12 +14,18 @@ bool has_unidentified_incomplete_copy(const VolumeLayout& layout) {
          });
 }
 
-bool is_owner_down(Context context, const proto::VolumeRecord& record) {
-  const HostView& owner = context.hosts.get_host(record.attachment().host());
-  return has_guest(record) && !owner.is_up && !owner.is_awaiting_poll;
-}
-
 }  // namespace
+
+const HostView* find_down_guest_host(Context context, const proto::VolumeRecord& record) {
+  if (!has_guest(record)) return nullptr;
+  const auto is_down = [](const HostView& host) { return !host.is_up && !host.is_awaiting_poll; };
+  const HostView& recorded_host = context.hosts.get_host(record.attachment().host());
+  if (is_down(recorded_host)) return &recorded_host;
+  // A source that has released the volume no longer reports it.
+  if (!record.has_successor() || context.find_owner_report(record) != nullptr) return nullptr;
+  const HostView& destination = context.hosts.get_host(record.successor().attachment().host());
+  return is_down(destination) ? &destination : nullptr;
+}
 
 bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
                         const MemberView& member) {
@@ -51,7 +57,7 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
       [](const MemberView& member) { return member.is_reachable && !member.host->has_grant(); });
 
   const auto select_type = [&]() -> const ConditionType* {
-    if (is_owner_down(context, record)) return &kVolumeOwnerDown;
+    if (find_down_guest_host(context, record) != nullptr) return &kVolumeOwnerDown;
     if (layout.is_stalled() || layout.is_takeover_waiting()) return &kVolumeStalled;
     if (online_count < kCopyCount - 1) return &kVolumeCopiesCritical;
     if (online_count + excused_count < kCopyCount) return &kVolumeDegraded;
@@ -75,10 +81,16 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
                               remaining_member_count >= kCopyCount};
 }
 
+std::string describe_down_owner(const std::string& host) {
+  return fmt::format("the owner, host {}, is down", host);
+}
+
 std::string describe_condition(Context context, const VolumeLayout& layout,
                                const VolumeCondition& condition, const std::string& wait_reason) {
-  if (condition.is_stalled()) return wait_reason;  // It names the same hosts.
   const proto::VolumeRecord& record = layout.get_record();
+  const HostView* down_host = find_down_guest_host(context, record);
+  if (down_host != nullptr && wait_reason.empty()) return describe_down_owner(down_host->name);
+  if (condition.is_stalled()) return wait_reason;  // It names the same hosts.
   const bool has_report = context.find_owner_report(record) != nullptr;
   std::vector<std::string> causes;
   if (condition.type == &kVolumeStateUnknown) {

@@ -19,6 +19,11 @@ struct VolumeCondition {
 
 VolumeCondition assess_volume(Context context, const VolumeLayout& layout);
 
+// Returns the guest's host if it is down, or null. That includes a migration's destination which
+// has received the volume but has not recorded the handover.
+const HostView* find_down_guest_host(Context context, const proto::VolumeRecord& record);
+std::string describe_down_owner(const std::string& host);
+
 // True if the member's own host reports its replica as unconfirmed, damaged or missing.
 bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
                         const MemberView& member);

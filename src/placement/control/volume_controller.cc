@@ -64,12 +64,10 @@ bool lacks_replica(const MemberView& member) {
   return member.is_full() && member.host->is_replica_missing(*member.entry);
 }
 
-// Only an owner can replace a member. The guest's host takes the volume back when it returns.
-bool needs_deputy(const Context& context, const VolumeLayout& layout,
-                  const proto::Attachment& guest) {
-  const HostView& host = context.hosts.get_host(guest.host());
-  return !host.is_up && (host.is_absent || host.is_retiring) &&
-         layout.count_members(&MemberView::is_live_full) < kCopyCount;
+// Only an owner knows which members are complete, and can fill or replace one. So this holds
+// whatever the record lists. The guest's host takes the volume back when it returns.
+bool needs_deputy(const HostView& guest_host) {
+  return !guest_host.is_up && (guest_host.is_absent || guest_host.is_retiring);
 }
 
 bool must_move_deputy(const proto::VolumeRecord& record, const HostTable& hosts) {
@@ -147,17 +145,17 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   const bool may_change_attachment = !has_guest(record) && may_attach;
 
   if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
-    wait_reason_ = fmt::format("the owner, host {}, is down", owner);
-    if (may_attach && (!has_guest(record) || needs_deputy(context_, layout, record.attachment())) &&
+    wait_reason_ = describe_down_owner(owner);
+    const HostView& guest_host = context_.hosts.get_host(record.attachment().host());
+    if (may_attach && (!has_guest(record) || needs_deputy(guest_host)) &&
         pacer_.request_slot(id_)) {
       attach_internally(volume);
     }
     return {};
   }
-  // A source that has released the volume no longer reports it.
-  const bool is_successor_absent = report == nullptr && record.has_successor() &&
-                                   !record.has_deputy() &&
-                                   needs_deputy(context_, layout, record.successor().attachment());
+  const HostView* down_host = find_down_guest_host(context_, record);
+  const bool is_successor_absent =
+      !record.has_deputy() && down_host != nullptr && needs_deputy(*down_host);
   if (may_attach && (is_successor_absent || must_move_deputy(record, context_.hosts))) {
     attach_internally(volume);
     return {};
