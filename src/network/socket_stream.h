@@ -35,6 +35,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
 
   // Requires an open stream without TLS. Only destruction may follow.
   State extract_state();
+  const FileDescriptor& get_socket() const { return socket_; }
 
   // The callback establishes or closes the stream, if it still exists. It must run after start().
   ResultCallback<Connection> make_connect_callback();

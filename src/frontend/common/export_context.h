@@ -19,6 +19,10 @@ struct ExportContext {
   // Mutations in flight whose client has disconnected. The client may resend them on another
   // connection and then overwrite them, so no request reaches the device until this is zero.
   size_t orphaned_mutation_count = 0;
+  // True if the client of one of several connections has closed it, and its session has not handled
+  // that yet. A session calls it between receiving a request and executing it. If it is true, the
+  // request may be newer than the close or belong to that connection, and waits for an update.
+  Callback<bool()> has_unhandled_close = [] { return false; };
 };
 
 }  // namespace remora

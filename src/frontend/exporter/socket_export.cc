@@ -18,7 +18,9 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevic
       context_{std::move(volume_name), device, [this] { schedule_update(); },
                [this](GuestStart start) { report_start(start); }},
       nbd_server_(context_),
-      vhost_server_(reactor, context_) {}
+      vhost_server_(reactor, context_) {
+  context_.has_unhandled_close = [this] { return has_unhandled_close(); };
+}
 
 absl::Status SocketExport::listen(const std::string& path_prefix) {
   const auto accept_nbd = [this](Connection connection) {
@@ -89,6 +91,25 @@ void SocketExport::schedule_update() {
     nbd_server_.update_sessions();
     vhost_server_.update_sessions();
   }));
+}
+
+// epoll reports sockets in any order, and rings are polled without it.
+bool SocketExport::has_unhandled_close() {
+  polled_sockets_.clear();
+  for (const nbd::Session& session : nbd_server_.get_sessions()) {
+    if (const Stream* stream = session.get_request_stream()) {
+      polled_sockets_.push_back(
+          {.fd = static_cast<const SocketStream*>(stream)->get_socket().get()});
+    }
+  }
+  for (const vhost::Session& session : vhost_server_.get_sessions()) {
+    if (const auto* socket = session.get_request_socket())
+      polled_sockets_.push_back({.fd = socket->get()});
+  }
+  if (polled_sockets_.size() < 2) return false;
+  const int closed_count = poll(polled_sockets_.data(), polled_sockets_.size(), /*timeout=*/0);
+  if (closed_count < 0) reactor_.post(lifetime_.guard([this] { schedule_update(); }));
+  return closed_count != 0;
 }
 
 }  // namespace remora

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <poll.h>
+
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
@@ -36,6 +39,7 @@ class SocketExport final : public Export {
       const std::string& path, SocketListener::AcceptCallback on_accept);
   void report_start(GuestStart start) const;
   void schedule_update();
+  bool has_unhandled_close();
 
   Reactor& reactor_;
   Callback<void(SocketExport&)> on_destruction_;
@@ -45,6 +49,7 @@ class SocketExport final : public Export {
   vhost::Server vhost_server_;
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> vhost_listener_;
+  std::vector<pollfd> polled_sockets_;  // Keeps its capacity between calls.
   bool is_update_scheduled_ = false;
   Lifetime lifetime_;
 };

@@ -187,5 +187,65 @@ TEST_F(SocketExporterTest, OrphanedNbdWriteDelaysVhostUserRequests) {
   EXPECT_EQ(device.contents[0], 'v');
 }
 
+// L3. The daemon finds the new request before it finds the close of the old connection.
+class ClosedConnectionTest : public SocketExporterTest {
+ protected:
+  ClosedConnectionTest() {
+    connect_nbd();
+    old_socket = std::move(nbd_socket);
+    connect_nbd();
+  }
+
+  void send_old_write() {
+    std::swap(old_socket, nbd_socket);
+    send_nbd_request(nbd::Command::kWrite, 0, 512, std::string(512, 'o'));
+    std::swap(old_socket, nbd_socket);
+  }
+  // Its header makes the new connection the first in epoll's ready list.
+  void send_new_write_after(const std::function<void()>& close_connection) {
+    send_nbd_request(nbd::Command::kWrite, 0, 512);
+    close_connection();
+    const std::string data(512, 'n');
+    send_nbd(view_text(data));
+    run_for(*reactor, 5ms);
+  }
+
+  FileDescriptor old_socket;
+};
+
+TEST_F(ClosedConnectionTest, UnreadWriteDoesNotFollowALaterWrite) {
+  device.is_paused = true;
+  send_new_write_after([this] {
+    send_old_write();
+    old_socket = {};
+  });
+  while (device.get_pending_count() > 0) device.complete_request(0);
+  device.resume();
+  receive_nbd_reply();
+  EXPECT_EQ(device.contents[0], 'n');
+}
+
+TEST_F(ClosedConnectionTest, NbdWriteInFlightDoesNotFollowALaterWrite) {
+  device.is_paused = true;
+  send_old_write();
+  wait_for_pending_count(1);
+  run_for(*reactor, 1ms);
+  send_new_write_after([this] { old_socket = {}; });
+  device.resume();
+  receive_nbd_reply();
+  EXPECT_EQ(device.contents[0], 'n');
+}
+
+TEST_F(ClosedConnectionTest, VhostUserWriteInFlightDoesNotFollowALaterWrite) {
+  connect_vhost();
+  device.is_paused = true;
+  submit_guest_request(0, vhost::Command::kWrite);
+  wait_for_pending_count(1);
+  send_new_write_after([this] { guest.disconnect(); });
+  device.resume();
+  receive_nbd_reply();
+  EXPECT_EQ(device.contents[0], 'n');
+}
+
 }  // namespace
 }  // namespace remora

@@ -29,6 +29,7 @@ class Server {
   // Destroys finished sessions, and lets the others continue.
   void update_sessions();
   size_t get_connection_count() const;
+  const std::list<Session>& get_sessions() const { return sessions_; }
 
  private:
   ExportContext& context_;

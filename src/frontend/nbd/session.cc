@@ -50,7 +50,12 @@ void Session::resume_input() {
   if (std::exchange(is_paused_, false) && stream_) stream_->resume_input();
 }
 
+const Stream* Session::get_request_stream() const {
+  return phase_ == Phase::kHeader || phase_ == Phase::kPayload ? stream_.get() : nullptr;
+}
+
 size_t Session::handle_input(Bytes input) {
+  has_checked_closes_ = false;
   Bytes remaining = input;
   while (!remaining.empty() && consume_input(remaining)) {
   }
@@ -173,8 +178,10 @@ VolumeBudget::Usage Session::update_usage() {
   return usage;
 }
 
-bool Session::must_wait_for_orphans() const {
-  return context_.orphaned_mutation_count > 0 && incoming_.header.command != Command::kFlush;
+bool Session::must_wait_for_orphans() {
+  if (incoming_.header.command == Command::kFlush) return false;
+  return context_.orphaned_mutation_count > 0 ||
+         (!std::exchange(has_checked_closes_, true) && context_.has_unhandled_close());
 }
 
 void Session::execute_request() {

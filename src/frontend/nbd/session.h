@@ -39,6 +39,8 @@ class Session final : private StreamHandler {
   void resume_input();
 
   bool is_connected() const { return stream_ != nullptr; }
+  // Null unless the connection can deliver requests.
+  const Stream* get_request_stream() const;
   bool is_finished() const { return !is_connected() && requests_.size() == 0; }
 
  private:
@@ -63,7 +65,7 @@ class Session final : private StreamHandler {
   bool admit_request(size_t buffer_bytes);
   // Reports the usage to the volume's budget, and returns it.
   VolumeBudget::Usage update_usage();
-  bool must_wait_for_orphans() const;
+  bool must_wait_for_orphans();
   void execute_request();
   void submit_request(Request request);
   void complete_request(size_t slot_index, IoError error,
@@ -83,6 +85,7 @@ class Session final : private StreamHandler {
   Features features_;
   Phase phase_ = Phase::kHandshake;
   bool is_paused_ = false;
+  bool has_checked_closes_ = false;  // Since the stream presented the current input.
 
   // The request being received. If it is invalid, its payload is discarded.
   Request incoming_;

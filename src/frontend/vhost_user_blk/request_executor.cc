@@ -7,9 +7,9 @@
 namespace remora::vhost {
 
 bool RequestExecutor::check_capacity() {
-  const bool has_capacity = parts_.size() < kMaxRequestsInFlight &&
-                            bytes_in_flight_ < kMaxBufferedBytes &&
-                            context_.orphaned_mutation_count == 0;
+  const bool has_capacity =
+      parts_.size() < kMaxRequestsInFlight && bytes_in_flight_ < kMaxBufferedBytes &&
+      context_.orphaned_mutation_count == 0 && !context_.has_unhandled_close();
   is_capacity_awaited_ |= !has_capacity;
   return has_capacity;
 }

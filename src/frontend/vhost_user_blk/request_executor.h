@@ -33,7 +33,8 @@ class RequestExecutor {
   RequestExecutor(ExportContext& context, GuestMemory& memory)
       : context_(context), memory_(memory) {}
 
-  // If it returns false, the export's update is scheduled when that may have changed.
+  // Call it once a request is visible. If it returns false, the export's update is scheduled when
+  // that may have changed.
   bool check_capacity();
   // Both require check_capacity(). `listener` stays valid until the completion or
   // abandon_requests().

@@ -27,6 +27,7 @@ class Server {
   // Call it when the device has grown.
   void announce_size();
   size_t get_connection_count() const;
+  const std::list<Session>& get_sessions() const { return sessions_; }
 
  private:
   Reactor& reactor_;

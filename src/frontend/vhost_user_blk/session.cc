@@ -31,6 +31,10 @@ std::optional<Session::State> Session::get_state() const {
   return State{socket_, configuration_.list_messages(), deferred_message_};
 }
 
+const FileDescriptor* Session::get_request_socket() const {
+  return is_connected() && backend_->has_inflight_region() ? socket_.get() : nullptr;
+}
+
 absl::Status Session::restore_state(State state) {
   for (const Message& message : state.configuration) {
     Message unsent_reply;

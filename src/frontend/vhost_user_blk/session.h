@@ -33,6 +33,8 @@ class Session final : private Reactor::DescriptorHandler {
   void announce_size();
 
   bool is_connected() const { return socket_ != nullptr; }
+  // Null unless the connection can deliver requests.
+  const FileDescriptor* get_request_socket() const;
   bool is_finished() const { return !is_connected() && executor_.is_idle(); }
 
  private:
