@@ -260,6 +260,38 @@ TEST_P(ExportScenarioTest, WaitsForTheMigrationOfTheLastVolume) {
   EXPECT_TRUE(client->results->ok()) << client->results->status();
 }
 
+// L22: the tap of a fenced owner does not prove that its volume has no newer write.
+TEST_P(ExportScenarioTest, DoesNotStopOnTheTapOfAFencedOwner) {
+  ASSERT_NO_FATAL_FAILURE(start_two_volumes());
+  migrate_volume(*volumes[0], 1);  // Prevents the stop until this volume is detached.
+  start_export();
+  ASSERT_FALSE(wait_for_export(5s));
+
+  Host& fenced_host = *cluster->hosts[0];
+  fenced_host.get_key_values().set_reachable(false);
+  for (const auto& host : cluster->hosts) {
+    if (host.get() != &fenced_host)
+      cluster->environment.fabric.block_link(fenced_host.get_name(), host->get_name());
+  }
+  // Its own replica must not learn of the takeover either.
+  const std::string& new_owner = cluster->hosts[1]->get_name();
+  cluster->environment.fabric.block_link(new_owner, fenced_host.get_name());
+  simulation->get_operator().send_command(Command::kForcedAttach, *volumes[1], new_owner);
+  ASSERT_FALSE(wait_for_export(8s));
+  ASSERT_EQ(volumes[1]->record.attachment().host(), new_owner);
+
+  const Sequence takeover_end(volumes[1]->record.last_end());
+  write_each_volume();
+  ASSERT_FALSE(wait_for_export(1s));
+  ASSERT_GT(volumes[1]->durability.get_commit_point(), takeover_end);
+  write_each_volume();
+  ASSERT_FALSE(wait_for_export(1s));
+  simulation->get_operator().send_command(Command::kDetach, *volumes[0], "");
+  ASSERT_TRUE(wait_for_export(50s));
+  ASSERT_TRUE(client->results->ok()) << client->results->status();
+  EXPECT_GT((**client->results)[1].point.sequence, takeover_end);
+}
+
 TEST_P(ExportScenarioTest, FailsWithTheCauseIfTheOwnerStaysUnreachable) {
   ASSERT_NO_FATAL_FAILURE(start_two_volumes());
   cluster->environment.fabric.block_link("export", cluster->hosts[0]->get_name());

@@ -179,11 +179,8 @@ void VolumeFollower::handle_records(const proto::ReadTapResponse& response, Byte
     return poll_tap();
   }
   context_.lagging_volumes.erase(target_.base.volume_id);
-  if (is_stopping()) {
-    state_ = State::kStopped;
-  } else {
-    stream_timer_.start(kTapPollInterval, [this] { poll_tap(); });
-  }
+  if (is_stopping()) return confirm_stop();
+  stream_timer_.start(kTapPollInterval, [this] { poll_tap(); });
 }
 
 void VolumeFollower::handle_stream_failure(const absl::Status& status) {
@@ -211,10 +208,19 @@ void VolumeFollower::stop_before(int64_t time_ns) {
   state_ = State::kStopping;
   // An internal attachment writes nothing, so it only has to be in the same epoch still.
   if (!guest_host_.empty()) tap_request_.set_before_time_ns(time_ns);
-  if (tap_channel_) return poll_tap();
+  tap_channel_ ? poll_tap() : confirm_stop();
+}
+
+// A fenced owner may still answer for its tap. A takeover records its epoch before it serves, so a
+// later read of the record shows whether another owner had committed a write by then.
+void VolumeFollower::confirm_stop() {
   read_record(stream_lifetime_.guard([this](const absl::StatusOr<proto::VolumeRecord>& record) {
     if (!record.ok()) return handle_stream_failure(record.status());
-    if (record->has_attachment() || Sequence(record->last_end()) != merger_.get_position()) {
+    if (tap_channel_ && record->opened_epoch() != tap_request_.epoch()) {
+      return handle_stream_failure(absl::AbortedError("its owner has changed"));
+    }
+    if (!tap_channel_ &&
+        (record->has_attachment() || Sequence(record->last_end()) != merger_.get_position())) {
       return handle_stream_failure(absl::AbortedError("it was attached during the pass"));
     }
     state_ = State::kStopped;

@@ -60,6 +60,7 @@ class VolumeFollower final : private SliceReader::Listener {
   void start_pass(const proto::VolumeRecord& record, Sequence position);
   void finish_pass();
   void poll_tap();
+  void confirm_stop();
   void handle_records(const proto::ReadTapResponse& response, Bytes data);
   void call_tap(Callback<void(const proto::ReadTapResponse&, Bytes)> on_success);
   void handle_stream_failure(const absl::Status& status);
