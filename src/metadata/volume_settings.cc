@@ -39,7 +39,7 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   const bool starts_restore = update.restore_transfer_id() != 0;
   if (starts_restore && update.restore_transfer_id() != record.attachment().transfer_id()) {
     return absl::FailedPreconditionError(
-        fmt::format("volume '{}' is no longer attached for this restore", record.name()));
+        fmt::format("volume '{}' is no longer attached for this import or restore", record.name()));
   }
   proto::IoLimits limits = record.limits();
   if (update.has_iops()) limits.set_iops(update.iops());

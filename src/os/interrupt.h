@@ -1,13 +1,13 @@
 // Turns termination signals into a flag, so that a program can clean up before it exits.
 #pragma once
 
-#include <csignal>
-#include <initializer_list>
-
 namespace remora {
 
-// A second signal of the same kind terminates the process.
-void install_interrupt_handler(std::initializer_list<int> signal_numbers = {SIGINT, SIGTERM});
+// Handles SIGINT and SIGTERM. A second signal of the same kind terminates the process.
+void install_interrupt_handler();
+// Handles any number of SIGINT, SIGTERM, SIGPIPE and SIGHUP, because a closed terminal and
+// timeout(1) each deliver their signal twice. SIGHUP stays ignored under nohup(1).
+void defer_termination_signals();
 
 // Thread-safe.
 bool is_interrupted();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include "base/status_macros.h"
 #include "os/durable_file.h"
@@ -72,19 +73,67 @@ absl::Status PartialFile::set_size(uint64_t size_bytes) {
   return make_errno_status("cannot extend {} to {} bytes", path_, size_bytes);
 }
 
-absl::Status PartialFile::sync_content() {
-  return fsync(file_.get()) == 0 ? absl::OkStatus() : make_errno_status("cannot write {}", path_);
+absl::Status PartialFile::publish_files(const std::vector<PartialFile*>& files) {
+  for (const PartialFile* file : files) {
+    if (fsync(file->file_.get()) != 0) return make_errno_status("cannot write {}", file->path_);
+  }
+  absl::Status status;
+  for (PartialFile* file : files) {
+    if (status.ok()) status = file->save_previous_file();
+    if (status.ok()) status = file->rename_to_path();
+  }
+  for (const PartialFile* file : files) {
+    if (status.ok()) status = sync_file_and_directory(file->file_, file->path_);
+  }
+  for (PartialFile* file : files) {
+    if (!status.ok()) {
+      file->revert_publication();
+    } else if (!file->previous_path_.empty()) {
+      unlink(file->previous_path_.c_str());
+    }
+  }
+  return status;
 }
 
-// link() refuses an existing name atomically, also on NFS, which lacks RENAME_NOREPLACE.
-absl::Status PartialFile::publish() {
-  REMORA_RETURN_IF_ERROR(sync_content());
-  if ((may_overwrite_ ? rename : link)(temporary_path_.c_str(), path_.c_str()) != 0) {
-    return make_errno_status("cannot create {}", path_);
+absl::Status PartialFile::save_previous_file() {
+  if (!may_overwrite_) return absl::OkStatus();
+  struct stat attributes{};
+  if (lstat(path_.c_str(), &attributes) != 0) {
+    return errno == ENOENT ? absl::OkStatus() : make_errno_status("cannot replace {}", path_);
   }
-  if (!may_overwrite_) unlink(temporary_path_.c_str());
+  if (!S_ISREG(attributes.st_mode)) {
+    return absl::AlreadyExistsError(path_ + " exists and is not a regular file");
+  }
+  // With a hard link, `path_` exists at all times. Some file systems have none.
+  const std::string previous_path = temporary_path_ + ".previous";
+  if (link(path_.c_str(), previous_path.c_str()) != 0 &&
+      rename(path_.c_str(), previous_path.c_str()) != 0) {
+    return make_errno_status("cannot replace {}", path_);
+  }
+  previous_path_ = previous_path;
+  return absl::OkStatus();
+}
+
+absl::Status PartialFile::rename_to_path() {
+  if (renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(),
+                may_overwrite_ ? 0 : RENAME_NOREPLACE) != 0) {
+    // NFS lacks RENAME_NOREPLACE. link() also refuses an existing name atomically.
+    if (errno != EINVAL || link(temporary_path_.c_str(), path_.c_str()) != 0) {
+      return make_errno_status("cannot create {}", path_);
+    }
+    unlink(temporary_path_.c_str());
+  }
   temporary_path_.clear();
-  return sync_file_and_directory(file_, path_);
+  return absl::OkStatus();
+}
+
+// If the previous file cannot get its name back, it keeps `previous_path_`.
+void PartialFile::revert_publication() {
+  if (!previous_path_.empty() && rename(previous_path_.c_str(), path_.c_str()) == 0) {
+    unlink(previous_path_.c_str());  // rename() keeps both names if they are links to one file.
+  } else if (temporary_path_.empty()) {
+    unlink(path_.c_str());
+  }
 }
 
 }  // namespace remora

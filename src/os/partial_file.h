@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 #include "os/file_descriptor.h"
@@ -31,16 +32,22 @@ class PartialFile {
   // Frees the range's space if the file system can, and otherwise needs as much memory.
   absl::Status zero_range(uint64_t offset_bytes, uint64_t length_bytes);
   absl::Status set_size(uint64_t size_bytes);
-  absl::Status sync_content();
   // Without `may_overwrite`, also refuses a file that has appeared since create().
-  absl::Status publish();
+  absl::Status publish() { return publish_files({this}); }
+  // Publishes all of `files` once all are durable. A failure restores the files that they replaced.
+  static absl::Status publish_files(const std::vector<PartialFile*>& files);
 
  private:
   PartialFile() = default;
 
+  absl::Status save_previous_file();
+  absl::Status rename_to_path();
+  void revert_publication();
+
   std::string path_;
   bool may_overwrite_ = false;
   std::string temporary_path_;  // Empty unless that file exists.
+  std::string previous_path_;   // Of the replaced file, during publish_files().
   FileDescriptor file_;
 };
 

@@ -191,9 +191,10 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
     REMORA_ASSIGN_OR_RETURN(targets.emplace_back(), create_image(entry));
   }
   REMORA_ASSIGN_OR_RETURN(const auto results, run_export_job(client, cluster_directory, targets));
-  // No image replaces an earlier one unless all are durable.
-  for (const VolumeExport& entry : exports) REMORA_RETURN_IF_ERROR(entry.file->sync_content());
-  for (const VolumeExport& entry : exports) REMORA_RETURN_IF_ERROR(entry.file->publish());
+  std::vector<PartialFile*> files;
+  files.reserve(exports.size());
+  for (const VolumeExport& entry : exports) files.push_back(entry.file.get());
+  REMORA_RETURN_IF_ERROR(PartialFile::publish_files(files));
   return describe_exports(exports, results);
 }
 

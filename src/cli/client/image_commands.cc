@@ -4,7 +4,6 @@
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
-#include <csignal>
 #include <random>
 #include <ranges>
 
@@ -128,6 +127,7 @@ absl::Status fill_volume(PlacementClient& client, const ImageArguments& argument
   proto::VolumeUpdate update;
   update.set_name(arguments.name);
   update.set_volume_id(transfer.volume_id);
+  update.set_restore_transfer_id(transfer.id);
   update.set_finishes_import(true);
   return client.call_idempotent(rpc::kFinishImport, update).status();
 }
@@ -138,6 +138,7 @@ absl::Status discard_volume(PlacementClient& client, const std::string& name,
   proto::NamedVolumeRequest request;
   request.set_name(name);
   request.set_volume_id(transfer.volume_id);
+  request.set_requires_importing(true);
   return client.call_once(rpc::kDeleteVolume, request).status();
 }
 
@@ -213,8 +214,6 @@ Output describe_transfer(const ImageArguments& arguments, const std::string& for
                       arguments.path)};
 }
 
-void defer_termination_signals() { install_interrupt_handler({SIGINT, SIGTERM, SIGHUP, SIGPIPE}); }
-
 absl::Status describe_connection_failure(const absl::Status& status, const std::string& host) {
   return absl::FailedPreconditionError(
       fmt::format("{}\nRun the command on the machine of host {}, with access to its sockets.",
@@ -236,8 +235,9 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
   if (status.ok()) return finish_transfer(client, arguments.name, transfer);
   if (const absl::Status cleanup = discard_volume(client, arguments.name, transfer);
       !cleanup.ok() && !absl::IsNotFound(cleanup)) {
-    print_diagnostic(fmt::format("remora: detach and delete volume {}, which remains: {}",
-                                 arguments.name, std::string(cleanup.message())));
+    print_diagnostic(
+        fmt::format("remora: volume {} remains; detach and delete it if its state is importing: {}",
+                    arguments.name, std::string(cleanup.message())));
   }
   return status;
 }

@@ -26,8 +26,6 @@ std::string get_stated_format(const ImageArguments& arguments);
 // `pattern` formats the name, the size, the format and the path.
 Output describe_transfer(const ImageArguments& arguments, const std::string& format,
                          uint64_t size_bytes, const char* pattern);
-// Makes them set is_interrupted(), so that the command can clean up.
-void defer_termination_signals();
 // Adds advice to a failure to connect to an NBD socket of `host`.
 absl::Status describe_connection_failure(const absl::Status& status, const std::string& host);
 // Creates volume `arguments.name`, and attaches it to `arguments.host` while `write_volume` runs.

@@ -141,11 +141,12 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, Emp
       return done(status);
     }
     const VolumeId id(volume.record.id());
-    end_internal_attachment(context_, volume.record,
-                            [this, id, deletion = Deletion{deadline, request.is_forced()},
-                             done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
-                              attempt_deletion(id, deletion, std::move(done));
-                            });
+    end_internal_attachment(
+        context_, volume.record,
+        [this, id, deletion = Deletion{deadline, request.is_forced(), request.requires_importing()},
+         done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
+          attempt_deletion(id, deletion, std::move(done));
+        });
   };
   read_current_volume(context_, request.name(), on_success(std::move(done), start_deletion));
 }
@@ -157,6 +158,10 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
     if (absl::IsNotFound(current.status())) return done(proto::Empty());
     if (!current.ok()) return done(current.status());
     const proto::VolumeRecord& record = current->record;
+    if (deletion.requires_importing && !record.is_importing()) {
+      return done(absl::FailedPreconditionError(
+          fmt::format("an import or restore has completed volume '{}'", record.name())));
+    }
     if (has_guest(record) && !deletion.is_forced) {
       return done(absl::FailedPreconditionError(
           fmt::format("volume '{}' is attached to host '{}'; detach it first, or pass --force if "

@@ -39,6 +39,7 @@ class VolumeCommands {
   struct Deletion {
     CommandDeadline deadline;
     bool is_forced = false;
+    bool requires_importing = false;
     int attempt_count = 0;
   };
 

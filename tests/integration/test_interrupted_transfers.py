@@ -1,0 +1,118 @@
+"""What an import, a restore or an export leaves if it is suspended, gets signals or fails late."""
+
+import os
+import random
+import signal
+import subprocess
+import time
+
+import pytest
+
+from tests.integration.test_backup import start_command, wait_for_partial_images
+from tests.support.cluster import BUILD_DIRECTORY, MIB
+from tests.support.guest import connect_nbd, create_filled_guest
+from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+
+def create_raw_image(path, size_bytes=MIB):
+    path.write_bytes(random.Random(path.name).randbytes(size_bytes))
+    return path
+
+
+def wait_until_suspended(process):
+    wait_until(lambda: os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG),
+               description="SIGSTOP of the command")
+
+
+@pytest.fixture
+def suspending_image(tmp_path, monkeypatch):
+    """A raw image. A command gets SIGSTOP when qemu-img has copied this image to a volume."""
+    wrapper = tmp_path / "qemu-img"
+    wrapper.write_text(f"""#!/bin/sh
+PATH='{os.environ["PATH"]}' qemu-img "$@" || exit
+case "$*" in *suspending.raw*nbd+unix:*) kill -STOP $PPID;; esac
+""")
+    wrapper.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    return create_raw_image(tmp_path / "suspending.raw")
+
+
+def test_suspended_restore_does_not_complete_a_later_restore(cluster, tmp_path, suspending_image):
+    """L24"""
+    volume = Volume(cluster, "db", 32 * MIB)
+    command = "volume restore db {} --host host0 --overwrite"
+    with start_command(cluster, command.format(suspending_image)) as first_restore:
+        wait_until_suspended(first_restore)
+        volume.run("detach")
+        volume.run("limit", "--bandwidth 1MiB")
+        second_image = create_raw_image(tmp_path / "second.raw", 64 * MIB)
+        with start_command(cluster, command.format(second_image)) as second_restore:
+            volume.wait_for_status(lambda status: status["size_bytes"] == 64 * MIB, "the resize")
+            second_restore.terminate()
+            assert second_restore.wait(TIMEOUT_S) == 1
+        first_restore.send_signal(signal.SIGCONT)
+        assert first_restore.wait(TIMEOUT_S) == 1
+    assert volume.get_status()["is_importing"]
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_suspended_import_keeps_the_result_of_a_later_restore(cluster, tmp_path, suspending_image,
+                                                              is_interrupted):
+    """L24: the cleanup of a failed import must not delete a volume that is complete."""
+    with start_command(cluster, f"volume import db {suspending_image} --host host0") as process:
+        wait_until_suspended(process)
+        cluster.run("volume detach db")
+        second_image = create_raw_image(tmp_path / "second.raw")
+        cluster.run(f"volume restore db {second_image} --host host0 --overwrite")
+        if is_interrupted:
+            process.terminate()
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(TIMEOUT_S) == 1
+    handle = connect_nbd(cluster.run("volume attach db --host host0")["nbd_uri"])
+    is_equal = handle.pread(MIB, 0) == second_image.read_bytes()
+    assert is_equal
+
+
+@pytest.mark.cluster(nodes=3, copy_rate="1MiB")
+def test_repeated_signals_do_not_prevent_the_cleanup(cluster, tmp_path):
+    """P14: a closed terminal delivers SIGHUP twice, and timeout(1) does so with any signal."""
+    create_filled_guest(cluster, 64 * MIB)
+    for signal_number in (signal.SIGHUP, signal.SIGTERM, signal.SIGINT):
+        with start_command(cluster, f"volume export db {tmp_path}/db.raw") as export:
+            wait_for_partial_images(tmp_path, 1)
+            while export.poll() is None:
+                export.send_signal(signal_number)
+                time.sleep(0.001)
+        assert (export.returncode, os.listdir(tmp_path)) == (1, [])
+
+
+@pytest.mark.cluster(nodes=3, copy_rate="1MiB")
+def test_export_under_nohup_ignores_sighup(cluster, tmp_path):
+    """P14"""
+    create_filled_guest(cluster, 8 * MIB)
+    with subprocess.Popen(["nohup", BUILD_DIRECTORY / "remora", "volume", "export", "db",
+                           tmp_path / "db.raw", "--cluster", cluster.directory],
+                          stdout=subprocess.DEVNULL) as export:
+        wait_for_partial_images(tmp_path, 1)
+        export.send_signal(signal.SIGHUP)
+        assert export.wait(TIMEOUT_S) == 0
+
+
+@pytest.mark.cluster(nodes=3, copy_rate="1MiB")
+@pytest.mark.parametrize("may_overwrite", [False, True])
+def test_export_publishes_all_images_or_none(cluster, tmp_path, may_overwrite):
+    for name in "ab":
+        create_filled_guest(cluster, 6 * MIB, name)
+    first_path, second_path = tmp_path / "a.raw", tmp_path / "b.raw"
+    command = f"volume export a {first_path} b {second_path}"
+    if may_overwrite:
+        first_path.write_bytes(b"previous")
+        command += " --overwrite"
+    with start_command(cluster, command) as export:
+        wait_for_partial_images(tmp_path, 2)
+        second_path.mkdir()
+        assert export.wait(TIMEOUT_S) == 1
+    second_path.rmdir()
+    contents = {path: path.read_bytes()[:16] for path in tmp_path.iterdir()}
+    assert contents == ({first_path: b"previous"} if may_overwrite else {})
