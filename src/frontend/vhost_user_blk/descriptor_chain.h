@@ -35,6 +35,7 @@ class ScatterList {
 // A private copy of one request's descriptors.
 struct DescriptorChain {
   uint16_t head_index = 0;
+  uint8_t completed_part_count = 0;  // The leading parts of a mutation that must not run again.
   ScatterList readable;
   ScatterList writable;
 };

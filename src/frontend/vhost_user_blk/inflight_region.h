@@ -19,7 +19,8 @@ struct InflightRecord {
   uint16_t reconnection_available_index;
   uint64_t log_mark_address;  // The guest address of the ring's log mark while it is set, or zero.
   std::array<uint8_t, 48> padding;
-  std::array<uint8_t, kMaxRingSize> is_in_flight;  // By the index of a chain's head.
+  // By the index of a chain's head: zero, or one more than the chain's completed_part_count.
+  std::array<uint8_t, kMaxRingSize> is_in_flight;
 };
 static_assert(sizeof(InflightRecord) == 1088);
 

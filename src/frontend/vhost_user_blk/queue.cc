@@ -169,6 +169,10 @@ RequestExecutor::Progress Queue::take_request() {
   return {};
 }
 
+void Queue::handle_progress(uint16_t head_index, uint8_t completed_part_count) {
+  ring_->record_progress(head_index, completed_part_count);
+}
+
 void Queue::handle_completion(uint16_t head_index, uint32_t written_bytes) {
   ring_->complete_chain(head_index, written_bytes);
   if (--request_count_ == 0 && is_stopping_) environment_.context.schedule_update();

@@ -67,6 +67,7 @@ class Queue final : private Reactor::DescriptorHandler,
   void handle_events(uint32_t events) override;
   bool poll() override;
   bool prepare_sleep() override;
+  void handle_progress(uint16_t head_index, uint8_t completed_part_count) override;
   void handle_completion(uint16_t head_index, uint32_t written_bytes) override;
 
   void set_state(State state);

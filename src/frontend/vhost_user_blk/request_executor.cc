@@ -5,6 +5,37 @@
 #include "frontend/common/request_limits.h"
 
 namespace remora::vhost {
+namespace {
+
+// The division of a request into parts. Each ends at a block boundary or at the request's end, so
+// that no two change the same block. A later daemon continues by index, so it must not change.
+class PartLayout {
+ public:
+  explicit PartLayout(const BlockRequest& block)
+      : length_bytes_(block.length_bytes), part_bytes_(block.length_bytes) {
+    constexpr uint64_t kUnitBytes = RequestExecutor::kMaxPartBytes;
+    if (!block.has_payload() || length_bytes_ <= kUnitBytes) return;
+    misalignment_bytes_ = block.offset_bytes % kBlockBytes;
+    part_bytes_ = kUnitBytes * divide_rounding_up(misalignment_bytes_ + length_bytes_,
+                                                  kUnitBytes * RequestExecutor::kMaxPartCount);
+  }
+
+  uint64_t get_part_index(uint64_t offset_bytes) const {
+    return (misalignment_bytes_ + offset_bytes) / part_bytes_;
+  }
+  // The length of the first `part_count` parts.
+  uint64_t get_prefix_bytes(uint64_t part_count) const {
+    if (part_count == 0) return 0;
+    return std::min(part_count * part_bytes_ - misalignment_bytes_, length_bytes_);
+  }
+
+ private:
+  uint64_t length_bytes_;
+  uint64_t part_bytes_;
+  uint64_t misalignment_bytes_ = 0;
+};
+
+}  // namespace
 
 bool RequestExecutor::check_capacity() {
   const bool has_capacity =
@@ -30,7 +61,13 @@ RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain
     finish_request(chain, listener, is_written ? RequestStatus::kOk : RequestStatus::kIoError,
                    size_bytes);
   } else {
-    return submit_next_part(requests_.insert({*block, std::move(chain), &listener}));
+    const uint64_t completed_bytes =
+        PartLayout(*block).get_prefix_bytes(chain.completed_part_count);
+    return submit_next_part(requests_.insert({.block = *block,
+                                              .chain = std::move(chain),
+                                              .listener = &listener,
+                                              .submitted_bytes = completed_bytes,
+                                              .completed_bytes = completed_bytes}));
   }
   return {};
 }
@@ -39,11 +76,14 @@ RequestExecutor::Progress RequestExecutor::submit_next_part(RequestSlot slot) {
   Request& request = requests_[slot];
   const BlockRequest block = request.block;
   const uint64_t remaining_bytes = block.length_bytes - request.submitted_bytes;
-  Part part{slot, request.submitted_bytes, remaining_bytes, {}};
-  if (block.has_payload() && remaining_bytes > kMaxPartBytes) {
-    // Ends at a block boundary, so that no two parts change the same block.
-    part.length_bytes = kMaxPartBytes - (block.offset_bytes + part.offset_bytes) % kBlockBytes;
+  if (remaining_bytes == 0) {
+    complete_bytes(slot, 0);
+    return {};
   }
+  const PartLayout layout(block);
+  const uint64_t end_bytes =
+      layout.get_prefix_bytes(layout.get_part_index(request.submitted_bytes) + 1);
+  Part part{slot, request.submitted_bytes, end_bytes - request.submitted_bytes, {}};
   Buffer write_data;
   if (block.command == Command::kWrite && !request.has_failed) {
     write_data = Buffer(part.length_bytes);
@@ -95,7 +135,16 @@ void RequestExecutor::handle_device_completion(SlotPool<Part>::Slot slot, IoErro
   request.has_failed |=
       error != IoError::kNone ||
       !request.chain.writable.write(memory_, part.offset_bytes, part.read_data.bytes());
+  if (request.block.is_mutation() && !request.has_failed) record_progress(request, part);
   complete_bytes(part.request_slot, part.length_bytes);
+}
+
+// Another connection may overwrite a completed part before the request ends.
+void RequestExecutor::record_progress(Request& request, const Part& part) {
+  request.completed_parts.set(PartLayout(request.block).get_part_index(part.offset_bytes));
+  uint8_t& count = request.chain.completed_part_count;
+  while (request.completed_parts[count]) ++count;
+  request.listener->handle_progress(request.chain.head_index, count);
 }
 
 void RequestExecutor::complete_bytes(RequestSlot slot, uint64_t length_bytes) {

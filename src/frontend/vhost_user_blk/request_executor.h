@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "base/slot_pool.h"
@@ -16,6 +17,8 @@ class RequestExecutor {
 
   // A longer read or write reaches the device in several parts, each of which needs capacity.
   static constexpr uint64_t kMaxPartBytes = kMiB;
+  // What the in-flight record can count. A request that would exceed it has longer parts.
+  static constexpr uint64_t kMaxPartCount = 254;
 
   // The result of starting one part.
   struct Progress {
@@ -26,6 +29,8 @@ class RequestExecutor {
   class Listener {
    public:
     virtual ~Listener() = default;
+    // The mutation's first `completed_part_count` parts have taken effect.
+    virtual void handle_progress(uint16_t head_index, uint8_t completed_part_count) = 0;
     // The request's data and status are in guest memory. May run inside execute_request().
     virtual void handle_completion(uint16_t head_index, uint32_t written_bytes) = 0;
   };
@@ -52,6 +57,7 @@ class RequestExecutor {
     uint64_t submitted_bytes = 0;
     uint64_t completed_bytes = 0;
     bool has_failed = false;
+    std::bitset<kMaxPartCount + 1> completed_parts;  // The last bit stays clear.
   };
   struct Part {
     RequestSlot request_slot;
@@ -62,6 +68,7 @@ class RequestExecutor {
 
   void submit_part(Part part, Buffer write_data);
   void handle_device_completion(SlotPool<Part>::Slot slot, IoError error);
+  static void record_progress(Request& request, const Part& part);
   // Finishes the request after its last part.
   void complete_bytes(RequestSlot slot, uint64_t length_bytes);
   void log_rejection(const absl::Status& cause);

@@ -249,6 +249,31 @@ TEST_F(VhostLargeRequestTest, ReconnectionRepeatsAPartlySubmittedRequest) {
   EXPECT_EQ(device.contents.find_first_not_of('a'), kLengthBytes);
 }
 
+// L21
+TEST_F(VhostLargeRequestTest, RestartAndReconnectionRepeatNoCompletedPartOfAWrite) {
+  constexpr size_t kOffsetBytes = 3 * kSectorBytes;
+  for (const bool is_planned_restart : {true, false}) {
+    SCOPED_TRACE(is_planned_restart);
+    std::ranges::fill(device.contents, '\0');
+    device.is_paused = true;
+    fill_memory(kDataAddress, kLengthBytes, 'a');
+    submit_request(0, Command::kWrite, 3, {{kDataAddress, kLengthBytes}});
+    server.run_iterations();
+    for (const size_t index : {5, 1, 0}) device.complete_request(index);
+    std::fill_n(device.contents.begin(), 2 * kMiB, 'b');  // By another connection.
+
+    const std::vector<Session::State> states = server.server->suspend_sessions();
+    device.error = IoError::kNotOwner;
+    device.resume();
+    device.error = IoError::kNone;
+    is_planned_restart ? server.server->resume_session(states.at(0)) : connect_client();
+    server.run_iterations();
+    EXPECT_EQ(ring.take_completion(), GuestRing::Completion(0, RequestStatus::kOk, 1));
+    EXPECT_EQ(device.contents.find_first_not_of('b'), 2 * kMiB);
+    EXPECT_EQ(device.contents.find_first_not_of('a', 2 * kMiB), kOffsetBytes + kLengthBytes);
+  }
+}
+
 TEST(VhostRequestDecodingTest, AcceptsUpToOneGibibyte) {
   const MemoryFile file(kLogPageBytes);  // A zeroed header is a read.
   const MemoryRegion region{.size_bytes = kLogPageBytes};

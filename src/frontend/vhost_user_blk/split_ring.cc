@@ -5,8 +5,9 @@
 namespace remora::vhost {
 namespace {
 
-constexpr uint16_t kReorderMark = 1;
+// Bits of the used ring's flags. Migrated and saved guests carry them between versions.
 constexpr uint16_t kLogMark = 2;
+constexpr uint16_t get_reorder_mark(bool has_event_index) { return has_event_index ? 1 : 4; }
 
 template <class T>
 T load_shared(T& value) {
@@ -31,7 +32,7 @@ absl::StatusOr<std::byte*> find_ring_part(const GuestMemory& memory, std::string
 }  // namespace
 
 absl::Status SplitRing::set_addresses(const RingAddresses& addresses) {
-  constexpr size_t kFixedBytes = sizeof(RingHeader) + sizeof(uint16_t);
+  const size_t fixed_bytes = sizeof(RingHeader) + (has_event_index_ ? sizeof(uint16_t) : 0);
   const size_t table_bytes = size_ * sizeof(Descriptor);
   REMORA_ASSIGN_OR_RETURN(std::byte* const table,
                           find_ring_part(memory_, "descriptor table",
@@ -39,11 +40,11 @@ absl::Status SplitRing::set_addresses(const RingAddresses& addresses) {
   REMORA_ASSIGN_OR_RETURN(
       std::byte* const available,
       find_ring_part(memory_, "available ring", addresses.available_user_address,
-                     kFixedBytes + size_ * sizeof(uint16_t), alignof(uint16_t)));
+                     fixed_bytes + size_ * sizeof(uint16_t), alignof(uint16_t)));
   REMORA_ASSIGN_OR_RETURN(
       std::byte* const used,
       find_ring_part(memory_, "used ring", addresses.used_user_address,
-                     kFixedBytes + size_ * sizeof(UsedElement), alignof(UsedElement)));
+                     fixed_bytes + size_ * sizeof(UsedElement), alignof(UsedElement)));
   addresses_ = addresses;
   descriptor_table_ = {table, table_bytes};
   available_header_ = reinterpret_cast<RingHeader*>(available);
@@ -55,7 +56,7 @@ absl::Status SplitRing::set_addresses(const RingAddresses& addresses) {
 
 absl::Status SplitRing::check_migrated_state(std::optional<uint16_t> base_index) const {
   if (load_shared(record_.is_current) != 0) return absl::OkStatus();
-  const uint16_t marks = load_shared(get_marks());
+  const uint16_t marks = load_shared(used_header_->flags);
   const uint16_t used_index = load_shared(used_header_->index);
   if ((marks & kLogMark) != 0) {
     return absl::DataLossError("its memory may be stale, because the dirty log was incomplete");
@@ -65,7 +66,8 @@ absl::Status SplitRing::check_migrated_state(std::optional<uint16_t> base_index)
     return absl::DataLossError(fmt::format(
         "its memory is stale: used_index={} differs from base_index={}", used_index, *base_index));
   }
-  if ((marks & kReorderMark) != 0 && load_shared(available_header_->index) != used_index) {
+  if ((marks & get_reorder_mark(has_event_index_)) != 0 &&
+      load_shared(available_header_->index) != used_index) {
     return absl::DataLossError("its unfinished requests are unknown");
   }
   return absl::OkStatus();
@@ -96,9 +98,12 @@ void SplitRing::recover_state(bool is_reconnection) {
 void SplitRing::update_log_mark() {
   if ((addresses_.flags & RingAddresses::kFlagLog) == 0) return clear_log_mark(memory_, record_);
   // At a reconnection QEMU also starts a paused guest's rings, and migrates them without a stop.
-  if (load_shared(record_.may_be_paused) != 0) return;
-  store_shared(record_.log_mark_address, get_log_address(&get_marks()));
-  store_used_field(get_marks(), load_shared(get_marks()) | kLogMark);
+  if (load_shared(record_.may_be_paused) == 0) set_log_mark();
+}
+
+void SplitRing::set_log_mark() {
+  store_shared(record_.log_mark_address, get_log_address(&used_header_->flags));
+  set_used_flag(kLogMark, true);
 }
 
 void SplitRing::clear_log_mark(GuestMemory& memory, InflightRecord& record) {
@@ -119,6 +124,7 @@ absl::Status SplitRing::take_chain(DescriptorChain& chain) {
     absl::Status status = parse_chain(memory_, descriptor_table_, head_index, chain);
     if (status.ok()) {
       recovered_heads_.pop_back();
+      chain.completed_part_count = load_shared(record_.is_in_flight[head_index]) - 1;
     } else {
       // The marks must not outlive the guest's reset.
       for (const uint16_t index : std::exchange(recovered_heads_, {})) {
@@ -146,6 +152,10 @@ absl::Status SplitRing::take_chain(DescriptorChain& chain) {
   return absl::OkStatus();
 }
 
+void SplitRing::record_progress(uint16_t head_index, uint8_t completed_part_count) {
+  store_shared(record_.is_in_flight[head_index], completed_part_count + 1);
+}
+
 void SplitRing::complete_chain(uint16_t head_index, uint32_t written_bytes) {
   UsedElement& element = used_elements_[get_slot(used_index_ + unpublished_heads_.size())];
   element = {head_index, written_bytes};
@@ -160,10 +170,11 @@ bool SplitRing::publish_chains() {
   const uint16_t old_index = std::exchange(used_index_, used_index_ + count);
   const uint16_t unfinished_count = available_index_ - used_index_;
   const bool is_reordered = unfinished_count > next_position_ - completed_end_position_;
-  const uint16_t log_mark = load_shared(record_.log_mark_address) != 0 ? kLogMark : 0;
-  if (is_reordered) store_used_field(get_marks(), log_mark | kReorderMark);
+  // The guest now relies on the chains' pages, even if it has added none since a reconnection.
+  if ((addresses_.flags & RingAddresses::kFlagLog) != 0) set_log_mark();
+  if (is_reordered) set_used_flag(get_reorder_mark(has_event_index_), true);
   store_used_field(used_header_->index, used_index_);
-  if (!is_reordered) store_used_field(get_marks(), log_mark);
+  if (!is_reordered) set_used_flag(get_reorder_mark(has_event_index_), false);
   for (const uint16_t head_index : unpublished_heads_) {
     store_shared(record_.is_in_flight[head_index], 0);
   }
@@ -182,7 +193,7 @@ void SplitRing::enable_notifications() {
   if (has_event_index_) {
     store_used_field(get_available_event(), available_index_);
   } else {
-    store_used_field(used_header_->flags, 0);
+    set_used_flag(RingHeader::kFlagNoNotification, false);
   }
   // The guest stores the index and then reads this request, so one side sees the other's store.
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -190,16 +201,16 @@ void SplitRing::enable_notifications() {
 
 // An event index that is not advanced requests no further notification.
 void SplitRing::disable_notifications() {
-  if (!has_event_index_) store_used_field(used_header_->flags, RingHeader::kFlagNoNotification);
+  if (!has_event_index_) set_used_flag(RingHeader::kFlagNoNotification, true);
 }
 
 uint16_t& SplitRing::get_available_event() const {
   return *reinterpret_cast<uint16_t*>(used_elements_ + size_);
 }
 
-// Of the two ways to suppress notifications, the driver must ignore the one that is not negotiated.
-uint16_t& SplitRing::get_marks() const {
-  return has_event_index_ ? used_header_->flags : get_available_event();
+void SplitRing::set_used_flag(uint16_t flag, bool is_set) {
+  const uint16_t flags = load_shared(used_header_->flags);
+  store_used_field(used_header_->flags, is_set ? flags | flag : flags & ~flag);
 }
 
 void SplitRing::store_used_field(uint16_t& field, uint16_t value) {

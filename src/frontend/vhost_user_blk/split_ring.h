@@ -16,11 +16,11 @@ namespace remora::vhost {
 //
 // QEMU does not migrate the record, and a VM can migrate while its daemon is down. The rings alone
 // identify the unfinished requests only if the published ones are a prefix of the available ring.
-// While they are not, the used ring has a reorder mark, in a field that the guest ignores. A marked
+// While they are not, the used ring has a reorder mark, a flag bit that drivers ignore. A marked
 // ring without its record is refused, because it would run descriptors that the guest has freed.
 //
 // QEMU also discards the dirty log at a disconnection, and completes the migration without those
-// pages. So the same field has a log mark, from before QEMU copies the first page until it is
+// pages. So the flags also have a log mark, from before QEMU copies the first page until it is
 // certain to read the whole log. A guest that arrives with the mark may have stale memory.
 class SplitRing {
  public:
@@ -57,6 +57,8 @@ class SplitRing {
   // The count of chains taken since the guest's last reset, modulo 2^16.
   uint16_t get_available_index() const { return available_index_; }
 
+  // A recovered chain has the last count that was recorded, which must be below 255.
+  void record_progress(uint16_t head_index, uint8_t completed_part_count);
   // The guest sees the chain after the next publish_chains().
   void complete_chain(uint16_t head_index, uint32_t written_bytes);
   // Returns whether the guest has asked for an interrupt.
@@ -69,7 +71,8 @@ class SplitRing {
  private:
   uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
   uint16_t& get_available_event() const;
-  uint16_t& get_marks() const;
+  void set_log_mark();
+  void set_used_flag(uint16_t flag, bool is_set);
   void store_used_field(uint16_t& field, uint16_t value);
   void log_used_write(const void* field, size_t size_bytes);
   uint64_t get_log_address(const void* used_field) const;
@@ -82,9 +85,9 @@ class SplitRing {
   RingAddresses addresses_;
   Bytes descriptor_table_;
   RingHeader* available_header_ = nullptr;
-  uint16_t* available_heads_ = nullptr;  // Followed by the used event index.
+  uint16_t* available_heads_ = nullptr;  // Followed by an event index, if negotiated.
   RingHeader* used_header_ = nullptr;
-  UsedElement* used_elements_ = nullptr;  // Followed by the available event index.
+  UsedElement* used_elements_ = nullptr;  // The same.
 
   uint16_t available_index_ = 0;
   uint16_t used_index_ = 0;  // As published.

@@ -179,7 +179,38 @@ TEST_P(LostRecordTest, AcceptsAGuestThatAddedNoChainSinceItsReconnection) {
   EXPECT_TRUE(is_refused());
 }
 
+// L12
+TEST_P(LostRecordTest, RefusesAfterAChainFromBeforeTheReconnectionCompletedWhileLogging) {
+  start_ring(GetParam());
+  SplitRing source = start_ring(GetParam(), /*is_reconnection=*/true);
+  set_logging(source, true);
+  publish_heads(source, take_heads(source));
+  EXPECT_TRUE(is_refused());
+  set_logging(source, false);
+  EXPECT_FALSE(is_refused());
+}
+
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutEventIndexes, LostRecordTest, testing::Bool());
+
+// L11. SeaBIOS has other data in place of the event index.
+TEST_F(SplitRingTest, WritesNothingAfterTheUsedElementsWithoutEventIndexes) {
+  const RingAddresses addresses = guest.get_addresses(0, RingAddresses::kFlagLog);
+  const MutableBytes following_bytes = file.bytes.subspan(
+      addresses.used_user_address + sizeof(RingHeader) + kRingSize * sizeof(UsedElement), 2);
+  std::ranges::fill(following_bytes, std::byte{0xff});
+  EXPECT_TRUE(map_ring(record, /*has_event_index=*/false).check_migrated_state(0).ok());
+  SplitRing ring = start_ring(/*has_event_index=*/false);
+  ASSERT_TRUE(ring.set_addresses(addresses).ok());
+  ring.update_log_mark();
+  for (uint16_t slot = 0; slot < 2; ++slot) guest.add_request(slot, {}, {});
+  ring.complete_chain(take_heads(ring).back(), 0);
+  ring.publish_chains();
+  ring.enable_notifications();
+  EXPECT_THAT(following_bytes, testing::ElementsAre(std::byte{0xff}, std::byte{0xff}));
+  InflightRecord new_record{};
+  EXPECT_THAT(map_ring(new_record, /*has_event_index=*/false).check_migrated_state(1).message(),
+              testing::HasSubstr("dirty log"));
+}
 
 TEST_F(SplitRingTest, UsesFlagsWithoutEventIndexes) {
   const RingAddresses addresses = guest.get_addresses(0);
