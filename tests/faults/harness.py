@@ -17,16 +17,17 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
 from tests.faults.checker import check_history
 from tests.faults.history import load_history
 from tests.faults.hypervisor import Hypervisor
 from tests.faults.injector import Injector
-from tests.faults.network import Firewall, enter_network_namespace
 from tests.support.cluster import MIB, Cluster, CommandError, run_cluster
 from tests.support.disk_faults import enable_disk_faults
+from tests.support.namespaces import use_network_namespace
+from tests.support.network import Firewall
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -151,15 +152,14 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
     has_partitions = os.geteuid() == 0
-    if has_partitions:
-        enter_network_namespace()
-    else:
+    if not has_partitions:
         print("injecting no partitions, because they need root")
     output_directory = Path(tempfile.mkdtemp(prefix="remora-faults-"))
     print(f"a failure leaves the schedule, histories and logs in {output_directory}", flush=True)
     logging.basicConfig(filename=output_directory / "schedule.log", level=logging.INFO,
                         format="%(asctime)s %(message)s")
-    with run_cluster(CLUSTER_OPTIONS) as cluster:
+    namespace = use_network_namespace() if has_partitions else nullcontext()
+    with namespace, run_cluster(CLUSTER_OPTIONS) as cluster:
         try:
             run_rounds(cluster, has_partitions, arguments.seed, arguments.duration,
                        output_directory)

@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 from tests.faults.maintenance import find_unsafe_grants
-from tests.faults.network import Firewall
 from tests.support.cluster import Cluster, CommandError
 from tests.support.disk_faults import fail_disk_writes, inject_disk_fault
+from tests.support.network import Firewall
 from tests.support.waiting import wait_until
 
 # A round ends with three full copies, so each may destroy two disks and roll back one of them.

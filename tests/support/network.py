@@ -4,26 +4,17 @@ Each process runs under a group id of its own. nftables marks a packet with its 
 connection with both of its ends, so the rules do not depend on port numbers.
 """
 
-import ctypes
-import os
 import subprocess
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
+from itertools import product
 
-CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 61000
 
 
-def enter_network_namespace() -> None:
-    """Moves this thread and its future threads and children to a new namespace. Needs root."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-        raise OSError(ctypes.get_errno(), f"unshare: {os.strerror(ctypes.get_errno())}")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-
-
 class Firewall:
-    """Requires enter_network_namespace(). Thread-safe."""
+    """Requires use_network_namespace(). Thread-safe."""
 
     def __init__(self, process_names: Sequence[str]) -> None:
         self.group_ids = {name: FIRST_GROUP_ID + index for index, name in enumerate(process_names)}
@@ -52,11 +43,22 @@ class Firewall:
                     self._blocked_links.remove(link)
                 self._apply_rules()
 
+    def separate_processes(self, names: Sequence[str], other_names: Sequence[str] | None = None
+                           ) -> AbstractContextManager[None]:
+        """Drops all packets between `names` and `other_names`, by default all other processes."""
+        if other_names is None:
+            other_names = [name for name in self._marks if name not in names]
+        return self.block_links([*product(names, other_names), *product(other_names, names)])
+
     def _apply_rules(self) -> None:
+        conditions = []
+        for sender, receiver in self._blocked_links:
+            sender_mark, receiver_mark = self._marks[sender], self._marks[receiver]
+            conditions += [f"meta mark {sender_mark} ct mark and {receiver_mark} != 0",
+                           # A closed socket's retransmissions have no group id, and so no mark.
+                           f"meta mark 0 ct mark {sender_mark | receiver_mark}"]
         _run_nft(["flush chain ip faults input",
-                  *(f"add rule ip faults input meta mark {self._marks[sender]} "
-                    f"ct mark and {self._marks[receiver]} != 0 drop"
-                    for sender, receiver in self._blocked_links)])
+                  *(f"add rule ip faults input {condition} drop" for condition in conditions)])
 
 
 def _run_nft(commands: list[str]) -> None:
