@@ -36,16 +36,17 @@ The load gave a spare the same 256 MiB as a copy, so it balanced members and not
 to the hosts with the lowest load without spares, which gives each host six. The case at 83% had failed about once in
 six runs; it then passed 24 of 24, and the two cases at 76% passed 8 of 8 each.
 
-## Still open
+## The remaining cause
 
-That removes one cause of the deadlock, which volumes that outgrow two of their stores can still reach. With a
+That removes one cause of the deadlock, which volumes that outgrow two of their stores could still reach. With a
 replacement delay of 2 s, the balancer also moves copies while the volumes are first written, and stores still refuse
 writes briefly. The case then failed again on a loaded machine. So while the cluster's usage is rising, a move
 must now also leave its target with no more provisioned bytes than its source had.
 
 Stopping a volume's writes while two of its copies are on full stores would keep them complete. But its guest would
 then wait for a whole copy in every cluster, also one with space. The fix is to let an incomplete member go once the
-others and the spares hold each of its writes three times, which changes the owner's rule for a removal.
+others and the spares hold each of its writes three times, which changes the owner's rule for a removal:
+see [G2](G2-overfull-deadlock.md).
 
 ## Not built
 

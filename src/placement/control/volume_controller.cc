@@ -212,6 +212,7 @@ MemberHistory VolumeController::update_history(const proto::VolumeRecord& record
     history_timer_.start(*result.next_change - now, [this] { request_run_(); });
   }
   result.history.sibling_hosts = context_.catalog.list_sibling_hosts(record);
+  result.history.partial_removal_count = partial_removal_count_;
   return std::move(result.history);
 }
 
@@ -240,6 +241,8 @@ void VolumeController::change_members(const VersionedVolume& volume, const Volum
     const HostView& host = *member.host;
     spdlog::info("volume {}: removing the member on {}", record.name(), host.name);
     request.set_removed_replica_id(member.id.value());
+    request.set_counts_partial_copies(plan.counts_partial_copies);
+    partial_removal_count_ += plan.counts_partial_copies ? 1 : 0;
     if (layout.get_history().unwritable_members.contains(member.id) && member.is_reachable) {
       const Instant now = context_.loop.get_time();
       host.admits_bytes(*host.find_store(*member.entry), 0, kAdmissionPercent)
@@ -247,7 +250,7 @@ void VolumeController::change_members(const VersionedVolume& volume, const Volum
           : tracker_.exclude_host(host.name, now);
     }
   }
-  if (member_call_.failure_count == 0) record_step(layout, plan);
+  if (member_call_.failure_count == 0 || plan.counts_partial_copies) record_step(layout, plan);
   call_host(member_call_, volume.revision, metadata::get_owner(record).host(), rpc::kChangeMembers,
             request);
 }
@@ -278,7 +281,11 @@ void VolumeController::record_step(const VolumeLayout& layout, const Plan& plan)
     return;
   }
   event.set_volume(layout.get_record().name());
-  context_.events.record_event(event);
+  if (plan.counts_partial_copies) {
+    deferred_event_ = std::move(event);
+  } else {
+    context_.events.record_event(event);
+  }
 }
 
 void VolumeController::allow_internal_attachment() {
@@ -389,6 +396,10 @@ void VolumeController::read_outcome(CallState& call) {
 void VolumeController::finish_call(CallState& call, bool has_record_changed) {
   call.is_pending = false;
   pacer_.finish_step(call.step);
+  if (&call == &member_call_) {
+    std::optional<proto::Event> event = std::exchange(deferred_event_, std::nullopt);
+    if (event && call.last_status.ok()) context_.events.record_event(*event);
+  }
   if (has_record_changed) {
     call.failure_count = 0;
   } else {

@@ -90,6 +90,9 @@ class VolumeController {
   // Admitted by the last plan. The record may not list it yet.
   std::optional<Copy> requested_copy_;
   std::optional<BalanceMove> move_;
+  uint64_t partial_removal_count_ = 0;
+  // Of a pending step that the owner is likely to refuse. Recorded if it succeeds.
+  std::optional<proto::Event> deferred_event_;
   bool has_attempted_repair_ = false;  // Since the members' hosts last changed.
   int internal_attachment_count_ = 0;  // Since the volume last needed none.
   Timer reattach_timer_;

@@ -1,7 +1,6 @@
 #include "placement/health/volume_health.h"
 
 #include <algorithm>
-#include <limits>
 #include <set>
 #include <vector>
 
@@ -9,7 +8,7 @@
 #include "placement/health/chunk_map.h"
 #include "placement/planning/planner.h"
 #include "proto/conversions.h"
-#include "store/contract/coverage.h"
+#include "store/contract/copy_count.h"
 
 namespace remora::placement {
 namespace {
@@ -17,20 +16,9 @@ namespace {
 // What one reachable member holds.
 struct Holding {
   const proto::Member* member;
-  Coverage coverage;  // Including the tail.
-  ChunkSet damaged_chunks;
+  ReplicaCoverage replica;  // Including the tail.
   ChunkBitmap data_chunks;
   ChunkSet complete_chunks;
-
-  // Returns the run of chunks, from `chunk`, in which the member holds the same sequences.
-  Coverage::Run get_run(ChunkIndex chunk) const {
-    if (damaged_chunks.contains(chunk)) return {damaged_chunks.find_first_missing(chunk), {}};
-    Coverage::Run run = coverage.get_run(chunk);
-    const auto intervals = damaged_chunks.intervals();
-    const auto next = std::ranges::upper_bound(intervals, chunk, {}, &ChunkSet::Interval::begin);
-    if (next != intervals.end()) run.end_chunk = std::min(run.end_chunk, next->begin);
-    return run;
-  }
 };
 
 // Tail records past their epoch's end were never committed, and a later epoch reuses the sequences.
@@ -50,48 +38,25 @@ absl::StatusOr<Holding> decode_holding(const proto::VolumeRecord& record,
                                        Sequence commit_point) {
   const uint64_t chunk_count = get_chunk_count(record.size_bytes());
   const proto::ReplicaReport& report = inspection.report();
-  auto coverage = Coverage::decode(report.coverage(), chunk_count);
-  auto damaged_chunks = decode_intervals<ChunkIndex>(report.damaged_chunks());
+  auto replica = decode_replica_coverage(member.host(), report, chunk_count);
   // The replica may have grown since `record` was read.
   auto data_chunks =
       ChunkBitmap::decode(inspection.data_chunks(), get_chunk_count(kMaxVolumeBytes));
-  if (!coverage.ok()) return coverage.status();
-  if (!damaged_chunks.ok()) return damaged_chunks.status();
+  if (!replica.ok()) return replica.status();
   if (!data_chunks.ok()) return data_chunks.status();
   for (const proto::EpochTail& tail : report.tails()) {
     const auto sequences = decode_tail(record, tail);
     if (!sequences.ok()) return sequences.status();
-    coverage->add(ChunkIndex(0), ChunkIndex(chunk_count), *sequences);
+    replica->coverage.add(ChunkIndex(0), ChunkIndex(chunk_count), *sequences);
   }
   ChunkSet complete_chunks{ChunkIndex(0), ChunkIndex(chunk_count)};
-  complete_chunks.remove(coverage->find_incomplete_chunks(commit_point));
-  complete_chunks.remove(*damaged_chunks);
-  return Holding{&member, *std::move(coverage), *std::move(damaged_chunks), *std::move(data_chunks),
-                 std::move(complete_chunks)};
+  complete_chunks.remove(replica->coverage.find_incomplete_chunks(commit_point));
+  complete_chunks.remove(replica->damaged_chunks);
+  return Holding{&member, *std::move(replica), *std::move(data_chunks), std::move(complete_chunks)};
 }
 
-// Returns the lowest number of `sets` that contain one sequence in [1, through].
-int count_min_overlap(const std::map<std::string, SequenceSet>& sets, Sequence through) {
-  std::map<Sequence, int> count_changes{{Sequence(1), 0}};
-  for (const auto& [host, set] : sets) {
-    for (const auto& [begin, end] : set.intervals()) {
-      ++count_changes[std::max(begin, Sequence(1))];
-      --count_changes[end];
-    }
-  }
-  int count = 0;
-  int min_count = std::numeric_limits<int>::max();
-  for (const auto& [sequence, change] : count_changes) {
-    if (sequence > through) break;
-    count += change;
-    min_count = std::min(min_count, count);
-  }
-  return min_count;
-}
-
-// Counts hosts. One has two members if a failed store returned after its member was replaced.
-int count_min_copies(const std::vector<Holding>& holdings, uint64_t chunk_count,
-                     Sequence commit_point) {
+int count_durable_copies(const std::vector<Holding>& holdings, uint64_t chunk_count,
+                         Sequence commit_point) {
   if (commit_point == Sequence()) {
     std::set<std::string> hosts;
     for (const Holding& holding : holdings) {
@@ -99,19 +64,10 @@ int count_min_copies(const std::vector<Holding>& holdings, uint64_t chunk_count,
     }
     return static_cast<int>(hosts.size());
   }
-  int min_count = std::numeric_limits<int>::max();
-  for (ChunkIndex chunk; chunk < ChunkIndex(chunk_count);) {
-    ChunkIndex end_chunk(chunk_count);
-    std::map<std::string, SequenceSet> sets;
-    for (const Holding& holding : holdings) {
-      Coverage::Run run = holding.get_run(chunk);
-      end_chunk = std::min(end_chunk, run.end_chunk);
-      sets[holding.member->host()].add(run.sequences);
-    }
-    min_count = std::min(min_count, count_min_overlap(sets, commit_point));
-    chunk = end_chunk;
-  }
-  return min_count;
+  std::vector<const ReplicaCoverage*> replicas;
+  replicas.reserve(holdings.size());
+  for (const Holding& holding : holdings) replicas.push_back(&holding.replica);
+  return count_min_copies(replicas, chunk_count, commit_point);
 }
 
 ChunkSet convert_to_intervals(const ChunkBitmap& bitmap) {
@@ -195,7 +151,7 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
       record.opened_epoch() == 0 || record.members_size() - std::ssize(holdings) < kCopyCount;
   if (is_end_known) {
     status.set_min_durable_copies(
-        count_min_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));
+        count_durable_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));
   } else {
     status.set_min_durable_copies(0);
     status.set_wait_reason("three members are unreachable or lost, and may hold the latest writes");
@@ -216,7 +172,7 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
     if (holding == holdings.end()) continue;
     const auto& inspection = inspections.at(ReplicaId(member.replica_id()));
     entry.set_is_reachable(true);
-    entry.set_damaged_chunk_count(holding->damaged_chunks.count_values());
+    entry.set_damaged_chunk_count(holding->replica.damaged_chunks.count_values());
     entry.set_filled_bytes(inspection.filled_bytes());
     entry.set_filled_chunk_count(inspection.filled_chunk_count());
     if (!is_content_known) continue;

@@ -51,6 +51,7 @@ class Planner {
     }
     if (!plan_.has_step()) plan_removal();
     if (!plan_.has_step() && plan_.needs_space) plan_spare_eviction();
+    if (!plan_.has_step() && !plan_.copy) plan_partial_removal();
     return std::move(plan_);
   }
 
@@ -282,6 +283,35 @@ class Planner {
       return member.is_kept_copy() && !complete_domains.contains(member.host->domain);
     });
     return has_room() && (plan_.copy || kept_count != 0);
+  }
+
+  // A volume that has outgrown two stores may have no space for three complete copies until one of
+  // the incomplete ones is removed. The owner refuses the removal of a member that holds the third
+  // copy of a write, so successive requests name each candidate in turn.
+  void plan_partial_removal() {
+    std::vector<const MemberView*> candidates;
+    for (const MemberView& member : members_) {
+      if (!member.is_reachable || member.is_spare()) continue;
+      const bool can_catch_up = member.is_writable && !member.host->is_copy_blocked(*member.entry);
+      // Its fill may complete a third copy.
+      if (!member.is_reported_complete && !member.is_dead && !member.is_destination && can_catch_up)
+        return;
+      const int other_full_count = layout_.count_hosts([&](const MemberView& other) {
+        return &other != &member && other.is_online_full() && !other.host->has_grant() &&
+               (other.is_kept || !other.is_destination);
+      });
+      if (!can_catch_up && !member.is_reported_complete && member.lacks_space() &&
+          (member.is_full() || !member.is_kept) && !member.is_destination &&
+          other_full_count >= kCopyCount && !layout_.is_needed_for_maintenance(member)) {
+        candidates.push_back(&member);
+      }
+    }
+    if (candidates.empty() || !record_.has_attachment()) return;
+    std::ranges::sort(candidates, {}, [](const MemberView* member) {
+      return std::tuple(member->is_full(), member->is_local, !member->is_replaced, member->id);
+    });
+    plan_.removal = candidates[layout_.get_history().partial_removal_count % candidates.size()]->id;
+    plan_.counts_partial_copies = true;
   }
 
   // A spare is promoted in its own store. If that is too full while another store of its host is

@@ -33,6 +33,8 @@ struct BalanceMove {
 struct Plan {
   std::vector<Addition> additions;
   std::optional<ReplicaId> removal;
+  // Three other members are not complete, and only the owner can tell whether `removal` is safe.
+  bool counts_partial_copies = false;
   std::optional<Copy> copy;       // A copy that the volume needs.
   bool is_copy_admitted = false;  // The step starts `copy`, or prepares its start.
   bool is_urgent = false;         // Writes wait, or fewer than three copies are live.

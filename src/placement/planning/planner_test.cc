@@ -187,6 +187,12 @@ const std::vector<Scenario> kScenarios = {
     {"StallThatTheOwnerHasNotNoticed", "A B:down C:down D E", "A B:accepting C:accepting D?", "A", "?E"},
     {"StallNamesItsCauses", "A B:full C:down", "A B:unwritable C", "A", "", "", "B is full; C is down"},
     {"StallFreesAFourthCopyOnAFullStore", "A B:full C:full D", "A B:unwritable C:unwritable D", "A", "-B"},
+    // G2.
+    {"ProposesAnIncompleteCopyOnAFullStore", "A B:full C:full D E:full", "A B:unwritable:behind C:unwritable:behind D E?", "A", "-B"},
+    {"KeepsThreeFullMembersOnFullStores", "A B:full C:full D:full E:full", "A B:unwritable:behind C:unwritable:behind D? E?", "A", ""},
+    {"KeepsIncompleteCopiesWhileARepairRuns", "A B:full C:full D E", "A B:unwritable:behind C:unwritable:behind D E+", "A", ""},
+    {"KeepsCopyOnAFullStoreWhileAnotherCatchesUp", "A B:full C D E", "A B:partitioned:behind C:behind D E?", "A", ""},
+    {"DestinationDoesNotFreeAnIncompleteCopy", "A B:full C:full D E:full", "A B:partitioned:behind C:partitioned:behind D E?", "A", "", "D"},
     {"CopyOnAFullStoreLeavesBeforeAReplacedOne", "A B C:full D E", "A B C:partitioned D:replaces-B E?", "A", "-C"},
     {"StallCountsConnectingMember", "A B:down C:down D E F", "A B C D? E?:connecting", "A", ""},
     {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
@@ -297,6 +303,17 @@ TEST(PlannerTest, MovesOnlyAFarCopyAndKeepsThreeDomains) {
   EXPECT_EQ(move_copy(2, "F"), "");
   EXPECT_EQ(move_copy(2, "D"), "+D");
   EXPECT_EQ(move_copy(1, "E"), "");
+}
+
+// G2.
+TEST(PlannerTest, ProposesTheOtherIncompleteCopyAfterARefusal) {
+  Inputs inputs({.hosts = "A B:full C:full D E:full",
+                 .members = "A B:partitioned:behind C:partitioned:behind D E?",
+                 .guest = "A"});
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "-B");
+  inputs.history.partial_removal_count = 1;
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "-C");
+  EXPECT_TRUE(inputs.make_plan().counts_partial_copies);
 }
 
 TEST(PlannerTest, AvoidsHostThatOverflowed) {

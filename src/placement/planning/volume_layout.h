@@ -21,6 +21,7 @@ struct MemberHistory {
   std::set<ReplicaId> unverified_members;
   std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
+  uint64_t partial_removal_count = 0;   // Removals that were requested with counts_partial_copies.
 };
 
 struct MemberView {

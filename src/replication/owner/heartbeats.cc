@@ -52,6 +52,7 @@ void Heartbeats::request_heartbeat(MemberLink& link) {
   link.session.is_heartbeat_requested = link.session.is_heartbeat_running;
   if (std::exchange(link.session.is_heartbeat_running, true)) return;
   const proto::HeartbeatRequest request = make_request(link);
+  highest_trim_ = std::max(highest_trim_, Sequence(request.trim_through()));
   link.channel->call(rpc::kHeartbeat, request, kHeartbeatTimeout,
                      link.session_lifetime.guard(
                          [this, &link, request, round = round_, send_time = loop_.get_time()](

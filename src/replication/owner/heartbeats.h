@@ -40,6 +40,8 @@ class Heartbeats {
 
   // Returns the sequence through which three full members are durably complete.
   Sequence get_complete_through() const;
+  // Returns the highest trim that was sent to a spare, which may still receive it.
+  Sequence get_highest_trim() const { return highest_trim_; }
   // True if every reachable member is complete or trimmed, and confirmed.
   bool is_converged() const;
   // True if three hosts, or all that receive the stream, have stored a record of the opened epoch.
@@ -60,6 +62,7 @@ class Heartbeats {
   const ReadHeat& heat_;
   Listener& listener_;
   uint64_t round_ = 0;
+  Sequence highest_trim_;
   std::optional<proto::Successor> direct_successor_;
 };
 

@@ -24,7 +24,8 @@ void Membership::change_members(const proto::ChangeMembersRequest& request, Stat
                                        request.record_revision(), writer_.get_volume().revision)));
   }
   if (request.removed_replica_id() != 0) {
-    return start_removal(ReplicaId(request.removed_replica_id()), std::move(done));
+    return start_removal(ReplicaId(request.removed_replica_id()), request.counts_partial_copies(),
+                         std::move(done));
   }
   writer_.submit_change(
       [additions = request.additions()](proto::VolumeRecord& record) {
@@ -35,13 +36,15 @@ void Membership::change_members(const proto::ChangeMembersRequest& request, Stat
       std::move(done));
 }
 
-void Membership::start_removal(ReplicaId id, StatusCallback done) {
+void Membership::start_removal(ReplicaId id, bool counts_partial_copies, StatusCallback done) {
   MemberLink* removed = links_.find_link(id);
   if (removed == nullptr) {
     return done(absl::NotFoundError(fmt::format("replica {:016x} is not a member", id)));
   }
+  counts_partial_copies &= !removed->session.is_complete;
   if (!links_.has_quorum([&](const MemberLink& link) {
-        return &link != removed && link.is_full() && link.session.is_complete;
+        return &link != removed && link.is_full() &&
+               (link.session.is_complete || counts_partial_copies);
       })) {
     return done(make_incomplete_error());
   }
@@ -49,16 +52,29 @@ void Membership::start_removal(ReplicaId id, StatusCallback done) {
   removed->is_suspended = true;
   stream_.handle_link_change();
   removal_ = Removal{id, stream_.get_commit_point(), heartbeats_.start_round(), std::move(done)};
+  if (counts_partial_copies) {
+    const RedundancyCheck::Bounds bounds{get_chunk_count(writer_.get_volume().record.size_bytes()),
+                                         removal_->commit_point, heartbeats_.get_highest_trim(),
+                                         removal_->round};
+    redundancy_check_.emplace(links_, bounds, [this] { advance_removal(); });
+  }
   removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
 }
 
 void Membership::advance_removal() {
-  if (removal_->is_swap_submitted || !links_.has_quorum([&](const MemberLink& link) {
+  if (removal_->is_swap_submitted) return;
+  if (!links_.has_quorum([&](const MemberLink& link) {
         return link.is_full() && link.session.report &&
                link.session.report_round >= removal_->round && !link.session.report->is_damaged &&
                link.session.report->get_complete_through() >= removal_->commit_point;
       })) {
-    return;
+    if (!redundancy_check_) return;
+    redundancy_check_->inspect_members();
+    if (!redundancy_check_->has_three_copies()) {
+      if (!redundancy_check_->has_all_replies()) return;
+      return finish_removal(
+          absl::FailedPreconditionError("the member holds the third copy of a committed write"));
+    }
   }
   removal_->is_swap_submitted = true;
   removal_timer_.cancel();
@@ -72,6 +88,7 @@ void Membership::advance_removal() {
 
 void Membership::finish_removal(const absl::Status& status) {
   Removal removal = *std::exchange(removal_, std::nullopt);
+  redundancy_check_.reset();
   // A submitted swap fails only in a superseded epoch, and may have been applied before that.
   if (!removal.is_swap_submitted) {
     links_.find_link(removal.id)->is_suspended = false;

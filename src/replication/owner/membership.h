@@ -3,6 +3,7 @@
 #include "proto/host_control.pb.h"
 #include "replication/owner/heartbeats.h"
 #include "replication/owner/record_writer.h"
+#include "replication/owner/redundancy_check.h"
 
 namespace remora {
 
@@ -32,7 +33,7 @@ class Membership {
     bool is_swap_submitted = false;
   };
 
-  void start_removal(ReplicaId id, StatusCallback done);
+  void start_removal(ReplicaId id, bool counts_partial_copies, StatusCallback done);
   void advance_removal();
   void finish_removal(const absl::Status& status);
   MemberMask find_promotable_members() const;
@@ -43,6 +44,7 @@ class Membership {
   WriteStream& stream_;
   Heartbeats& heartbeats_;
   std::optional<Removal> removal_;
+  std::optional<RedundancyCheck> redundancy_check_;  // Of a removal that counts partial copies.
   Timer removal_timer_;
 };
 

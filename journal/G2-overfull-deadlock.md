@@ -1,0 +1,24 @@
+# G2: an overfull cluster deadlocked writes
+
+**Found by** the case `83-None` of `test_space.py`; see [overfull-cluster.md](overfull-cluster.md). An independent model
+tester of the store made it deterministic.
+
+**Symptom.** A volume outgrew two of its stores and continued on spares. Only one new copy found a target. Both incomplete
+copies stayed on the full stores, and the overwrites of a neighbouring volume waited until an operator freed space.
+
+**Cause.** A removal needed three other complete members. That is stricter than the invariant: the second incomplete copy
+and a spare together held a third copy of every write.
+
+**Fix.** The planner proposes each incomplete member of a full store in turn, with `counts_partial_copies`. The owner
+stops counting it, reads the other members' coverage, and removes it only if every committed sequence is on three hosts in
+every chunk. `volume show` counts copies with the same function. An owner of 0.4.0 ignores the field and refuses.
+
+A spare's coverage cannot be taken as reported: a delayed trim may have counted the very member that is being removed.
+So only full members count up to the highest trim that the epoch has sent.
+
+The first planner rule also proposed a member while another was catching up, and so removed a local copy whose store was
+full for one second. A simulator scenario showed that. The rule now waits while any fill can complete a third copy.
+
+**Cost.** One inspection of each member per attempt. While the owner refuses, an attempt runs every 1.6 s.
+
+**Tests.** `PartialRemovalTest` for the owner's rule, `FullStoreTest` for the whole path, and the planner's scenarios.

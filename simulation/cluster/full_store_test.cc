@@ -1,0 +1,41 @@
+// G2: a volume that has outgrown two of its stores frees one of them.
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+using FullStoreTest = IdleClusterFixture;
+
+TEST_P(FullStoreTest, IncompleteCopyIsRemovedAlthoughOnlyTwoOthersAreComplete) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {
+    remove_random_delays(parameters);
+    parameters.host_replacement_delay = 20s;
+  }));
+  cluster->parameters.workload.is_running = false;
+  ASSERT_TRUE(simulation->poll_until_resolved([&] { return describe_divergence(*cluster); }));
+  const std::vector<Host*> full_hosts = list_hosts(proto::ROLE_FULL);
+  // A draining host takes a spare while writes wait, but no copy.
+  const std::string target = list_hosts(proto::ROLE_SPARE).at(0)->get_name();
+  Operator& client = simulation->get_operator();
+  client.set_draining(list_hosts(proto::ROLE_UNSPECIFIED).at(0)->get_name(), true);
+  client.set_draining(target, true);
+  ASSERT_TRUE(simulation->run_for(2s));
+  for (Host* host : full_hosts) host->get_device().set_full(true);
+  ASSERT_TRUE(simulation->run_for(3s));
+  ASSERT_TRUE(run_request(get_owner(), RequestKind::kWrite, 5s));
+  client.set_draining(target, false);
+
+  const auto is_removed = [&](const Host* host) {
+    return get_role(*host) == proto::ROLE_UNSPECIFIED;
+  };
+  EXPECT_TRUE(cluster->run_until([&] { return std::ranges::any_of(full_hosts, is_removed); }, 60s));
+  ASSERT_TRUE(simulation->run_for(30s));
+  EXPECT_EQ(std::ranges::count_if(full_hosts, is_removed), 1);
+  for (const auto& host : cluster->hosts) host->get_device().set_full(false);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, FullStoreTest, ::testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace remora::sim

@@ -1,0 +1,188 @@
+// G2: the removal of an incomplete member while fewer than three others are complete.
+#include "replication/owner/membership.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "proto/conversions.h"
+#include "rpc/server.h"
+#include "simulation/io/simulated_key_value_store.h"
+#include "simulation/io/simulated_network.h"
+
+namespace remora {
+namespace {
+
+constexpr uint64_t kChunkCount = 4;
+constexpr uint64_t kCommitPoint = 100;
+
+// Reports its coverage, and applies no trim.
+class ReportingMember {
+ public:
+  ReportingMember(sim::NetworkFabric& fabric, const std::string& name)
+      : process_(fabric.get_scheduler(), name),
+        network_(fabric, process_, PeerRole::kHost),
+        listener_(*network_.listen(name + ":1", [this](std::unique_ptr<Stream> stream) {
+          server_.accept(std::move(stream));
+        })) {
+    server_.add_handler(rpc::kHeartbeat, [this](const auto& /*request*/, rpc::Responder responder) {
+      responder.reply(ReplicaReport{.covered_through = coverage_.get_complete_through(),
+                                    .is_damaged = !damaged_chunks_.empty()}
+                          .encode());
+    });
+    server_.add_handler(
+        rpc::kProbeReplica, [this](const auto& /*request*/, rpc::Responder responder) {
+          proto::InspectReplicaResponse response;
+          *response.mutable_report()->mutable_coverage() = coverage_.encode();
+          *response.mutable_report()->mutable_damaged_chunks() = encode_intervals(damaged_chunks_);
+          responder.reply(response);
+        });
+  }
+
+  void add_coverage(uint64_t first, uint64_t last, uint64_t chunk_count = kChunkCount) {
+    coverage_.add(ChunkIndex(0), ChunkIndex(chunk_count), {Sequence(first), Sequence(last + 1)});
+  }
+  void damage_chunk() { damaged_chunks_.add(ChunkIndex(2), ChunkIndex(3)); }
+  void pause_process() { process_.pause(); }
+
+ private:
+  sim::Process process_;
+  sim::SimulatedNetwork network_;
+  rpc::Server server_;
+  std::unique_ptr<Listener> listener_;
+  Coverage coverage_{kChunkCount};
+  ChunkSet damaged_chunks_;
+};
+
+// Members 0 and 1 are complete. kRemoved and kPartial are full members that cover 1 to 50.
+class PartialRemovalTest : public testing::Test,
+                           private WriteStream::Listener,
+                           private Heartbeats::Listener {
+ protected:
+  static constexpr int kRemoved = 2;
+  static constexpr int kPartial = 3;
+  static constexpr int kSpare = 4;
+
+  PartialRemovalTest() {
+    for (const proto::Member& member : volume.record.members())
+      members.emplace_back(fabric, member.host());
+    for (const int index : {0, 1}) members[index].add_coverage(1, kCommitPoint);
+    for (const int index : {kRemoved, kPartial}) members[index].add_coverage(1, 50);
+    links.update(volume.record, volume.revision);
+    stream.start(Epoch(1), Sequence(kCommitPoint));
+    stream.publish_commits();
+  }
+
+  metadata::VersionedVolume create_volume() {
+    proto::VolumeRecord record;
+    record.set_id(1);
+    record.set_name("db");
+    record.set_size_bytes(kChunkCount * kChunkBytes);
+    record.set_epoch(1);
+    record.set_opened_epoch(1);
+    for (int index = 0; index <= kSpare; ++index) {
+      proto::Member& member = *record.add_members();
+      member.set_replica_id(index + 1);
+      member.set_store_id(index + 1);
+      member.set_host(fmt::format("member{}", index));
+      member.set_role(index == kSpare ? proto::ROLE_SPARE : proto::ROLE_FULL);
+    }
+    EXPECT_TRUE(etcd.execute(metadata::make_volume_transaction({}, &record)).ok());
+    return *metadata::decode_versioned<proto::VolumeRecord>(
+        etcd.read(metadata::get_volume_key(VolumeId(1))));
+  }
+
+  absl::StatusCode request_removal(bool counts_partial_copies = true, int index = kRemoved) {
+    heartbeats.start_round();
+    scheduler.run_for(100ms);
+    heartbeats.start_round();  // With the trim.
+    scheduler.run_for(100ms);
+    proto::ChangeMembersRequest request;
+    request.set_record_revision(volume.revision);
+    request.set_removed_replica_id(index + 1);
+    request.set_counts_partial_copies(counts_partial_copies);
+    std::optional<absl::Status> result;
+    membership.change_members(request, [&](const absl::Status& status) { result = status; });
+    EXPECT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
+    const absl::Status status = result.value_or(absl::UnknownError("no result"));
+    EXPECT_EQ(writer.get_volume().record.members_size(), status.ok() ? 4 : 5);
+    EXPECT_EQ(links.find_link(ReplicaId(index + 1))->is_counted(), !status.ok());
+    return status.code();
+  }
+
+  sim::Scheduler scheduler{1};
+  sim::NetworkFabric fabric{scheduler};
+  sim::KeyValueService etcd{scheduler};
+  sim::Process process{scheduler, "owner"};
+  sim::SimulatedNetwork network{fabric, process, PeerRole::kHost};
+  sim::SimulatedKeyValueStore key_values{etcd, process};
+  metadata::HostDirectory directory{key_values, [] {}};
+  rpc::HostChannels channels{process, network, [](const std::string& host) { return host + ":1"; }};
+  HostContext host{process, key_values, channels, directory, "owner", 1};
+  std::deque<ReportingMember> members;
+  metadata::VersionedVolume volume = create_volume();
+  RecordWriter writer{host, volume, [] {}};
+  MemberLinks links{host};
+  FairShare share{process};
+  WriteStream stream{process, links, share, *this};
+  ReadHeat heat;
+  Heartbeats heartbeats{process, volume.record, volume.revision, links, stream, heat, *this};
+  Membership membership{process, writer, links, stream, heartbeats};
+
+ private:
+  void handle_commit(Instant /*issue_time*/) override {}
+  void handle_report() override { membership.advance(); }
+  void handle_link_failure(MemberLink& /*link*/, const absl::Status& /*status*/) override {}
+};
+
+constexpr absl::StatusCode kRefused = absl::StatusCode::kFailedPrecondition;
+
+TEST_F(PartialRemovalTest, IncompleteMemberAndSpareTogetherAreACopy) {
+  members[kSpare].add_coverage(51, kCommitPoint);
+  EXPECT_EQ(request_removal(/*counts_partial_copies=*/false), kRefused);
+  EXPECT_EQ(request_removal(), absl::StatusCode::kOk);
+}
+
+TEST_F(PartialRemovalTest, RefusesIfOneSequenceLacksACopy) {
+  members[kRemoved].add_coverage(70, 70);
+  members[kSpare].add_coverage(51, 69);
+  members[kSpare].add_coverage(71, kCommitPoint);
+  EXPECT_EQ(request_removal(), kRefused);
+}
+
+TEST_F(PartialRemovalTest, RefusesIfOneChunkLacksACopy) {
+  members[kRemoved].add_coverage(kCommitPoint, kCommitPoint);
+  members[kPartial].add_coverage(kCommitPoint, kCommitPoint, kChunkCount - 1);
+  members[kSpare].add_coverage(51, kCommitPoint - 1);
+  EXPECT_EQ(request_removal(), kRefused);
+}
+
+TEST_F(PartialRemovalTest, DamagedChunkIsNoCopy) {
+  members[kSpare].add_coverage(51, kCommitPoint);
+  members[kSpare].damage_chunk();
+  EXPECT_EQ(request_removal(), kRefused);
+}
+
+TEST_F(PartialRemovalTest, SequencesOfAPendingTrimAreNoCopy) {
+  members[kRemoved].add_coverage(51, 60);
+  members[kSpare].add_coverage(51, kCommitPoint);
+  EXPECT_EQ(request_removal(), kRefused);
+}
+
+TEST_F(PartialRemovalTest, UnresponsiveMemberIsNoCopy) {
+  members[kSpare].add_coverage(51, kCommitPoint);
+  heartbeats.start_round();
+  scheduler.run_for(100ms);
+  members[kSpare].pause_process();
+  EXPECT_EQ(request_removal(), kRefused);
+}
+
+TEST_F(PartialRemovalTest, CompleteMemberNeedsThreeOtherCompleteOnes) {
+  for (const int index : {kRemoved, kSpare}) members[index].add_coverage(51, kCommitPoint);
+  EXPECT_EQ(request_removal(), kRefused);
+}
+
+}  // namespace
+}  // namespace remora
