@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/export_job.h"
+#include "base/status_macros.h"
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "node/commit_tap.h"
@@ -14,7 +15,18 @@ using backup::ExportPoint;
 using ::testing::HasSubstr;
 using ExportResults = absl::StatusOr<std::vector<backup::ExportResult>>;
 
-struct MemoryImage final : backup::ImageWriter {
+struct MemoryImage final : backup::ImageWriter, backup::ImageReader {
+  absl::Status read_blocks(const BlockSet& blocks, BlockVisitor visit) const override {
+    std::map<BlockIndex, std::array<std::byte, kBlockBytes>> contents;
+    for (const auto& [sector, id] : sectors) {
+      const BlockIndex block(sector / kSectorsPerBlock);
+      if (!blocks.contains(block)) continue;
+      const uint64_t offset_bytes = sector % kSectorsPerBlock * kSectorBytes;
+      encode_sectors(id, sector, std::span(contents[block]).subspan(offset_bytes, kSectorBytes));
+    }
+    for (const auto& [block, data] : contents) REMORA_RETURN_IF_ERROR(visit(block, data));
+    return absl::OkStatus();
+  }
   absl::Status write_blocks(BlockIndex first_block, Bytes data) override {
     for (uint64_t sector = first_block.value() * kSectorsPerBlock; !data.empty(); ++sector) {
       sectors[sector] = decode_sector(sector, data).value_or(UINT64_MAX);
@@ -35,6 +47,7 @@ struct MemoryImage final : backup::ImageWriter {
 
   std::map<uint64_t, WriteId> sectors;
   ExportPoint point;
+  uint64_t owner_process_id = 0;
 };
 
 // The process of `volume export`. Each export is based on the last successful one of its volume.
@@ -55,14 +68,17 @@ class ExportClient {
     for (const MonitoredVolume* volume : volumes) {
       MemoryImage& image = running_images_[volume] = images_[volume];
       image.point.volume_id = VolumeId(volume->record.id());
-      targets.push_back({volume->record.name(), image.point, &image});
+      targets.push_back(
+          {volume->record.name(), image.point, &image, &images_[volume], image.owner_process_id});
       start_sequences_[volume] = volume->durability.get_commit_point();
     }
     job_.emplace(process, network_, std::bind_front(&ExportClient::find_sources, this), targets,
                  [this, volumes, done = std::move(done)](const ExportResults& job_results) mutable {
                    results = job_results;
-                   for (const MonitoredVolume* volume : volumes) {
-                     if (job_results.ok()) check_image(*volume);
+                   for (size_t index = 0; job_results.ok() && index < volumes.size(); ++index) {
+                     running_images_[volumes[index]].owner_process_id =
+                         (*job_results)[index].owner_process_id;
+                     check_image(*volumes[index]);
                    }
                    done();
                  });

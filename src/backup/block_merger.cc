@@ -1,5 +1,6 @@
 #include "backup/block_merger.h"
 
+#include "backup/zero_runs.h"
 #include "base/status_macros.h"
 #include "proto/conversions.h"
 #include "replication/protocol/wire.h"
@@ -44,10 +45,6 @@ absl::Status verify_slice(const proto::FillResponse& slice, Bytes data) {
   return verify_blocks(checksums, data);
 }
 
-bool starts_with_zero_block(Bytes data) {
-  return data[0] == std::byte{} && std::memcmp(data.data(), &data[1], kBlockBytes - 1) == 0;
-}
-
 }  // namespace
 
 void BlockMerger::start_pass(Sequence position) {
@@ -86,9 +83,15 @@ bool BlockMerger::can_apply_slice(const proto::FillResponse& slice) const {
   return get_covered_through(slice) >= position_ - recent_records_.size();
 }
 
+void BlockMerger::record_versions(const proto::FillResponse& slice) {
+  for (const proto::BlockRun& run : slice.runs())
+    highest_slice_version_ = std::max(highest_slice_version_, Sequence(run.version()));
+}
+
 absl::Status BlockMerger::apply_slice(const proto::FillResponse& slice, Bytes data) {
   REMORA_RETURN_IF_ERROR(verify_slice(slice, data));
   if (slice.runs().empty()) return absl::OkStatus();
+  record_versions(slice);
   BlockSet data_blocks;
   BlockSet zero_blocks;
   int checksum_index = 0;
@@ -96,7 +99,6 @@ absl::Status BlockMerger::apply_slice(const proto::FillResponse& slice, Bytes da
     const BlockIndex block(run.first_block());
     const Sequence version(run.version());
     (run.is_zero() ? zero_blocks : data_blocks).add(block, block + run.block_count());
-    highest_slice_version_ = std::max(highest_slice_version_, version);
     if (run.is_zero() || run.block_count() == 0) continue;
     record_write({block, version, slice.checksums(checksum_index)});
     checksum_index += static_cast<int>(run.block_count());
@@ -134,19 +136,10 @@ void BlockMerger::record_write(const ExportPoint::NewestWrite& write) {
 }
 
 absl::Status BlockMerger::write_sparse_blocks(BlockIndex first_block, Bytes data) {
-  while (!data.empty()) {
-    const bool is_zero = starts_with_zero_block(data);
-    size_t size_bytes = kBlockBytes;
-    while (size_bytes < data.size() &&
-           starts_with_zero_block(data.subspan(size_bytes)) == is_zero) {
-      size_bytes += kBlockBytes;
-    }
-    REMORA_RETURN_IF_ERROR(is_zero ? image_.zero_blocks(first_block, size_bytes / kBlockBytes)
-                                   : image_.write_blocks(first_block, data.first(size_bytes)));
-    first_block = first_block + size_bytes / kBlockBytes;
-    data = data.subspan(size_bytes);
-  }
-  return absl::OkStatus();
+  return split_zero_runs(first_block, data, [this](BlockIndex block, Bytes run, bool is_zero) {
+    return is_zero ? image_.zero_blocks(block, run.size() / kBlockBytes)
+                   : image_.write_blocks(block, run);
+  });
 }
 
 }  // namespace remora::backup

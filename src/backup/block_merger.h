@@ -27,6 +27,8 @@ class BlockMerger {
   // False if the slice's replica is too far behind.
   bool can_apply_slice(const proto::FillResponse& slice) const;
   absl::Status apply_slice(const proto::FillResponse& slice, Bytes data);
+  // Makes is_consistent() require the versions of a slice that is not applied.
+  void record_versions(const proto::FillResponse& slice);
 
   Sequence get_position() const { return position_; }
   Sequence get_highest_version() const { return std::max(position_, highest_slice_version_); }

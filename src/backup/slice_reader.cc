@@ -24,12 +24,23 @@ SliceReader::SliceReader(ExportContext& context, Listener& listener)
 
 void SliceReader::read_range(BlockSet::Interval range, Sequence known_through,
                              Callback<void()> done) {
+  known_through_ = known_through;
+  omits_data_ = false;
+  start_cursors(range, std::move(done));
+}
+
+void SliceReader::read_checksums(BlockSet::Interval range, Callback<void()> done) {
+  known_through_ = {};
+  omits_data_ = true;
+  start_cursors(range, std::move(done));
+}
+
+void SliceReader::start_cursors(BlockSet::Interval range, Callback<void()> done) {
   unassigned_blocks_ = range;
   range_bytes_ = (range.end - range.begin) * kBlockBytes;
   part_block_count_ =
       divide_rounding_up(get_chunk_count(range_bytes_), kMaxPartCount) * kBlocksPerChunk;
   scanned_bytes_ = 0;
-  known_through_ = known_through;
   done_ = std::move(done);
   for (Cursor& cursor : cursors_) advance_cursor(cursor);
 }
@@ -54,6 +65,7 @@ void SliceReader::request_slice(Cursor& cursor) {
   *request.mutable_source() = metadata::make_replica_address(VolumeId(record_.id()), *member);
   request.set_first_block(cursor.blocks.begin.value());
   request.set_end_block(cursor.blocks.end.value());
+  request.set_omit_data(omits_data_);
   request.set_chunk_count(get_chunk_count(record_.size_bytes()));
   *request.mutable_known_versions() =
       encode_intervals(SequenceSet(Sequence(1), known_through_ + 1));
@@ -64,7 +76,7 @@ void SliceReader::request_slice(Cursor& cursor) {
     --source.pending_count;
     const BlockIndex end_block(slice.ok() ? slice->end_block() : 0);
     if (end_block <= cursor.blocks.begin || end_block > cursor.blocks.end ||
-        !listener_.handle_slice(*slice, data)) {
+        !listener_.handle_slice(cursor.blocks.begin, *slice, data)) {
       context_.stall_cause = fmt::format(
           "cannot read block {} of volume '{}': {}", cursor.blocks.begin, record_.name(),
           slice.ok() ? "the member lacks committed writes" : slice.status().ToString());

@@ -16,7 +16,8 @@ class SliceReader {
    public:
     virtual ~Listener() = default;
     // Returns false to reject the slice.
-    virtual bool handle_slice(const proto::FillResponse& slice, Bytes data) = 0;
+    virtual bool handle_slice(BlockIndex first_block, const proto::FillResponse& slice,
+                              Bytes data) = 0;
     // Every member has failed recently, so the record may have changed.
     virtual void handle_missing_sources() = 0;
   };
@@ -27,6 +28,8 @@ class SliceReader {
   // Reads the blocks of the non-empty `range` whose version is above `known_through`. One call runs
   // at a time.
   void read_range(BlockSet::Interval range, Sequence known_through, Callback<void()> done);
+  // The same for blocks of any version, whose slices have checksums but no data.
+  void read_checksums(BlockSet::Interval range, Callback<void()> done);
   // Of the running or last range.
   uint64_t get_scanned_bytes() const { return scanned_bytes_; }
 
@@ -43,6 +46,7 @@ class SliceReader {
     int pending_count = 0;
   };
 
+  void start_cursors(BlockSet::Interval range, Callback<void()> done);
   void advance_cursor(Cursor& cursor);
   void request_slice(Cursor& cursor);
   void retry_slice(Cursor& cursor);
@@ -59,6 +63,7 @@ class SliceReader {
   uint64_t range_bytes_ = 0;
   uint64_t scanned_bytes_ = 0;
   Sequence known_through_;
+  bool omits_data_ = false;
   Callback<void()> done_;
   Lifetime lifetime_;
 };

@@ -61,6 +61,8 @@ void VolumeFollower::open_stream() {
     if (!record.ok()) return handle_stream_failure(record.status());
     result_.point.epoch = Epoch(record->opened_epoch());
     result_.point.size_bytes = record->size_bytes();
+    result_.owner_process_id =
+        record->epoch() == record->opened_epoch() ? record->owner_process_id() : 0;
     record->has_attachment() ? open_tap(*record)
                              : start_pass(*record, Sequence(record->last_end()));
   });
@@ -94,11 +96,18 @@ void VolumeFollower::start_pass(const proto::VolumeRecord& record, Sequence posi
         fmt::format("the volume never had epoch={} with sequence={} and size_bytes={}", base.epoch,
                     base.sequence, base.size_bytes));
   }
+  if (is_rolled_back(record)) {
+    return context_.fatal_error.Update(absl::FailedPreconditionError(
+        fmt::format("volume '{}' was rolled back during the export, from epoch={} and sequence={}",
+                    target_.volume_name, pass_epoch_, merger_.get_position())));
+  }
   if (position < merger_.get_highest_version()) {
     return handle_stream_failure(absl::AbortedError("its owner has been fenced"));
   }
   const Sequence known_through = merger_.get_position();
   merger_.start_pass(position);
+  pass_epoch_ = point.epoch;
+  pass_owner_process_id_ = result_.owner_process_id;
   has_stream_failed_ = false;
   context_.last_pass_start_time = context_.loop.get_time();
   if (tap_channel_) poll_tap();
@@ -106,35 +115,60 @@ void VolumeFollower::start_pass(const proto::VolumeRecord& record, Sequence posi
     state_ = State::kCopying;
     // A volume that was never attached has no replicas to ask.
     if (known_through == position) return finish_pass();
-    const ChunkIndex end_chunk(get_chunk_count(get_size_bytes()));
-    slices_.read_range({{}, get_first_block(end_chunk)}, known_through, [this] { finish_pass(); });
+    slices_.read_range(get_block_range(), known_through, [this] { finish_pass(); });
   };
-  if (++result_.pass_count > 1 || base.newest_write.version == Sequence()) return copy_blocks();
-  state_ = State::kCheckingBase;
-  slices_.read_range({base.newest_write.block, base.newest_write.block + 1}, {}, copy_blocks);
+  if (++result_.pass_count > 1 || base.sequence == Sequence()) return copy_blocks();
+  compare_base(copy_blocks);
 }
 
-bool VolumeFollower::handle_slice(const proto::FillResponse& slice, Bytes data) {
+bool VolumeFollower::is_rolled_back(const proto::VolumeRecord& record) const {
+  if (result_.pass_count == 0) return false;
+  const Epoch epoch(record.opened_epoch());
+  if (epoch > pass_epoch_) return Sequence(record.last_end()) < merger_.get_position();
+  return epoch < pass_epoch_ || (pass_owner_process_id_ != 0 && result_.owner_process_id != 0 &&
+                                 pass_owner_process_id_ != result_.owner_process_id);
+}
+
+BlockSet::Interval VolumeFollower::get_block_range() const {
+  return {{}, get_first_block(ChunkIndex(get_chunk_count(get_size_bytes())))};
+}
+
+// Only an epoch that still has the base's daemon proves a common history. The newest write is
+// compared even then, because a snapshot of the hosts' memory would preserve the daemon.
+void VolumeFollower::compare_base(Callback<void()> done) {
+  const ExportPoint& base = target_.base;
+  BlockSet::Interval range = get_block_range();
+  if (base.epoch == result_.point.epoch && result_.owner_process_id != 0 &&
+      result_.owner_process_id == target_.base_owner_process_id) {
+    range = {base.newest_write.block, base.newest_write.block + 1};
+  }
+  state_ = State::kCheckingBase;
+  comparison_ = std::make_unique<BaseComparison>(*target_.base_image, base.sequence, range.end);
+  slices_.read_checksums(range, std::move(done));
+}
+
+bool VolumeFollower::handle_slice(BlockIndex first_block, const proto::FillResponse& slice,
+                                  Bytes data) {
   if (!merger_.can_apply_slice(slice)) return false;
   if (state_ == State::kCopying) {
     result_.copied_bytes += data.size();
     context_.fatal_error.Update(merger_.apply_slice(slice, data));
     return true;
   }
-  const ExportPoint::NewestWrite& expected = target_.base.newest_write;
-  const Sequence version(slice.runs().empty() ? 0 : slice.runs(0).version());
-  const bool has_same_data = !slice.checksums().empty() && slice.checksums(0) == expected.checksum;
-  if (version < expected.version || (version == expected.version && !has_same_data)) {
-    reject_base(fmt::format("the volume lacks its write with sequence={} to block {}",
-                            expected.version, expected.block));
+  // A block that the comparison skips must be overwritten in the image.
+  merger_.record_versions(slice);
+  context_.fatal_error.Update(comparison_->add_slice(first_block, slice));
+  if (const auto block = comparison_->get_differing_block()) {
+    reject_base(fmt::format("they differ in block {}, which has no write after sequence={}", *block,
+                            target_.base.sequence));
   }
   return true;
 }
 
 void VolumeFollower::reject_base(const std::string& cause) {
-  context_.fatal_error.Update(absl::FailedPreconditionError(
-      fmt::format("the base is from another history of volume '{}': {}; make a full export",
-                  target_.volume_name, cause)));
+  context_.fatal_error.Update(absl::FailedPreconditionError(fmt::format(
+      "the base is from another history of volume '{}', or was modified: {}; make a full export",
+      target_.volume_name, cause)));
 }
 
 void VolumeFollower::finish_pass() {

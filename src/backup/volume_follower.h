@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/base_comparison.h"
 #include "backup/block_merger.h"
 #include "backup/slice_reader.h"
 
@@ -9,10 +10,15 @@ struct ExportTarget {
   std::string volume_name;
   ExportPoint base;  // What `image` holds at the start. For a full export, only the volume id.
   ImageWriter* image = nullptr;
+  const ImageReader* base_image = nullptr;  // Not used by a full export.
+  uint64_t base_owner_process_id = 0;       // From the base's ExportResult.
 };
 
 struct ExportResult {
   ExportPoint point;
+  // The random id of the daemon that opened `point.epoch`, or zero if it is unknown. A rollback of
+  // the cluster repeats epochs and sequences, but not with the same daemon.
+  uint64_t owner_process_id = 0;
   uint64_t copied_bytes = 0;    // From the members.
   uint64_t streamed_bytes = 0;  // From the owners' taps.
   int pass_count = 0;
@@ -51,13 +57,17 @@ class VolumeFollower final : private SliceReader::Listener {
  private:
   enum class State : uint8_t { kOpening, kCheckingBase, kCopying, kFollowing, kStopping, kStopped };
 
-  bool handle_slice(const proto::FillResponse& slice, Bytes data) override;
+  bool handle_slice(BlockIndex first_block, const proto::FillResponse& slice, Bytes data) override;
   void handle_missing_sources() override;
 
   void read_record(ResultCallback<proto::VolumeRecord> done);
   void open_stream();
   void open_tap(const proto::VolumeRecord& record);
   void start_pass(const proto::VolumeRecord& record, Sequence position);
+  // Whether `record` contradicts the previous pass.
+  bool is_rolled_back(const proto::VolumeRecord& record) const;
+  BlockSet::Interval get_block_range() const;
+  void compare_base(Callback<void()> done);
   void finish_pass();
   void poll_tap();
   void confirm_stop();
@@ -70,9 +80,12 @@ class VolumeFollower final : private SliceReader::Listener {
   const ExportTarget target_;
   BlockMerger merger_;
   SliceReader slices_;
+  std::unique_ptr<BaseComparison> comparison_;
   State state_ = State::kOpening;
   ExportResult result_;
   Instant next_record_read_time_;
+  Epoch pass_epoch_;
+  uint64_t pass_owner_process_id_ = 0;
 
   std::shared_ptr<rpc::Channel> tap_channel_;  // Null without a tap.
   proto::ReadTapRequest tap_request_;

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 
+#include <set>
+
 #include "base/status_macros.h"
 #include "os/files.h"
 #include "os/system_error.h"
@@ -13,8 +15,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kBackingFormatExtension = 0xe279'2aca;
-constexpr uint32_t kExportExtension = 0x726d'7261;  // "rmra": ExportFile's `point` and `base`.
-// QEMU clears the autoclear bits that it does not know when it opens an image for writing.
+constexpr uint32_t kExportExtension = 0x726d'7261;    // "rmra": ExportFile's `point` and `base`.
+constexpr uint32_t kIdentityExtension = 0x726d'7269;  // "rmri": an IdentityExtension.
+// QEMU clears the autoclear bits that it does not know when it opens an image for writing, but not
+// when it reopens one, as `qemu-img commit` does.
 constexpr uint64_t kUnmodifiedFeature = uint64_t{1} << 63;
 constexpr size_t kExtensionAlignment = 8;
 constexpr size_t kMaxBackingNameBytes = 1023;
@@ -25,6 +29,16 @@ struct ExtensionHeader {
   nbd::BigEndian<uint32_t> type;
   nbd::BigEndian<uint32_t> length_bytes;
 };
+
+struct IdentityExtension {
+  ExportIdentity identity;
+  uint64_t header_checksum = 0;
+};
+
+uint64_t compute_header_checksum(const ExportFile& file, const ExportIdentity& identity) {
+  return compute_checksum(view_struct(identity),
+                          compute_checksum(view_struct(std::array{file.point, file.base})));
+}
 
 size_t get_padded_size(size_t size_bytes) {
   return divide_rounding_up(size_bytes, kExtensionAlignment) * kExtensionAlignment;
@@ -52,8 +66,7 @@ Bytes find_extension(Bytes extensions, uint32_t type) {
 bool has_protocol_prefix(const std::string& name) { return name.find(':') < name.find('/'); }
 
 std::optional<ExportFile> decode_export_header(const Qcow2Header& header, std::string_view start) {
-  if (header.magic != Qcow2Header::kMagic || header.version != 3 ||
-      (header.incompatible_features & Qcow2Header::kDataFileFeature) != 0 ||
+  if ((header.incompatible_features & Qcow2Header::kDataFileFeature) != 0 ||
       header.header_length > start.size() || header.backing_file_size > kMaxBackingNameBytes ||
       header.backing_file_offset > start.size() - kMaxBackingNameBytes) {
     return std::nullopt;
@@ -62,8 +75,16 @@ std::optional<ExportFile> decode_export_header(const Qcow2Header& header, std::s
   Bytes content = find_extension(extensions, kExportExtension);
   const auto points = consume_struct<std::array<backup::ExportPoint, 2>>(content);
   if (!points) return std::nullopt;
-  ExportFile file{.point = points->front(), .base = points->back()};
-  if (header.backing_file_offset == 0) return file;
+  ExportFile file{.header = header, .point = points->front(), .base = points->back()};
+  content = find_extension(extensions, kIdentityExtension);
+  if (const auto extension = consume_struct<IdentityExtension>(content)) {
+    if (extension->header_checksum != compute_header_checksum(file, extension->identity))
+      return std::nullopt;
+    file.identity = extension->identity;
+  }
+  const bool is_overlay = file.base.size_bytes != 0;
+  if (is_overlay != (header.backing_file_offset != 0)) return std::nullopt;
+  if (!is_overlay) return file;
   file.backing_name = start.substr(header.backing_file_offset, header.backing_file_size);
   if (file.backing_name.empty() || has_protocol_prefix(file.backing_name) ||
       file.backing_name.find('\0') != std::string::npos ||
@@ -74,9 +95,27 @@ std::optional<ExportFile> decode_export_header(const Qcow2Header& header, std::s
   return file;
 }
 
+// Resolves the directory, so that paths do not grow along a chain. As in QEMU, a file that is a
+// symbolic link names its own base relative to the link.
+fs::path get_base_path(const ExportFile& overlay) {
+  const fs::path path = overlay.path.parent_path() / overlay.backing_name;
+  std::error_code error;
+  const fs::path directory = fs::canonical(path.parent_path(), error);
+  return error ? path : directory / path.filename();
+}
+
 }  // namespace
 
-absl::StatusOr<std::string> encode_export_header(Qcow2Header header, const ExportFile& file) {
+absl::Status make_corrupt_header_error(const fs::path& path) {
+  return absl::DataLossError(fmt::format("the header of the export {} is corrupt", path.string()));
+}
+
+absl::Status make_invalid_base_error(const fs::path& path) {
+  return absl::InvalidArgumentError(fmt::format(
+      "{} is not a qcow2 image that `volume export` wrote without --host", path.string()));
+}
+
+absl::StatusOr<std::string> encode_export_header(const ExportFile& file) {
   const std::string name = (has_protocol_prefix(file.backing_name) ? "./" : "") + file.backing_name;
   if (name.size() > kMaxBackingNameBytes) {
     return absl::InvalidArgumentError(fmt::format("the path from {} to its base exceeds {} bytes",
@@ -86,7 +125,14 @@ absl::StatusOr<std::string> encode_export_header(Qcow2Header header, const Expor
   if (!name.empty())
     append_extension(kBackingFormatExtension, view_text(kBackingFormat), extensions);
   append_extension(kExportExtension, view_struct(std::array{file.point, file.base}), extensions);
+  if (file.identity) {
+    const IdentityExtension extension{*file.identity,
+                                      compute_header_checksum(file, *file.identity)};
+    append_extension(kIdentityExtension, view_struct(extension), extensions);
+  }
   append_extension(0, {}, extensions);
+  Qcow2Header header = file.header;
+  header.header_length = sizeof header;
   header.autoclear_features = kUnmodifiedFeature;
   header.backing_file_offset = name.empty() ? 0 : sizeof header + extensions.size();
   header.backing_file_size = static_cast<uint32_t>(name.size());
@@ -103,12 +149,14 @@ absl::StatusOr<ExportFile> read_export_header(const fs::path& path) {
   }
   Bytes bytes = view_text(start);
   const Qcow2Header header = consume_struct<Qcow2Header>(bytes).value_or(Qcow2Header());
+  if (header.magic != Qcow2Header::kMagic || header.version != 3)
+    return make_invalid_base_error(path);
   std::optional<ExportFile> file = decode_export_header(header, start);
-  if (!file) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{} is not a qcow2 image that `volume export` wrote without --host", path.string()));
-  }
-  if ((header.autoclear_features & kUnmodifiedFeature) == 0) {
+  const bool is_unmodified = (header.autoclear_features & kUnmodifiedFeature) != 0;
+  if (!file) return is_unmodified ? make_corrupt_header_error(path) : make_invalid_base_error(path);
+  if (!is_unmodified) {
+    // No overlay depends on an export through a socket, so a guest may use it as an ordinary image.
+    if (!file->can_be_base()) return make_invalid_base_error(path);
     return absl::FailedPreconditionError(
         fmt::format("{} has been opened for writing since its export; to use its content, convert "
                     "it with qemu-img",
@@ -122,13 +170,11 @@ absl::StatusOr<std::vector<ExportFile>> read_export_chain(const fs::path& path) 
   std::vector<ExportFile> chain;
   REMORA_ASSIGN_OR_RETURN(chain.emplace_back(),
                           read_export_header(fs::weakly_canonical(fs::absolute(path))));
+  std::set<fs::path> paths{chain.front().path};
   while (!chain.back().backing_name.empty()) {
     const ExportFile& overlay = chain.back();
-    const auto base = read_export_header(overlay.path.parent_path() / overlay.backing_name);
-    const auto is_base = [&](const ExportFile& file) {
-      return fs::equivalent(file.path, base->path);
-    };
-    if (!base.ok() || base->point != overlay.base || std::ranges::any_of(chain, is_base)) {
+    const auto base = read_export_header(get_base_path(overlay));
+    if (!base.ok() || base->point != overlay.base || !paths.insert(base->path).second) {
       return absl::FailedPreconditionError(fmt::format(
           "{} needs its base, the export with sequence={}: {}", overlay.path.string(),
           overlay.base.sequence,

@@ -1,6 +1,7 @@
 #include "cli/client/export_command.h"
 
 #include "backup/export_job.h"
+#include "cli/client/export_checksum.h"
 #include "cli/client/image_commands.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qcow2_writer.h"
@@ -23,6 +24,8 @@ struct VolumeExport {
   proto::VolumeStatus volume;
   ExportFile description;
   std::string base_path;
+  std::vector<ExportFile> base_chain;
+  VerifiedExport base;
   std::unique_ptr<PartialFile> file;
   std::unique_ptr<backup::ImageWriter> writer;
 };
@@ -59,6 +62,7 @@ absl::Status add_base(const std::string& path, std::vector<VolumeExport>& export
     }
   }
   const ExportFile& base = chain.front();
+  if (!base.can_be_base()) return make_invalid_base_error(path);
   const auto entry =
       std::ranges::find(exports, base.point.volume_id,
                         [](const VolumeExport& other) { return other.description.base.volume_id; });
@@ -77,10 +81,11 @@ absl::Status add_base(const std::string& path, std::vector<VolumeExport>& export
                     entry->image.path));
   }
   entry->base_path = path;
+  entry->base_chain = chain;
   entry->description.base = base.point;
   entry->description.backing_name =
       base.path.lexically_relative(entry->description.path.parent_path());
-  return absl::OkStatus();
+  return encode_export_header(entry->description).status();
 }
 
 absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
@@ -89,9 +94,33 @@ absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
   if (entry.image.format == "raw") {
     entry.writer = std::make_unique<RawWriter>(*entry.file);
   } else {
-    entry.writer = std::make_unique<Qcow2Writer>(*entry.file, entry.description);
+    entry.writer = std::make_unique<Qcow2Writer>(
+        *entry.file, Qcow2Layout{.is_overlay = !entry.base_chain.empty()});
   }
-  return backup::ExportTarget{entry.image.name, entry.description.base, entry.writer.get()};
+  if (!entry.base_chain.empty()) {
+    REMORA_ASSIGN_OR_RETURN(entry.base, verify_export(entry.base_chain));
+  }
+  return backup::ExportTarget{
+      .volume_name = entry.image.name,
+      .base = entry.description.base,
+      .image = entry.writer.get(),
+      .base_image = &entry.base.reader,
+      .base_owner_process_id =
+          entry.base.file.identity.value_or(ExportIdentity()).owner_process_id};
+}
+
+absl::Status publish_images(std::vector<VolumeExport>& exports,
+                            const std::vector<backup::ExportResult>& results) {
+  std::vector<PartialFile*> files;
+  for (size_t index = 0; index < exports.size(); ++index) {
+    VolumeExport& entry = exports[index];
+    files.push_back(entry.file.get());
+    if (entry.image.format == "raw") continue;
+    entry.description.point = results[index].point;
+    REMORA_RETURN_IF_ERROR(write_export_header(*entry.file, entry.description, entry.base,
+                                               results[index].owner_process_id));
+  }
+  return PartialFile::publish_files(files);
 }
 
 ExportResults run_export_job(PlacementClient& client, const fs::path& cluster_directory,
@@ -191,10 +220,7 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
     REMORA_ASSIGN_OR_RETURN(targets.emplace_back(), create_image(entry));
   }
   REMORA_ASSIGN_OR_RETURN(const auto results, run_export_job(client, cluster_directory, targets));
-  std::vector<PartialFile*> files;
-  files.reserve(exports.size());
-  for (const VolumeExport& entry : exports) files.push_back(entry.file.get());
-  REMORA_RETURN_IF_ERROR(PartialFile::publish_files(files));
+  REMORA_RETURN_IF_ERROR(publish_images(exports, results));
   return describe_exports(exports, results);
 }
 

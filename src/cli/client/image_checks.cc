@@ -2,7 +2,6 @@
 
 #include <absl/strings/match.h>
 #include <endian.h>
-#include <fcntl.h>
 #include <zlib.h>
 #include <zstd.h>
 
@@ -12,40 +11,12 @@
 #include "base/status_macros.h"
 #include "base/types.h"
 #include "cli/client/export_chain.h"
-#include "os/files.h"
-#include "os/system_error.h"
+#include "cli/client/image_file.h"
 
 namespace remora::cli {
 namespace {
 
 using namespace std::string_view_literals;
-
-struct ImageFile {
-  std::string path;
-  FileDescriptor descriptor;
-  uint64_t size_bytes;
-
-  // The part beyond the end of the file reads as zeros.
-  absl::StatusOr<std::string> read_range(uint64_t offset_bytes, uint64_t length_bytes) const {
-    std::string data(length_bytes, '\0');
-    if (pread(descriptor.get(), data.data(), length_bytes, offset_bytes) >= 0) return data;
-    return make_errno_status("cannot read {}", path);
-  }
-
-  absl::Status check_end(const char* part, uint64_t end_bytes) const {
-    if (end_bytes <= size_bytes) return absl::OkStatus();
-    return absl::InvalidArgumentError(
-        fmt::format("{} is truncated: it has {} bytes, but {} ends at byte {}", path, size_bytes,
-                    part, end_bytes));
-  }
-};
-
-absl::StatusOr<ImageFile> open_image(const std::string& path) {
-  REMORA_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(path, O_RDONLY));
-  const off_t size_bytes = lseek(descriptor.get(), 0, SEEK_END);  // Also works for a block device.
-  if (size_bytes < 0) return make_errno_status("cannot get the size of {}", path);
-  return ImageFile{path, std::move(descriptor), static_cast<uint64_t>(size_bytes)};
-}
 
 template <class Value>
 Value load_value(std::string_view data, size_t offset_bytes) {
@@ -128,17 +99,13 @@ class Qcow2Check {
   absl::Status check_l1_table() const {
     REMORA_ASSIGN_OR_RETURN(const std::string table, read_table(l1_offset_, l1_entry_count_ * 8));
     for (uint64_t index = 0; index < l1_entry_count_; ++index) {
-      const uint64_t l2_offset = load_entry(table, index * 8) & kOffsetMask;
+      const uint64_t l2_offset = load_entry(table, index * 8) & Qcow2Layout::kOffsetMask;
       if (l2_offset != 0) REMORA_RETURN_IF_ERROR(check_l2_table(index, l2_offset));
     }
     return absl::OkStatus();
   }
 
  private:
-  static constexpr uint64_t kOffsetMask = 0x00ff'ffff'ffff'fe00;
-  static constexpr uint64_t kZeroFlag = 1;
-  static constexpr uint64_t kCompressedFlag = uint64_t{1} << 62;
-
   static uint64_t load_entry(std::string_view data, size_t offset_bytes) {
     return be64toh(load_value<uint64_t>(data, offset_bytes));
   }
@@ -146,8 +113,7 @@ class Qcow2Check {
   uint64_t get_cluster_bytes() const { return uint64_t{1} << cluster_bits_; }
 
   absl::StatusOr<std::string> read_table(uint64_t offset_bytes, uint64_t length_bytes) const {
-    REMORA_RETURN_IF_ERROR(file_.check_end("a cluster table", offset_bytes + length_bytes));
-    return file_.read_range(offset_bytes, length_bytes);
+    return file_.read_part("a cluster table", offset_bytes, length_bytes);
   }
 
   absl::Status check_l2_table(uint64_t l1_index, uint64_t offset_bytes) const {
@@ -159,18 +125,19 @@ class Qcow2Check {
       const uint64_t guest_offset = (l1_index * entry_count + index) << cluster_bits_;
       if (guest_offset >= virtual_size_bytes_) break;
       const uint64_t entry = load_entry(table, index * entry_bytes);
-      if ((entry & kCompressedFlag) != 0) {
-        REMORA_RETURN_IF_ERROR(check_compressed_cluster(entry & (kCompressedFlag - 1)));
+      if ((entry & Qcow2Layout::kCompressedFlag) != 0) {
+        REMORA_RETURN_IF_ERROR(
+            check_compressed_cluster(entry & (Qcow2Layout::kCompressedFlag - 1)));
         continue;
       }
-      uint32_t allocation_bitmap = (entry & kZeroFlag) != 0 ? 0 : UINT32_MAX;
+      uint32_t allocation_bitmap = (entry & Qcow2Layout::kZeroFlag) != 0 ? 0 : UINT32_MAX;
       if (has_subclusters) allocation_bitmap = load_entry(table, index * entry_bytes + 8);
-      if ((entry & kOffsetMask) == 0 || allocation_bitmap == 0) continue;
+      if ((entry & Qcow2Layout::kOffsetMask) == 0 || allocation_bitmap == 0) continue;
       const uint64_t length_bytes =
           std::min(get_cluster_bytes() / 32 * std::bit_width(allocation_bitmap),
                    virtual_size_bytes_ - guest_offset);
       REMORA_RETURN_IF_ERROR(
-          file_.check_end("a data cluster", (entry & kOffsetMask) + length_bytes));
+          file_.check_end("a data cluster", (entry & Qcow2Layout::kOffsetMask) + length_bytes));
     }
     return absl::OkStatus();
   }
@@ -223,8 +190,7 @@ absl::Status check_raw_image(const std::string& path) {
                       path, description));
     }
   }
-  // A shorter file may lack the signature of its format. The volume's creation refuses an empty
-  // one.
+  // A shorter file may lack the signature of its format. The caller refuses an empty one.
   if (file.size_bytes != 0)
     REMORA_RETURN_IF_ERROR(file.check_end("the first sector", kSectorBytes));
   return check_partitions(file, header);

@@ -5,15 +5,16 @@
 #include <fmt/core.h>
 
 #include <random>
-#include <ranges>
 
+#include "backup/volume_follower.h"
 #include "base/status_macros.h"
-#include "cli/client/export_chain.h"
+#include "cli/client/export_checksum.h"
 #include "cli/client/image_checks.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qemu_img.h"
 #include "config/sizes.h"
+#include "metadata/volume_settings.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "proto/host_control.pb.h"
@@ -53,6 +54,10 @@ absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
                     "or merge a trusted chain with qemu-img convert",
                     arguments.path, absl::CHexEscape(image.referenced_file)));
   }
+  if (image.is_encrypted) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is encrypted; decrypt it with qemu-img convert", arguments.path));
+  }
   if (image.format == "qcow2") {
     REMORA_RETURN_IF_ERROR(check_qcow2_image(arguments.path));
   } else if (arguments.format.empty()) {
@@ -63,22 +68,13 @@ absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
     }
     REMORA_RETURN_IF_ERROR(status);
   }
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(image.size_bytes));
   return image;
 }
 
-// Any other image than a qcow2 export has the checks of an import.
-absl::StatusOr<ImageInfo> inspect_backup(const ImageArguments& arguments) {
-  if (get_stated_format(arguments) != "qcow2" ||
-      absl::IsInvalidArgument(read_export_header(arguments.path).status())) {
-    return inspect_source(arguments);
-  }
-  REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(arguments.path));
-  ImageInfo image;
-  for (const ExportFile& file : std::views::reverse(chain)) {
-    REMORA_ASSIGN_OR_RETURN(image, inspect_image(file.path, "qcow2"));
-    REMORA_RETURN_IF_ERROR(check_qcow2_image(file.path));
-  }
-  return image;
+absl::StatusOr<VerifiedExport> open_verified_export(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(path));
+  return verify_export(chain);
 }
 
 absl::StatusOr<std::string> attach_for_transfer(PlacementClient& client,
@@ -120,6 +116,27 @@ absl::Status copy_to_zeroed_volume(const std::string& title, const ImageArgument
                      fs::canonical(arguments.path), uri});
 }
 
+// Finds what only reading the data shows, such as a corrupt compressed cluster or a bad sector.
+absl::Status read_whole_image(const ImageArguments& arguments, const ImageInfo& image) {
+  return copy_image(
+      "Verifying", arguments,
+      {"-f", image.format, "-n", "--target-is-zero", "-W", "--target-image-opts",
+       fs::canonical(arguments.path), fmt::format("driver=null-co,size={}", image.size_bytes)});
+}
+
+absl::Status copy_export_to_zeroed_volume(const ImageArguments& arguments,
+                                          const VerifiedExport& source, const std::string& uri) {
+  absl::StatusOr<NbdWriter> writer = NbdWriter::open_export(uri, arguments.name);
+  if (!writer.ok()) return describe_connection_failure(writer.status(), arguments.host);
+  REMORA_RETURN_IF_ERROR(copy_export(source, "Restoring", [&](BlockIndex first_block, Bytes data) {
+    const uint64_t offset_bytes = first_block.value() * kBlockBytes;
+    const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
+    return writer->start_write(offset_bytes,
+                               text.substr(0, source.file.point.size_bytes - offset_bytes));
+  }));
+  return writer->wait_for_writes();
+}
+
 absl::Status fill_volume(PlacementClient& client, const ImageArguments& arguments,
                          const Transfer& transfer, ContentWriter write_volume) {
   REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
@@ -157,9 +174,7 @@ Transfer make_transfer(const proto::VolumeStatus& volume) {
   return {std::uniform_int_distribution<uint64_t>(1)(device), volume.volume_id()};
 }
 
-absl::Status replace_content(PlacementClient& client, const ImageArguments& arguments,
-                             const proto::VolumeStatus& volume, uint64_t size_bytes,
-                             ContentWriter write_volume) {
+absl::Status check_overwrite(const ImageArguments& arguments, const proto::VolumeStatus& volume) {
   if (!arguments.may_overwrite) {
     return absl::AlreadyExistsError(fmt::format(
         "volume '{}' already exists; pass --overwrite to replace its content", arguments.name));
@@ -169,6 +184,12 @@ absl::Status replace_content(PlacementClient& client, const ImageArguments& argu
         "volume '{}' is attached to host '{}'; stop its guest, and restore it once it is detached",
         arguments.name, volume.owner()));
   }
+  return absl::OkStatus();
+}
+
+absl::Status replace_content(PlacementClient& client, const ImageArguments& arguments,
+                             const proto::VolumeStatus& volume, uint64_t size_bytes,
+                             ContentWriter write_volume) {
   defer_termination_signals();
   const Transfer transfer = make_transfer(volume);
   bool is_modified = false;
@@ -194,6 +215,30 @@ absl::Status replace_content(PlacementClient& client, const ImageArguments& argu
                                  arguments.name, is_detached ? "" : "detach it and "));
   }
   return status;
+}
+
+absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
+                                                      const std::string& name) {
+  proto::NamedVolumeRequest request;
+  request.set_name(name);
+  return client.call_idempotent(rpc::kShowVolume, request);
+}
+
+absl::Status copy_volume_to_file(PlacementClient& client, const ImageArguments& arguments,
+                                 const Transfer& transfer, PartialFile& file) {
+  REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
+  // A transfer may attach an incomplete volume, and a restore may have failed since the last check.
+  REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client, arguments.name));
+  if (volume.is_importing()) return backup::make_importing_error(arguments.name);
+  REMORA_RETURN_IF_ERROR(
+      copy_image("Exporting", arguments,
+                 {"-f", "raw", "-O", arguments.format, uri, file.get_temporary_path()}));
+  if (arguments.format == "qcow2") {
+    REMORA_ASSIGN_OR_RETURN(const auto image, inspect_image(file.get_temporary_path(), "qcow2"));
+    REMORA_RETURN_IF_ERROR(write_export_header(file, {.point = {.size_bytes = image.size_bytes}},
+                                               /*base=*/{}, /*owner_process_id=*/0));
+  }
+  return file.publish();
 }
 
 }  // namespace
@@ -244,6 +289,12 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
 
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_source(arguments));
+  if (image.format == "qcow2") {
+    // An export that has been opened for writing is an ordinary image.
+    const absl::Status status = read_export_header(arguments.path).status();
+    if (!absl::IsInvalidArgument(status) && !absl::IsFailedPrecondition(status))
+      REMORA_RETURN_IF_ERROR(open_verified_export(arguments.path).status());
+  }
   const auto write_volume = std::bind_front(copy_to_zeroed_volume, "Importing", arguments, image);
   REMORA_RETURN_IF_ERROR(import_content(client, arguments, image.size_bytes, write_volume));
   return describe_transfer(arguments, image.format, image.size_bytes,
@@ -251,12 +302,24 @@ CommandResult import_volume(PlacementClient& client, const ImageArguments& argum
 }
 
 CommandResult restore_volume(PlacementClient& client, const ImageArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_backup(arguments));
-  const auto write_volume = std::bind_front(copy_to_zeroed_volume, "Restoring", arguments, image);
-  proto::NamedVolumeRequest request;
-  request.set_name(arguments.name);
-  const auto volume = client.call_idempotent(rpc::kShowVolume, request);
+  const auto volume = get_volume_status(client, arguments.name);
   if (!volume.ok() && !absl::IsNotFound(volume.status())) return volume.status();
+  if (volume.ok()) REMORA_RETURN_IF_ERROR(check_overwrite(arguments, *volume));
+
+  ImageInfo image;
+  std::optional<VerifiedExport> source;
+  if (get_stated_format(arguments) == "qcow2" &&
+      !absl::IsInvalidArgument(read_export_header(arguments.path).status())) {
+    REMORA_ASSIGN_OR_RETURN(source, open_verified_export(arguments.path));
+    image = {.format = "qcow2", .size_bytes = source->file.point.size_bytes};
+  } else {
+    REMORA_ASSIGN_OR_RETURN(image, inspect_source(arguments));
+    if (volume.ok()) REMORA_RETURN_IF_ERROR(read_whole_image(arguments, image));
+  }
+  const auto write_volume = [&](const std::string& uri) {
+    return source ? copy_export_to_zeroed_volume(arguments, *source, uri)
+                  : copy_to_zeroed_volume("Restoring", arguments, image, uri);
+  };
   REMORA_RETURN_IF_ERROR(
       volume.ok() ? replace_content(client, arguments, *volume, image.size_bytes, write_volume)
                   : import_content(client, arguments, image.size_bytes, write_volume));
@@ -269,12 +332,7 @@ absl::Status export_through_socket(PlacementClient& client, const ImageArguments
   REMORA_ASSIGN_OR_RETURN(const auto file,
                           PartialFile::create(arguments.path, arguments.may_overwrite));
   const Transfer transfer = make_transfer(volume);
-  const absl::StatusOr<std::string> uri = attach_for_transfer(client, arguments, transfer);
-  absl::Status status =
-      uri.ok() ? copy_image("Exporting", arguments,
-                            {"-f", "raw", "-O", arguments.format, *uri, file->get_temporary_path()})
-               : uri.status();
-  if (status.ok()) status = file->publish();
+  absl::Status status = copy_volume_to_file(client, arguments, transfer, *file);
   status.Update(finish_transfer(client, arguments.name, transfer));
   return status;
 }

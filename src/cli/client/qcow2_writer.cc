@@ -1,16 +1,10 @@
 #include "cli/client/qcow2_writer.h"
 
-#include <bit>
-
 #include "base/status_macros.h"
 
 namespace remora::cli {
 namespace {
 
-constexpr uint64_t kFullClusterBytes = 64 * kKiB;
-constexpr uint64_t kOverlayClusterBytes = 16 * kKiB;  // The smallest that can have subclusters.
-constexpr uint64_t kSubclusterCount = 32;
-constexpr uint64_t kSubclusterBytes = kOverlayClusterBytes / kSubclusterCount;
 constexpr uint64_t kCopiedFlag = uint64_t{1} << 63;
 
 // Calls visit(offset_bytes, length_bytes, data) for the parts between multiples of `unit_bytes`.
@@ -29,13 +23,12 @@ absl::Status visit_parts(uint64_t offset_bytes, uint64_t length_bytes, Bytes dat
 
 }  // namespace
 
-Qcow2Writer::Qcow2Writer(PartialFile& file, ExportFile description)
+Qcow2Writer::Qcow2Writer(PartialFile& file, Qcow2Layout layout)
     : file_(file),
-      description_(std::move(description)),
-      is_overlay_(!description_.backing_name.empty()),
-      cluster_bytes_(is_overlay_ ? kOverlayClusterBytes : kFullClusterBytes),
-      entry_word_count_(is_overlay_ ? 2 : 1),
-      l2_range_bytes_(cluster_bytes_ / (entry_word_count_ * sizeof(Word)) * cluster_bytes_),
+      layout_(layout),
+      cluster_bytes_(layout.get_cluster_bytes()),
+      entry_word_count_(layout.get_entry_word_count()),
+      l2_range_bytes_(layout.get_l2_range_bytes()),
       file_bytes_(cluster_bytes_) {}
 
 absl::Status Qcow2Writer::update_range(uint64_t offset_bytes, uint64_t length_bytes, Bytes data) {
@@ -48,7 +41,7 @@ absl::Status Qcow2Writer::update_l2_table(uint64_t offset_bytes, uint64_t length
   const uint64_t l1_index = offset_bytes / l2_range_bytes_;
   if (l1_index >= l1_table_.size()) l1_table_.resize(l1_index + 1);
   if (l1_table_[l1_index] == 0) {
-    if (data.empty() && !is_overlay_) return absl::OkStatus();
+    if (data.empty() && !layout_.is_overlay) return absl::OkStatus();
     l1_table_[l1_index] = allocate_clusters(cluster_bytes_) | kCopiedFlag;
   }
   const uint64_t range_offset = offset_bytes % l2_range_bytes_;
@@ -71,13 +64,12 @@ absl::Status Qcow2Writer::update_l2_table(uint64_t offset_bytes, uint64_t length
 
 absl::Status Qcow2Writer::update_cluster(std::span<Word> entry, uint64_t offset_bytes,
                                          uint64_t length_bytes, Bytes data) {
-  if (is_overlay_) {
-    const uint64_t data_bits = ((uint64_t{1} << (length_bytes / kSubclusterBytes)) - 1)
-                               << (offset_bytes / kSubclusterBytes);
-    const uint64_t zero_bits = data_bits << kSubclusterCount;
+  if (layout_.is_overlay) {
+    const uint64_t data_bits = Qcow2Layout::get_subcluster_bits(offset_bytes, length_bytes);
+    const uint64_t zero_bits = data_bits << Qcow2Layout::kSubclusterCount;
     entry[1] = (entry[1] & ~(data_bits | zero_bits)) | (data.empty() ? zero_bits : data_bits);
   }
-  if (data.empty() && (is_overlay_ || entry[0] == 0)) return absl::OkStatus();
+  if (data.empty() && (layout_.is_overlay || entry[0] == 0)) return absl::OkStatus();
   // The rest of a new cluster is a hole in the file, so it reads as zeros.
   if (entry[0] == 0) entry[0] = allocate_clusters(cluster_bytes_) | kCopiedFlag;
   const uint64_t file_offset = (entry[0] & ~kCopiedFlag) + offset_bytes;
@@ -114,20 +106,18 @@ absl::Status Qcow2Writer::write_refcounts(Qcow2Header& header) {
 }
 
 absl::Status Qcow2Writer::finish_image(const backup::ExportPoint& point) {
-  description_.point = point;
   l1_table_.resize(
       std::max(l1_table_.size(), divide_rounding_up(point.size_bytes, l2_range_bytes_)));
   const Bytes l1_bytes = std::as_bytes(std::span(l1_table_));
-  Qcow2Header header{.cluster_bits = std::countr_zero(cluster_bytes_),
+  Qcow2Header header{.cluster_bits = layout_.get_cluster_bits(),
                      .size = point.size_bytes,
                      .l1_size = l1_table_.size(),
                      .l1_table_offset = allocate_clusters(l1_bytes.size()),
-                     .incompatible_features = is_overlay_ ? Qcow2Header::kExtendedL2Feature : 0};
+                     .incompatible_features = layout_.get_incompatible_features()};
   REMORA_RETURN_IF_ERROR(file_.write_at(header.l1_table_offset, l1_bytes));
   REMORA_RETURN_IF_ERROR(write_refcounts(header));
   REMORA_RETURN_IF_ERROR(file_.set_size(file_bytes_));
-  REMORA_ASSIGN_OR_RETURN(const std::string encoded, encode_export_header(header, description_));
-  return file_.write_at(0, view_text(encoded));
+  return file_.write_at(0, view_struct(header));
 }
 
 }  // namespace remora::cli

@@ -10,9 +10,10 @@ namespace remora::cli {
 //
 // Clusters are appended and never freed, so each has the reference count 1. Only the L1 table is in
 // memory. An overlay has subclusters, so a write never reads the backing file.
+// write_export_header() completes the image.
 class Qcow2Writer final : public backup::ImageWriter {
  public:
-  Qcow2Writer(PartialFile& file, ExportFile description);
+  Qcow2Writer(PartialFile& file, Qcow2Layout layout);
 
   absl::Status write_blocks(BlockIndex first_block, Bytes data) override {
     return update_range(first_block.value() * kBlockBytes, data.size(), data);
@@ -34,11 +35,10 @@ class Qcow2Writer final : public backup::ImageWriter {
   absl::Status write_refcounts(Qcow2Header& header);
 
   PartialFile& file_;
-  ExportFile description_;
-  const bool is_overlay_;
+  const Qcow2Layout layout_;
   const uint64_t cluster_bytes_;
   const uint64_t entry_word_count_;
-  const uint64_t l2_range_bytes_;  // The part of the volume that one L2 table maps.
+  const uint64_t l2_range_bytes_;
   std::vector<Word> l1_table_;
   uint64_t file_bytes_;
 };

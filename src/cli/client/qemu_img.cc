@@ -64,7 +64,8 @@ absl::StatusOr<ImageInfo> inspect_image(const std::filesystem::path& path,
     return ImageInfo{
         info.at("format"), info.at("virtual-size"),
         info.value("backing-filename",
-                   info.value(Json::json_pointer("/format-specific/data/data-file"), ""))};
+                   info.value(Json::json_pointer("/format-specific/data/data-file"), "")),
+        info.value("encrypted", false)};
   } catch (const Json::exception& error) {
     return absl::UnknownError(fmt::format("unexpected output of qemu-img info: {}", error.what()));
   }

@@ -15,6 +15,7 @@ struct ImageInfo {
   std::string format;
   uint64_t size_bytes = 0;
   std::string referenced_file;  // A backing file or an external data file, or empty.
+  bool is_encrypted = false;
 };
 
 // Probes the format if `format` is empty. Opens no backing file.
