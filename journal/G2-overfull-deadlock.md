@@ -19,6 +19,9 @@ So only full members count up to the highest trim that the epoch has sent.
 The first planner rule also proposed a member while another was catching up, and so removed a local copy whose store was
 full for one second. A simulator scenario showed that. The rule now waits while any fill can complete a third copy.
 
+A temporary planner that proposed every incomplete member exercised the owner's rule in 3,000 simulator seeds. None of its
+261 removals broke the invariant, but nine seeds crashed: a refusal left the removal's timer running.
+
 **Cost.** One inspection of each member per attempt. While the owner refuses, an attempt runs every 1.6 s.
 
 **Tests.** `PartialRemovalTest` for the owner's rule, `FullStoreTest` for the whole path, and the planner's scenarios.

@@ -89,6 +89,7 @@ void Membership::advance_removal() {
 void Membership::finish_removal(const absl::Status& status) {
   Removal removal = *std::exchange(removal_, std::nullopt);
   redundancy_check_.reset();
+  removal_timer_.cancel();
   // A submitted swap fails only in a superseded epoch, and may have been applied before that.
   if (!removal.is_swap_submitted) {
     links_.find_link(removal.id)->is_suspended = false;

@@ -106,6 +106,7 @@ class PartialRemovalTest : public testing::Test,
     std::optional<absl::Status> result;
     membership.change_members(request, [&](const absl::Status& status) { result = status; });
     EXPECT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
+    scheduler.run_for(5s);  // Past the timeout of the removal.
     const absl::Status status = result.value_or(absl::UnknownError("no result"));
     EXPECT_EQ(writer.get_volume().record.members_size(), status.ok() ? 4 : 5);
     EXPECT_EQ(links.find_link(ReplicaId(index + 1))->is_counted(), !status.ok());
