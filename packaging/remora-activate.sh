@@ -28,9 +28,10 @@ fi
 
 # Records the domains that started before 0.4.0 in their volumes, and reserves their sockets.
 if [ -d "$root/run/remora-libvirt" ]; then
-  for uuid in $(virsh --connect qemu:///system list --uuid --state-running); do
-    virsh --connect qemu:///system dumpxml "$uuid" | "$root/usr/bin/remora" libvirt-hook prepare ||
-      echo "domain $uuid cannot migrate yet: run remora-activate again once the cluster is up" >&2
+  for uuid in $(virsh --connect qemu:///system list --uuid); do
+    virsh --connect qemu:///system dumpxml "$uuid" | "$root/usr/bin/remora" libvirt-hook record ||
+      echo "domain $uuid cannot migrate: destroy it if it was fenced, and otherwise" \
+        "run remora-activate again once the cluster is up" >&2
   done
 fi
 "$root/usr/bin/remora" --version

@@ -68,6 +68,9 @@ class Export {
   virtual void set_serial(const std::string& /*serial*/) {}
 };
 
+// Of the libvirt domain for which an attachment's sockets are reserved.
+enum class DomainState : uint8_t { kNone, kWithoutProcess, kRunning };
+
 class Exporter {
  public:
   virtual ~Exporter() = default;
@@ -78,6 +81,8 @@ class Exporter {
                                                                 const std::string& volume_name,
                                                                 AttachmentId attachment_id,
                                                                 BlockDevice& device) = 0;
+  // The attachment need not have an export.
+  virtual DomainState get_domain_state(AttachmentId /*id*/) const { return DomainState::kNone; }
 };
 
 }  // namespace remora

@@ -48,6 +48,7 @@ class AttachmentTable {
   ExportAddresses get_addresses(AttachmentId id) const;
   // Zero for an internal or unknown attachment.
   size_t get_connection_count(AttachmentId id) const;
+  DomainState get_domain_state(AttachmentId id) const { return exporter_.get_domain_state(id); }
   void fill_report(proto::HostReport& report) const;
   GuestCounters sum_counters() const;
   std::vector<proto::AttachmentStatistics> describe_owners() const;

@@ -1,6 +1,7 @@
 #include "node/io_worker.h"
 
 #include "metadata/keys.h"
+#include "node/domain_service.h"
 #include "node/handover_service.h"
 #include "node/statistics.h"
 #include "node/tap_service.h"
@@ -40,6 +41,7 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
       attachments_(host_, context.exporter, std::move(events.on_attachments_loaded)),
       commands_(host_, attachments_, volume_server_) {
   add_handover_handlers(host_, attachments_, volume_server_);
+  add_domain_handler(attachments_, volume_server_);
   add_tap_handler(host_.loop, attachments_, volume_server_);
 }
 

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "base/status_macros.h"
 #include "os/system_error.h"
 
 namespace remora {
@@ -14,6 +15,14 @@ namespace {
 constexpr mode_t kReservedSocketMode = 0666;
 
 std::string get_link_path(const std::string& socket_path) { return socket_path + ".pid"; }
+
+absl::StatusOr<struct flock> query_write_lock(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  // Only a write lock conflicts with this one.
+  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  if (file.is_open() && fcntl(file.get(), F_GETLK, &lock) == 0) return lock;
+  return make_errno_status("cannot query the lock of {}", path);
+}
 
 }  // namespace
 
@@ -30,12 +39,20 @@ void remove_socket_reservation(const std::string& socket_path) {
 }
 
 absl::Status restore_socket_reservation(const std::string& socket_path) {
-  std::error_code ignored;
-  if (std::filesystem::is_symlink(get_link_path(socket_path), ignored) &&
-      chmod(socket_path.c_str(), kReservedSocketMode) != 0) {
+  if (is_socket_reserved(socket_path) && chmod(socket_path.c_str(), kReservedSocketMode) != 0) {
     return make_errno_status("cannot set the mode of {}", socket_path);
   }
   return absl::OkStatus();
+}
+
+bool is_socket_reserved(const std::string& socket_path) {
+  std::error_code ignored;
+  return std::filesystem::is_symlink(get_link_path(socket_path), ignored);
+}
+
+bool has_reserving_process(const std::string& socket_path) {
+  const auto lock = query_write_lock(get_link_path(socket_path));
+  return lock.ok() ? lock->l_type == F_WRLCK : !absl::IsNotFound(lock.status());
 }
 
 absl::Status check_socket_peer(const std::string& socket_path, const FileDescriptor& connection) {
@@ -50,12 +67,7 @@ absl::Status check_socket_peer(const std::string& socket_path, const FileDescrip
     return absl::OkStatus();  // The kernel has checked the peer's group.
   }
   const std::string link_path = get_link_path(socket_path);
-  const FileDescriptor pid_file(open(link_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  // Only a write lock conflicts with this one.
-  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
-  if (!pid_file.is_open() || fcntl(pid_file.get(), F_GETLK, &lock) != 0) {
-    return make_errno_status("cannot compare pid={} with the lock of {}", peer.pid, link_path);
-  }
+  REMORA_ASSIGN_OR_RETURN(const struct flock lock, query_write_lock(link_path));
   // Both pids are zero for processes outside the daemon's PID namespace.
   if (lock.l_type == F_WRLCK && lock.l_pid == peer.pid && peer.pid > 0) return absl::OkStatus();
   return absl::PermissionDeniedError(fmt::format("pid={} with uid={} does not hold the lock of {}",

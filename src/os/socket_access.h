@@ -21,6 +21,10 @@ void remove_socket_reservation(const std::string& socket_path);
 // Sets the mode of a socket that a restarted daemon has created again.
 absl::Status restore_socket_reservation(const std::string& socket_path);
 
+bool is_socket_reserved(const std::string& socket_path);
+// False only if the socket has no pid file, or that file is known to be unlocked.
+bool has_reserving_process(const std::string& socket_path);
+
 // Fails if the process that opened `connection` may not use the socket.
 absl::Status check_socket_peer(const std::string& socket_path, const FileDescriptor& connection);
 

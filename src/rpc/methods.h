@@ -18,6 +18,7 @@ class CountConnectionsRequest;
 class CountConnectionsResponse;
 class CreateVolumeRequest;
 class DetachVolumeRequest;
+class DomainReport;
 class Empty;
 class FillRequest;
 class FillResponse;
@@ -126,6 +127,7 @@ inline constexpr Method<proto::HostCancelRequest, proto::Empty> kHostCancelMigra
 inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39, "await switchover", kAdministrators}};
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};
 inline constexpr Method<proto::CountConnectionsRequest, proto::CountConnectionsResponse> kCountConnections{{176, "count connections", kAdministrators}};
+inline constexpr Method<proto::CountConnectionsRequest, proto::DomainReport> kInspectDomain{{178, "inspect domain", kAdministrators}};
 inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};
 inline constexpr Method<proto::StoreCopyLimits, proto::StoreCopyActivity> kLimitStoreCopies{{241, "limit store copies", kAdministrators}};
 // From `remora metadata recover`.

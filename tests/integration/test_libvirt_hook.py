@@ -66,6 +66,10 @@ class Domain:
         self.disconnect()
         self.run_hook("release")
 
+    def wait_for_release(self):
+        wait_until(lambda: list(self.link_directory.iterdir()), lambda paths: not paths,
+                   "the hook's background process")
+
     def write_all(self):
         for handle in self.handles.values():
             handle.pwrite(BLOCK, 0)
@@ -156,13 +160,23 @@ def test_unreachable_destination_keeps_its_preparation(deployment, volumes):
     assert get_hosts(volumes[:1]) == {("host1", None)}
 
 
-def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes):
+@pytest.mark.parametrize("has_written", [True, False])
+def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes, has_written):
     deployment.add_host("host3")
     source = Domain(deployment, "host3").start()
     destination = Domain(deployment, "host0").receive_migration()
     source.stop()
+    if has_written:
+        destination.handles["log"].pwrite(BLOCK, 0)
     deployment.kill("host3")
-    destination.stop()
+    if has_written:
+        destination.stop()
+    else:  # W10: the source may have resumed.
+        with pytest.raises(CommandError, match="host3, which does not answer"):
+            destination.stop()
+        assert get_hosts(volumes) == {("host0", None)}
+        deployment.start("host3")
+        destination.wait_for_release()
     assert get_hosts(volumes) == {(None, None)}
 
 

@@ -2,104 +2,34 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <chrono>
-#include <map>
-#include <thread>
-
 #include "cli/client/volume_commands.h"
 #include "cli/libvirt/parallel_volumes.h"
 
 namespace remora::cli {
 namespace {
 
-// Longer than QEMU takes to reconnect to a restarted daemon.
-constexpr Duration kRetryPeriod = 3s;
-constexpr Duration kRetryInterval = 100ms;
+using Entry = proto::VolumeAttachments::Entry;
 
-struct ReleaseResult {
-  std::string returned_to;  // The source of an aborted migration.
-  bool is_unreturnable = false;
-};
-
-// `domain_uuid` authorizes a detach from another host than this one.
-absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
-                              const std::string& host, const std::string& domain_uuid = "") {
-  proto::DetachVolumeRequest request;
-  request.set_name(volume);
-  request.set_host(host);
-  request.set_ignores_vm(true);
-  request.mutable_vm()->set_uuid(domain_uuid);
-  return client.call_once(rpc::kDetachVolume, request).status();
+// After a crash of the daemon, QEMU's NBD client has no connection until its next request.
+bool has_vm(const Entry& entry) {
+  return entry.connection_count() > 0 || entry.domain().is_running();
 }
 
-class VolumeRelease {
- public:
-  VolumeRelease(PlacementClient& client, std::string host, ReleaseResult& result)
-      : client_(client), host_(std::move(host)), result_(result) {}
+// False if the entry is absent, and true if its host has not answered.
+bool may_have_vm(const Entry& entry) {
+  return has_vm(entry) ||
+         (!entry.host().empty() && !(entry.has_connection_count() && entry.has_domain()));
+}
 
-  // Repeats try_release_volume(), since the migration's other host changes the volume concurrently.
-  absl::Status release_volume(const std::string& volume) {
-    const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
-    while (true) {
-      const bool is_last_attempt = std::chrono::steady_clock::now() >= deadline;
-      absl::Status status = try_release_volume(volume, is_last_attempt);
-      if (status.ok() || is_last_attempt) return status;
-      std::this_thread::sleep_for(kRetryInterval);
-    }
-  }
-
- private:
-  absl::Status try_release_volume(const std::string& volume, bool is_last_attempt) {
-    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client_, volume));
-    if (attachments.destination().host() == host_) {
-      return return_to_source(volume, attachments.owner().host());
-    }
-    if (attachments.owner().host() != host_) return absl::OkStatus();
-    if (attachments.has_destination()) {
-      return complete_migration(volume, attachments.destination(), is_last_attempt);
-    }
-    const proto::VolumeAttachments::Entry& source = attachments.source();
-    if (attachments.has_source() && !source.has_connection_count() && !is_last_attempt) {
-      return absl::UnavailableError(fmt::format("host {} does not answer", source.host()));
-    }
-    if (source.connection_count() > 0) {
-      absl::Status status = return_to_source(volume, source.host());
-      if (!absl::IsFailedPrecondition(status)) return status;
-      // The abort is also refused if the source's own abort came first.
-      REMORA_ASSIGN_OR_RETURN(const auto current, list_attachments(client_, volume));
-      if (current.owner().host() != host_) return absl::OkStatus();
-    }
-    result_.is_unreturnable = true;
-    return detach_from_host(client_, volume, host_);
-  }
-
-  absl::Status complete_migration(const std::string& volume,
-                                  const proto::VolumeAttachments::Entry& destination,
-                                  bool is_last_attempt) {
-    if (destination.connection_count() > 0) {
-      return migrate_volume(client_,
-                            {.name = volume, .host = destination.host(), .is_forced = true})
-          .status();
-    }
-    if (destination.has_connection_count() && is_last_attempt)
-      return detach_from_host(client_, volume, host_);
-    // The VM may be running there, so the preparation stays, and its first write completes it.
-    return absl::UnavailableError(fmt::format(
-        "volume {} is migrating to host {}, which does not answer; once it does, run "
-        "`volume migrate --force` if the VM runs there, and `volume detach --force` otherwise",
-        volume, destination.host()));
-  }
-
-  absl::Status return_to_source(const std::string& volume, const std::string& source) {
-    result_.returned_to = source;
-    return abort_migration(client_, {.name = volume}).status();
-  }
-
-  PlacementClient& client_;
-  const std::string host_;
-  ReleaseResult& result_;
-};
+absl::Status complete_migration(PlacementClient& client, const std::string& volume,
+                                const std::string& destination) {
+  proto::MigrateVolumeRequest request;
+  request.set_name(volume);
+  request.set_host(destination);
+  request.set_is_forced(true);
+  request.set_requires_preparation(true);
+  return client.call_idempotent(rpc::kMigrateVolume, request).status();
+}
 
 }  // namespace
 
@@ -110,26 +40,137 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
   return client.call_idempotent(rpc::kListAttachments, request);
 }
 
-absl::Status handle_guest_exit(const std::filesystem::path& cluster_directory,
-                               const std::string& host, const std::string& domain_uuid,
-                               const std::set<std::string>& volumes) {
-  std::map<std::string, ReleaseResult> results;
-  for (const std::string& volume : volumes) results.try_emplace(volume);
-  absl::Status status = run_for_each_volume(
-      cluster_directory, volumes, [&](PlacementClient& client, const std::string& volume) {
-        return VolumeRelease(client, host, results.at(volume)).release_volume(volume);
-      });
-  if (std::ranges::none_of(results,
-                           [](const auto& entry) { return entry.second.is_unreturnable; })) {
-    return status;
+absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
+                              const std::string& host, const std::string& domain_uuid) {
+  proto::DetachVolumeRequest request;
+  request.set_name(volume);
+  request.set_host(host);
+  request.set_ignores_vm(true);
+  request.mutable_vm()->set_uuid(domain_uuid);
+  return client.call_once(rpc::kDetachVolume, request).status();
+}
+
+absl::Status GuestExit::release_volumes(const std::set<std::string>& volumes, Attempt attempt) {
+  refresh_states(volumes);
+  return run_for_each_volume(cluster_directory_, volumes,
+                             [&](PlacementClient& client, const std::string& volume) {
+                               return release_volume(client, volume, attempt);
+                             });
+}
+
+absl::Status GuestExit::resolve_migrations(const std::set<std::string>& volumes) {
+  refresh_states(volumes);
+  const auto resolve_migration = [&](PlacementClient& client,
+                                     const std::string& volume) -> absl::Status {
+    REMORA_RETURN_IF_ERROR(states_.at(volume).attachments.status());
+    const proto::VolumeAttachments& attachments = *states_.at(volume).attachments;
+    if (has_vm(attachments.owner())) return absl::OkStatus();
+    if (attachments.owner().host() == host_) return pass_to_vm_host(client, volume).status();
+    const Entry& destination = attachments.destination();
+    if (destination.host() == host_ || !may_have_vm(destination)) return absl::OkStatus();
+    // A new preparation would end the attachment that the VM uses.
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is attached to host {}, and its migration to host {} has not ended",
+                    volume, attachments.owner().host(), destination.host()));
+  };
+  return run_for_each_volume(cluster_directory_, volumes, resolve_migration);
+}
+
+void GuestExit::refresh_states(const std::set<std::string>& volumes) {
+  for (const std::string& volume : volumes) {
+    states_[volume].attachments =
+        absl::UnavailableError("cannot list the attachments of " + volume);
   }
-  status.Update(run_for_each_volume(
-      cluster_directory, volumes, [&](PlacementClient& client, const std::string& volume) {
-        const std::string& stale_source = results.at(volume).returned_to;
-        return stale_source.empty() ? absl::OkStatus()
-                                    : detach_from_host(client, volume, stale_source, domain_uuid);
-      }));
-  return status;
+  const auto refresh_state = [&](PlacementClient& client, const std::string& volume) {
+    auto& attachments = states_.at(volume).attachments = list_attachments(client, volume);
+    if (absl::IsNotFound(attachments.status())) attachments = proto::VolumeAttachments();
+    return absl::OkStatus();
+  };
+  run_for_each_volume(cluster_directory_, volumes, refresh_state).IgnoreError();
+  for (const std::string& volume : volumes) {
+    const auto& attachments = states_.at(volume).attachments;
+    has_written_ |= attachments.ok() && attachments->owner().host() == host_ &&
+                    attachments->owner().domain().has_written();
+  }
+}
+
+absl::Status GuestExit::release_volume(PlacementClient& client, const std::string& volume,
+                                       Attempt attempt) {
+  VolumeState& state = states_.at(volume);
+  REMORA_RETURN_IF_ERROR(state.attachments.status());
+  const proto::VolumeAttachments& attachments = *state.attachments;
+  const bool is_prepared_here = attachments.destination().host() == host_;
+  const Entry& local = is_prepared_here ? attachments.destination() : attachments.owner();
+  if (local.host() != host_) return detach_from_unusable_host(client, volume);
+  if (attempt != Attempt::kDelayed) {
+    state.attachment_id = local.attachment_id();
+  } else if (local.attachment_id() != state.attachment_id || has_vm(local)) {
+    return absl::OkStatus();
+  } else if (may_have_vm(local)) {
+    return absl::UnavailableError(fmt::format("host {} does not answer", host_));
+  }
+
+  if (is_prepared_here) {
+    REMORA_RETURN_IF_ERROR(return_to_source(client, volume, attachments.owner().host()));
+    return detach_from_unusable_host(client, volume);
+  }
+  REMORA_ASSIGN_OR_RETURN(const bool is_passed, pass_to_vm_host(client, volume));
+  if (is_passed) return detach_from_unusable_host(client, volume);
+  if (attachments.has_destination() && attempt == Attempt::kEarly) {
+    return absl::UnavailableError("the destination's VM may be reconnecting");
+  }
+  return detach_from_host(client, volume, host_);
+}
+
+absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,
+                                                const std::string& volume) {
+  VolumeState& state = states_.at(volume);
+  const Entry& destination = state.attachments->destination();
+  if (has_vm(destination)) {
+    state.migrated_to = destination.host();
+    REMORA_RETURN_IF_ERROR(complete_migration(client, volume, destination.host()));
+    return true;
+  }
+  if (may_have_vm(destination)) {
+    return absl::UnavailableError(fmt::format(
+        "volume {} is migrating to host {}, which does not answer; if the VM does not run there, "
+        "`volume detach --force` ends the wait",
+        volume, destination.host()));
+  }
+  const Entry& source = state.attachments->source();
+  if (has_written_ || !may_have_vm(source)) return false;
+  if (!has_vm(source)) {
+    return absl::UnavailableError(fmt::format(
+        "volume {} is unwritten since its migration from host {}, which does not answer; if the VM "
+        "does not run there, `volume detach --force` ends the wait",
+        volume, source.host()));
+  }
+  REMORA_RETURN_IF_ERROR(return_to_source(client, volume, source.host()));
+  return true;
+}
+
+absl::Status GuestExit::return_to_source(PlacementClient& client, const std::string& volume,
+                                         const std::string& source) {
+  states_.at(volume).returned_to = source;
+  return abort_migration(client, {.name = volume}).status();
+}
+
+// The host that got the volume may have a stale VM, or may have released the domain meanwhile.
+absl::Status GuestExit::detach_from_unusable_host(PlacementClient& client,
+                                                  const std::string& volume) const {
+  const VolumeState& state = states_.at(volume);
+  if (state.returned_to.empty() && state.migrated_to.empty()) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+  const Entry& owner = attachments.owner();
+  if (!attachments.has_owner() ||
+      (owner.host() != state.returned_to && owner.host() != state.migrated_to)) {
+    return absl::OkStatus();
+  }
+  const bool is_stale = has_written_ && owner.host() == state.returned_to;
+  const bool is_released =
+      !may_have_vm(owner) && !owner.domain().is_claimed() && !attachments.has_destination();
+  if (!is_stale && !is_released) return absl::OkStatus();
+  return detach_from_host(client, volume, owner.host(), domain_uuid_);
 }
 
 }  // namespace remora::cli

@@ -1,9 +1,11 @@
-// What becomes of a VM's volumes when its process on one host has exited.
+// What becomes of a domain's volumes on a host where it has no process.
 //
 // libvirt reports every exit alike: after a shutdown, after a migration, and on the destination of
-// one that failed. The cases differ in whether the migration's other host still has a VM connected.
+// one that failed. The cases differ in whether the migration's other host still has the VM. A host
+// that does not answer proves nothing, so a volume that it may need stays as it is.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -14,19 +16,64 @@ namespace remora::cli {
 
 absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& client,
                                                           const std::string& volume);
+// `domain_uuid` authorizes a detach from another host than this one.
+absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
+                              const std::string& host, const std::string& domain_uuid = "");
 
-// Ends every attachment of `volumes` on `host`:
-//
-//   - A migration away from `host` is completed if its destination has a VM connected.
-//   - A migration to `host` is aborted if it is only prepared, or its source has a VM connected.
-//   - Any other volume of `host` is detached. One that another host has taken is left alone.
-//
-// If one volume cannot return to the source, the VM has run on `host` and the source's memory is
-// stale. The others are then detached from the source too.
-//
-// Handles the volumes in parallel. Continues after an error, and returns the first one.
-absl::Status handle_guest_exit(const std::filesystem::path& cluster_directory,
-                               const std::string& host, const std::string& domain_uuid,
-                               const std::set<std::string>& volumes);
+// Each call handles its volumes in parallel, continues after an error, and returns the first one.
+// It may be repeated, and should be: the migration's other host changes the volumes concurrently.
+class GuestExit {
+ public:
+  enum class Attempt : uint8_t {
+    kEarly,    // A VM without libvirt may still be reconnecting to a restarted daemon.
+    kLast,     // Of the hook itself.
+    kDelayed,  // After the hook's end. Changes only the domain's own attachments, while unused.
+  };
+
+  GuestExit(std::filesystem::path cluster_directory, std::string host, std::string domain_uuid)
+      : cluster_directory_(std::move(cluster_directory)),
+        host_(std::move(host)),
+        domain_uuid_(std::move(domain_uuid)) {}
+
+  // Identifies the domain's attachment for kDelayed, in case no earlier attempt gets an answer.
+  void set_attachment_id(const std::string& volume, uint64_t id) {
+    states_[volume].attachment_id = id;
+  }
+
+  // Ends every attachment of `volumes` on this host:
+  //
+  //   - A migration away from it is completed if its destination has the VM.
+  //   - A migration to it is aborted if it is only prepared, or its source has the VM.
+  //   - Any other volume of this host is detached. One that another host has taken is left alone.
+  //
+  // If this host has written to one volume, the source's memory is stale, and all are detached.
+  absl::Status release_volumes(const std::set<std::string>& volumes, Attempt attempt);
+
+  // Precedes a domain's start, since an earlier release may have failed. Passes this host's volumes
+  // to a host that has their VM, and fails if one may have it. Detaches nothing.
+  absl::Status resolve_migrations(const std::set<std::string>& volumes);
+
+ private:
+  struct VolumeState {
+    absl::StatusOr<proto::VolumeAttachments> attachments;
+    uint64_t attachment_id = 0;
+    std::string returned_to;  // The source of a migration that this object has tried to abort.
+    std::string migrated_to;  // The destination of one that it has tried to complete.
+  };
+
+  void refresh_states(const std::set<std::string>& volumes);
+  absl::Status release_volume(PlacementClient& client, const std::string& volume, Attempt attempt);
+  // For a volume that this host owns. Returns false if no other host has its VM.
+  absl::StatusOr<bool> pass_to_vm_host(PlacementClient& client, const std::string& volume);
+  absl::Status return_to_source(PlacementClient& client, const std::string& volume,
+                                const std::string& source);
+  absl::Status detach_from_unusable_host(PlacementClient& client, const std::string& volume) const;
+
+  const std::filesystem::path cluster_directory_;
+  const std::string host_;
+  const std::string domain_uuid_;
+  std::map<std::string, VolumeState> states_;  // Each thread changes only its volume's entry.
+  bool has_written_ = false;                   // This host, to any volume, since it migrated here.
+};
 
 }  // namespace remora::cli

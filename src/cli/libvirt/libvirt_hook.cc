@@ -7,6 +7,7 @@
 #include <iterator>
 #include <thread>
 
+#include "cli/libvirt/domain_release.h"
 #include "cli/libvirt/guest_exit.h"
 #include "cli/libvirt/hook_user.h"
 #include "cli/libvirt/libvirt_links.h"
@@ -19,6 +20,8 @@ namespace remora::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+using Deadline = std::chrono::steady_clock::time_point;
 
 absl::StatusOr<std::string> load_host_name(const fs::path& cluster_directory) {
   REMORA_ASSIGN_OR_RETURN(const auto config, load_node_config(cluster_directory / "node.toml"));
@@ -33,17 +36,31 @@ bool is_transient_error(const absl::Status& status, const std::string& host) {
 }
 
 // At a boot, libvirt can start a domain before the daemon or the rest of the cluster is up.
+absl::Status retry_transient_errors(const std::string& host, Deadline deadline,
+                                    const std::function<absl::Status()>& attempt) {
+  while (true) {
+    absl::Status status = attempt();
+    if (!is_transient_error(status, host) || Deadline::clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 template <class Request>
 absl::StatusOr<proto::AttachmentInfo> request_attachment(
     PlacementClient& client, const rpc::Method<Request, proto::AttachmentInfo>& method,
-    const Request& request, Duration retry_period) {
-  const auto deadline = std::chrono::steady_clock::now() + retry_period;
-  while (true) {
-    auto attachment = client.call_idempotent(method, request);
-    const bool is_transient = is_transient_error(attachment.status(), request.host());
-    if (!is_transient || std::chrono::steady_clock::now() >= deadline) return attachment;
-    std::this_thread::sleep_for(100ms);
-  }
+    const std::string& volume, const std::string& host, const LibvirtDomain& domain,
+    Deadline deadline) {
+  Request request;
+  request.set_name(volume);
+  request.set_host(host);
+  request.mutable_vm()->set_uuid(domain.uuid);
+  request.mutable_vm()->set_name(domain.name);
+  absl::StatusOr<proto::AttachmentInfo> attachment;
+  REMORA_RETURN_IF_ERROR(retry_transient_errors(host, deadline, [&] {
+    attachment = client.call_idempotent(method, request);
+    return attachment.status();
+  }));
+  return attachment;
 }
 
 // After a failure libvirt runs `release`, which undoes the rest.
@@ -51,20 +68,12 @@ template <class Request>
 absl::Status link_volumes(const fs::path& cluster_directory, const std::string& host,
                           const LibvirtDomain& domain, const LibvirtLinks& links,
                           const rpc::Method<Request, proto::AttachmentInfo>& method,
-                          Duration retry_period) {
-  // remora-activate repeats `prepare` for running domains, which must keep their links.
-  const std::set<std::string> earlier_claims = links.list_claimed_volumes();
+                          Deadline deadline) {
   const auto link_volume = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
-    REMORA_RETURN_IF_ERROR(links.claim_volume(volume));
-    Request request;
-    request.set_name(volume);
-    request.set_host(host);
-    request.mutable_vm()->set_uuid(domain.uuid);
-    request.mutable_vm()->set_name(domain.name);
-    const auto attachment = request_attachment(client, method, request, retry_period);
+    const auto attachment = request_attachment(client, method, volume, host, domain, deadline);
     // After any other error, the request may have been applied.
     if (absl::IsFailedPrecondition(attachment.status()) || absl::IsNotFound(attachment.status())) {
-      if (!earlier_claims.contains(volume)) links.remove_claim(volume);
+      links.remove_claim(volume);
     }
     return attachment.ok() ? links.link_sockets(volume, *attachment) : attachment.status();
   };
@@ -73,8 +82,7 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
 
 // An offline migration also leaves the mark, but no VM on another host.
 absl::StatusOr<bool> is_migrating_here(const fs::path& cluster_directory, const std::string& host,
-                                       const LibvirtDomain& domain, const LibvirtLinks& links) {
-  if (!links.has_recent_incoming_mark()) return false;
+                                       const LibvirtDomain& domain) {
   REMORA_ASSIGN_OR_RETURN(auto client, PlacementClient::create(cluster_directory));
   REMORA_ASSIGN_OR_RETURN(const auto attachments,
                           list_attachments(client, *domain.volumes.begin()));
@@ -84,12 +92,52 @@ absl::StatusOr<bool> is_migrating_here(const fs::path& cluster_directory, const 
 absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                             const LibvirtLinks& links, Duration start_timeout) {
   REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
-  REMORA_ASSIGN_OR_RETURN(const bool is_migration,
-                          is_migrating_here(cluster_directory, host, domain, links));
+  const bool has_incoming_mark = links.has_recent_incoming_mark();
+  const Deadline start_time = Deadline::clock::now();
+  for (const std::string& volume : domain.volumes)
+    REMORA_RETURN_IF_ERROR(links.claim_volume(volume));
+  GuestExit earlier_exit(cluster_directory, host, domain.uuid);
+  REMORA_RETURN_IF_ERROR(
+      retry_transient_errors(host, start_time + (has_incoming_mark ? 0s : start_timeout),
+                             [&] { return earlier_exit.resolve_migrations(domain.volumes); }));
+  REMORA_ASSIGN_OR_RETURN(
+      const bool is_migration,
+      has_incoming_mark ? is_migrating_here(cluster_directory, host, domain) : false);
   if (is_migration)
-    return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration, 0s);
+    return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration, start_time);
   links.remove_incoming_mark();
-  return link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume, start_timeout);
+  return link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
+                      start_time + start_timeout);
+}
+
+// A fenced domain may still run. Its links stay as they are, so it never reaches a new attachment.
+absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
+                           const LibvirtLinks& links, Duration start_timeout) {
+  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+  const auto record_volume = [&](PlacementClient& client,
+                                 const std::string& volume) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    const uint64_t attachment_id = links.get_attachment_id(volume);
+    if (attachment_id == 0 || attachment_id != attachments.owner().attachment_id()) {
+      return absl::FailedPreconditionError(
+          fmt::format("domain {} does not have the current attachment of volume {}: it was fenced, "
+                      "or is migrating",
+                      domain.name, volume));
+    }
+    REMORA_ASSIGN_OR_RETURN(
+        const auto attachment,
+        request_attachment(client, rpc::kAttachVolume, volume, host, domain, Deadline()));
+    absl::Status status = links.reserve_linked_sockets(volume, attachment);
+    // The volume was detached between the two requests, so the second has attached it again.
+    if (absl::IsAborted(status)) status.Update(detach_from_host(client, volume, host));
+    return status;
+  };
+  const Deadline deadline = Deadline::clock::now() + start_timeout;
+  return run_for_each_volume(cluster_directory, domain.volumes,
+                             [&](PlacementClient& client, const std::string& volume) {
+                               return retry_transient_errors(
+                                   host, deadline, [&] { return record_volume(client, volume); });
+                             });
 }
 
 // Catches a start right after `virsh migrate --offline` of a running domain, which `prepare` cannot
@@ -110,10 +158,9 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
   const std::set<std::string> volumes = links.list_claimed_volumes();
   if (volumes.empty()) return absl::OkStatus();
   const auto host = load_host_name(cluster_directory);
-  absl::Status status =
-      host.ok() ? handle_guest_exit(cluster_directory, *host, domain.uuid, volumes) : host.status();
+  if (host.ok()) return release_claimed_volumes({cluster_directory, *host, domain.uuid}, links);
   for (const std::string& volume : volumes) links.remove_claim(volume);
-  return status;
+  return host.status();
 }
 
 absl::Status run_operation(const fs::path& cluster_directory,
@@ -128,6 +175,9 @@ absl::Status run_operation(const fs::path& cluster_directory,
   if (arguments.operation == "migrate") return links.mark_incoming();
   if (arguments.operation == "prepare") {
     return prepare_domain(cluster_directory, domain, links, arguments.start_timeout);
+  }
+  if (arguments.operation == "record") {
+    return record_domain(cluster_directory, domain, links, arguments.start_timeout);
   }
   return check_started_domain(domain, links);
 }

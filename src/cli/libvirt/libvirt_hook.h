@@ -10,7 +10,8 @@
 namespace remora::cli {
 
 struct LibvirtHookArguments {
-  std::string operation;  // migrate, prepare, started or release.
+  std::string
+      operation;  // libvirt's migrate, prepare, started or release; remora-activate's record.
   std::string link_directory = "/run/remora-libvirt";
   std::string pid_directory = "/run/libvirt/qemu";
   Duration start_timeout = 90s;

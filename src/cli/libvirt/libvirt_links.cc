@@ -39,6 +39,13 @@ absl::Status replace_link(const fs::path& path, const std::string& socket_path,
 }  // namespace
 
 absl::Status LibvirtLinks::claim_volume(const std::string& volume) const {
+  REMORA_RETURN_IF_ERROR(create_claim(volume));
+  const auto lock = lock_file(get_release_path(volume));
+  if (lock.ok()) remove_pending_release(volume);
+  return absl::IsNotFound(lock.status()) ? absl::OkStatus() : lock.status();
+}
+
+absl::Status LibvirtLinks::create_claim(const std::string& volume) const {
   create_searchable_directory(directory_);
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(directory_));
   const fs::path claim_path = directory_ / volume / kClaimFileName;
@@ -60,11 +67,36 @@ absl::Status LibvirtLinks::link_sockets(const std::string& volume,
                       pid_path_);
 }
 
-void LibvirtLinks::remove_claim(const std::string& volume) const {
-  const auto lock = lock_file(directory_);
+// A socket's name begins with its attachment's id.
+uint64_t LibvirtLinks::get_attachment_id(const std::string& volume) const {
+  if (read_file(directory_ / volume / kClaimFileName).value_or("") != domain_uuid_) return 0;
+  std::error_code ignored;
+  const fs::path socket_path = fs::read_symlink(directory_ / volume / kNbdLinkName, ignored);
+  return std::strtoull(socket_path.stem().c_str(), nullptr, /*base=*/16);
+}
+
+absl::Status LibvirtLinks::reserve_linked_sockets(const std::string& volume,
+                                                  const proto::AttachmentInfo& attachment) const {
+  const std::string nbd_socket = get_nbd_socket(attachment.nbd_uri());
+  std::error_code ignored;
+  if (fs::read_symlink(directory_ / volume / kNbdLinkName, ignored).filename() !=
+      fs::path(nbd_socket).filename()) {
+    return absl::AbortedError(
+        fmt::format("the domain's attachment of volume {} has ended", volume));
+  }
+  REMORA_RETURN_IF_ERROR(reserve_socket(nbd_socket, pid_path_));
+  return reserve_socket(attachment.vhost_user_socket(), pid_path_);
+}
+
+void LibvirtLinks::remove_links(const std::string& volume) const {
   for (const char* name : {kNbdLinkName, kVhostUserLinkName}) {
     remove_link(directory_ / volume / name);
   }
+}
+
+void LibvirtLinks::remove_claim(const std::string& volume) const {
+  const auto lock = lock_file(directory_);
+  remove_links(volume);
   fs::remove_all(directory_ / volume);
 }
 
@@ -77,6 +109,26 @@ std::set<std::string> LibvirtLinks::list_claimed_volumes() const {
     }
   }
   return volumes;
+}
+
+absl::Status LibvirtLinks::mark_pending_release(const std::string& volume) const {
+  return create_file(get_release_path(volume), release_id_);
+}
+
+std::optional<FileDescriptor> LibvirtLinks::lock_pending_release(const std::string& volume) const {
+  auto lock = lock_file(get_release_path(volume));
+  if (!lock.ok() || read_file(get_release_path(volume)).value_or("") != release_id_) {
+    return std::nullopt;
+  }
+  return *std::move(lock);
+}
+
+void LibvirtLinks::remove_pending_release(const std::string& volume) const {
+  fs::remove(get_release_path(volume));
+}
+
+fs::path LibvirtLinks::get_release_path(const std::string& volume) const {
+  return directory_ / (".release-" + volume);
 }
 
 absl::Status LibvirtLinks::mark_incoming() const {

@@ -4,16 +4,20 @@
 //   DIRECTORY/VOLUME/nbd         symbolic links to the attachment's sockets, which give a disk
 //   DIRECTORY/VOLUME/vhost-user    the same path on every host
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
+//   DIRECTORY/.release-VOLUME    a background process repeats the volume's failed release
 //
 // libvirt runs the hooks of one domain in sequence, and those of different domains concurrently.
 #pragma once
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
+#include "os/file_descriptor.h"
 #include "proto/host_control.pb.h"
 
 namespace remora::cli {
@@ -27,14 +31,27 @@ class LibvirtLinks {
         domain_uuid_(std::move(domain_uuid)),
         pid_path_(std::move(pid_path)) {}
 
-  // Fails with kFailedPrecondition if another domain has claimed the volume.
+  // Fails with kFailedPrecondition if another domain has claimed the volume. Cancels the volume's
+  // pending release, after any attempt in progress.
   absl::Status claim_volume(const std::string& volume) const;
   // Also reserves the sockets for the domain's QEMU.
   absl::Status link_sockets(const std::string& volume,
                             const proto::AttachmentInfo& attachment) const;
+  // Returns zero unless this domain has claimed the volume and has links to its sockets.
+  uint64_t get_attachment_id(const std::string& volume) const;
+  // Reserves the sockets, and changes no link. Fails with kAborted if the links name other ones.
+  absl::Status reserve_linked_sockets(const std::string& volume,
+                                      const proto::AttachmentInfo& attachment) const;
+  // Also removes their reservations.
+  void remove_links(const std::string& volume) const;
   // Removes this domain's claim, with its links and reservations.
   void remove_claim(const std::string& volume) const;
   std::set<std::string> list_claimed_volumes() const;
+
+  absl::Status mark_pending_release(const std::string& volume) const;
+  // Returns nothing unless the volume still has the mark that this object made.
+  std::optional<FileDescriptor> lock_pending_release(const std::string& volume) const;
+  void remove_pending_release(const std::string& volume) const;
 
   absl::Status mark_incoming() const;
   // Ignores a mark that is too old to belong to the current libvirt call.
@@ -44,10 +61,15 @@ class LibvirtLinks {
 
  private:
   std::filesystem::path get_mark_path() const;
+  std::filesystem::path get_release_path(const std::string& volume) const;
+  absl::Status create_claim(const std::string& volume) const;
 
   std::filesystem::path directory_;
   std::string domain_uuid_;
   std::string pid_path_;
+  // The content of this object's marks of pending releases.
+  std::string release_id_ =
+      std::to_string(std::chrono::steady_clock::now().time_since_epoch().count());
 };
 
 }  // namespace remora::cli

@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "cli/libvirt/background_process.h"
 #include "frontend/common/guest_start.h"
 #include "os/files.h"
 #include "os/system_error.h"
@@ -84,17 +85,13 @@ absl::Status watch_guest_start(const std::vector<Process>& qemu_processes,
   for (const fs::path& socket : vhost_user_sockets) {
     REMORA_ASSIGN_OR_RETURN(fifos.emplace_back(), create_fifo(socket));
   }
-  const pid_t child_pid = fork();
-  if (child_pid != 0) return child_pid > 0 ? absl::OkStatus() : make_errno_status("fork");
-  setsid();
-  // libvirt waits for the end of the hook's output.
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(descriptor);
-  const bool is_refused = wait_for_refusal(qemu_processes, fifos);
-  for (const Fifo& fifo : fifos) unlink(fifo.path.c_str());
-  if (is_refused) {
-    for (const Process& process : qemu_processes) process.kill().IgnoreError();
-  }
-  _exit(0);
+  return start_background_process([&] {
+    const bool is_refused = wait_for_refusal(qemu_processes, fifos);
+    for (const Fifo& fifo : fifos) unlink(fifo.path.c_str());
+    if (is_refused) {
+      for (const Process& process : qemu_processes) process.kill().IgnoreError();
+    }
+  });
 }
 
 }  // namespace remora::cli

@@ -30,7 +30,7 @@ absl::Status SocketExport::listen(const std::string& path_prefix) {
   const auto accept_vhost = [this](Connection connection) {
     vhost_server_.accept(std::move(connection.socket));
   };
-  REMORA_ASSIGN_OR_RETURN(nbd_listener_, create_listener(path_prefix + ".sock", accept_nbd));
+  REMORA_ASSIGN_OR_RETURN(nbd_listener_, create_listener(path_prefix + kNbdSuffix, accept_nbd));
   REMORA_ASSIGN_OR_RETURN(vhost_listener_, create_listener(path_prefix + ".vblk", accept_vhost));
   return absl::OkStatus();
 }

@@ -17,6 +17,8 @@ namespace remora {
 // One attachment's NBD and vhost-user-blk servers, and their sockets.
 class SocketExport final : public Export {
  public:
+  static constexpr const char* kNbdSuffix = ".sock";
+
   // `on_destruction` may call suspend_connections().
   SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device,
                Callback<void(SocketExport&)> on_destruction);

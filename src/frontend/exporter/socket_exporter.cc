@@ -2,6 +2,7 @@
 
 #include "base/status_macros.h"
 #include "frontend/exporter/socket_export.h"
+#include "os/socket_access.h"
 
 namespace remora {
 namespace {
@@ -31,13 +32,22 @@ absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
           suspended_[attachment_id] = std::move(suspended);
         }
       });
-  REMORA_RETURN_IF_ERROR(
-      result->listen(fmt::format("{}/{:016x}", socket_directory_, attachment_id)));
+  REMORA_RETURN_IF_ERROR(result->listen(get_path_prefix(attachment_id)));
   std::unique_lock lock(mutex_);
   auto entry = suspended_.extract(attachment_id);
   lock.unlock();
   if (entry) result->resume_connections(std::move(entry.mapped()));
   return result;
+}
+
+DomainState SocketExporter::get_domain_state(AttachmentId id) const {
+  const std::string path = get_path_prefix(id) + SocketExport::kNbdSuffix;
+  if (!is_socket_reserved(path)) return DomainState::kNone;
+  return has_reserving_process(path) ? DomainState::kRunning : DomainState::kWithoutProcess;
+}
+
+std::string SocketExporter::get_path_prefix(AttachmentId id) const {
+  return fmt::format("{}/{:016x}", socket_directory_, id);
 }
 
 void SocketExporter::prepare_restart(Reactor& reactor, Callback<void()> done) {

@@ -36,7 +36,11 @@ class SocketExporter final : public Exporter {
     return std::exchange(suspended_, {});
   }
 
+  DomainState get_domain_state(AttachmentId id) const override;
+
  private:
+  std::string get_path_prefix(AttachmentId id) const;
+
   const std::string socket_directory_;
   std::mutex mutex_;
   SuspendedExports suspended_;

@@ -11,6 +11,7 @@ constexpr Duration kCountTimeout = 2s;
 struct Query {
   const proto::Attachment* attachment;
   proto::VolumeAttachments::Entry* entry;
+  bool is_about_domain = false;
 };
 
 }  // namespace
@@ -27,13 +28,24 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   if (record.has_predecessor()) {
     queries.push_back({&record.predecessor().attachment(), result->mutable_source()});
   }
-  const auto count_connections = [context, &record](const Query& query, const auto& finish) {
+  for (const Query& query : std::vector(queries)) {
+    queries.push_back({query.attachment, query.entry, /*is_about_domain=*/true});
+  }
+  const auto send_query = [context, &record](const Query& query, const auto& finish) {
     const std::string& host = query.attachment->host();
     query.entry->set_host(host);
+    query.entry->set_attachment_id(query.attachment->id());
     if (!context.monitor.is_registered(host)) return finish();
     proto::CountConnectionsRequest request;
     request.set_volume_id(record.id());
     request.set_attachment_id(query.attachment->id());
+    if (query.is_about_domain) {
+      return context.monitor.call_host(host, rpc::kInspectDomain, request, kCountTimeout,
+                                       [entry = query.entry, finish](const auto& response) {
+                                         if (response.ok()) *entry->mutable_domain() = *response;
+                                         finish();
+                                       });
+    }
     context.monitor.call_host(host, rpc::kCountConnections, request, kCountTimeout,
                               [entry = query.entry, finish](const auto& response) {
                                 if (response.ok()) {
@@ -42,7 +54,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
                                 finish();
                               });
   };
-  run_in_parallel(queries, count_connections,
+  run_in_parallel(queries, send_query,
                   [result, done = std::move(done)]() mutable { done(*result); });
 }
 

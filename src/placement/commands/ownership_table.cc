@@ -118,6 +118,10 @@ absl::Status check_attach(const proto::AttachVolumeRequest& request, const HostV
 
 absl::Status check_switchover(const proto::MigrateVolumeRequest& request,
                               const proto::VolumeRecord& record) {
+  if (request.requires_preparation() && !has_guest_on(record, request.host())) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume '{}' has no migration to host '{}'", record.name(), request.host()));
+  }
   if (request.is_forced() || record.attachment().host() == request.host()) return absl::OkStatus();
   return check_no_running_vm(record);
 }

@@ -1,0 +1,138 @@
+"""The libvirt hook with fenced domains, and with migrations that a fault leaves unfinished."""
+
+import fcntl
+from contextlib import contextmanager
+
+import nbd
+import pytest
+
+from tests.integration import test_libvirt_hook
+from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
+from tests.support.cluster import CommandError
+
+deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
+
+
+def restart_placement(deployment):
+    deployment.start("placement0")
+    for host in ("host0", "host1", "host2"):
+        deployment.wait_until_up(host)
+
+
+def migrate_without_placement(deployment):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    deployment.kill("placement0")
+    with pytest.raises(CommandError, match="placement"):
+        source.stop()
+    return source, destination
+
+
+def end_background_process(domain):
+    """As a reboot of the host does."""
+    for path in domain.link_directory.glob(".release-*"):
+        with path.open() as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            path.unlink()
+
+
+@contextmanager
+def lock_pid_file(deployment):
+    """As the domain's QEMU does."""
+    with open(deployment.directory / "web.pid", "w") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        yield
+
+
+def test_record_names_a_domain_only_in_its_own_attachments(deployment, volumes):
+    """L4"""
+    domain = Domain(deployment, "host0")
+    for volume in volumes:  # The state that the hook of 0.3.0 leaves.
+        directory = domain.link_directory / volume.name
+        directory.mkdir(parents=True)
+        (directory / "domain").write_text(str(DOMAIN_UUID))
+        (directory / "nbd").symlink_to(volume.attach("host0").partition("socket=")[2])
+    link = domain.link_directory / "log/nbd"
+    fenced_socket = link.readlink()
+    volumes[1].run("detach", "--force")
+    for expected_owner in (None, "host0"):
+        with pytest.raises(CommandError, match="volume log: it was fenced"):
+            domain.run_hook("record")
+        status = volumes[1].get_status()
+        assert (status["owner"], status["vm"]) == (expected_owner, None)
+        assert link.readlink() == fenced_socket
+        volumes[1].attach("host0")
+    assert volumes[0].get_status()["vm"]["uuid"] == str(DOMAIN_UUID)
+
+
+def test_volumes_follow_the_domain_after_a_placement_outage(deployment, volumes):
+    """L14"""
+    source, destination = migrate_without_placement(deployment)
+    restart_placement(deployment)
+    source.wait_for_release()
+    assert get_hosts(volumes) == {("host1", None)}
+    destination.write_all()
+
+
+def test_unfinished_migration_admits_no_second_instance(deployment, volumes):
+    """L14"""
+    source, destination = migrate_without_placement(deployment)
+    end_background_process(source)
+    restart_placement(deployment)
+    with pytest.raises(CommandError, match="migration to host host1 has not ended"):
+        Domain(deployment, "host2").receive_migration()
+    with pytest.raises(CommandError, match="attached to host host1"):
+        source.start()
+    assert get_hosts(volumes) == {("host1", None)}
+    destination.write_all()
+
+
+def test_domain_migrates_back_after_an_unfinished_migration(deployment, volumes):
+    """L14"""
+    source, destination = migrate_without_placement(deployment)
+    end_background_process(source)
+    restart_placement(deployment)
+    source.receive_migration()
+    destination.write_all()
+    destination.stop()
+    assert get_hosts(volumes) == {("host0", None)}
+    source.write_all()
+
+
+def test_volume_returns_to_no_source_that_has_released_its_domain(deployment, volumes):
+    """W13"""
+    source, destination = migrate_without_placement(deployment)
+    end_background_process(source)
+    restart_placement(deployment)
+    destination.stop()
+    assert get_hosts(volumes) == {(None, None)}
+
+
+def test_volumes_move_to_a_running_domain_without_a_connection(deployment, volumes):
+    """W9"""
+    source = Domain(deployment, "host0").start()
+    for operation in ("migrate", "prepare"):
+        Domain(deployment, "host1").run_hook(operation, "--pid-directory", deployment.directory)
+    with lock_pid_file(deployment):
+        source.stop()
+    assert get_hosts(volumes) == {("host1", None)}
+
+
+def test_unwritten_volume_returns_once_its_source_answers(deployment, volumes):
+    """W10"""
+    deployment.add_host("host3")
+    source = Domain(deployment, "host3")
+    source.run_hook("prepare", "--pid-directory", deployment.directory)
+    with lock_pid_file(deployment):
+        destination = Domain(deployment, "host0").receive_migration()
+        volumes[0].run("migrate", "--to host0 --force")
+        deployment.kill("host3")
+        with pytest.raises(CommandError, match="host3"):
+            destination.stop()
+        deployment.start("host3")
+        deployment.wait_until_up("host3")
+        destination.wait_for_release()
+        assert get_hosts(volumes) == {("host3", None)}
+        handle = nbd.NBD()
+        handle.connect_unix(str(source.link_directory / "data/nbd"))
+        handle.pwrite(BLOCK, 0)
