@@ -6,6 +6,15 @@
 #include "replication/protocol/stored_record.h"
 
 namespace remora {
+namespace {
+
+std::optional<DeletedReplica> find_marker(const Store& store, ReplicaId id) {
+  const std::vector<DeletedReplica> markers = store.get_deleted_replicas();
+  const auto marker = std::ranges::find(markers, id, &DeletedReplica::id);
+  return marker == markers.end() ? std::nullopt : std::optional(*marker);
+}
+
+}  // namespace
 
 MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rates)
     : host_(host),
@@ -57,7 +66,12 @@ void MemberService::add_handlers() {
   });
   for (const auto& method : {rpc::kInspectReplica, rpc::kProbeReplica}) {
     server_.add_handler(method, [this](const auto& request, rpc::Responder responder) {
-      if (Member* member = find_member(decode_address(request.replica()), responder)) {
+      const ReplicaAddress address = decode_address(request.replica());
+      if (request.reports_deletion() && find_marker(context_.store, address.replica_id)) {
+        proto::InspectReplicaResponse response;
+        response.set_is_deleted(true);
+        responder.reply(response);
+      } else if (Member* member = find_member(address, responder)) {
         member->handle_inspect(std::move(responder));
       }
     });
@@ -142,9 +156,7 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
                                            record.name(), id, host_.host_name));
   }
   // An empty replica in its place would tell a takeover that nothing was written.
-  const std::vector<DeletedReplica> markers = context_.store.get_deleted_replicas();
-  if (const auto marker = std::ranges::find(markers, id, &DeletedReplica::id);
-      marker != markers.end()) {
+  if (const std::optional<DeletedReplica> marker = find_marker(context_.store, id)) {
     const std::string cause =
         fmt::format("volume '{}' lists replica {:016x}, which was deleted", record.name(), id);
     // A rebuilt record may lack the last removal.

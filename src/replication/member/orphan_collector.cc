@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kFirstCheckDelay = 3s;
 constexpr Duration kMaxCheckDelay = 60s;
 constexpr Duration kProbeTimeout = 2s;
+// The first check collects the replicas of a deleted volume.
+constexpr int kUnrecordedWarningCount = 2;
 
 }  // namespace
 
@@ -35,15 +37,23 @@ void OrphanCollector::check_candidates() {
   check_delay_ = std::min(2 * check_delay_, kMaxCheckDelay);
 }
 
-void OrphanCollector::handle_record(const Candidate& candidate,
+void OrphanCollector::handle_record(Candidate& candidate,
                                     const absl::StatusOr<metadata::VersionedVolume>& volume) {
   const ReplicaId id = candidate.info.id;
   const proto::VersionedRecord& stored = candidate.stored_record;
   if (absl::IsNotFound(volume.status())) {
-    return collect_proofs(id, stored.record(), stored.revision(), kCopyCount - 1,
-                          [](const auto& response) { return absl::IsNotFound(response.status()); });
+    if (++candidate.unrecorded_count == kUnrecordedWarningCount) {
+      spdlog::warn(
+          "volume {}: etcd has no record of it, but no deletion is confirmed, so replica {:016x} "
+          "is kept; run `remora metadata recover` when all hosts are up",
+          stored.record().name(), id);
+    }
+    // A member without a replica may never have created it, so only a deletion marker counts.
+    return collect_proofs(
+        id, stored.record(), stored.revision(), kCopyCount - 1,
+        [](const auto& response) { return response.ok() && response->is_deleted(); });
   }
-  if (!volume.ok()) return;
+  if (!volume.ok() || volume->record.has_missing_proof()) return;
   if (metadata::find_member(volume->record, id) != nullptr) return remove_candidate(id);
   if (volume->revision < stored.revision() ||
       volume->record.opened_epoch() < stored.record().opened_epoch()) {
@@ -51,7 +61,7 @@ void OrphanCollector::handle_record(const Candidate& candidate,
   }
   collect_proofs(id, volume->record, volume->revision, kCopyCount,
                  [through = candidate.highest_sequence](const auto& response) {
-                   if (!response.ok()) return false;
+                   if (!response.ok() || response->is_deleted()) return false;
                    const auto report = ReplicaReport::decode(response->report());
                    return report.ok() && report->get_complete_through() >= through;
                  });
@@ -67,6 +77,7 @@ void OrphanCollector::collect_proofs(ReplicaId id, const proto::VolumeRecord& re
   for (const proto::Member& member : record.members()) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
+    request.set_reports_deletion(true);
     host_.share_channel(member, rpc::TrafficClass::kCopy)
         ->call(rpc::kProbeReplica, request, kProbeTimeout,
                lifetime_.guard([=, this, host = member.host()](const auto& response) {

@@ -12,7 +12,7 @@ namespace remora {
 // readmitted or that a recovery of the metadata has not seen.
 //
 // etcd alone is no proof, because it may be outdated. Other hosts must confirm that the listed
-// members hold everything that the replica does, or that the volume's deletion has reached them.
+// members hold everything that the replica does, or that they have deleted their own replicas.
 class OrphanCollector {
  public:
   // A replica as its store opened.
@@ -20,6 +20,7 @@ class OrphanCollector {
     ReplicaInfo info;
     proto::VersionedRecord stored_record;
     Sequence highest_sequence;
+    int unrecorded_count = 0;  // Of the checks that found no record of the volume.
   };
   // `revision` is one at which the replica was unlisted, or the last one that it knows.
   using DeleteCallback = Callback<void(ReplicaId, Revision revision)>;
@@ -35,8 +36,7 @@ class OrphanCollector {
   using Proof = Callback<bool(const absl::StatusOr<proto::InspectReplicaResponse>&)>;
 
   void check_candidates();
-  void handle_record(const Candidate& candidate,
-                     const absl::StatusOr<metadata::VersionedVolume>& volume);
+  void handle_record(Candidate& candidate, const absl::StatusOr<metadata::VersionedVolume>& volume);
   // Deletes the replica once `host_count` hosts of the other members of `record` supply `proof`.
   void collect_proofs(ReplicaId id, const proto::VolumeRecord& record, Revision revision,
                       size_t host_count, Proof proof);
