@@ -1,6 +1,7 @@
 #include "node/volume_commands.h"
 
 #include "base/status_macros.h"
+#include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "proto/attachments.pb.h"
 #include "replication/attachment/store_choice.h"
@@ -32,6 +33,9 @@ absl::Status check_migration(const HostContext& host, const proto::HostMigration
   }
   return absl::OkStatus();
 }
+
+bool is_forced_attach(const auto& /*request*/) { return false; }
+bool is_forced_attach(const proto::HostAttachRequest& request) { return request.is_forced(); }
 
 // A domain can start on an attachment that a command made.
 StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMachine& vm,
@@ -94,6 +98,9 @@ void VolumeCommands::run_with_record(const Request& request, rpc::Responder resp
                            [this, request, handler, responder = std::move(responder)](
                                const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
                              if (!volume.ok()) return responder.fail(volume.status());
+                             const absl::Status status = metadata::check_record_is_claimable(
+                                 volume->record, is_forced_attach(request));
+                             if (!status.ok()) return responder.fail(status);
                              (this->*handler)(request, *volume, std::move(responder));
                            });
 }
@@ -135,6 +142,8 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
     const ClaimKind kind = request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach;
     attachment->start_takeover(volume, request.is_deputy() ? ClaimKind::kDeputy : kind,
                                get_deadline(host_, request));
+  } else if (volume.record.has_missing_proof()) {
+    attachment->start_takeover(volume, ClaimKind::kForcedAttach, get_deadline(host_, request));
   }
   StatusCallback done = make_attachment_reply(*attachment, std::move(responder));
   if (request.has_vm()) done = record_vm_before(*attachment, request.vm(), std::move(done));

@@ -94,6 +94,8 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
       facts_.state == State::kPreparing || facts_.state == State::kSwitchingDirectly;
   if (volume.revision < known_revision_ || awaits_source) return;
   const proto::VolumeRecord& record = volume.record;
+  // It may name a fenced attachment, or omit the current one.
+  if (record.has_missing_proof()) return;
   if (owner_ && (owner_->get_epoch() == Epoch() || Epoch(record.epoch()) <= owner_->get_epoch())) {
     return;
   }

@@ -44,7 +44,10 @@ bool MemberLinks::update_announcements() {
       Revision{0}, [](const MemberLink& link) { return link.session.stored_revision; });
   const MemberMask previous = unannounced_members_;
   for (const auto& link : links_) {
-    if (link->listing_revision > stored_revision) continue;
+    const MemberMask witnesses = ~previous & select([&](const MemberLink& other) {
+      return other.session.stored_revision >= link->listing_revision;
+    });
+    if (link->listing_revision > stored_revision || witnesses == 0) continue;
     link->listing_revision = 0;
     unannounced_members_ &= ~link->bit;
   }

@@ -80,8 +80,8 @@ class MemberLinks {
   MemberMask update(const proto::VolumeRecord& record, Revision revision);
   // Call after every report. Returns whether get_unannounced_members() has changed.
   bool update_announcements();
-  // The members whose listing fewer than three hosts have stored. A record that is rebuilt from the
-  // replicas could omit them, so no commit may depend on them.
+  // The members whose listing fewer than three hosts, or no earlier member, have stored. A record
+  // that is rebuilt from the replicas could omit them, so no commit may depend on them.
   MemberMask get_unannounced_members() const { return unannounced_members_; }
   MemberLink* find_link(ReplicaId id) const;
 

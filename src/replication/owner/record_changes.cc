@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 
 namespace remora {
@@ -94,6 +95,9 @@ bool can_epoch_hold_lease(const proto::VolumeRecord& record) {
 
 absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
                          ClaimKind kind) {
+  REMORA_RETURN_IF_ERROR(
+      metadata::check_record_is_claimable(record, kind == ClaimKind::kForcedAttach));
+  record.clear_missing_proof();
   const bool is_deputy = kind == ClaimKind::kDeputy || record.deputy().id() == attachment.id();
   REMORA_RETURN_IF_ERROR(is_deputy ? claim_as_deputy(record, attachment)
                                    : claim_attachment(record, attachment, kind));
