@@ -26,7 +26,14 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
     owner.can_write |= owner.is_published;
   }
   if (!is_rebuilt && record_.is_forced() && record_.epoch() > previous.epoch()) {
-    forced_claims_.emplace(record_.epoch(), min_writer_rank_);
+    last_forced_epoch_ = Epoch(record_.epoch());
+    // It also ends a successor that the record had not named as the attachment yet.
+    if (record_.has_successor())
+      add_attachment(record_.successor().attachment()).was_superseded = true;
+  }
+  // No surviving member has stored the claim, so its command cannot have succeeded with them.
+  if (is_rebuilt && !record_.is_forced() && last_forced_epoch_ > Epoch(record_.opened_epoch())) {
+    restore_attachment(record_.successor().attachment());
   }
   if (record_.attachment().id() == previous.attachment().id()) return;
   if (is_rebuilt) {
@@ -40,27 +47,9 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
   if (superseded != attachments_.end()) superseded->second.was_superseded = true;
 }
 
-std::optional<Epoch> OwnershipChecker::find_unopened_forced_epoch() const {
-  const auto claim = forced_claims_.upper_bound(Epoch(record_.opened_epoch()));
-  return claim == forced_claims_.end() ? std::nullopt : std::optional(claim->first);
-}
-
-void OwnershipChecker::undo_forced_takeover() {
-  const auto claim = forced_claims_.upper_bound(Epoch(record_.opened_epoch()));
-  if (const size_t rank = std::max(min_reader_rank_, claim->second); rank < min_writer_rank_) {
-    ++environment_.counters["record: confirmed takeover undone by a recovery"];
-    min_writer_rank_ = rank;
-  }
-  forced_claims_.erase(claim, forced_claims_.end());
-  // The replicas' record may still name the former owner as the successor.
-  restore_attachment(record_.successor().attachment());
-}
-
 void OwnershipChecker::restore_attachment(const proto::Attachment& attachment) {
   const auto entry = attachments_.find(AttachmentId(attachment.id()));
-  if (entry == attachments_.end()) return;
-  // A forced claim also ends a successor that the record had not named as the attachment yet.
-  if (!entry->second.was_superseded && !find_unopened_forced_epoch()) return;
+  if (entry == attachments_.end() || !entry->second.was_superseded) return;
   entry->second.has_failed = false;
   entry->second.is_claim_undone = true;
 }
@@ -131,6 +120,10 @@ bool OwnershipChecker::is_fenced(AttachmentId id, bool is_write) const {
   const AttachmentState& attachment = attachments_.at(id);
   return attachment.rank < (is_write ? min_writer_rank_ : min_reader_rank_) ||
          (attachment.has_failed && !has_command(kAbort));
+}
+
+bool OwnershipChecker::is_fenced_by_command(AttachmentId id) const {
+  return attachments_.contains(id) && attachments_.at(id).rank < min_writer_rank_;
 }
 
 void OwnershipChecker::handle_success(AttachmentId id, bool is_write, bool was_fenced) {

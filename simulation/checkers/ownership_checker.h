@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 
@@ -36,10 +35,6 @@ class OwnershipChecker {
   void observe_command(OwnershipCommand command, const std::string& host = "");
   // A record that a recovery has rebuilt may lack a change whose command had not finished.
   void handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt);
-  // Returns the first epoch above the record's opened one that a forced takeover has claimed.
-  std::optional<Epoch> find_unopened_forced_epoch() const;
-  // Lets the attachments that this takeover has ended serve again, unless a later one has written.
-  void undo_forced_takeover();
   void observe_release(const RecordHeader& release);
   // A member has stored the successor of a direct handover.
   void observe_direct_successor(const proto::Successor& successor);
@@ -59,6 +54,8 @@ class OwnershipChecker {
 
   // Returns whether a request that starts now must not succeed.
   bool is_fenced(AttachmentId id, bool is_write) const;
+  // True if a command that has succeeded, or a write of a later attachment, has ended `id`.
+  bool is_fenced_by_command(AttachmentId id) const;
   void handle_success(AttachmentId id, bool is_write, bool was_fenced);
   // The export was closed, or a request failed with kNotOwner.
   void handle_end(AttachmentId id);
@@ -90,7 +87,7 @@ class OwnershipChecker {
   Epoch last_release_epoch_;
   size_t min_reader_rank_ = 0;
   size_t min_writer_rank_ = 0;
-  std::map<Epoch, size_t> forced_claims_;  // `min_writer_rank_` at each claim.
+  Epoch last_forced_epoch_;
 };
 
 }  // namespace remora::sim

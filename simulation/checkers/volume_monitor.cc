@@ -3,6 +3,7 @@
 #include "metadata/encoding.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
+#include "metadata/unproven_records.h"
 
 namespace remora::sim {
 namespace {
@@ -14,6 +15,7 @@ std::string describe_record(const proto::VolumeRecord& record) {
   if (record.attachment().is_internal()) text += " internal";
   if (record.has_deputy()) text += " deputy@" + record.deputy().host();
   if (record.is_forced()) text += " forced";
+  if (record.has_missing_proof()) text += " unproven";
   if (record.has_successor()) {
     const proto::Successor& successor = record.successor();
     text += fmt::format(" successor={:016x}@{} reserved_epoch={}{}", successor.attachment().id(),
@@ -35,9 +37,8 @@ bool is_claim_by_owner(const proto::VolumeRecord& record) {
 
 }  // namespace
 
-VolumeMonitor::VolumeMonitor(Environment& environment, EpochProbe is_epoch_available)
+VolumeMonitor::VolumeMonitor(Environment& environment)
     : environment_(environment),
-      is_epoch_available_(std::move(is_epoch_available)),
       observer_id_(environment.etcd.add_observer([this](const std::vector<KeyValue>& changes) {
         if (changes.empty()) handle_restore();
         for (const KeyValue& change : changes) {
@@ -95,6 +96,10 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
     spdlog::info("record of {}: {}", next.name(), describe_record(next));
   }
   if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
+  if (!metadata::is_data_proven(next)) {
+    volume->is_rolled_back = true;
+    return;
+  }
   if (volume->is_rolled_back && !is_rebuilt) {
     if (is_claim_by_owner(next)) return;  // It has no effect until members accept it.
     return environment_.stop_without_verdict("an outdated record changed before the freeze");
@@ -121,17 +126,8 @@ void VolumeMonitor::apply_record(MonitoredVolume& volume, proto::VolumeRecord ne
   count_transition(previous, volume.record);
   volume.data.grow(volume.record.size_bytes());
   volume.ownership.handle_record_change(previous, is_rebuilt);
-  if (is_rebuilt && is_forced_takeover_lost(volume)) volume.ownership.undo_forced_takeover();
   volume.durability.handle_record_change(is_rebuilt);
   if (on_change_ && !volume.is_deleted()) on_change_(volume);
-}
-
-// The limit in docs/recovery.md: fewer than three hosts had stored the takeover's record, and
-// their copies are lost.
-bool VolumeMonitor::is_forced_takeover_lost(const MonitoredVolume& volume) {
-  const std::optional<Epoch> epoch = volume.ownership.find_unopened_forced_epoch();
-  return epoch && !volume.durability.is_epoch_stored(*epoch) &&
-         !is_epoch_available_(VolumeId(volume.record.id()), *epoch);
 }
 
 void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,

@@ -32,10 +32,8 @@ struct MonitoredVolume {
 class VolumeMonitor {
  public:
   using ChangeCallback = Callback<void(const MonitoredVolume&)>;
-  // Returns whether an open store has a record of the volume that opened the epoch or a later one.
-  using EpochProbe = Callback<bool(VolumeId, Epoch)>;
 
-  VolumeMonitor(Environment& environment, EpochProbe is_epoch_available);
+  explicit VolumeMonitor(Environment& environment);
   VolumeMonitor(const VolumeMonitor&) = delete;
   VolumeMonitor& operator=(const VolumeMonitor&) = delete;
   ~VolumeMonitor() { environment_.etcd.remove_observer(observer_id_); }
@@ -62,11 +60,9 @@ class VolumeMonitor {
   // Also checks that the volume had no guest.
   proto::VolumeRecord make_deleted_record(const MonitoredVolume& volume);
   void apply_record(MonitoredVolume& volume, proto::VolumeRecord next, bool is_rebuilt);
-  bool is_forced_takeover_lost(const MonitoredVolume& volume);
   void count_transition(const proto::VolumeRecord& previous, const proto::VolumeRecord& next);
 
   Environment& environment_;
-  EpochProbe is_epoch_available_;
   uint64_t observer_id_;
   std::map<VolumeId, std::unique_ptr<MonitoredVolume>> volumes_;
   std::map<std::string, MonitoredVolume*> volumes_by_name_;

@@ -88,8 +88,7 @@ class VolumeMonitorTest : public ::testing::Test {
   }
 
   Environment environment{1};
-  bool is_epoch_available = false;
-  VolumeMonitor monitor{environment, [this](VolumeId, Epoch) { return is_epoch_available; }};
+  VolumeMonitor monitor{environment};
   proto::VolumeRecord record;
 };
 
@@ -142,14 +141,7 @@ TEST_F(VolumeMonitorTest, RejectsAnOlderAttachmentAfterANewerOneWrote) {
   EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));
 }
 
-TEST_F(VolumeMonitorTest, AcceptsAFormerOwnerIfBothHostsThatStoredTheTakeoverAreLost) {
-  undo_forced_takeover({1, 2});
-  complete_source_write();
-  EXPECT_EQ(environment.violation, "");
-}
-
-TEST_F(VolumeMonitorTest, RejectsAFormerOwnerIfARecordOfTheTakeoverSurvives) {
-  is_epoch_available = true;
+TEST_F(VolumeMonitorTest, RejectsAFormerOwnerIfTwoHostsStoredTheTakeover) {
   undo_forced_takeover({1, 2});
   complete_source_write();
   EXPECT_THAT(environment.violation, HasSubstr("ended attachment served a request"));

@@ -1,7 +1,6 @@
 #include "simulation/cluster/cluster.h"
 
 #include "base/check.h"
-#include "replication/protocol/stored_record.h"
 
 namespace remora::sim {
 namespace {
@@ -29,9 +28,7 @@ void PlacementInstance::start_service() {
 }
 
 Cluster::Cluster(Environment& environment, Parameters initial_parameters)
-    : environment(environment),
-      parameters(std::move(initial_parameters)),
-      monitor(environment, std::bind_front(&Cluster::is_epoch_available, this)) {
+    : environment(environment), parameters(std::move(initial_parameters)), monitor(environment) {
   for (size_t i = 0; i < parameters.host_count; ++i) {
     hosts.push_back(std::make_unique<Host>(environment, monitor, parameters, i));
   }
@@ -51,20 +48,6 @@ Guest* Cluster::find_guest(const MonitoredVolume& volume) {
   const auto& guests = get_host(volume.record.attachment().host()).get_guests();
   const auto entry = guests.find(AttachmentId(volume.record.attachment().id()));
   return entry == guests.end() ? nullptr : entry->second;
-}
-
-bool Cluster::is_epoch_available(VolumeId volume_id, Epoch epoch) const {
-  const auto has_epoch = [&](const Replica* replica) {
-    return replica->get_info().volume_id == volume_id &&
-           Epoch(load_record(*replica).record().opened_epoch()) >= epoch;
-  };
-  for (const auto& host : hosts) {
-    for (const auto& device : host->get_devices()) {
-      Store* store = device->get_store();
-      if (store != nullptr && std::ranges::any_of(store->get_replicas(), has_epoch)) return true;
-    }
-  }
-  return false;
 }
 
 void Cluster::schedule_bursts(Duration max_delay) {

@@ -37,8 +37,6 @@ struct Cluster {
   Host& get_host(const std::string& name);
   // Returns null unless the volume's recorded attachment is open and has an export.
   Guest* find_guest(const MonitoredVolume& volume);
-  // The monitor's EpochProbe.
-  bool is_epoch_available(VolumeId volume_id, Epoch epoch) const;
   // Makes every guest issue requests within `max_delay`, so that they overlap a fault or command.
   void schedule_bursts(Duration max_delay);
   // Runs until `is_done` holds. Returns false after `timeout`, or once there is a violation.

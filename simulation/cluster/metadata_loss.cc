@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 // A run that meets no fault surveys for a second, and then freezes, seals and writes.
 constexpr Duration kMaxRunDuration = 1100ms;
+constexpr const char* kUnusedAddress = "10.0.0.2:7000";
 
 }  // namespace
 
@@ -52,16 +53,20 @@ void MetadataLoss::restore_backup(const KeyValueService::Backup& backup) {
                backup.revision);
   ++environment_.counters[backup.entries.empty() ? "fault: etcd loss" : "fault: etcd rollback"];
   is_pending_ = true;
+  accepted_volumes_.clear();
   environment_.etcd.restore_backup(backup);
 }
 
 void MetadataLoss::start_recovery(bool is_killed) {
+  is_pending_ = true;
   recovery::RecoveryOptions options;
+  options.declarations = {.lost_hosts = absent_hosts_, .accepted_volumes = accepted_volumes_};
   for (const auto& host : cluster_.hosts) {
-    if (host->is_lost()) options.lost_hosts.insert(host->get_name());
+    if (host->is_lost()) options.declarations.lost_hosts.insert(host->get_name());
     // The backup has only the hosts' names, so that the recovery waits for all of them.
     proto::HostRecord record;
     record.set_name(host->get_name());
+    record.set_address(kUnusedAddress);
     const std::string key = metadata::get_host_key(host->get_name());
     options.backup[key] = {key, metadata::encode_value(record), 1};
   }
@@ -88,15 +93,35 @@ void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
                                             host->get_name(), report->path(),
                                             /*is_forced=*/is_damaged);
   }
-  is_pending_ = std::exchange(has_readmitted_store_, false);
-  if (is_pending_) start_recovery();
+  if (std::exchange(has_readmitted_store_, false)) return start_recovery();
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (!volume->record.has_missing_proof()) continue;
+    const Host& host = *environment_.get_random().draw_element(cluster_.hosts);
+    if (host.is_lost() || host.get_name() == volume->record.attachment().host()) continue;
+    administrator.send_command(Command::kForcedAttach, *volume, host.get_name());
+  }
+}
+
+// The operator knows which attachments its commands have fenced.
+bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& report) {
+  const size_t previous_count = accepted_volumes_.size();
+  for (const proto::RecoveryReport::UnprovenVolume& entry : report.unproven_volumes()) {
+    const bool is_data_current = entry.missing_proof().is_data_current();
+    ++environment_.counters[is_data_current ? "record: unproven attachment" : "record: unproven"];
+    const MonitoredVolume& volume = cluster_.monitor.get_volume(entry.name());
+    if (absent_hosts_.empty() && is_data_current &&
+        !volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
+      accepted_volumes_.insert(entry.name());
+    }
+  }
+  return accepted_volumes_.size() > previous_count;
 }
 
 void MetadataLoss::finish_recovery(const absl::StatusOr<proto::RecoveryReport>& report) {
   spdlog::info("recovery returned {}",
                report.ok() ? report->ShortDebugString() : report.status().ToString());
   ++environment_.counters[report.ok() ? "command: recover" : "command: recover failed"];
-  is_pending_ = !report.ok();
+  is_pending_ = !report.ok() || accept_current_attachments(*report);
   timer_.cancel();
   if (is_pending_) timer_.start(kRetryInterval, [this] { start_recovery(); });
 }

@@ -22,13 +22,18 @@ class MetadataLoss {
   void restore_backup(const KeyValueService::Backup& backup);
   // Repeats the recovery until it succeeds. With `is_killed`, the first run is killed midway.
   void start_recovery(bool is_killed = false);
-  // Follows docs/recovery.md for stores that the recovery has not seen.
+  // Later recoveries declare these hosts lost, whether they run or not, and accept no volume.
+  void set_absent_hosts(std::set<std::string> hosts) { absent_hosts_ = std::move(hosts); }
+  void accept_volume(const std::string& name) { accepted_volumes_.insert(name); }
+  // Follows docs/recovery.md for stores that the recovery has not seen, and for their volumes.
   void resolve_unseen_stores(Operator& administrator);
   // True from a restore or readmission until the recovery has succeeded.
   bool is_pending() const { return is_pending_; }
 
  private:
   void check_generation(const KeyValue& change);
+  // Returns whether the next recovery accepts a further volume.
+  bool accept_current_attachments(const proto::RecoveryReport& report);
   void finish_recovery(const absl::StatusOr<proto::RecoveryReport>& report);
 
   Cluster& cluster_;
@@ -38,6 +43,8 @@ class MetadataLoss {
   SimulatedKeyValueStore key_values_;
   uint64_t observer_id_;
   KeyValueService::Backup backup_;
+  std::set<std::string> absent_hosts_;
+  std::set<std::string> accepted_volumes_;
   bool is_pending_ = false;
   bool has_readmitted_store_ = false;
   Timer timer_;

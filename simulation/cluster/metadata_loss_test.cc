@@ -212,6 +212,19 @@ TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
   check_recovery_after_healing();
 }
 
+// L7: otherwise a recovery that surveys every member of the earlier record would trust it.
+TEST_P(MetadataLossTest, NewMembersCountOnlyOnceAnEarlierMemberKnowsOfThem) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  partition_hosts({owner}, {first_peer, second_peer, spare});
+  owner->get_device().get_disk().get_options().latency = {40s, 40s};
+  if (run_request(*owner, RequestKind::kWrite, 20s)) {
+    cluster->environment.report_violation("commit counted only members that no earlier one knows");
+  }
+  EXPECT_GE(volume->record.members_size(), 7);
+  reconnect_hosts(*owner, *first_peer);
+  EXPECT_TRUE(wait_for_write(10s));
+}
+
 TEST_P(MetadataLossTest, HandoverThatEtcdNeverRecordedSurvives) {
   start_quiet_cluster(6);
   Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
@@ -339,11 +352,15 @@ TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryIsReadmitted) {
   EXPECT_EQ(cluster->environment.counters["host: store readmitted after a recovery"], 1);
 }
 
-TEST_P(MetadataLossTest, FormerOwnerReturnsWithItsDataIfTheOnlyRecordOfATakeoverIsLost) {
+// L28: the other members have stored the claim.
+TEST_P(MetadataLossTest, FormerOwnerStaysFencedIfTheOnlyRecordOfATakeoverIsLost) {
   ASSERT_NO_FATAL_FAILURE(force_attach_that_one_host_stores());
   first_peer->lose_host();
   recover_metadata();
-  EXPECT_EQ(&get_owner(), owner);
+  EXPECT_EQ(&get_owner(), first_peer);
+  EXPECT_FALSE(run_request(*owner, RequestKind::kWrite, 10s));
+  first_peer->get_device().mark_damaged();
+  first_peer->replace_host();
   check_recovery_after_healing();
 }
 
@@ -361,6 +378,7 @@ TEST_P(MetadataLossTest, SecondLossIsRecoveredWithTwoHostsLost) {
   EXPECT_TRUE(do_writes_progress());
   for (Host* host : list_hosts(proto::ROLE_FULL)) host->lose_host();
   restore_backup({});
+  simulation->get_metadata_loss().accept_volume(volume->record.name());
   recover_metadata();
   EXPECT_EQ(metadata::get_generation(Epoch(volume->record.epoch())), 2);
   EXPECT_TRUE(do_writes_progress());

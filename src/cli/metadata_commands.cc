@@ -25,6 +25,7 @@ struct MetadataArguments {
   std::string backup_path;
   bool may_overwrite = false;
   std::vector<std::string> lost_hosts;
+  std::vector<std::string> accepted_volumes;
   bool skips_unrecoverable = false;
   bool is_dry_run = false;
 };
@@ -102,6 +103,24 @@ absl::StatusOr<recovery::Snapshot> load_backup(const std::string& path) {
   return *std::move(backup);
 }
 
+void describe_unproven_volumes(const proto::RecoveryReport& report, Output& output) {
+  Json& volumes = output.json["unproven_volumes"] = Json::array();
+  if (report.unproven_volumes().empty()) return;
+  Table rows{{"VOLUME", "MAY LACK", "AWAITED HOSTS"}};
+  for (const proto::RecoveryReport::UnprovenVolume& volume : report.unproven_volumes()) {
+    const proto::MissingProof& proof = volume.missing_proof();
+    volumes.push_back({{"name", volume.name()},
+                       {"may_lack_later_writes", !proof.is_data_current()},
+                       {"awaited_hosts", proof.awaited_hosts()}});
+    rows.push_back({volume.name(), proof.is_data_current() ? "a change of owner" : "later writes",
+                    absl::StrJoin(proof.awaited_hosts(), ",")});
+  }
+  output.text +=
+      "These volumes are unproven. They serve no request until a recovery with the awaited hosts, "
+      "or with --accept-unproven:\n" +
+      format_table(rows);
+}
+
 Output describe_recovery(const proto::RecoveryReport& report, bool is_dry_run) {
   Output output{
       {{"generation", report.generation()},
@@ -121,15 +140,24 @@ Output describe_recovery(const proto::RecoveryReport& report, bool is_dry_run) {
   add_list("renamed_volumes", report.renamed_volumes(), "Renamed, since a newer one has the name");
   add_list("unrecoverable_volumes", report.unrecoverable_volumes(),
            "Not recovered, for lack of a current record (their replicas are kept)");
+  add_list("omitted_volumes", report.omitted_volumes(),
+           "Not recovered, since no replica was found (deleted, or on stores that took no part)");
+  add_list("unsurveyed_hosts", report.unsurveyed_hosts(),
+           report.unsurveyed_hosts_size() < kCopyCount
+               ? "Absent, or with an unread store"
+               : "Volumes that only these hosts know are missing until a recovery with them");
+  describe_unproven_volumes(report, output);
   return output;
 }
 
 CommandResult recover_metadata(const fs::path& directory, const MetadataArguments& arguments) {
   recovery::RecoveryOptions options{
-      .lost_hosts = {arguments.lost_hosts.begin(), arguments.lost_hosts.end()},
+      .declarations = {.lost_hosts = {arguments.lost_hosts.begin(), arguments.lost_hosts.end()},
+                       .accepted_volumes = {arguments.accepted_volumes.begin(),
+                                            arguments.accepted_volumes.end()}},
       .skips_unrecoverable = arguments.skips_unrecoverable,
       .is_dry_run = arguments.is_dry_run};
-  for (const std::string& host : options.lost_hosts) {
+  for (const std::string& host : options.declarations.lost_hosts) {
     REMORA_RETURN_IF_ERROR(metadata::validate_host_name(host));
   }
   if (!arguments.backup_path.empty()) {
@@ -171,6 +199,11 @@ void add_metadata_commands(CLI::App& app, CommonArguments& common) {
       ->type_name("FILE");
   recover.add_option("--lost", arguments->lost_hosts, "Hosts that cannot take part")
       ->type_name("HOST")
+      ->delimiter(',');
+  recover
+      .add_option("--accept-unproven", arguments->accepted_volumes,
+                  "Use these volumes' records, and give up any later write or change of owner")
+      ->type_name("VOLUME")
       ->delimiter(',');
   recover.add_flag("--skip-unrecoverable", arguments->skips_unrecoverable,
                    "Continue without the volumes that have no current record");

@@ -77,7 +77,7 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
       hosts_(key_values_, [this] { notify_if_ready(); }),
       stores_(loop_, key_values_, options_.host_name, directories,
               [this] { handle_store_change(); }),
-      recovery_(key_values, key_values_, stores_, [this] { return make_host_record(); }),
+      recovery_(key_values, key_values_, hosts_, stores_, [this] { return make_host_record(); }),
       timer_(loop_) {}
 
 Node::~Node() = default;

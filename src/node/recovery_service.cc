@@ -76,6 +76,9 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
   const auto inventory = std::make_shared<proto::Inventory>();
   *inventory->mutable_host() = make_host_record_();
   inventory->set_generation(guard_.get_required_generation());
+  for (const auto& [name, host] : hosts_.get_hosts()) {
+    if (!host.address().empty()) inventory->add_registered_hosts(name);
+  }
   const Epoch epoch = is_seal ? metadata::get_first_epoch(request.next_generation()) : Epoch();
   const auto add_store = [&](StoreHandle* handle, const auto& finish) {
     const auto part = std::make_shared<proto::Inventory>();

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "metadata/generation_guard.h"
+#include "metadata/host_directory.h"
 #include "node/store_set.h"
 #include "rpc/server.h"
 
@@ -14,10 +15,12 @@ class RecoveryService {
  public:
   // `etcd` is the store under `guard`. `make_host_record` describes the host. The arguments outlive
   // this object.
-  RecoveryService(KeyValueStore& etcd, metadata::GenerationGuard& guard, const StoreSet& stores,
+  RecoveryService(KeyValueStore& etcd, metadata::GenerationGuard& guard,
+                  const metadata::HostDirectory& hosts, const StoreSet& stores,
                   Callback<proto::HostRecord()> make_host_record)
       : etcd_(etcd),
         guard_(guard),
+        hosts_(hosts),
         stores_(stores),
         make_host_record_(std::move(make_host_record)) {}
 
@@ -30,6 +33,7 @@ class RecoveryService {
 
   KeyValueStore& etcd_;
   metadata::GenerationGuard& guard_;
+  const metadata::HostDirectory& hosts_;
   const StoreSet& stores_;
   Callback<proto::HostRecord()> make_host_record_;
   Lifetime lifetime_;

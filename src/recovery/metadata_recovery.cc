@@ -67,7 +67,7 @@ void MetadataRecovery::collect_inventories() {
   proto::InventoryRequest request;
   request.set_next_generation(generation_);
   for (const auto& [host, address] : addresses_) {
-    if (options_.lost_hosts.contains(host) || inventories_.contains(host)) continue;
+    if (options_.declarations.lost_hosts.contains(host) || inventories_.contains(host)) continue;
     ++pending_count_;
     channels_.get_channel(host).call(rpc::kGetInventory, request, kInventoryTimeout,
                                      [this, host](absl::StatusOr<proto::Inventory> inventory) {
@@ -88,7 +88,8 @@ void MetadataRecovery::finish_round() {
   if (std::exchange(previous_host_count_, inventories_.size()) != inventories_.size()) {
     return timer_.start(kRoundInterval, [this] { start_round(); });
   }
-  rebuilt_ = rebuild_metadata(etcd_, options_.backup, inventories_, generation_);
+  rebuilt_ =
+      rebuild_metadata(etcd_, options_.backup, inventories_, generation_, options_.declarations);
   if (const std::string missing = describe_missing_hosts(); !missing.empty()) {
     return retry_round(absl::FailedPreconditionError(
         "start these hosts, or pass --lost HOST for each that will not return:" + missing));
@@ -110,7 +111,7 @@ std::string MetadataRecovery::describe_missing_hosts() const {
   }
   std::string text;
   for (const auto& [host, status] : failures) {
-    if (status.ok() || options_.lost_hosts.contains(host)) continue;
+    if (status.ok() || options_.declarations.lost_hosts.contains(host)) continue;
     text += fmt::format("\n  {}: {}", host, std::string(status.message()));
   }
   return text;

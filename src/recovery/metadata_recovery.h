@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 #include <string>
 
 #include "recovery/rebuild.h"
@@ -10,8 +9,8 @@
 namespace remora::recovery {
 
 struct RecoveryOptions {
-  Snapshot backup;                   // May be empty.
-  std::set<std::string> lost_hosts;  // The recovery does not ask them.
+  Snapshot backup;  // May be empty.
+  Declarations declarations;
   bool skips_unrecoverable = false;  // Otherwise an unrecoverable volume is an error.
   bool is_dry_run = false;
 };

@@ -6,8 +6,9 @@
 #include "metadata/host_stores.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
+#include "recovery/survey_scope.h"
+#include "recovery/volume_remains.h"
 #include "replication/owner/record_changes.h"
-#include "replication/protocol/stored_record.h"
 
 namespace remora::recovery {
 namespace {
@@ -21,64 +22,34 @@ bool is_volume_key(const std::string& key) {
          (key.starts_with(metadata::kOrderPrefix) && key != metadata::kGenerationKey);
 }
 
-// What has survived of one volume.
-struct Remains {
-  struct Replica {
-    const std::string* host;
-    const proto::Inventory::Replica* state;
-  };
-
-  void add_record(const proto::VersionedRecord& copy) {
-    size_bytes = std::max(size_bytes, copy.record().size_bytes());
-    if (is_newer_record(copy, newest)) newest = copy;
-  }
-
-  proto::VersionedRecord newest;
-  uint64_t size_bytes = 0;
-  std::vector<Replica> replicas;  // Those without a tombstone.
-};
-
-// False if version 0.1.0 has changed the volume without telling its replicas.
-bool is_record_sufficient(const Remains& volume) {
-  const proto::VolumeRecord& record = volume.newest.record();
-  return std::ranges::all_of(volume.replicas, [&](const Remains::Replica& replica) {
-    const proto::Inventory::Replica& state = *replica.state;
-    return Epoch(state.last_written_epoch()) <= get_last_writable_epoch(record) &&
-           (state.has_record() || state.commit_point() + state.last_written_epoch() == 0 ||
-            metadata::find_member(record, ReplicaId(state.id())) != nullptr);
-  });
-}
-
-// Members are not told of a detach, but they have its release.
-void apply_committed_detach(proto::VolumeRecord& record, const Remains& volume) {
-  for (const auto& [host, state] : volume.replicas) {
-    const proto::Release& release = state->release();
-    if (record.has_attachment() && record.epoch() == record.opened_epoch() &&
-        release.epoch() == record.epoch() && release.successor_id() == 0 &&
-        release.sequence() <= state->commit_point()) {
-      record_detach(record, Sequence(release.sequence()), /*needs_repair=*/true);
-    }
-  }
+template <class Predicate>
+void remove_members(proto::VolumeRecord& record, Predicate is_removed) {
+  auto& members = *record.mutable_members();
+  members.erase(std::remove_if(members.begin(), members.end(), is_removed), members.end());
 }
 
 class Rebuild {
  public:
-  Rebuild(const Snapshot& etcd, const Snapshot& backup, const Inventories& inventories)
-      : etcd_(etcd), inventories_(inventories) {
+  Rebuild(const Snapshot& etcd, const Snapshot& backup, const Inventories& inventories,
+          const Declarations& declarations)
+      : etcd_(etcd), inventories_(inventories), declarations_(declarations) {
     add_snapshot(etcd);
     add_snapshot(backup);
     for (const auto& [host, inventory] : inventories) add_inventory(host, inventory);
+    add_absent_hosts(backup);
   }
 
   RebuiltMetadata finish(uint64_t generation) && {
     result_.report.set_generation(generation != 0 ? generation : last_generation_ + 1);
     result_.report.set_host_count(inventories_.size());
+    result_.report.mutable_unsurveyed_hosts()->Add(scope_.get_unsurveyed_hosts().begin(),
+                                                   scope_.get_unsurveyed_hosts().end());
     // A name's volumes have existed one after the other, so the newest one keeps it.
     std::vector<std::pair<VolumeId, const Remains*>> volumes;
     volumes.reserve(volumes_.size());
     for (const auto& [id, volume] : volumes_) volumes.emplace_back(id, &volume);
     std::ranges::sort(volumes, std::greater(), [](const auto& entry) {
-      return std::pair(entry.second->newest.revision(), entry.first);
+      return std::pair(entry.second->get_newest_copy().revision(), entry.first);
     });
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
     result_.values.try_emplace(metadata::kLastDeletionKey);
@@ -116,14 +87,29 @@ class Rebuild {
     result_.values[metadata::get_host_key(host)] = metadata::encode_value(record);
     // It may lack a store that is newer than the backup, which the next boot would erase.
     result_.obsolete_keys.insert(metadata::get_watermark_key(host));
-    store_ids_.insert(inventory.store_ids().begin(), inventory.store_ids().end());
-    deleted_replica_ids_.insert(inventory.deleted_replica_ids().begin(),
-                                inventory.deleted_replica_ids().end());
+    scope_.add_inventory(host, inventory);
     for (const proto::Inventory::Replica& replica : inventory.replicas()) {
       note_generation(metadata::get_generation(Epoch(replica.promised_epoch())));
       if (has_tombstone(host, replica.id())) continue;
-      volumes_[VolumeId(replica.volume_id())].replicas.push_back({&host, &replica});
+      volumes_[VolumeId(replica.volume_id())].add_replica({&host, &replica});
       if (replica.has_record()) add_record(replica.record());
+    }
+  }
+
+  void add_absent_hosts(const Snapshot& backup) {
+    for (const std::string& host : declarations_.lost_hosts) scope_.add_lost_host(host);
+    for (const auto& [host, inventory] : inventories_) {
+      result_.named_hosts.insert(inventory.registered_hosts().begin(),
+                                 inventory.registered_hosts().end());
+    }
+    for (const std::string& host : result_.named_hosts) scope_.add_registered_host(host);
+    for (const Snapshot* snapshot : {&etcd_, &backup}) {
+      for (const auto& [key, entry] : *snapshot) {
+        if (!key.starts_with(metadata::kHostPrefix)) continue;
+        // A record without an address is from add_host(), so it shows no list to be complete.
+        const auto host = metadata::decode_value<proto::HostRecord>(entry);
+        if (host.ok() && !host->address().empty()) scope_.add_registered_host(host->name());
+      }
     }
   }
 
@@ -140,31 +126,64 @@ class Rebuild {
   bool has_tombstone(const std::string& host, uint64_t replica_id) const {
     return result_.values.contains(metadata::get_tombstone_key(host, ReplicaId(replica_id)));
   }
+  bool has_tombstone(const proto::Member& member) const {
+    return has_tombstone(member.host(), member.replica_id());
+  }
 
   void rebuild_volume(VolumeId id, const Remains& volume) {
-    proto::VolumeRecord record = volume.newest.record();
-    if (!is_record_sufficient(volume)) {
+    proto::VolumeRecord record = volume.make_record();
+    const proto::VersionedRecord& source = volume.get_newest_copy();
+    if (!volume.is_record_sufficient()) {
       return result_.report.add_unrecoverable_volumes(
           record.name().empty() ? fmt::format("{:016x}", id) : record.name());
     }
-    if (!volume.newest.has_record()) return;  // Its replicas are empty.
-    update_members(record, volume);
-    if (is_deleted(record, volume)) return result_.report.add_deleted_volumes(record.name());
+    if (!source.has_record()) return;  // Its replicas are empty.
+    std::optional<proto::MissingProof> missing_proof = scope_.find_missing_data_proof(source);
+    remove_members(record, [&](const auto& member) { return has_tombstone(member); });
+    if (is_deleted(record, volume)) {
+      return missing_proof ? result_.report.add_omitted_volumes(record.name())
+                           : result_.report.add_deleted_volumes(record.name());
+    }
     if (has_name(record)) {
       record.set_name(fmt::format("{}.{:016x}", record.name().substr(0, kRenamedPrefixLength), id));
       result_.report.add_renamed_volumes(record.name());
     }
-    if (record.opened_epoch() != 0 && std::ssize(volume.replicas) < kCopyCount) {
+    if (record.opened_epoch() != 0 && std::ssize(volume.get_replicas()) < kCopyCount) {
       result_.report.add_incomplete_volumes(record.name());
     }
-    record.set_size_bytes(volume.size_bytes);
-    apply_committed_detach(record, volume);
-    // With an attachment, this is the record of a takeover that has only claimed its epoch.
-    record.set_epoch(metadata::get_first_epoch(result_.report.generation()).value());
-    if (!record.has_attachment() && record.opened_epoch() != 0) {
-      record.set_opened_epoch(record.epoch());
+    const bool is_accepted = declarations_.accepted_volumes.contains(record.name());
+    if (missing_proof && is_accepted && abandon_unsurveyed_members(record)) missing_proof.reset();
+    if (!missing_proof) {
+      apply_last_removal(record);
+      volume.apply_later_changes(record);
+      add_tombstones(record, volume);
+      if (!is_accepted) missing_proof = scope_.find_missing_attachment_proof(record);
     }
-    add_keys(record, volume);
+    if (missing_proof) mark_unproven(record, *std::move(missing_proof), source.revision());
+    // With an attachment, this is the record of a takeover that has only claimed its epoch.
+    // `opened_epoch` stays, so a copy with a later one outranks this record, and refuses it.
+    record.set_epoch(metadata::get_first_epoch(result_.report.generation()).value());
+    add_keys(record);
+  }
+
+  void mark_unproven(proto::VolumeRecord& record, proto::MissingProof proof, Revision revision) {
+    proof.set_source_revision(revision);
+    proof.set_source_epoch(record.epoch());
+    proto::RecoveryReport::UnprovenVolume& entry = *result_.report.add_unproven_volumes();
+    entry.set_name(record.name());
+    *entry.mutable_missing_proof() = proof;
+    *record.mutable_missing_proof() = std::move(proof);
+  }
+
+  // Such a member may hold other writes under the sequences that the volume will now reuse. Fails
+  // if they are on three hosts, because the others may then lack any write of the past.
+  bool abandon_unsurveyed_members(proto::VolumeRecord& record) const {
+    if (std::ssize(scope_.list_unsurveyed_members(record)) >= kCopyCount) return false;
+    const auto is_unsurveyed = [&](const auto& member) { return !scope_.is_surveyed(member); };
+    if (std::ranges::all_of(record.members(), is_unsurveyed)) return false;
+    remove_members(record, is_unsurveyed);
+    for (proto::Member& member : *record.mutable_members()) member.set_is_excluded(false);
+    return true;
   }
 
   // A removal waits until three hosts have stored the record before it, so the newest record lacks
@@ -173,29 +192,9 @@ class Rebuild {
   void apply_last_removal(proto::VolumeRecord& record) const {
     std::vector<ReplicaId> ids;
     for (const proto::Member& member : record.members()) {
-      if (deleted_replica_ids_.contains(member.replica_id())) ids.emplace_back(member.replica_id());
+      if (scope_.has_deletion_marker(member)) ids.emplace_back(member.replica_id());
     }
     if (ids.size() == 1 && record.members_size() > kCopyCount) remove_member(record, ids.front());
-  }
-
-  void update_members(proto::VolumeRecord& record, const Remains& volume) const {
-    for (const auto members = record.members(); const proto::Member& member : members) {
-      if (has_tombstone(member.host(), member.replica_id())) {
-        remove_member(record, ReplicaId(member.replica_id()));
-      }
-    }
-    apply_last_removal(record);
-    for (proto::Member& member : *record.mutable_members()) {
-      // A host that has booted without its current watermark may repeat a boot count.
-      member.set_boot_count(0);
-      // A spare that an unfinished takeover has promoted refuses trims for good.
-      if (member.role() == proto::ROLE_SPARE &&
-          std::ranges::any_of(volume.replicas, [&](const Remains::Replica& replica) {
-            return replica.state->id() == member.replica_id() && replica.state->is_promoted();
-          })) {
-        member.set_role(proto::ROLE_INCOMING);
-      }
-    }
   }
 
   bool has_name(const proto::VolumeRecord& record) const {
@@ -204,25 +203,39 @@ class Rebuild {
 
   // A volume that has been attached has three replicas, and one that has not has no data.
   bool is_deleted(const proto::VolumeRecord& record, const Remains& volume) const {
-    if (!volume.replicas.empty()) return false;
+    if (!volume.get_replicas().empty()) return false;
     if (record.opened_epoch() == 0) return has_name(record) || record.members_size() < kCopyCount;
     return std::ranges::count_if(record.members(), [&](const proto::Member& member) {
-             return !store_ids_.contains(member.store_id());
+             return !scope_.has_store(member);
            }) < kCopyCount;
   }
 
-  void add_keys(const proto::VolumeRecord& record, const Remains& volume) {
+  // A replica stores a record that lists it before it counts, so a newer one has removed those that
+  // it omits. One that is ahead of every member contradicts that, and is left to its host's
+  // OrphanCollector.
+  void add_tombstones(const proto::VolumeRecord& record, const Remains& volume) {
+    const auto is_listed = [&](const proto::Inventory::Replica& state) {
+      return metadata::find_member(record, ReplicaId(state.id())) != nullptr;
+    };
+    uint64_t commit_point = 0;
+    for (const auto& [host, state] : volume.get_replicas()) {
+      if (is_listed(*state)) commit_point = std::max(commit_point, state->commit_point());
+    }
+    proto::Tombstone tombstone;
+    tombstone.set_volume_id(record.id());
+    for (const auto& [host, state] : volume.get_replicas()) {
+      if (is_listed(*state) || state->commit_point() > commit_point) continue;
+      result_.values[metadata::get_tombstone_key(*host, ReplicaId(state->id()))] =
+          metadata::encode_value(tombstone);
+    }
+  }
+
+  void add_keys(proto::VolumeRecord& record) {
+    // A host that has booted without its current watermark may repeat a boot count.
+    for (proto::Member& member : *record.mutable_members()) member.set_boot_count(0);
     result_.report.set_volume_count(result_.report.volume_count() + 1);
     for (Transaction::Put& put : metadata::make_volume_transaction({}, &record).puts) {
       result_.values[put.key] = std::move(put.value);
-    }
-    // A replica stores a record that lists it before it counts, so a newer one has removed these.
-    proto::Tombstone tombstone;
-    tombstone.set_volume_id(record.id());
-    for (const auto& [host, state] : volume.replicas) {
-      const ReplicaId id(state->id());
-      if (metadata::find_member(record, id) != nullptr) continue;
-      result_.values[metadata::get_tombstone_key(*host, id)] = metadata::encode_value(tombstone);
     }
     for (const proto::Member& member : record.members()) add_host(member.host());
     add_host(record.attachment().host());
@@ -231,7 +244,8 @@ class Rebuild {
 
   // The placement service replaces the members of a lost host only if the host has a record.
   void add_host(const std::string& name) {
-    if (name.empty() || !result_.named_hosts.insert(name).second) return;
+    if (name.empty()) return;
+    result_.named_hosts.insert(name);
     if (inventories_.contains(name) || etcd_.contains(metadata::get_host_key(name))) return;
     proto::HostRecord host;
     host.set_name(name);
@@ -240,9 +254,9 @@ class Rebuild {
 
   const Snapshot& etcd_;
   const Inventories& inventories_;
+  const Declarations& declarations_;
   uint64_t last_generation_ = 0;
-  std::set<uint64_t> store_ids_;  // Of the inventories.
-  std::set<uint64_t> deleted_replica_ids_;
+  SurveyScope scope_;
   std::map<VolumeId, Remains> volumes_;
   RebuiltMetadata result_;
 };
@@ -250,8 +264,9 @@ class Rebuild {
 }  // namespace
 
 RebuiltMetadata rebuild_metadata(const Snapshot& etcd, const Snapshot& backup,
-                                 const Inventories& inventories, uint64_t generation) {
-  return Rebuild(etcd, backup, inventories).finish(generation);
+                                 const Inventories& inventories, uint64_t generation,
+                                 const Declarations& declarations) {
+  return Rebuild(etcd, backup, inventories, declarations).finish(generation);
 }
 
 }  // namespace remora::recovery

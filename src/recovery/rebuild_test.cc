@@ -5,6 +5,7 @@
 
 #include "metadata/generation.h"
 #include "metadata/keys.h"
+#include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 
 namespace remora::recovery {
@@ -66,7 +67,7 @@ class RebuildTest : public testing::Test {
       snapshot[put.key] = {put.key, put.value, copy.revision()};
     }
   }
-  void rebuild() { result = rebuild_metadata(etcd, backup, inventories, 0); }
+  void rebuild() { result = rebuild_metadata(etcd, backup, inventories, 0, declarations); }
   proto::VolumeRecord get_record(uint64_t id) const {
     const std::string key = metadata::get_volume_key(VolumeId(id));
     return *metadata::decode_value<proto::VolumeRecord>({key, result.values.at(key), 1});
@@ -79,6 +80,7 @@ class RebuildTest : public testing::Test {
   Snapshot etcd;
   Snapshot backup;
   Inventories inventories;
+  Declarations declarations;
   RebuiltMetadata result;
 };
 
@@ -183,6 +185,128 @@ TEST_F(RebuildTest, LeavesAVolumeAloneIfItsReplicasKnowMoreThanItsRecord) {
   EXPECT_THAT(result.report.unrecoverable_volumes(), ElementsAre("db", "0000000000000002"));
   EXPECT_EQ(result.report.volume_count(), 0);
   EXPECT_FALSE(has_tombstone(2, 0));
+}
+
+class PartialRebuildTest : public RebuildTest {
+ protected:
+  void lose_hosts(std::initializer_list<int> indexes) {
+    for (const int index : indexes) {
+      inventories.erase(get_host_name(index));
+      declarations.lost_hosts.insert(get_host_name(index));
+    }
+    for (const std::string& host : declarations.lost_hosts) {
+      inventories.begin()->second.add_registered_hosts(host);
+    }
+  }
+  // Makes the result the content of etcd.
+  void open_generation() {
+    etcd.clear();
+    const Revision revision = metadata::tag_revision(result.report.generation(), 2);
+    for (const auto& [key, value] : result.values) etcd[key] = {key, value, revision};
+  }
+  static proto::VersionedRecord make_detached_record(Revision revision,
+                                                     std::initializer_list<int> host_indexes) {
+    proto::VersionedRecord copy = make_record(1, revision, host_indexes);
+    copy.mutable_record()->clear_attachment();
+    return copy;
+  }
+};
+
+// L5.
+TEST_F(PartialRebuildTest, UnprovenRecordDeletesNothingAndKeepsItsRank) {
+  add_replica(0, make_detached_record(10, {0, 1, 2}));
+  add_replica(3, make_detached_record(5, {0, 1, 3}));
+  const Inventories all_inventories = inventories;
+  lose_hosts({1, 2, 4});
+  rebuild();
+  EXPECT_THAT(get_record(1).missing_proof().awaited_hosts(), ElementsAre("host1", "host2"));
+  EXPECT_THAT(result.report.unsurveyed_hosts(), ElementsAre("host1", "host2", "host4"));
+  EXPECT_FALSE(has_tombstone(1, 3));
+
+  open_generation();
+  inventories = all_inventories;
+  declarations = {};
+  add_replicas(make_detached_record(20, {1, 2, 4}));
+  rebuild();
+  EXPECT_FALSE(get_record(1).has_missing_proof());
+  EXPECT_EQ(get_record(1).members(2).host(), "host4");
+  EXPECT_FALSE(has_tombstone(1, 4));
+}
+
+// L5.
+TEST_F(PartialRebuildTest, DetachedRecordKeepsItsOpenedEpoch) {
+  add_replicas(make_detached_record(10, {0, 1, 2}));
+  rebuild();
+  EXPECT_EQ(get_record(1).opened_epoch(), 1);
+}
+
+// L5: version 0.4.0 raised the opened epoch of an outdated record.
+TEST_F(PartialRebuildTest, ReplicaAheadOfEveryMemberGetsNoTombstone) {
+  add_replicas(make_detached_record(20, {0, 1, 2}));
+  add_replica(3, make_record(1, 10, {2, 3, 4})).set_commit_point(6);
+  rebuild();
+  EXPECT_FALSE(has_tombstone(1, 3));
+}
+
+// L7.
+TEST_F(PartialRebuildTest, DataIsProvenByAllMembersOrByAllHostsButTwo) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  lose_hosts({3, 5});
+  rebuild();
+  EXPECT_FALSE(get_record(1).has_missing_proof());
+
+  add_replicas(make_record(2, 20, {0, 1, 2}));
+  inventories["host4"].mutable_host()->add_store_ids(99);  // It could not be read.
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  EXPECT_FALSE(get_record(2).has_missing_proof());
+}
+
+// L7.
+TEST_F(PartialRebuildTest, AbsentHostsCannotBeCountedWithoutAListOfHosts) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  inventories.erase("host3");
+  declarations.lost_hosts = {"host3"};
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  open_generation();
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+}
+
+TEST_F(PartialRebuildTest, AcceptanceAbandonsMembersOnAtMostTwoHosts) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  declarations.accepted_volumes = {"db"};
+  lose_hosts({2, 3, 4});
+  rebuild();
+  EXPECT_FALSE(get_record(1).has_missing_proof());
+  EXPECT_EQ(get_record(1).members_size(), 2);
+  EXPECT_FALSE(has_tombstone(1, 2));
+
+  lose_hosts({1});
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  EXPECT_EQ(get_record(1).members_size(), 4);
+}
+
+// L28.
+TEST_F(PartialRebuildTest, AttachmentIsUnprovenIfTheAbsentMembersSufficeForATakeover) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  lose_hosts({2, 3});
+  rebuild();
+  EXPECT_TRUE(get_record(1).missing_proof().is_data_current());
+}
+
+// N6.
+TEST_F(PartialRebuildTest, VolumeThatMayHaveMovedToAbsentHostsIsNotReportedAsDeleted) {
+  add_keys(backup, make_record(1, 10));
+  for (const int index : {0, 1, 2}) {
+    inventories[get_host_name(index)].add_deleted_replica_ids(get_replica_id(1, index));
+  }
+  lose_hosts({3, 4, 5});
+  rebuild();
+  EXPECT_THAT(result.report.omitted_volumes(), ElementsAre("db"));
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre());
 }
 
 TEST_F(RebuildTest, ChoosesAGenerationAboveAnUnfinishedSeal) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/status_macros.h"
+#include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
 #include "replication/owner/stream_end.h"
@@ -49,6 +50,7 @@ absl::StatusOr<Survivor> inspect_member(ReplicaReader& reader, const proto::Volu
 // Each acknowledged write is on three hosts. An unconfirmed survivor may have been rolled back, and
 // the record bounds the writes that counted an excluded member.
 bool may_lack_later_writes(const SalvageSurvey& survey) {
+  if (!metadata::is_data_proven(survey.record)) return true;
   std::set<std::string> hosts;
   for (const auto& [member, cause] : survey.missing_members) {
     if (!member.is_excluded()) hosts.insert(member.host());

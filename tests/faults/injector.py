@@ -186,8 +186,14 @@ class Injector:
     def _erase_etcd(self, name: str, generator: random.Random) -> None:
         def try_recover() -> str:
             try:
-                logging.info("recovered: %s",
-                             self._cluster.run(f"metadata recover --backup {self._backup_path}"))
+                command = f"metadata recover --backup {self._backup_path}"
+                report = self._cluster.run(command)
+                logging.info("recovered: %s", report)
+                # Two lost disks can leave the attachment unproven, but never the data.
+                assert not any(volume["may_lack_later_writes"]
+                               for volume in report["unproven_volumes"]), report
+                if names := ",".join(volume["name"] for volume in report["unproven_volumes"]):
+                    self._cluster.run(f"{command} --accept-unproven {names}")
             except CommandError as error:
                 logging.info("no recovery: %s", str(error).strip())
                 return str(error)

@@ -50,7 +50,8 @@ void check_host(Context context, const proto::VolumeRecord& record, const std::s
 }  // namespace
 
 void check_unserved(Context context, const proto::VolumeRecord& record, StatusCallback done) {
-  if (!has_guest(record)) return done(absl::OkStatus());
+  // No host acts on an unproven record, and the claim that ends that state changes it.
+  if (!has_guest(record) || record.has_missing_proof()) return done(absl::OkStatus());
   check_host(context, record, record.attachment().host(),
              [context, record, done = std::move(done)](const absl::Status& status) mutable {
                if (!status.ok() || !record.has_successor()) return done(status);

@@ -4,6 +4,7 @@
 #include "metadata/keys.h"
 #include "metadata/names.h"
 #include "metadata/serials.h"
+#include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/unserved_volumes.h"
@@ -162,6 +163,9 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
       return done(absl::FailedPreconditionError(
           fmt::format("an import or restore has completed volume '{}'", record.name())));
     }
+    if (record.has_missing_proof() && !deletion.is_forced) {
+      return done(metadata::check_record_is_proven(record));
+    }
     if (has_guest(record) && !deletion.is_forced) {
       return done(absl::FailedPreconditionError(
           fmt::format("volume '{}' is attached to host '{}'; detach it first, or pass --force if "
@@ -237,7 +241,12 @@ void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
 
 void VolumeCommands::find_volume_sources(const proto::VolumeSourcesRequest& request,
                                          ResultCallback<proto::VolumeSources> done) {
-  placement::find_volume_sources(context_, request.name(), std::move(done));
+  auto reply_if_proven = [](const proto::VolumeSources& sources, auto done) {
+    const absl::Status status = metadata::check_record_is_proven(sources.record());
+    status.ok() ? done(sources) : done(status);
+  };
+  placement::find_volume_sources(context_, request.name(),
+                                 on_success(std::move(done), reply_if_proven));
 }
 
 void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& request,

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/volume_listing.h"
@@ -38,6 +39,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   void handle_record(const VersionedVolume& volume) {
     proto::VolumeRecord next = volume.record;
     absl::Status status = check_volume_id(next, update_.volume_id());
+    status.Update(metadata::check_record_is_proven(next));
     if (attempt_count_ == 0) initial_limits_version_ = next.limits_version();
     if (next.limits_version() != initial_limits_version_) needs_new_limits_version_ = false;
     if (status.ok()) status = metadata::apply_update(next, update_);

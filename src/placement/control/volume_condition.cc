@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include "metadata/unproven_records.h"
+
 namespace remora::placement {
 namespace {
 
@@ -57,6 +59,7 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
       [](const MemberView& member) { return member.is_reachable && !member.host->has_grant(); });
 
   const auto select_type = [&]() -> const ConditionType* {
+    if (record.has_missing_proof()) return &kVolumeStalled;
     if (find_down_guest_host(context, record) != nullptr) return &kVolumeOwnerDown;
     if (layout.is_stalled() || layout.is_takeover_waiting()) return &kVolumeStalled;
     if (online_count < kCopyCount - 1) return &kVolumeCopiesCritical;
@@ -88,6 +91,9 @@ std::string describe_down_owner(const std::string& host) {
 std::string describe_condition(Context context, const VolumeLayout& layout,
                                const VolumeCondition& condition, const std::string& wait_reason) {
   const proto::VolumeRecord& record = layout.get_record();
+  if (const absl::Status status = metadata::check_record_is_proven(record); !status.ok()) {
+    return std::string(status.message());
+  }
   const HostView* down_host = find_down_guest_host(context, record);
   if (down_host != nullptr && wait_reason.empty()) return describe_down_owner(down_host->name);
   if (condition.is_stalled()) return wait_reason;  // It names the same hosts.

@@ -4,11 +4,25 @@
 #include <tuple>
 
 namespace remora {
+namespace {
+
+bool is_claim(const proto::VolumeRecord& record) {
+  return record.has_attachment() && record.opened_epoch() < record.epoch();
+}
+
+void keep_latest_claim(const proto::VolumeRecord& record, proto::VersionedRecord& merged) {
+  if (is_claim(record) && record.opened_epoch() == merged.record().opened_epoch() &&
+      record.epoch() > std::max(merged.record().epoch(), merged.claim().epoch())) {
+    *merged.mutable_claim() = record;
+  }
+}
+
+}  // namespace
 
 bool is_newer_record(const proto::VersionedRecord& first, const proto::VersionedRecord& second) {
   const auto get_rank = [](const proto::VersionedRecord& copy) {
     const proto::VolumeRecord& record = copy.record();
-    const bool is_open = record.opened_epoch() != 0 && record.opened_epoch() == record.epoch();
+    const bool is_open = record.opened_epoch() != 0 && !is_claim(record);
     return std::tuple(record.opened_epoch(), is_open, copy.revision());
   };
   return get_rank(first) > get_rank(second);
@@ -32,16 +46,23 @@ proto::VersionedRecord decode_label(const std::string& label) {
   return copy;
 }
 
-void store_record(Replica& replica, const proto::VersionedRecord& copy) {
-  replica.grow(get_chunk_count(copy.record().size_bytes()));
-  const proto::VersionedRecord stored = load_record(replica);
+proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
+                                     const proto::VersionedRecord& copy) {
   const bool is_newer = is_newer_record(copy, stored);
   proto::VersionedRecord merged = is_newer ? copy : stored;
-  const proto::Successor& other_successor = (is_newer ? stored : copy).direct_successor();
-  if (other_successor.reserved_epoch() > merged.record().opened_epoch()) {
-    *merged.mutable_direct_successor() = other_successor;
+  const proto::VersionedRecord& older = is_newer ? stored : copy;
+  if (older.direct_successor().reserved_epoch() > merged.record().opened_epoch()) {
+    *merged.mutable_direct_successor() = older.direct_successor();
   }
-  const std::string label = merged.SerializeAsString();
+  keep_latest_claim(older.record(), merged);
+  keep_latest_claim(older.claim(), merged);
+  return merged;
+}
+
+void store_record(Replica& replica, const proto::VersionedRecord& copy) {
+  if (copy.record().has_missing_proof()) return;
+  replica.grow(get_chunk_count(copy.record().size_bytes()));
+  const std::string label = merge_records(load_record(replica), copy).SerializeAsString();
   if (!label.empty() && label != replica.get_label()) replica.set_label(label);
 }
 

@@ -20,8 +20,12 @@ proto::VersionedRecord decode_label(const std::string& label);
 inline proto::VersionedRecord load_record(const Replica& replica) {
   return decode_label(replica.get_label());
 }
-// Replaces an older copy, and grows the replica to the record's size. A direct successor stays
-// until a copy without one has reached its epoch.
+// Returns the newer copy, with the latest claim that either has. A direct successor stays until a
+// copy without one has reached its epoch.
+proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
+                                     const proto::VersionedRecord& copy);
+// Merges `copy` into the label, and grows the replica to the record's size. Ignores a record with
+// `missing_proof`, which may be older than the stored one whatever its revision.
 void store_record(Replica& replica, const proto::VersionedRecord& copy);
 void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
 

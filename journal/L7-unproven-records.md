@@ -1,0 +1,27 @@
+# L7: a recovery without three hosts served older data
+
+**Found by** an independent model tester who followed up earlier leads.
+
+**Symptom.** The answering members had missed a change of membership. After `recover --lost`, reads returned older
+data, also once the hosts were back, and `salvage` reported a complete copy.
+
+**Cause.** The rebuild took the newest record that it found as current. That holds only with at most two hosts unseen.
+
+**Fix.** `SurveyScope` requires a proof: all members seen, or all hosts but two. Hosts are counted from `--lost`, etcd,
+the backup and the running daemons' caches, and a list that lacks a member's host counts as no list. Any other record
+gets `missing_proof`. No host acts on it, commands and exports are refused, and `status` names the awaited hosts.
+`--accept-unproven` is the operator's declaration. It removes the unseen members, which may hold other data under the
+sequences that the volume reuses.
+
+"All members seen" was no proof at first: an owner that reached none of them could commit on three new spares. A new
+member now counts only once an earlier one has stored its listing.
+
+**Cost.** With three hosts absent, each volume with a member on one of them waits for a second recovery or the
+declaration. Writes wait while the owner reaches no earlier member.
+
+**Tests.** `test_partial_recovery.py`, `PartialRebuildTest`, and `NewMembersCountOnlyOnceAnEarlierMemberKnowsOfThem`.
+
+**Rejected.** Letting the takeover wait for the absent members: its heartbeats create replicas and close epochs from
+the outdated record, and within one epoch no member refuses it.
+
+**Remains.** A host that no list and no `--lost` names cannot be counted; docs/recovery.md says so.

@@ -1,0 +1,85 @@
+#include "recovery/survey_scope.h"
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace remora::recovery {
+namespace {
+
+// Bounds the size of a record.
+constexpr int kMaxAwaitedHostCount = 16;
+
+proto::MissingProof make_missing_proof(const std::set<std::string>& hosts, bool is_data_current) {
+  proto::MissingProof proof;
+  proof.set_is_data_current(is_data_current);
+  for (const std::string& host : hosts) {
+    if (proof.awaited_hosts_size() == kMaxAwaitedHostCount) break;
+    proof.add_awaited_hosts(host);
+  }
+  return proof;
+}
+
+}  // namespace
+
+void SurveyScope::add_inventory(const std::string& host, const proto::Inventory& inventory) {
+  registered_hosts_.insert(host);
+  store_ids_.insert(inventory.store_ids().begin(), inventory.store_ids().end());
+  deleted_replica_ids_.insert(inventory.deleted_replica_ids().begin(),
+                              inventory.deleted_replica_ids().end());
+  for (const uint64_t id : inventory.host().store_ids()) {
+    if (!store_ids_.contains(id)) unsurveyed_hosts_.insert(host);
+  }
+}
+
+void SurveyScope::add_registered_host(const std::string& host) {
+  if (registered_hosts_.insert(host).second) unsurveyed_hosts_.insert(host);
+}
+
+std::set<std::string> SurveyScope::list_unsurveyed_members(
+    const proto::VolumeRecord& record) const {
+  std::set<std::string> hosts;
+  for (const proto::Member& member : record.members()) {
+    if (!is_surveyed(member)) hosts.insert(member.host());
+  }
+  return hosts;
+}
+
+// A write that depends on a newer record needs that record on three hosts, and on a member of the
+// record before it. So all members are a proof, and so are all hosts but two.
+std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
+    const proto::VersionedRecord& newest) const {
+  std::set<std::string> hosts = list_unsurveyed_members(newest.record());
+  hosts.merge(list_unsurveyed_members(newest.claim()));
+  if (hosts.empty()) return std::nullopt;
+  // Lists that lack one host may lack any number.
+  const bool are_hosts_known = std::ranges::all_of(
+      hosts, [&](const std::string& host) { return registered_hosts_.contains(host); });
+  std::set<std::string> candidates = unsurveyed_hosts_;
+  std::set<std::string> awaited_hosts;
+  for (const proto::VolumeRecord* record : {&newest.record(), &newest.claim()}) {
+    for (const proto::Member& member : record->members()) {
+      if (!has_store(member)) awaited_hosts.insert(member.host());
+    }
+  }
+  candidates.insert(awaited_hosts.begin(), awaited_hosts.end());
+  if (are_hosts_known && std::ssize(candidates) < kCopyCount) return std::nullopt;
+  // The replacement of a deleted member may be on any host.
+  return make_missing_proof(awaited_hosts == hosts ? awaited_hosts : candidates,
+                            /*is_data_current=*/false);
+}
+
+// A takeover seals all counted hosts but two, and at least one.
+std::optional<proto::MissingProof> SurveyScope::find_missing_attachment_proof(
+    const proto::VolumeRecord& record) const {
+  if (!record.has_attachment() || record.attachment().is_internal()) return std::nullopt;
+  std::set<std::string> surveyed_hosts;
+  for (const proto::Member& member : record.members()) {
+    if (is_surveyed(member) && !member.is_excluded()) surveyed_hosts.insert(member.host());
+  }
+  const std::set<std::string> awaited_hosts = list_unsurveyed_members(record);
+  if (awaited_hosts.empty() || std::ssize(surveyed_hosts) >= kCopyCount) return std::nullopt;
+  return make_missing_proof(awaited_hosts, /*is_data_current=*/true);
+}
+
+}  // namespace remora::recovery

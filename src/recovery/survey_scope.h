@@ -1,0 +1,50 @@
+// Which hosts and stores a recovery has seen, and what that proves about a record.
+// docs/recovery.md has the argument.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "proto/recovery.pb.h"
+
+namespace remora::recovery {
+
+class SurveyScope {
+ public:
+  // Every inventory precedes the other two kinds of host.
+  void add_inventory(const std::string& host, const proto::Inventory& inventory);
+  // `host` is on a list of the cluster's hosts: that of etcd, a backup or a daemon.
+  void add_registered_host(const std::string& host);
+  void add_lost_host(const std::string& host) { unsurveyed_hosts_.insert(host); }
+
+  // Those that are absent, or that could not read a store.
+  const std::set<std::string>& get_unsurveyed_hosts() const { return unsurveyed_hosts_; }
+  bool has_store(const proto::Member& member) const {
+    return store_ids_.contains(member.store_id());
+  }
+  bool has_deletion_marker(const proto::Member& member) const {
+    return deleted_replica_ids_.contains(member.replica_id());
+  }
+  // True if the inventories show the newest record that `member` has stored, if any.
+  bool is_surveyed(const proto::Member& member) const {
+    return has_store(member) && !has_deletion_marker(member);
+  }
+  std::set<std::string> list_unsurveyed_members(const proto::VolumeRecord& record) const;
+
+  // Returns nothing if every acknowledged write is in an epoch and on members of `newest`, the
+  // newest copy that was found.
+  std::optional<proto::MissingProof> find_missing_data_proof(
+      const proto::VersionedRecord& newest) const;
+  // Returns nothing if each takeover from `record` has sealed a surveyed member.
+  std::optional<proto::MissingProof> find_missing_attachment_proof(
+      const proto::VolumeRecord& record) const;
+
+ private:
+  std::set<std::string> registered_hosts_;  // Includes those with an inventory.
+  std::set<std::string> unsurveyed_hosts_;
+  std::set<uint64_t> store_ids_;
+  std::set<uint64_t> deleted_replica_ids_;
+};
+
+}  // namespace remora::recovery

@@ -1,0 +1,86 @@
+#include "recovery/volume_remains.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "metadata/volume_records.h"
+#include "replication/owner/record_changes.h"
+#include "replication/protocol/stored_record.h"
+
+namespace remora::recovery {
+namespace {
+
+// Members are not told of a detach, but they have its release.
+void apply_committed_detach(proto::VolumeRecord& record, const proto::Inventory::Replica& state) {
+  const proto::Release& release = state.release();
+  if (record.has_attachment() && record.epoch() == record.opened_epoch() &&
+      release.epoch() == record.epoch() && release.successor_id() == 0 &&
+      release.sequence() <= state.commit_point()) {
+    record_detach(record, Sequence(release.sequence()), /*needs_repair=*/true);
+  }
+}
+
+// A spare that an unfinished takeover has promoted refuses trims for good.
+void apply_promotion(proto::VolumeRecord& record, const proto::Inventory::Replica& state) {
+  for (proto::Member& member : *record.mutable_members()) {
+    if (member.replica_id() == state.id() && member.role() == proto::ROLE_SPARE &&
+        state.is_promoted()) {
+      member.set_role(proto::ROLE_INCOMING);
+    }
+  }
+}
+
+// A claim has ended the previous attachment, and its takeover may have finished on other members.
+// Only its attachment is used, because it may have been made from an outdated member list.
+void apply_claim(proto::VolumeRecord& record, const proto::VolumeRecord& claim) {
+  if (claim.attachment().id() == record.attachment().id()) return;
+  const bool is_successor =
+      !claim.is_forced() && claim.attachment().id() == claim.successor().attachment().id();
+  if (is_successor) *record.mutable_successor() = claim.successor();
+  if (!is_successor && !claim.is_forced()) return;  // The owner's, which a detach has ended.
+  REMORA_CHECK(claim_epoch(record, claim.attachment(),
+                           is_successor ? ClaimKind::kRecovery : ClaimKind::kForcedAttach)
+                   .ok());
+}
+
+}  // namespace
+
+void Remains::add_record(proto::VersionedRecord copy) {
+  proto::VolumeRecord& record = *copy.mutable_record();
+  // An unproven record keeps the rank of the copy from which it was made.
+  if (record.has_missing_proof()) {
+    copy.set_revision(record.missing_proof().source_revision());
+    record.set_epoch(std::max(record.missing_proof().source_epoch(), record.opened_epoch()));
+    record.clear_missing_proof();
+  }
+  size_bytes_ = std::max(size_bytes_, record.size_bytes());
+  newest_ = merge_records(newest_, copy);
+}
+
+void Remains::add_replica(Replica replica) { replicas_.push_back(replica); }
+
+bool Remains::is_record_sufficient() const {
+  const proto::VolumeRecord& record = newest_.record();
+  return std::ranges::all_of(replicas_, [&](const Replica& replica) {
+    const proto::Inventory::Replica& state = *replica.state;
+    return Epoch(state.last_written_epoch()) <= get_last_writable_epoch(record) &&
+           (state.has_record() || state.commit_point() + state.last_written_epoch() == 0 ||
+            metadata::find_member(record, ReplicaId(state.id())) != nullptr);
+  });
+}
+
+proto::VolumeRecord Remains::make_record() const {
+  proto::VolumeRecord record = newest_.record();
+  record.set_size_bytes(size_bytes_);
+  return record;
+}
+
+void Remains::apply_later_changes(proto::VolumeRecord& record) const {
+  for (const Replica& replica : replicas_) {
+    apply_committed_detach(record, *replica.state);
+    apply_promotion(record, *replica.state);
+  }
+  if (newest_.has_claim()) apply_claim(record, newest_.claim());
+}
+
+}  // namespace remora::recovery

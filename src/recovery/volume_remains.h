@@ -1,0 +1,38 @@
+// What has survived of one volume, and the record that follows from it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "proto/recovery.pb.h"
+
+namespace remora::recovery {
+
+class Remains {
+ public:
+  struct Replica {
+    const std::string* host;
+    const proto::Inventory::Replica* state;
+  };
+
+  // `copy` is from etcd, a backup or a replica.
+  void add_record(proto::VersionedRecord copy);
+  // `replica` has no tombstone.
+  void add_replica(Replica replica);
+
+  const proto::VersionedRecord& get_newest_copy() const { return newest_; }
+  const std::vector<Replica>& get_replicas() const { return replicas_; }
+  // False if version 0.1.0 has changed the volume without telling its replicas.
+  bool is_record_sufficient() const;
+  // Returns the newest record, with the settings of every copy.
+  proto::VolumeRecord make_record() const;
+  // Applies a detach, a claim and promotions that followed the newest record.
+  void apply_later_changes(proto::VolumeRecord& record) const;
+
+ private:
+  proto::VersionedRecord newest_;
+  uint64_t size_bytes_ = 0;
+  std::vector<Replica> replicas_;
+};
+
+}  // namespace remora::recovery

@@ -1,0 +1,202 @@
+"""Recoveries of the metadata that run without some hosts."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from tests.integration.test_recovery import erase_etcd
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import Guest, connect_nbd, create_filled_guest, is_command_complete
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+
+def list_member_hosts(volume, role=None):
+    return sorted(member["host"] for member in volume.get_status()["members"]
+                  if role in (None, member["role"]))
+
+
+def replace_etcd(cluster):
+    erase_etcd(cluster)
+    cluster.restart("etcd")
+
+
+def recover_metadata(cluster, lost_hosts=(), started_hosts=(), options=""):
+    """Also starts `started_hosts`, which may not become ready before the recovery."""
+    command = f"metadata recover {options}" + "".join(f" --lost {host}" for host in lost_hosts)
+    hosts = set(cluster.get_host_names()) - set(lost_hosts)
+
+    def count_hosts():
+        try:
+            return cluster.run(f"{command} --dry-run")["host_count"]
+        except CommandError:
+            return 0
+
+    def are_hosts_up():
+        try:
+            return {host["name"] for host in cluster.run("host list")["hosts"]
+                    if host["is_up"]} >= hosts
+        except CommandError:
+            return False
+
+    with ThreadPoolExecutor(len(hosts)) as executor:
+        restarts = [executor.submit(cluster.restart, host) for host in started_hosts]
+        wait_until(count_hosts, lambda count: count == len(hosts), "every host's inventory")
+        report = cluster.run(command)
+        for restart in restarts:
+            restart.result()
+    wait_until(are_hosts_up, description="the hosts to be up")
+    return report
+
+
+def wait_for_condition(cluster, text):
+    wait_until(lambda: cluster.run("status"),
+               lambda status: text in json.dumps(status["conditions"]), f"a condition with {text}")
+
+
+@pytest.mark.cluster(nodes=6)
+def test_returning_hosts_keep_the_only_copies(cluster):
+    """L6: two members that never created their replicas are no proof of a deletion."""
+    volume = Volume(cluster, "db", 4 * MIB)
+    empty_hosts = [list_member_hosts(volume, role)[-1] for role in ("full", "spare")]
+    cluster.kill(*empty_hosts)
+    guest = Guest(volume)
+    guest.fill()
+    data_hosts = set(list_member_hosts(volume)) - set(empty_hosts)
+    cluster.kill(*data_hosts)
+    cluster.restart(*empty_hosts)
+    replace_etcd(cluster)
+    assert recover_metadata(cluster, data_hosts)["volume_count"] == 0
+
+    cluster.restart(*data_hosts)
+    for host in data_hosts:
+        log = wait_until(lambda: cluster.read_log(host),
+                         lambda log: "is kept" in log or "deleting replica" in log, "the check")
+        assert "deleting replica" not in log
+    assert recover_metadata(cluster)["volume_count"] == 1
+    guest.connect(volume.attach("host0"))
+    guest.check_content()
+
+
+def test_outdated_detached_record_does_not_outrank_the_current_one(cluster, tmp_path):
+    """L5: the backup lacks an epoch and a member."""
+    guest = create_filled_guest(cluster, 4 * MIB)
+    volume = guest.volume
+    volume.run("detach")
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    host = volume.get_hosts_without_copy()[0]
+    guest.connect(volume.attach(host))
+    volume.wait_until_converged()
+    absent_hosts = list_member_hosts(volume)
+    guest.write(0, MIB)
+    cluster.kill(host, *set(absent_hosts) - {host})
+    replace_etcd(cluster)
+    recover_metadata(cluster, absent_hosts, options=f"--backup {tmp_path}/backup")
+    for verb, options in [("export", f"{tmp_path}/db.qcow2"), ("resize", "--size 8MiB"),
+                          ("delete", "")]:
+        with pytest.raises(CommandError, match="is unproven"):
+            volume.run(verb, options)
+
+    assert recover_metadata(cluster, started_hosts=absent_hosts)["unproven_volumes"] == []
+    guest.connect(volume.attach(host))
+    guest.check_content()
+    volume.wait_until_converged()
+
+
+@pytest.fixture
+def outdated_guest(cluster):
+    """Two members miss the last write. The recovery then runs without the three that have it."""
+    guest = create_filled_guest(cluster, 4 * MIB)
+    guest.volume.wait_until_converged()
+    guest.earlier_content = guest.expected.copy()
+    outdated_hosts = [list_member_hosts(guest.volume, role)[-1] for role in ("full", "spare")]
+    cluster.kill(*outdated_hosts)
+    guest.write(0, MIB)
+    guest.absent_hosts = sorted(set(list_member_hosts(guest.volume)) - set(outdated_hosts))
+    guest.remaining_host = outdated_hosts[0]
+    cluster.kill(*guest.absent_hosts)
+    replace_etcd(cluster)
+    recover_metadata(cluster, guest.absent_hosts, started_hosts=outdated_hosts)
+    return guest
+
+
+@pytest.mark.cluster(nodes=6)
+def test_unproven_volume_waits_for_the_absent_hosts(cluster, outdated_guest):
+    """L7."""
+    guest, volume = outdated_guest, outdated_guest.volume
+    with pytest.raises(CommandError, match="unproven: stores on host0, .* may hold later writes"):
+        volume.attach(guest.remaining_host, is_forced=True)
+    wait_for_condition(cluster, "may hold later writes")
+    assert volume.run("salvage", "--dry-run")["may_lack_later_writes"]
+
+    cluster.restart(*guest.absent_hosts)
+    recover_metadata(cluster)
+    guest.connect(volume.attach("host0"))
+    guest.check_content()
+    volume.wait_until_converged()
+
+
+@pytest.mark.cluster(nodes=6)
+def test_accepted_volume_keeps_one_history_when_the_absent_hosts_return(cluster, outdated_guest):
+    guest, volume = outdated_guest, outdated_guest.volume
+    report = recover_metadata(cluster, guest.absent_hosts, options="--accept-unproven db")
+    assert report["unproven_volumes"] == []
+    guest.expected = guest.earlier_content
+    guest.connect(volume.attach(guest.remaining_host, is_forced=True))
+    guest.write(2 * MIB, MIB)
+
+    cluster.restart(*guest.absent_hosts)
+    recover_metadata(cluster)
+    guest.connect(volume.attach("host0", is_forced=True))
+    volume.wait_until_converged()
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=6)
+def test_unproven_volume_is_salvaged_and_deleted(cluster, outdated_guest, tmp_path):
+    volume = outdated_guest.volume
+    assert not volume.run("salvage", f"--output {tmp_path}/db.raw")["is_complete"]
+    assert (tmp_path / "db.raw").read_bytes() == outdated_guest.earlier_content
+    volume.run("delete", "--force")
+    cluster.wait_until_empty(outdated_guest.remaining_host)
+
+
+@pytest.mark.cluster(nodes=4)
+def test_fenced_owner_stays_fenced_if_the_hosts_of_the_takeover_are_lost(cluster):
+    """L28."""
+    guest = create_filled_guest(cluster, 4 * MIB)
+    lost_hosts = [list_member_hosts(guest.volume, role)[-1] for role in ("full", "spare")]
+    other_hosts = sorted(set(cluster.get_host_names()) - set(lost_hosts))
+    # A new epoch has no tail, which a takeover would have to copy to three hosts.
+    guest.volume.run("detach")
+    guest.connect(guest.volume.attach("host0"))
+    cluster.kill(*other_hosts)
+    guest.volume.attach(lost_hosts[0], is_forced=True)
+    cluster.kill(*lost_hosts)
+    cluster.run("dev wipe " + " ".join(lost_hosts))
+    replace_etcd(cluster)
+    recover_metadata(cluster, started_hosts=lost_hosts + other_hosts)
+
+    wait_for_condition(cluster, "may hold a takeover")
+    fenced_handle = connect_nbd(guest.uri)
+    cookie = fenced_handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(MIB)), 0)
+    with pytest.raises(CommandError, match="is unproven"):
+        guest.volume.attach("host0")
+    guest.connect(guest.volume.attach(other_hosts[1], is_forced=True))
+    with pytest.raises(nbd.Error):
+        wait_until(lambda: is_command_complete(fenced_handle, cookie), description="the reply")
+    guest.check_content()
+
+
+def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachment(cluster):
+    guest = create_filled_guest(cluster, 4 * MIB)
+    lost_hosts = guest.volume.get_remote_hosts()
+    replace_etcd(cluster)
+    cluster.kill(*lost_hosts)
+    assert recover_metadata(cluster, lost_hosts)["unproven_volumes"] == [
+        {"name": "db", "may_lack_later_writes": False, "awaited_hosts": lost_hosts}]
+    assert guest.volume.attach("host0", is_forced=True) == guest.uri
+    guest.write()
+    guest.check_content()
