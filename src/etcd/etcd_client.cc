@@ -76,6 +76,62 @@ void EtcdClient::cancel_call(CallId id) {
     set_cancellation_flag(position->second, &PendingCall::is_cancel_requested);
 }
 
+void EtcdClient::monitor_stream(CallId id, std::string probe_key) {
+  pending_calls_.at(id).probe_key = std::move(probe_key);
+  if (endpoints_.size() > 1 && !probe_timer_.is_running()) probe_stream_endpoints();
+}
+
+std::multimap<size_t, EtcdClient::PendingCall*> EtcdClient::list_monitored_streams() {
+  std::multimap<size_t, PendingCall*> streams;
+  const std::scoped_lock lock(mutex_);
+  for (auto& [id, pending] : pending_calls_) {
+    if (!pending.probe_key.empty() && pending.has_sent_headers && pending.endpoint_index)
+      streams.emplace(*pending.endpoint_index, &pending);
+  }
+  return streams;
+}
+
+void EtcdClient::probe_stream_endpoints() {
+  probe_timer_.start(kProbeInterval, [this] { probe_stream_endpoints(); });
+  std::map<size_t, std::string> probe_keys;
+  for (const auto& [index, stream] : list_monitored_streams())
+    probe_keys[index] = stream->probe_key;
+  for (const auto& entry : probe_keys) {
+    probe_endpoint(entry.first, entry.second, [this, entry](const absl::Status& status) {
+      if (is_transient_etcd_error(status)) fail_over_streams(entry.first, entry.second);
+    });
+  }
+}
+
+void EtcdClient::probe_endpoint(size_t endpoint_index, const std::string& key,
+                                StatusCallback done) {
+  using Stub = etcdserverpb::KV::Stub;
+  using etcdserverpb::RangeRequest, etcdserverpb::RangeResponse;
+  RangeRequest request;
+  request.set_key(key);
+  request.set_count_only(true);
+  submit_call(std::make_unique<UnaryCall<Stub, RangeRequest, RangeResponse>>(
+                  &Stub::PrepareAsyncRange, std::move(request),
+                  [done = std::move(done)](const absl::StatusOr<RangeResponse>& response) mutable {
+                    done(response.status());
+                  }),
+              kCallTimeout, endpoint_index);
+}
+
+// While no member answers, new streams would only add to etcd's load.
+void EtcdClient::fail_over_streams(size_t failed_endpoint_index, const std::string& probe_key) {
+  for (size_t index = 0; index < endpoints_.size(); ++index) {
+    if (index == failed_endpoint_index) continue;
+    probe_endpoint(index, probe_key, [=, this](const absl::Status& status) {
+      if (!status.ok()) return;
+      current_endpoint_index_ = index;
+      for (const auto& [stream_index, stream] : list_monitored_streams()) {
+        if (stream_index == failed_endpoint_index) cancel_call(stream->id);
+      }
+    });
+  }
+}
+
 // For a call that is cancelled before its headers are sent, gRPC resets a stream that etcd has not
 // seen. etcd then closes the connection, which fails every other call.
 void EtcdClient::set_cancellation_flag(PendingCall& pending, bool PendingCall::* flag) {
@@ -143,7 +199,7 @@ void EtcdClient::start_when_connected(PendingCall& pending) {
   // After the timeout the call starts regardless, so that gRPC reports why it cannot connect.
   const Duration waited = std::chrono::steady_clock::now() - pending.submission_time;
   select_connected_endpoint();
-  const size_t index = pending.required_endpoint_index.value_or(current_endpoint_index_);
+  const size_t index = pending.required_endpoint_index.value_or(current_endpoint_index_.load());
   const auto& channel = (*channels_)[index];
   if (channel->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_READY &&
       waited < kConnectTimeout) {

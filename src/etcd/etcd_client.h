@@ -2,6 +2,7 @@
 
 #include <grpcpp/alarm.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -27,6 +28,7 @@ class EtcdClient {
   static constexpr Duration kConnectTimeout = 1s;
   // Longer than an election of etcd's leader, which takes 1 to 2 s.
   static constexpr Duration kCallTimeout = 3s;
+  static constexpr Duration kProbeInterval = 5s;
 
   EtcdClient(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files);
   ~EtcdClient();
@@ -58,6 +60,10 @@ class EtcdClient {
 
   // Ends the call early, if it is still pending. Its callbacks still run.
   void cancel_call(CallId id);
+  // A member whose disk hangs answers keepalives and keeps its streams open, but applies no change.
+  // So the pending call `id` is cancelled once a linearizable read of `probe_key` fails on its
+  // endpoint and succeeds on another, which later calls then use.
+  void monitor_stream(CallId id, std::string probe_key);
 
  private:
   // Belongs to the queue's thread from submit_call() until finish_call(). It is the call's tag.
@@ -71,6 +77,7 @@ class EtcdClient {
     std::optional<size_t> endpoint_index;  // Set when the call starts.
     grpc::ClientContext context;
     std::unique_ptr<GrpcCall> call;
+    std::string probe_key;  // Empty unless it is monitored. Only the reactor's thread uses it.
     // Guarded by mutex_. The call is cancelled once both are set.
     bool is_cancel_requested = false;
     bool has_sent_headers = false;
@@ -80,6 +87,10 @@ class EtcdClient {
                      std::optional<size_t> required_endpoint_index = {});
   void request_version(size_t endpoint_index);
   absl::Status get_version_status() const;
+  std::multimap<size_t, PendingCall*> list_monitored_streams();  // By endpoint index.
+  void probe_stream_endpoints();
+  void probe_endpoint(size_t endpoint_index, const std::string& key, StatusCallback done);
+  void fail_over_streams(size_t failed_endpoint_index, const std::string& probe_key);
   void set_cancellation_flag(PendingCall& pending, bool PendingCall::* flag);
   void wake_queue_thread();  // Requires mutex_.
 
@@ -99,6 +110,7 @@ class EtcdClient {
   std::map<CallId, PendingCall> pending_calls_;
   CallId last_call_id_ = 0;
   std::map<size_t, absl::Status> version_statuses_;  // By endpoint index.
+  Timer probe_timer_{reactor_};
   Lifetime lifetime_;
 
   std::mutex mutex_;  // Guards the next four members.
@@ -107,8 +119,8 @@ class EtcdClient {
   bool is_wakeup_pending_ = false;
   grpc::Alarm wakeup_alarm_;
 
-  // Only the queue's thread uses it. It starts at random, which spreads a fleet over the members.
-  size_t current_endpoint_index_;
+  // It starts at random, which spreads a fleet over the members.
+  std::atomic<size_t> current_endpoint_index_;
   std::thread thread_;
 };
 

@@ -33,24 +33,83 @@ std::string read_text(const std::string& path) {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
+struct FakeServer {
+  FakeServer(const TlsFiles& files, std::initializer_list<grpc::Service*> services) {
+    grpc::SslServerCredentialsOptions options;
+    options.pem_key_cert_pairs.push_back(
+        {read_text(files.key_path), read_text(files.certificate_path)});
+    int port = 0;
+    grpc::ServerBuilder builder;
+    builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);  // Accepts all keepalives.
+    builder.AddListeningPort("127.0.0.1:0", grpc::SslServerCredentials(options), &port);
+    for (grpc::Service* service : services) builder.RegisterService(service);
+    server = builder.BuildAndStart();
+    endpoint = fmt::format("127.0.0.1:{}", port);
+  }
+
+  std::unique_ptr<grpc::Server> server;
+  std::string endpoint;
+};
+
 TEST(EtcdVersionTest, CallsFailWithTheRefusedVersion) {
   const TestAuthority authority;
   const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
-  grpc::SslServerCredentialsOptions options;
-  options.pem_key_cert_pairs.push_back(
-      {read_text(files.key_path), read_text(files.certificate_path)});
   OutdatedEtcd service;
-  int port = 0;
-  const auto server =
-      grpc::ServerBuilder()
-          .AddListeningPort("127.0.0.1:0", grpc::SslServerCredentials(options), &port)
-          .RegisterService(&service)
-          .BuildAndStart();
+  const FakeServer server(files, {&service});
   const auto reactor = *Reactor::create();
-  BlockingStore client(*reactor, {fmt::format("127.0.0.1:{}", port)}, files);
+  BlockingStore client(*reactor, {server.endpoint}, files);
   EXPECT_TRUE(run_until(*reactor, [&] {
     return testing::Value(client.put("a").ToString(), testing::HasSubstr("version '3.5.2'"));
   }));
+}
+
+// While it is hung, it answers keepalives but no read, and its streams stay open and silent.
+class FakeMember final : public etcdserverpb::KV::Service, public etcdserverpb::Watch::Service {
+ public:
+  explicit FakeMember(const TlsFiles& files)
+      : server(files, {static_cast<etcdserverpb::KV::Service*>(this),
+                       static_cast<etcdserverpb::Watch::Service*>(this)}) {}
+
+  grpc::Status Range(grpc::ServerContext* context, const etcdserverpb::RangeRequest* /*request*/,
+                     etcdserverpb::RangeResponse* response) override {
+    while (is_hung && !context->IsCancelled()) std::this_thread::sleep_for(1ms);
+    response->mutable_header()->set_revision(1);
+    return is_hung ? grpc::Status(grpc::DEADLINE_EXCEEDED, "") : grpc::Status::OK;
+  }
+
+  grpc::Status Watch(grpc::ServerContext* context,
+                     grpc::ServerReaderWriter<etcdserverpb::WatchResponse,
+                                              etcdserverpb::WatchRequest>* stream) override {
+    has_stream = true;
+    etcdserverpb::WatchResponse response;
+    response.add_events()->mutable_kv()->set_mod_revision(2);
+    for (; !context->IsCancelled(); std::this_thread::sleep_for(1ms)) {
+      if (has_change) stream->Write(response);
+    }
+    return grpc::Status::OK;
+  }
+
+  std::atomic<bool> is_hung = false;
+  std::atomic<bool> has_stream = false;
+  std::atomic<bool> has_change = false;
+  FakeServer server;
+};
+
+// A2.
+TEST(EtcdProbeTest, WatchLeavesAMemberThatAppliesNoChanges) {
+  const TestAuthority authority;
+  const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  FakeMember first(files);
+  FakeMember second(files);
+  const auto reactor = *Reactor::create();
+  const auto store = connect_etcd(*reactor, {first.server.endpoint, second.server.endpoint}, files);
+  bool has_change = false;
+  const auto watch =
+      store->watch("p/", [&](const WatchUpdate& update) { has_change = !update.is_snapshot; });
+  ASSERT_TRUE(run_until(*reactor, [&] { return first.has_stream || second.has_stream; }));
+  (first.has_stream ? second : first).has_change = true;
+  (first.has_stream ? first : second).is_hung = true;
+  EXPECT_TRUE(run_until(*reactor, [&] { return has_change; }));
 }
 
 }  // namespace

@@ -86,6 +86,7 @@ void EtcdWatch::open_stream() {
       &etcdserverpb::Watch::Stub::PrepareAsyncWatch, std::move(request), /*timeout=*/0s,
       attempt_lifetime_.guard(std::bind_front(&EtcdWatch::handle_response, this)),
       attempt_lifetime_.guard([this](absl::Status status) { schedule_retry(status); }));
+  client_->monitor_stream(stream_id_, prefix_);
 }
 
 void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
