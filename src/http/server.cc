@@ -28,8 +28,7 @@ void set_body(httplib::Response& response, std::string body, const std::string& 
 class HttplibServer final : public Server {
  public:
   HttplibServer(const std::string& ip, int port, int thread_count, Handler handler)
-      : handler_(std::move(handler)) {
-    server_.new_task_queue = [thread_count] { return new httplib::ThreadPool(thread_count); };
+      : handler_(std::move(handler)), server_(thread_count) {
     // The default, SO_REUSEPORT, would let two daemons share a port unnoticed.
     server_.set_socket_options([](int socket) {
       const int is_enabled = 1;
@@ -50,7 +49,10 @@ class HttplibServer final : public Server {
     while (!server_.is_running()) std::this_thread::yield();  // Until then, stop() does nothing.
   }
 
-  ~HttplibServer() override { server_.stop(); }
+  ~HttplibServer() override {
+    server_.stop();
+    server_.close_connections();
+  }
 
   int get_port() const override { return port_; }
 

@@ -22,7 +22,7 @@ struct Response {
 };
 
 // Answers GET and HEAD, one request for each connection, on threads of its own. Destruction waits
-// for the running handlers, and up to a second for a client that sends nothing.
+// for the running handlers, but for no client.
 class Server {
  public:
   // Runs on several threads at once.

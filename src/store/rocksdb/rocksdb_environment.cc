@@ -1,6 +1,7 @@
 #include "store/rocksdb/rocksdb_environment.h"
 
 #include <rocksdb/file_system.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -91,10 +92,21 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
                                     rocksdb::IODebugContext* context) override {
     rocksdb::FileOptions strict_options = options;
     strict_options.strict_bytes_per_sync = true;  // RangeSync() waits for the previous one.
-    rocksdb::IOStatus status = environment_.retry_while_full(
-        [&] { return target()->NewWritableFile(path, strict_options, file, context); });
+    const auto open_file = [&] {
+      return target()->NewWritableFile(path, strict_options, file, context);
+    };
+    rocksdb::IOStatus status =
+        environment_.retry_while_full([&] { return environment_.retry_open(open_file); });
     if (status.ok()) *file = std::make_unique<File>(environment_, std::move(*file));
     return status;
+  }
+
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
+                                        const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* context) override {
+    return environment_.retry_open(
+        [&] { return target()->NewRandomAccessFile(path, options, file, context); });
   }
 
   rocksdb::IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,
@@ -134,6 +146,17 @@ rocksdb::IOStatus RocksDbEnvironment::run_sync(absl::FunctionRef<rocksdb::IOStat
   rocksdb::IOStatus status = sync();
   --pending_sync_count_;
   return status;
+}
+
+rocksdb::IOStatus RocksDbEnvironment::retry_open(absl::FunctionRef<rocksdb::IOStatus()> open_file) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    errno = 0;
+    rocksdb::IOStatus status = open_file();
+    const bool is_transient = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+    if (status.ok() || !is_transient || !waits_for_space_) return status;
+    if (is_first_attempt) spdlog::warn("map database: retrying after {}", status.ToString());
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
 }
 
 rocksdb::IOStatus RocksDbEnvironment::retry_while_full(

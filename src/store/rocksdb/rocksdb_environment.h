@@ -38,6 +38,8 @@ class RocksDbEnvironment {
 
   // `operation` is idempotent.
   rocksdb::IOStatus retry_while_full(absl::FunctionRef<rocksdb::IOStatus()> operation);
+  // Waits for a free descriptor, unless the database is being opened or closed.
+  rocksdb::IOStatus retry_open(absl::FunctionRef<rocksdb::IOStatus()> open_file);
   // Tells the disks of the same file system that its journal is being written meanwhile.
   rocksdb::IOStatus run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync);
 

@@ -1,0 +1,16 @@
+# A6: idle HTTP connections stall a restart, and `EMFILE` fails a store
+
+**Found by** an independent model tester of crashes and hangs.
+
+**Symptom.** 200 idle connections to `http_address` stalled guests for 11 s in a planned restart. More of them used up the
+daemon's descriptors, and its store then stayed failed.
+
+**Cause.** cpp-httplib queues accepted sockets without a bound, and serves them all when it stops. RocksDB treats a failed
+`open()` in a flush as permanent.
+
+**Fix.** The server stops accepting at 64 connections, and shuts down their sockets when it stops. An open map repeats an
+`open()` that fails with `EMFILE`, `ENFILE` or `ENOMEM`.
+
+**Cost.** Idle clients can still delay a scrape. A store that meets the limit while it opens needs a reload.
+
+**Tests.** `tests/integration/test_resource_limits.py`.
