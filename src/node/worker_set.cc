@@ -68,9 +68,10 @@ void WorkerSet::send_store_conditions(size_t index) {
   });
 }
 
-std::optional<size_t> WorkerSet::find_worker(const rpc::Route& route) const {
-  if (route.target == rpc::Route::Target::kVolume && assignments_.contains(VolumeId(route.id))) {
-    return assignments_.at(VolumeId(route.id)).index;
+std::optional<size_t> WorkerSet::find_worker(const rpc::Route& route) {
+  if (route.target == rpc::Route::Target::kVolume) {
+    const VolumeId id(route.id);
+    return assignments_.contains(id) ? assignments_.at(id).index : assign_volume(id);
   }
   const auto store = stores_.find(StoreId(route.id));
   if (route.target != rpc::Route::Target::kStore || store == stores_.end() ||

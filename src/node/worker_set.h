@@ -26,8 +26,8 @@ class WorkerSet {
   void run_on_members(StoreId id, Callback<void(MemberService&, StatusCallback finish)> task,
                       StatusCallback done);
   void send_store_conditions(size_t index);
-  // Returns nothing for a store that is not open, and for a volume that never had a thread.
-  std::optional<size_t> find_worker(const rpc::Route& route) const;
+  // Returns nothing for a store that is not open. Assigns a volume that never had a thread.
+  std::optional<size_t> find_worker(const rpc::Route& route);
   // A volume keeps its thread until the daemon stops.
   size_t assign_volume(VolumeId id);
 

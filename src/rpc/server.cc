@@ -19,6 +19,11 @@ class ServerConnection final : public StreamHandler,
     if (stream_) write_frame(*stream_, frame);
   }
 
+  void answer_call(const Frame& frame) {
+    --unanswered_call_count_;
+    send(frame);
+  }
+
   PeerIdentity get_peer() const { return stream_ ? stream_->get_peer() : PeerIdentity(); }
 
   // Removes this connection from the server, which may destroy it.
@@ -38,7 +43,8 @@ class ServerConnection final : public StreamHandler,
 
   // Returns false if no frame can be dispatched now.
   bool dispatch_frame(Bytes& input) {
-    if (route_ && start_move(*route_)) return false;
+    // A responder cannot follow the stream to another event loop.
+    if (route_ && unanswered_call_count_ == 0 && start_move(*route_)) return false;
     if (stream_->get_queued_bytes() >= Server::kMaxQueuedBytes) {
       is_paused_ = true;
       stream_->pause_input();
@@ -63,6 +69,7 @@ class ServerConnection final : public StreamHandler,
         route_ = consume_struct<Route>(body);
       return true;
     }
+    ++unanswered_call_count_;
     server_.dispatch_request(*frame, stream_->get_peer(),
                              Responder(weak_from_this(), frame->request_id));
     return true;
@@ -97,6 +104,7 @@ class ServerConnection final : public StreamHandler,
   Server& server_;  // Valid while `stream_` is set.
   std::unique_ptr<Stream> stream_;
   std::optional<Route> route_;
+  size_t unanswered_call_count_ = 0;
   bool is_paused_ = false;
 };
 
@@ -148,7 +156,8 @@ void Responder::send(const Frame& frame) {
   const std::shared_ptr<ServerConnection> connection = std::exchange(connection_, {}).lock();
   if (!connection) return;
   const absl::Status status = check_frame_size(frame.payload);
-  connection->send(status.ok() ? frame : encode_error(FrameKind::kRejection, request_id_, status));
+  connection->answer_call(status.ok() ? frame
+                                      : encode_error(FrameKind::kRejection, request_id_, status));
 }
 
 Server::~Server() {

@@ -96,7 +96,8 @@ class Server {
         });
   }
 
-  // `router` runs before each request of a connection for which a host has named a route.
+  // `router` runs before each request of a connection for which a host has named a route,
+  // unless that connection has unanswered calls.
   void set_router(EventLoop& loop, Router router) {
     loop_ = &loop;
     router_ = std::move(router);

@@ -119,5 +119,29 @@ TEST_F(ServerTest, PausesInputWhilePeerDoesNotRead) {
   EXPECT_EQ(peer.parse_frames().size(), kRequestCount);
 }
 
+// G13.
+TEST_F(ServerTest, MovesAConnectionOnlyAfterItsCallsAreAnswered) {
+  Server destination;
+  bool is_moved = false;
+  server->set_router(server_process, [&](const Route&) -> Network::AcceptCallback {
+    if (responders.empty()) return {};
+    return [&](std::unique_ptr<Stream> stream) {
+      is_moved = true;
+      destination.adopt(server_process, std::move(stream));
+    };
+  });
+  RawPeer peer(open_stream());
+  const Route route = Route::to_volume(VolumeId(1));
+  write_frame(*peer.stream, {.code = kRouteMethodId, .payload = {view_struct(route)}});
+  write_frame(*peer.stream, {.code = kAppend.id, .request_id = RequestId(1)});
+  ASSERT_TRUE(wait_for_responders(1));
+  scheduler.run_for(1s);
+  responders[0].reply();
+  write_frame(*peer.stream, {.code = kKeepaliveMethodId, .request_id = RequestId(2)});
+  scheduler.run_for(1s);
+  EXPECT_EQ(peer.parse_frames().size(), 2);
+  EXPECT_TRUE(is_moved);
+}
+
 }  // namespace
 }  // namespace remora::rpc
