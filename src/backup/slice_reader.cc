@@ -45,6 +45,13 @@ void SliceReader::start_cursors(BlockSet::Interval range, Callback<void()> done)
   for (Cursor& cursor : cursors_) advance_cursor(cursor);
 }
 
+void SliceReader::Cursor::halve_request() {
+  const BlockIndex middle = blocks.begin + divide_rounding_up(request_end_block - blocks.begin, 2);
+  // A slice holds whole chunks, or a part of one.
+  const BlockIndex chunk_start = get_first_block(get_chunk(middle));
+  request_end_block = chunk_start > blocks.begin ? chunk_start : middle;
+}
+
 void SliceReader::advance_cursor(Cursor& cursor) {
   if (cursor.blocks.begin == cursor.blocks.end) {
     auto& [begin, end] = unassigned_blocks_;
@@ -52,6 +59,8 @@ void SliceReader::advance_cursor(Cursor& cursor) {
     cursor.blocks = {begin, std::min(end, begin + part_block_count_)};
     begin = cursor.blocks.end;
   }
+  cursor.request_end_block = cursor.blocks.end;
+  cursor.failure_counts.clear();
   request_slice(cursor);
 }
 
@@ -59,29 +68,35 @@ void SliceReader::request_slice(Cursor& cursor) {
   if (!context_.lagging_volumes.empty()) {
     return cursor.timer.start(kBacklogDelay, [this, &cursor] { request_slice(cursor); });
   }
-  const proto::Member* member = choose_member();
+  const proto::Member* member = choose_member(cursor);
   if (member == nullptr) return retry_slice(cursor);
   proto::FillRequest request;
   *request.mutable_source() = metadata::make_replica_address(VolumeId(record_.id()), *member);
   request.set_first_block(cursor.blocks.begin.value());
-  request.set_end_block(cursor.blocks.end.value());
+  request.set_end_block(cursor.request_end_block.value());
   request.set_omit_data(omits_data_);
   request.set_chunk_count(get_chunk_count(record_.size_bytes()));
   *request.mutable_known_versions() =
       encode_intervals(SequenceSet(Sequence(1), known_through_ + 1));
   Source& source = sources_[member->replica_id()];
   ++source.pending_count;
-  auto handle_reply = [this, &cursor, &source](const absl::StatusOr<proto::FillResponse>& slice,
-                                               Bytes data) {
+  auto handle_reply = [this, &cursor, &source, replica_id = member->replica_id()](
+                          const absl::StatusOr<proto::FillResponse>& slice, Bytes data) {
     --source.pending_count;
     const BlockIndex end_block(slice.ok() ? slice->end_block() : 0);
-    if (end_block <= cursor.blocks.begin || end_block > cursor.blocks.end ||
+    if (end_block <= cursor.blocks.begin || end_block > cursor.request_end_block ||
         !listener_.handle_slice(cursor.blocks.begin, *slice, data)) {
       context_.stall_cause = fmt::format(
           "cannot read block {} of volume '{}': {}", cursor.blocks.begin, record_.name(),
           slice.ok() ? "the member lacks committed writes" : slice.status().ToString());
       source.retry_time =
           context_.loop.get_time() + (slice.ok() ? kRetryDelay : kFailedSourceDelay);
+      if (absl::IsDataLoss(slice.status())) {
+        ++cursor.failure_counts[replica_id];
+        cursor.halve_request();
+      } else {
+        cursor.failure_counts.clear();  // Otherwise this member would remain the first choice.
+      }
       return retry_slice(cursor);
     }
     context_.stall_duration = {};
@@ -95,16 +110,18 @@ void SliceReader::request_slice(Cursor& cursor) {
 
 void SliceReader::retry_slice(Cursor& cursor) {
   cursor.timer.start(kRetryDelay / 2, [this, &cursor] { request_slice(cursor); });
-  const proto::Member* member = choose_member();
+  const proto::Member* member = choose_member(cursor);
   if (member == nullptr || sources_[member->replica_id()].retry_time > context_.loop.get_time()) {
     listener_.handle_missing_sources();
   }
 }
 
-const proto::Member* SliceReader::choose_member() {
-  const auto get_cost = [this, now = context_.loop.get_time()](const proto::Member& member) {
+const proto::Member* SliceReader::choose_member(Cursor& cursor) {
+  const auto get_cost = [this, &cursor,
+                         now = context_.loop.get_time()](const proto::Member& member) {
     const Source& source = sources_[member.replica_id()];
-    return std::pair(std::max(source.retry_time, now), source.pending_count);
+    return std::tuple(cursor.failure_counts[member.replica_id()], std::max(source.retry_time, now),
+                      source.pending_count);
   };
   const proto::Member* chosen = nullptr;
   for (const proto::Member& member : record_.members()) {

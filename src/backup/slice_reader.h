@@ -9,7 +9,8 @@
 namespace remora::backup {
 
 // Reads block ranges of one volume with fill requests, spread over its full members. Repeats a
-// slice that fails or is rejected, on another member if there is one.
+// slice that fails or is rejected, on another member if there is one. A damaged block fails its
+// whole slice, so each such failure halves the request, down to one block.
 class SliceReader {
  public:
   class Listener {
@@ -38,7 +39,11 @@ class SliceReader {
   struct Cursor {
     explicit Cursor(EventLoop& loop) : timer(loop) {}
 
+    void halve_request();
+
     BlockSet::Interval blocks;
+    BlockIndex request_end_block;
+    std::map<uint64_t, int> failure_counts;  // Of consecutive kDataLoss replies, by replica id.
     Timer timer;
   };
   struct Source {
@@ -50,7 +55,7 @@ class SliceReader {
   void advance_cursor(Cursor& cursor);
   void request_slice(Cursor& cursor);
   void retry_slice(Cursor& cursor);
-  const proto::Member* choose_member();
+  const proto::Member* choose_member(Cursor& cursor);
 
   ExportContext& context_;
   Listener& listener_;
