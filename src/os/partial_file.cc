@@ -2,16 +2,72 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
+
+#include <map>
+#include <set>
+#include <thread>
 
 #include "base/status_macros.h"
 #include "os/durable_file.h"
 #include "os/files.h"
+#include "os/interrupt.h"
 #include "os/system_error.h"
 
 namespace remora {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+constexpr Duration kLockPollInterval = 5ms;
+
+// Holds lock files, and deletes them on destruction. A lock of the targets or of their directory
+// would deadlock with a caller that runs the command under flock(1).
+class PublicationLocks {
+ public:
+  PublicationLocks() = default;
+  PublicationLocks(const PublicationLocks&) = delete;
+  PublicationLocks& operator=(const PublicationLocks&) = delete;
+  ~PublicationLocks() {
+    for (const auto& [path, file] : files_) unlink(path.c_str());
+  }
+
+  absl::Status lock_targets(const std::vector<fs::path>& target_paths) {
+    std::set<fs::path> lock_paths;  // All processes lock them in this order.
+    for (const fs::path& path : target_paths) {
+      const uint32_t name_hash = compute_checksum(view_text(path.filename().native()));
+      lock_paths.insert(fs::canonical(path.parent_path()) /
+                        fmt::format("remora-partial-{:08x}.lock", name_hash));
+    }
+    for (const fs::path& path : lock_paths) REMORA_RETURN_IF_ERROR(acquire_lock(path));
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::Status acquire_lock(const fs::path& path) {
+    while (!is_interrupted()) {
+      REMORA_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
+      // Any other error shows a file system without locks.
+      const bool is_busy = flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+      // The previous holder may have deleted the file.
+      struct stat opened{};
+      struct stat named{};
+      if (!is_busy && fstat(file.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
+          opened.st_ino == named.st_ino) {
+        files_.emplace(path, std::move(file));
+        return absl::OkStatus();
+      }
+      std::this_thread::sleep_for(kLockPollInterval);
+    }
+    return absl::CancelledError("interrupted");
+  }
+
+  std::map<fs::path, FileDescriptor> files_;
+};
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<PartialFile>> PartialFile::create(const fs::path& path,
                                                                  bool may_overwrite) {
@@ -74,9 +130,13 @@ absl::Status PartialFile::set_size(uint64_t size_bytes) {
 }
 
 absl::Status PartialFile::publish_files(const std::vector<PartialFile*>& files) {
+  std::vector<fs::path> paths;
   for (const PartialFile* file : files) {
     if (fsync(file->file_.get()) != 0) return make_errno_status("cannot write {}", file->path_);
+    paths.emplace_back(file->path_);
   }
+  PublicationLocks locks;
+  if (files.size() > 1) REMORA_RETURN_IF_ERROR(locks.lock_targets(paths));
   absl::Status status;
   for (PartialFile* file : files) {
     if (status.ok()) status = file->save_previous_file();

@@ -35,6 +35,7 @@ class PartialFile {
   // Without `may_overwrite`, also refuses a file that has appeared since create().
   absl::Status publish() { return publish_files({this}); }
   // Publishes all of `files` once all are durable. A failure restores the files that they replaced.
+  // Waits for any other publication of several files that shares a path, unless is_interrupted().
   static absl::Status publish_files(const std::vector<PartialFile*>& files);
 
  private:

@@ -14,6 +14,7 @@ from tests.integration.test_backup import (assert_image_equals, start_command,
 from tests.integration.test_stored_clusters import StoredVolume, stored_cluster  # noqa: F401
 from tests.support.cluster import BUILD_DIRECTORY, KIB, MIB, REPOSITORY_DIRECTORY, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest, run_tool
+from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S
 
 EXPORT_ARCHIVES = sorted(REPOSITORY_DIRECTORY.glob("tests/stored_clusters/exports/*.tar.xz"))
@@ -135,6 +136,26 @@ def test_restore_fails_if_the_export_changes_after_its_verification(cluster, tmp
         assert "changed during the copy" in restore.communicate(timeout=TIMEOUT_S)[0]
     assert guest.volume.get_status()["is_importing"]
     path.unlink()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_restore_keeps_reading_a_base_that_is_replaced_after_its_verification(cluster, tmp_path):
+    """L36"""
+    guest = create_filled_guest(cluster, MIB)
+    full, top = tmp_path / "full.qcow2", tmp_path / "top.qcow2"
+    guest.volume.run("export", str(full))
+    guest.write()
+    guest.volume.run("export", f"{top} --base {full}")
+    expected_sha256 = compute_sha256(guest.expected)
+    guest.fill()
+    volume = Volume(cluster, "copy", 2**43)
+    volume.run("limit", "--iops 100")  # Zeroing the volume takes 8,192 requests.
+    with start_command(cluster, f"volume restore copy {top} --host host0 --overwrite") as restore:
+        volume.wait_for_status(lambda status: status["is_importing"], "the restore")
+        guest.volume.run("export", f"{full} --overwrite")
+        volume.run("limit", "--iops 0")
+        assert restore.wait(TIMEOUT_S) == 0
+    assert compute_sha256(connect_nbd(volume.attach("host0")).pread(MIB, 0)) == expected_sha256
 
 
 @pytest.mark.cluster(nodes=3)

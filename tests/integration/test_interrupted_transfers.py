@@ -59,7 +59,7 @@ def test_suspended_restore_does_not_complete_a_later_restore(cluster, tmp_path, 
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_suspended_import_keeps_the_result_of_a_later_restore(cluster, tmp_path, suspending_image,
                                                               is_interrupted):
-    """L24: the cleanup of a failed import must not delete a volume that is complete."""
+    """L35: the cleanup of a failed import must not delete a volume that is complete."""
     with start_command(cluster, f"volume import db {suspending_image} --host host0") as process:
         wait_until_suspended(process)
         cluster.run("volume detach db")
@@ -102,6 +102,7 @@ def test_export_under_nohup_ignores_sighup(cluster, tmp_path):
 @pytest.mark.cluster(nodes=3, copy_rate="1MiB")
 @pytest.mark.parametrize("may_overwrite", [False, True])
 def test_export_publishes_all_images_or_none(cluster, tmp_path, may_overwrite):
+    """W35"""
     for name in "ab":
         create_filled_guest(cluster, 6 * MIB, name)
     first_path, second_path = tmp_path / "a.raw", tmp_path / "b.raw"
