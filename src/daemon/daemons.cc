@@ -1,8 +1,9 @@
 #include "daemon/daemons.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <atomic>
 #include <csignal>
 
 #include "base/parallel.h"
@@ -11,9 +12,11 @@
 #include "daemon/command_relay.h"
 #include "daemon/config_check.h"
 #include "daemon/daemon_monitoring.h"
+#include "daemon/device_probe.h"
 #include "daemon/file_data_directory.h"
 #include "daemon/process_lock.h"
 #include "daemon/reactor_threads.h"
+#include "daemon/signal_receiver.h"
 #include "etcd/etcd_store.h"
 #include "frontend/exporter/socket_exporter.h"
 #include "metadata/keys.h"
@@ -28,38 +31,12 @@
 namespace remora {
 namespace {
 
-// While it exists, SIGTERM and SIGINT stop `reactor`. Afterwards they end the process at once.
-class SignalHandler {
- public:
-  explicit SignalHandler(Reactor& reactor) {
-    stopped_reactor = &reactor;
-    set_termination_handler(handle_signal);
-  }
-  SignalHandler(const SignalHandler&) = delete;
-  SignalHandler& operator=(const SignalHandler&) = delete;
-  ~SignalHandler() {
-    set_termination_handler(SIG_DFL);
-    set_reloadable(false);
-  }
-
-  // Whether SIGHUP stops the reactor too, or is ignored, as it then still is after exec().
-  static void set_reloadable(bool is_reloadable) {
-    std::signal(SIGHUP, is_reloadable ? handle_signal : SIG_IGN);
-  }
-  static bool is_termination_requested() { return has_termination_signal; }
-
- private:
-  static void set_termination_handler(void (*handler)(int)) {
-    for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, handler);
-  }
-  static void handle_signal(int signal_number) {
-    if (signal_number != SIGHUP) has_termination_signal = true;
-    stopped_reactor.load()->stop();
-  }
-
-  static inline std::atomic<Reactor*> stopped_reactor;
-  static inline std::atomic<bool> has_termination_signal;
-};
+constexpr Duration kPollInterval = 250ms;
+// A store that is slow, but not unresponsive, may need this long for a checkpoint.
+constexpr Duration kReloadProbeTimeout = 60s;
+// systemd's default, which the rest of a stop needs after a wait for a device.
+constexpr Duration kStopTimeout = 90s;
+constexpr Duration kStopExtensionInterval = 10s;
 
 // A key that disappears from etcd, as after the loss of its data, stays revoked.
 std::unique_ptr<KeyValueStore::Watch> watch_revocations(
@@ -77,7 +54,9 @@ class Daemon {
  public:
   static absl::StatusOr<std::unique_ptr<Daemon>> create(const std::string& name,
                                                         const DaemonConfig& config,
-                                                        const std::string& thread_name) {
+                                                        const std::string& thread_name,
+                                                        bool is_reloadable) {
+    REMORA_ASSIGN_OR_RETURN(FileDescriptor signals, SignalReceiver::block_signals(is_reloadable));
     reserve_descriptor_table();
     reserve_heaps();
     avoid_disk_completion_core();
@@ -90,7 +69,7 @@ class Daemon {
 
     REMORA_ASSIGN_OR_RETURN(auto reactor,
                             Reactor::create({.poll_duration = {}, .name = thread_name}));
-    auto daemon = std::make_unique<Daemon>(std::move(reactor));
+    auto daemon = std::make_unique<Daemon>(std::move(reactor), std::move(signals));
     const auto revocations = std::make_shared<RevocationList>();
     REMORA_ASSIGN_OR_RETURN(daemon->network_,
                             create_network(*daemon->reactor_, config.tls, revocations));
@@ -108,16 +87,27 @@ class Daemon {
     return daemon;
   }
 
-  explicit Daemon(std::unique_ptr<Reactor> reactor)
-      : reactor_(std::move(reactor)), signal_handler_(*reactor_) {}
+  Daemon(std::unique_ptr<Reactor> reactor, FileDescriptor signals)
+      : reactor_(std::move(reactor)), signals_(*reactor_, std::move(signals)) {}
   // A fatal error is printed after the log's last line.
   ~Daemon() { flush_background_log(); }
 
   Reactor& get_reactor() { return *reactor_; }
   Network& get_network() { return *network_; }
   KeyValueStore& get_etcd() { return *etcd_; }
+  SignalReceiver& get_signals() { return signals_; }
+  const absl::Status& get_start_status() const { return start_status_; }
+  bool must_exit() const { return !start_status_.ok() || signals_.get_termination_count() > 0; }
+  // A second termination signal ends every wait of a stop.
+  bool is_stop_forced() const { return signals_.get_termination_count() > 1; }
 
-  // Reports readiness if `status` is OK. Otherwise run() returns it.
+  // Drops the pending requests and their callbacks.
+  void disconnect_etcd() {
+    revocation_watch_.reset();
+    etcd_.reset();
+  }
+
+  // Reports readiness if `status` is OK. Otherwise the daemon must exit.
   void finish_start(absl::Status status) {
     if (status.ok()) {
       spdlog::info("ready");
@@ -130,15 +120,22 @@ class Daemon {
     if (!status.ok()) reactor_->stop();
   }
 
-  absl::Status run() {
-    reactor_->run();
-    if (SignalHandler::is_termination_requested()) spdlog::info("stopping on a signal");
-    return start_status_;
+  // Evaluates `condition` after each Reactor::stop().
+  void run_until(const std::function<bool()>& condition) {
+    while (!condition()) reactor_->run();
+  }
+  // Also evaluates it periodically.
+  void poll_until(const std::function<bool()>& condition) {
+    Timer timer(*reactor_);
+    run_until([&] {
+      timer.start(kPollInterval, [this] { reactor_->stop(); });
+      return condition();
+    });
   }
 
  private:
   std::unique_ptr<Reactor> reactor_;
-  SignalHandler signal_handler_;
+  SignalReceiver signals_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<KeyValueStore> etcd_;
   std::unique_ptr<KeyValueStore::Watch> revocation_watch_;
@@ -146,74 +143,94 @@ class Daemon {
   absl::Status start_status_;
 };
 
-// The kernel cannot replace a process that waits for a device.
-absl::Status check_stores_respond(const Node& node) {
-  for (const proto::StoreReport& store : node.make_store_reports()) {
-    if (!store.is_unresponsive()) continue;
-    return absl::UnavailableError(fmt::format(
-        "the store in {} is unresponsive, and every guest would wait for it", store.path()));
-  }
-  return absl::OkStatus();
+absl::Status probe_devices_for_reload(Daemon& daemon, DeviceProbe& probe) {
+  Reactor& reactor = daemon.get_reactor();
+  const Instant deadline = reactor.get_time() + kReloadProbeTimeout;
+  probe.start_probe();
+  daemon.poll_until([&] {
+    return probe.check_answers().ok() || !probe.check_stores_respond().ok() || daemon.must_exit() ||
+           reactor.get_time() > deadline;
+  });
+  return probe.check_answers();
 }
 
-// Returns after a termination signal, or after SIGHUP if the configuration is still valid.
-absl::Status run_until_stop_or_reload(Daemon& daemon, const Node& node, const NodeConfig& config,
-                                      const std::filesystem::path& config_path) {
-  SignalHandler::set_reloadable(true);
+// Returns if the daemon must exit, or after a SIGHUP for which every check has passed.
+void run_until_stop_or_reload(Daemon& daemon, DeviceProbe& probe, const NodeConfig& config,
+                              const std::filesystem::path& config_path) {
+  SignalReceiver& signals = daemon.get_signals();
   while (true) {
-    REMORA_RETURN_IF_ERROR(daemon.run());
-    if (SignalHandler::is_termination_requested()) break;
-    absl::Status status = check_stores_respond(node);
+    daemon.run_until([&] { return daemon.must_exit() || signals.is_reload_requested(); });
+    if (daemon.must_exit()) return;
+    absl::Status status = probe_devices_for_reload(daemon, probe);
+    if (daemon.must_exit()) return;
+    signals.clear_reload_request();
     if (status.ok()) status = check_reload(config, config_path, daemon.get_network());
-    if (status.ok()) {
-      spdlog::info("reloading on a signal");
-      break;
-    }
+    if (status.ok()) return spdlog::info("reloading on a signal");
     spdlog::error("refusing to reload: {}", std::string(status.message()));
   }
-  SignalHandler::set_reloadable(false);
-  return absl::OkStatus();
+}
+
+// A termination signal cannot be refused, so the guests are served until the process can exit.
+void postpone_stop(Daemon& daemon, DeviceProbe& probe, const SocketExporter& exporter) {
+  if (!exporter.has_connections()) return;
+  probe.start_probe();
+  bool is_logged = false;
+  Instant next_extension_time = daemon.get_reactor().get_time() + kStopExtensionInterval;
+  daemon.poll_until([&] {
+    if (daemon.get_reactor().get_time() >= next_extension_time) {
+      next_extension_time += kStopExtensionInterval;
+      extend_supervisor_timeout(kStopTimeout).IgnoreError();
+    }
+    if (const absl::Status status = probe.check_stores_respond();
+        !status.ok() && !std::exchange(is_logged, true)) {
+      spdlog::error("postponing the stop: {}", std::string(status.message()));
+    }
+    return probe.check_answers().ok() || !exporter.has_connections() || daemon.is_stop_forced();
+  });
 }
 
 // A failure costs only the connections, like a crash.
-SuspendedExports receive_connections(const FileDescriptor& inherited) {
-  if (!inherited.is_open()) return {};
-  absl::StatusOr<SuspendedExports> exports = unpack_exports(inherited);
+SuspendedExports receive_connections(const SharedDescriptor& inherited) {
+  if (!inherited) return {};
+  absl::StatusOr<SuspendedExports> exports = unpack_exports(*inherited);
   if (exports.ok()) return *std::move(exports);
   spdlog::error("cannot continue the guests' connections: {}",
                 std::string(exports.status().message()));
   return {};
 }
 
-// Returns the descriptor for the next daemon, or null. Unless this is a reload, the supervisor
-// keeps it.
-SharedDescriptor pass_connections(SuspendedExports exports) {
+// Returns the descriptor for the next daemon, or null.
+SharedDescriptor pack_connections(SuspendedExports exports) {
   if (exports.empty()) return nullptr;
   const absl::StatusOr<SharedDescriptor> descriptor = pack_exports(std::move(exports));
-  const absl::Status status = descriptor.ok() && SignalHandler::is_termination_requested()
-                                  ? store_descriptor(*descriptor)
-                                  : descriptor.status();
-  if (status.ok()) return *descriptor;
-  spdlog::warn("closing the guests' connections: {}", std::string(status.message()));
+  if (descriptor.ok()) return *descriptor;
+  spdlog::warn("closing the guests' connections: {}", std::string(descriptor.status().message()));
   return nullptr;
 }
 
-}  // namespace
+// The supervisor keeps `connections`, which may be null, for the next daemon.
+void store_connections(const SharedDescriptor& connections) {
+  if (!connections) return;
+  if (const absl::Status status = store_descriptor(connections); !status.ok())
+    spdlog::warn("closing the guests' connections: {}", std::string(status.message()));
+}
 
-absl::Status run_node(const std::filesystem::path& config_path) {
-  // Stays open, so that no other thread uses its number when a reload replaces it.
-  const FileDescriptor inherited = take_inherited_descriptor();
+// `connections` holds the guests' connections whenever neither the exporter nor the supervisor
+// does.
+absl::Status serve_host(const std::filesystem::path& config_path, SharedDescriptor& connections) {
+  const bool is_planned_restart = connections != nullptr;
   REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
   // A second daemon would otherwise count a boot, and take the attachments of the first.
-  if (!inherited.is_open()) REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
-  REMORA_ASSIGN_OR_RETURN(const auto daemon,
-                          Daemon::create(config.node.host_name, config.daemon, "control"));
+  if (!is_planned_restart) REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(config.node.host_name, config.daemon,
+                                                            "control", /*is_reloadable=*/true));
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
   REMORA_ASSIGN_OR_RETURN(const auto threads, ReactorThreads::create(reactor, daemon->get_network(),
                                                                      config.io_thread_count));
+  // The callbacks of pending requests are destroyed on the reactors of `threads`.
+  const absl::Cleanup disconnect_etcd = [&] { daemon->disconnect_etcd(); };
   const std::vector<Reactor*> io_reactors = threads->get_io_reactors();
-  SocketExporter exporter(config.socket_directory, receive_connections(inherited));
   std::vector<std::unique_ptr<DataDirectory>> directories;
   std::vector<DataDirectory*> directory_pointers;
   for (const DeviceConfig& device : config.devices) {
@@ -228,36 +245,69 @@ absl::Status run_node(const std::filesystem::path& config_path) {
                                                reactor.draw_random()));
   NodeOptions options = config.node;
   options.process_ids = process_lock.ids;
-  Node node(threads->get_node_threads(), daemon->get_etcd(), directory_pointers, exporter, options);
-  threads->start_threads([&](size_t index) { node.destroy_thread_state(index); });
+  SocketExporter exporter(config.socket_directory, receive_connections(connections));
+  auto node = std::make_unique<Node>(threads->get_node_threads(), daemon->get_etcd(),
+                                     directory_pointers, exporter, options);
+  threads->start_threads([&](size_t index) { node->destroy_thread_state(index); });
   using enum Node::StartKind;
-  node.start(inherited.is_open() ? kPlannedRestart : kBoot, [&](const absl::Status& status) {
-    exporter.take_suspended();  // Closes the connections of attachments that have ended.
+  node->start(is_planned_restart ? kPlannedRestart : kBoot, [&](const absl::Status& status) {
+    if (status.ok())
+      exporter.take_suspended();  // Closes the connections of attachments that have ended.
     daemon->finish_start(status);
   });
-  const auto monitoring_server = start_monitoring(
+  auto monitoring_server = start_monitoring(
       reactor, config.daemon,
-      monitoring::create_host_content(std::bind_front(&Node::collect_statistics, &node)));
-  const absl::Status status = run_until_stop_or_reload(*daemon, node, config, config_path);
-  if (status.ok()) {
-    const auto prepare_restart = [&](Reactor* io_reactor, const auto& finish) {
-      exporter.prepare_restart(*io_reactor, bind_to_loop(reactor, finish));
-    };
-    run_in_parallel(io_reactors, prepare_restart, [&] { node.stop([&] { reactor.stop(); }); });
-    reactor.run();  // Another termination signal ends this too.
+      monitoring::create_host_content(std::bind_front(&Node::collect_statistics, node.get())));
+  DeviceProbe probe(reactor, *node, [&] { reactor.stop(); });
+  run_until_stop_or_reload(*daemon, probe, config, config_path);
+  if (daemon->get_signals().get_termination_count() > 0) {
+    spdlog::info("stopping on a signal");
+    postpone_stop(*daemon, probe, exporter);
   }
+
+  bool is_stopped = false;
+  const auto finish_stop = [&] {
+    is_stopped = true;
+    reactor.stop();
+  };
+  const auto prepare_restart = [&](Reactor* io_reactor, const auto& finish) {
+    exporter.prepare_restart(*io_reactor, bind_to_loop(reactor, finish));
+  };
+  run_in_parallel(io_reactors, prepare_restart, [&] {
+    monitoring_server.reset();
+    daemon->get_start_status().ok() ? node->stop(finish_stop) : finish_stop();
+  });
+  daemon->run_until([&] { return is_stopped || daemon->is_stop_forced(); });
   threads->stop_threads();
-  REMORA_RETURN_IF_ERROR(status);
-  const SharedDescriptor connections = pass_connections(exporter.take_suspended());
+  connections = pack_connections(exporter.take_suspended());
+  daemon->get_signals().receive_signals();
+  if (daemon->must_exit()) store_connections(std::exchange(connections, nullptr));
+  REMORA_RETURN_IF_ERROR(daemon->get_start_status());
+  // Ends the threads that open stores. RocksDB aborts if exec() makes its creation of a thread
+  // fail.
+  node.reset();
+  directories.clear();
   spdlog::info("stopped");
-  if (SignalHandler::is_termination_requested()) return absl::OkStatus();
+  if (daemon->must_exit()) return absl::OkStatus();
   flush_background_log();
   return execute_program(make_daemon_arguments("node", config_path), connections);
 }
 
+}  // namespace
+
+absl::Status run_node(const std::filesystem::path& config_path) {
+  const SharedDescriptor inherited = share_descriptor(take_inherited_descriptor());
+  // One of the two occupies the number that a reload replaces, so that nothing else uses it.
+  const FileDescriptor placeholder(open("/", O_PATH | O_CLOEXEC));
+  SharedDescriptor connections = inherited->is_open() ? inherited : nullptr;
+  const absl::Cleanup store_after_failure = [&] { store_connections(connections); };
+  return serve_host(config_path, connections);
+}
+
 absl::Status run_placement(const std::filesystem::path& config_path) {
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
-  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon, "main"));
+  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon, "main",
+                                                            /*is_reloadable=*/false));
   PlacementOptions options = config.placement;
   std::vector<std::unique_ptr<KeyValueStore>> member_clients;
   for (const std::string& endpoint : config.daemon.etcd_endpoints) {
@@ -272,7 +322,9 @@ absl::Status run_placement(const std::filesystem::path& config_path) {
       monitoring::create_placement_content(daemon->get_reactor(), daemon->get_network(),
                                            daemon->get_etcd(), config.placement.listen_address));
   daemon->finish_start(service.start());
-  return daemon->run();
+  daemon->run_until([&] { return daemon->must_exit(); });
+  if (daemon->get_start_status().ok()) spdlog::info("stopping on a signal");
+  return daemon->get_start_status();
 }
 
 }  // namespace remora

@@ -51,6 +51,7 @@ class Node {
   // Empty before start() has read the host's watermark.
   const HostStores& get_stores() const { return stores_.get_stores(); }
   std::vector<proto::StoreReport> make_store_reports() const { return stores_.make_reports(); }
+  bool is_opening_stores() const { return !stores_.is_opening_complete(); }
 
   // Copies the counters. Fails with kUnavailable until the host answers requests.
   void collect_statistics(ResultCallback<proto::HostStatistics> done) const;

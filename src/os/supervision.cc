@@ -17,6 +17,7 @@ namespace remora {
 namespace {
 
 constexpr int kNotificationTimeoutMs = 5000;
+constexpr std::string_view kReadyMessage = "READY=1";
 
 // `operation` is bind or connect. A leading "@" selects the abstract namespace.
 absl::StatusOr<FileDescriptor> open_socket(std::string_view path, decltype(connect) operation) {
@@ -63,7 +64,20 @@ SharedDescriptor NotificationSocket::receive_stored_descriptor() const {
   return descriptors.empty() ? nullptr : descriptors.back();
 }
 
-absl::Status notify_readiness() { return send_notification("READY=1"); }
+bool NotificationSocket::receive_readiness() const {
+  std::string message(kReadyMessage.size(), '\0');
+  recv(socket_.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_PEEK);
+  if (message == kReadyMessage) return true;
+  recv(socket_.get(), message.data(), message.size(), MSG_DONTWAIT);
+  return false;
+}
+
+absl::Status notify_readiness() { return send_notification(kReadyMessage); }
+
+absl::Status extend_supervisor_timeout(std::chrono::nanoseconds timeout) {
+  return send_notification(
+      fmt::format("EXTEND_TIMEOUT_USEC={}", timeout / std::chrono::microseconds(1)));
+}
 
 absl::Status store_descriptor(const SharedDescriptor& descriptor) {
   REMORA_RETURN_IF_ERROR(send_notification("FDSTOREREMOVE=1\nFDNAME=guests"));

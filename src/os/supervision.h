@@ -4,6 +4,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -30,6 +31,8 @@ class NotificationSocket {
 
   // Readable once a notification has arrived.
   int get_descriptor() const { return socket_.get(); }
+  // Whether the next notification reports readiness. Discards it otherwise.
+  bool receive_readiness() const;
   // Returns the last descriptor in the notifications that have arrived, or null.
   SharedDescriptor receive_stored_descriptor() const;
 
@@ -40,6 +43,8 @@ class NotificationSocket {
 
 // The daemon's side. Does nothing if there is no supervisor.
 absl::Status notify_readiness();
+// Asks the supervisor to wait for at least `timeout` from now before it kills the process.
+absl::Status extend_supervisor_timeout(std::chrono::nanoseconds timeout);
 // Asks the supervisor to pass `descriptor` to the next process, instead of any earlier one.
 absl::Status store_descriptor(const SharedDescriptor& descriptor);
 // Returns what the previous process has left, which may be no descriptor. Call it once, before

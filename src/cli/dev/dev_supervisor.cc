@@ -15,8 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStartTimeout = 300s;           // Includes preallocation.
-constexpr Duration kTerminationGracePeriod = 10s;  // Exceeds the duration of Node::stop().
+constexpr Duration kStartTimeout = 300s;  // Includes preallocation.
+constexpr Duration kTerminationGracePeriod = 10s;
+// A host with guests first waits for its devices. SIGKILL would close their connections.
+constexpr Duration kHostTerminationGracePeriod = 60s;
 constexpr Duration kPollInterval = 10ms;
 
 std::string get_notification_name(const std::string& name) { return name + ".notify"; }
@@ -87,7 +89,9 @@ absl::StatusOr<StoredDescriptors> stop_concurrently(const DevCluster& cluster,
         NotificationSocket::create(cluster.get_run_directory() / get_notification_name(name));
     if (socket.ok()) notification_sockets[name] = *std::move(socket);
   }
-  REMORA_RETURN_IF_ERROR(terminate_processes(processes, kTerminationGracePeriod));
+  const bool has_host = std::ranges::any_of(names, is_host_name);
+  REMORA_RETURN_IF_ERROR(terminate_processes(
+      processes, has_host ? kHostTerminationGracePeriod : kTerminationGracePeriod));
   StoredDescriptors stored;
   for (const auto& [name, socket] : notification_sockets)
     stored[name] = socket->receive_stored_descriptor();

@@ -119,12 +119,13 @@ LaunchedProcess::LaunchedProcess(Process process,
 absl::Status LaunchedProcess::wait_until_ready(Duration timeout) const {
   std::array descriptors{pollfd{.fd = process_.get_pidfd(), .events = POLLIN},
                          pollfd{.fd = notification_socket_->get_descriptor(), .events = POLLIN}};
-  if (!wait_until_readable(descriptors, timeout)) {
-    return absl::DeadlineExceededError(
-        fmt::format("is not ready after {} s{}", timeout / 1s, quote_log()));
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (wait_until_readable(descriptors, deadline - std::chrono::steady_clock::now())) {
+    if (descriptors[0].revents != 0) return absl::AbortedError("exited at start-up" + quote_log());
+    if (notification_socket_->receive_readiness()) return absl::OkStatus();
   }
-  if (descriptors[0].revents != 0) return absl::AbortedError("exited at start-up" + quote_log());
-  return absl::OkStatus();
+  return absl::DeadlineExceededError(
+      fmt::format("is not ready after {} s{}", timeout / 1s, quote_log()));
 }
 
 std::string LaunchedProcess::quote_log() const {

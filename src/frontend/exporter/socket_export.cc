@@ -12,8 +12,10 @@
 namespace remora {
 
 SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device,
+                           std::atomic<size_t>& total_connection_count,
                            Callback<void(SocketExport&)> on_destruction)
     : reactor_(reactor),
+      total_connection_count_(total_connection_count),
       on_destruction_(std::move(on_destruction)),
       context_{std::move(volume_name), device, [this] { schedule_update(); },
                [this](GuestStart start) { report_start(start); }},
@@ -26,9 +28,11 @@ absl::Status SocketExport::listen(const std::string& path_prefix) {
   const auto accept_nbd = [this](Connection connection) {
     nbd_server_.accept(
         std::make_unique<SocketStream>(reactor_, std::move(connection), &nbd_quotas_));
+    update_connection_count();
   };
   const auto accept_vhost = [this](Connection connection) {
     vhost_server_.accept(std::move(connection.socket));
+    update_connection_count();
   };
   REMORA_ASSIGN_OR_RETURN(nbd_listener_, create_listener(path_prefix + kNbdSuffix, accept_nbd));
   REMORA_ASSIGN_OR_RETURN(vhost_listener_, create_listener(path_prefix + ".vblk", accept_vhost));
@@ -66,6 +70,14 @@ void SocketExport::resume_connections(SuspendedExport suspended) {
         std::make_unique<SocketStream>(reactor_, std::move(stream), &nbd_quotas_), features);
   }
   for (auto& state : suspended.vhost_connections) vhost_server_.resume_session(std::move(state));
+  update_connection_count();
+}
+
+void SocketExport::update_connection_count() {
+  const size_t count = get_connection_count();
+  if (count == added_connection_count_) return;
+  total_connection_count_ += count;
+  total_connection_count_ -= std::exchange(added_connection_count_, count);
 }
 
 ExportAddresses SocketExport::get_addresses() const {
@@ -90,6 +102,7 @@ void SocketExport::schedule_update() {
     is_update_scheduled_ = false;
     nbd_server_.update_sessions();
     vhost_server_.update_sessions();
+    update_connection_count();
   }));
 }
 

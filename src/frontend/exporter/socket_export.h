@@ -19,10 +19,15 @@ class SocketExport final : public Export {
  public:
   static constexpr const char* kNbdSuffix = ".sock";
 
-  // `on_destruction` may call suspend_connections().
+  // The export adds its connections to `total_connection_count`. `on_destruction` may call
+  // suspend_connections().
   SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device,
+               std::atomic<size_t>& total_connection_count,
                Callback<void(SocketExport&)> on_destruction);
-  ~SocketExport() override { on_destruction_(*this); }
+  ~SocketExport() override {
+    total_connection_count_ -= added_connection_count_;
+    on_destruction_(*this);
+  }
 
   // Each socket's path is `path_prefix` and a suffix of 5 bytes.
   absl::Status listen(const std::string& path_prefix);
@@ -41,9 +46,12 @@ class SocketExport final : public Export {
       const std::string& path, SocketListener::AcceptCallback on_accept);
   void report_start(GuestStart start) const;
   void schedule_update();
+  void update_connection_count();
   bool has_unhandled_close();
 
   Reactor& reactor_;
+  std::atomic<size_t>& total_connection_count_;
+  size_t added_connection_count_ = 0;
   Callback<void(SocketExport&)> on_destruction_;
   ExportContext context_;
   StreamQuotas nbd_quotas_;

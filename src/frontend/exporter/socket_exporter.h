@@ -26,6 +26,8 @@ class SocketExporter final : public Exporter {
                                                         AttachmentId attachment_id,
                                                         BlockDevice& device) override;
 
+  // Whether a client is connected to any export.
+  bool has_connections() const { return connection_count_ > 0; }
   // From now on, an export that is destroyed suspends its connections instead of closing them.
   // `done` runs once the page tables for the memory of `reactor`'s guests are released, or after a
   // timeout. Requests are served meanwhile, whereas an exit would release them inside the stall.
@@ -44,6 +46,7 @@ class SocketExporter final : public Exporter {
   const std::string socket_directory_;
   std::mutex mutex_;
   SuspendedExports suspended_;
+  std::atomic<size_t> connection_count_ = 0;
   std::atomic<bool> keeps_connections_ = false;
 };
 
