@@ -79,6 +79,19 @@ TEST_F(CleanerTest, FootprintStaysBoundedUnderOverwrites) {
   expect_all_blocks_readable();
 }
 
+// L1
+TEST_F(CleanerTest, KeepsBlocksThatItCannotRead) {
+  constexpr uint64_t kBlockCount = kCapacityBlocks / 8;
+  disk.get_options().read_failure_probability = 0.2;
+  for (uint64_t count = 0; count < kCapacityBlocks / 3; ++count)
+    ASSERT_EQ(write(draw_block(kBlockCount), 1), IoError::kNone);
+  ASSERT_FALSE(get_replica().get_damaged_blocks().empty());
+  disk.get_options().read_failure_probability = 0;
+  scheduler.run_for(5min);
+  EXPECT_LE(get_footprint_bytes(), (2 * kBlockCount * kBlockBytes) + kOverheadBytes);
+  expect_all_blocks_readable();
+}
+
 TEST_F(CleanerTest, KeepsUpWithOverwritesAtSeventyPercent) {
   constexpr uint64_t kBlockCount = kCapacityBlocks * 7 / 10;
   for (uint64_t block = 0; block < kBlockCount; ++block) ASSERT_EQ(write(block, 1), IoError::kNone);

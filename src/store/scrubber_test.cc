@@ -82,6 +82,21 @@ TEST_F(BitRotTest, UnreadableSectorIsDamage) {
   EXPECT_EQ(store->get_health(), absl::OkStatus());
 }
 
+// L1. A fill asks the last copy for such a block again and again.
+TEST_F(BitRotTest, OneUnreadableSectorLeavesTheStoreInService) {
+  disk.get_options().read_failure_probability = 1;
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(read_block(0), IoError::kDamaged);
+  EXPECT_EQ(store->get_health(), absl::OkStatus());
+}
+
+// W27
+TEST_F(BitRotTest, DamageMarkSurvivesACrashWithinTheCheckpointDelay) {
+  ASSERT_EQ(read_block(kRottenBlock), IoError::kDamaged);
+  scheduler.run_for(100ms);
+  restart();
+  EXPECT_TRUE(get_replica().get_damaged_blocks().contains(BlockIndex(kRottenBlock)));
+}
+
 TEST_F(BitRotTest, ScrubRetriesFailedReadBlockByBlock) {
   const uint64_t read_count = disk.get_counters().read_count;
   disk.get_options().read_failure_probability = 1;

@@ -11,6 +11,7 @@ constexpr uint64_t kMaxRelocatorCount = 4;
 constexpr Duration kLongestPause = 2ms;
 constexpr Duration kShortestPause = 20us;
 constexpr double kMaxRequestsPerStep = 8;
+constexpr Duration kUnreadableRetryDelay = 5s;
 
 }  // namespace
 
@@ -20,7 +21,8 @@ Cleaner::Cleaner(const LiveBlockScan::Context& context, SegmentTable& segments,
       geometry_(context.geometry),
       segments_(segments),
       trigger_(trigger),
-      writer_(writer) {
+      writer_(writer),
+      retry_timer_(context.device.get_loop()) {
   for (uint64_t index = 0; index < kMaxRelocatorCount; ++index) {
     relocators_.emplace_back(context, segments, writer);
   }
@@ -77,8 +79,22 @@ void Cleaner::start_relocators() {
     if (!victim || !has_space_for_relocator() || pressure * kMaxRelocatorCount <= busy_count_)
       return;
     set_busy_count(busy_count_ + 1);
-    relocator.start(*victim, choose_pace(), [this] { handle_cleaned_segment(); });
+    relocator.start(*victim, choose_pace(), [this, segment = *victim](bool has_unreadable_blocks) {
+      if (has_unreadable_blocks) postpone_segment(segment);
+      handle_cleaned_segment();
+    });
   }
+}
+
+// With its few remaining blocks, the segment would otherwise be the next victim every time.
+void Cleaner::postpone_segment(SegmentIndex segment) {
+  postponed_segments_.push_back(segment);
+  if (retry_timer_.is_running()) return;
+  retry_timer_.start(kUnreadableRetryDelay, [this] {
+    for (const SegmentIndex index : std::exchange(postponed_segments_, {}))
+      segments_.release(index);
+    trigger_.note_reclaimable_space();
+  });
 }
 
 void Cleaner::set_busy_count(uint64_t busy_count) {

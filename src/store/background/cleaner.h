@@ -23,6 +23,7 @@ class Cleaner {
   bool has_space_for_relocator() const;
   LiveBlockScan::Pace choose_pace() const;
   void start_relocators();
+  void postpone_segment(SegmentIndex segment);
   void set_busy_count(uint64_t busy_count);
   void handle_cleaned_segment();
 
@@ -34,6 +35,8 @@ class Cleaner {
   std::deque<SegmentRelocator> relocators_;
   uint64_t busy_count_ = 0;
   bool is_scheduled_ = false;
+  std::vector<SegmentIndex> postponed_segments_;  // Held, because they have unreadable blocks.
+  Timer retry_timer_;
 };
 
 }  // namespace remora::store

@@ -144,12 +144,13 @@ void LiveBlockScan::read_extent(uint64_t first_offset, uint64_t end_offset) {
 }
 
 void LiveBlockScan::verify_window(uint64_t first_offset, MutableBytes data, IoError error) {
-  if (error != IoError::kNone) std::memset(data.data(), 0, data.size());
   for (uint64_t offset = first_offset; offset < first_offset + (data.size() / kBlockBytes);
        ++offset) {
     if (Block* block = blocks_by_offset_[offset]) {
-      block->data = data.subspan((offset - first_offset) * kBlockBytes, kBlockBytes);
-      if (compute_checksum(block->data) != block->checksum) damaged_blocks_.push_back(block);
+      if (error == IoError::kNone)
+        block->data = data.subspan((offset - first_offset) * kBlockBytes, kBlockBytes);
+      if (block->data.empty() || compute_checksum(block->data) != block->checksum)
+        damaged_blocks_.push_back(block);
     }
   }
 }

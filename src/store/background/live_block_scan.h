@@ -23,7 +23,7 @@ class LiveBlockScan {
   };
   // It may have been overwritten since the last checkpoint.
   struct Block : BlockReference {
-    Bytes data;
+    Bytes data;  // Empty if the device failed to read it.
   };
   using SectionCallback = Callback<void(std::span<const Block>)>;
 

@@ -10,7 +10,7 @@ SegmentRelocator::SegmentRelocator(const LiveBlockScan::Context& context, Segmen
       scan_(context),
       timer_(context.device.get_loop()) {}
 
-void SegmentRelocator::start(SegmentIndex victim, LiveBlockScan::Pace pace, Callback<void()> done) {
+void SegmentRelocator::start(SegmentIndex victim, LiveBlockScan::Pace pace, Completion done) {
   victim_ = victim;
   pace_ = pace;
   done_ = std::move(done);
@@ -30,13 +30,16 @@ void SegmentRelocator::write_slices() {
 }
 
 bool SegmentRelocator::write_next_slice() {
+  for (; !remainder_.empty() && remainder_.front().data.empty(); remainder_ = remainder_.subspan(1))
+    has_unreadable_blocks_ = true;
   if (remainder_.empty() || !segments_.has_space_for_cleaning()) return false;
   const ReplicaKey key = remainder_.front().replica_key;
   const Buffer data(kMaxTransferBlocks * kBlockBytes);
   const bool is_shared = writer_.is_space_low();
   size_t size_bytes = 0;
   for (const LiveBlockScan::Block& block : remainder_) {
-    if ((block.replica_key != key && !is_shared) || size_bytes == data.size()) break;
+    if (block.data.empty() || (block.replica_key != key && !is_shared) || size_bytes == data.size())
+      break;
     std::memcpy(data.data() + size_bytes, block.data.data(), kBlockBytes);
     size_bytes += kBlockBytes;
   }
@@ -65,9 +68,11 @@ void SegmentRelocator::update_map(std::span<const LiveBlockScan::Block> blocks,
 }
 
 void SegmentRelocator::finish_segment() {
-  segments_.mark_cleaned(victim_);
-  segments_.release(victim_);
-  std::exchange(done_, {})();
+  if (!has_unreadable_blocks_) {
+    segments_.mark_cleaned(victim_);
+    segments_.release(victim_);
+  }
+  std::exchange(done_, {})(std::exchange(has_unreadable_blocks_, false));
 }
 
 }  // namespace remora::store

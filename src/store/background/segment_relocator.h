@@ -6,17 +6,20 @@
 namespace remora::store {
 
 // Copies the live blocks of one segment at a time to the extent writer's segments. A relocation is
-// not logged: the old copy stays until a checkpoint has recorded the new one. A damaged block is
-// copied as it is, with its original checksum, and stays damaged.
+// not logged: the old copy stays until a checkpoint has recorded the new one. A corrupt block is
+// copied as it is, with its original checksum, and stays damaged. A block that the device fails to
+// read may be intact, so it stays where it is.
 class SegmentRelocator {
  public:
+  using Completion = Callback<void(bool has_unreadable_blocks)>;
+
   SegmentRelocator(const LiveBlockScan::Context& context, SegmentTable& segments,
                    ExtentWriter& writer);
 
   bool is_busy() const { return static_cast<bool>(done_); }
   // Pauses after each small step. Skips the blocks of a section while only the log's reserve is
-  // free.
-  void start(SegmentIndex victim, LiveBlockScan::Pace pace, Callback<void()> done);
+  // free. If `has_unreadable_blocks`, the victim is still held, and the caller releases it.
+  void start(SegmentIndex victim, LiveBlockScan::Pace pace, Completion done);
 
  private:
   void write_slices();
@@ -34,7 +37,8 @@ class SegmentRelocator {
   SegmentIndex victim_ = 0;
   LiveBlockScan::Pace pace_;
   uint64_t pending_write_count_ = 0;
-  Callback<void()> done_;
+  bool has_unreadable_blocks_ = false;
+  Completion done_;
   std::span<const LiveBlockScan::Block> remainder_;  // Of the current section.
 };
 

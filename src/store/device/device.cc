@@ -153,11 +153,12 @@ StatusCallback Device::wrap_map_completion(HangDetector& jobs, Disk::Completion 
   });
 }
 
-void Device::count_read_result(IoError error) {
-  constexpr int kMaxConsecutiveFailures = 16;
-  if (error != IoError::kNone) ++activity_.read_error_count;
-  consecutive_read_failures_ = error == IoError::kNone ? 0 : consecutive_read_failures_ + 1;
-  if (consecutive_read_failures_ == kMaxConsecutiveFailures) {
+void Device::count_read_result(Address address, IoError error) {
+  constexpr size_t kMaxConsecutiveFailures = 16;
+  if (error == IoError::kNone) return unreadable_addresses_.clear();
+  ++activity_.read_error_count;
+  unreadable_addresses_.insert(address);
+  if (unreadable_addresses_.size() == kMaxConsecutiveFailures) {
     record_status(absl::UnavailableError(
         fmt::format("{} consecutive reads of the data file failed", kMaxConsecutiveFailures)));
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/slot_pool.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
@@ -56,15 +58,16 @@ class Device {
 
   BackgroundQueue& get_background_queue() { return background_; }
 
-  // A failed read may be one bad sector. Only many in a row take the device out of service.
+  // A failed read may be one bad sector. Only failures at many addresses in a row take the device
+  // out of service.
   template <class Function>
   void read(Address address, Buffer buffer, Function done) {
     activity_.read_bytes += buffer.size();
     disk_requests_.record_start();
     disk_.read(address.value() * kBlockBytes, std::move(buffer),
-               lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+               lifetime_.guard([this, address, done = std::move(done)](IoError error) mutable {
                  count_completion();
-                 count_read_result(error);
+                 count_read_result(address, error);
                  done(error);
                }));
   }
@@ -117,7 +120,7 @@ class Device {
     disk_requests_.record_completion();
     notify_if_closed();
   }
-  void count_read_result(IoError error);
+  void count_read_result(Address address, IoError error);
 
   EventLoop& loop_;
   Disk& disk_;
@@ -132,7 +135,7 @@ class Device {
   Callback<void()> full_map_listener_;
   absl::Status health_;
   StoreActivity activity_;
-  int consecutive_read_failures_ = 0;
+  std::set<Address> unreadable_addresses_;  // Since the last successful read.
   HangDetector disk_requests_{5s};
   // One job makes many requests. Reads of a frozen map succeed, so updates are counted separately.
   HangDetector map_reads_{15s};

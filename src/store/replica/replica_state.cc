@@ -232,7 +232,7 @@ void ReplicaState::mark_damaged(BlockIndex block, const BlockEntry& entry) {
   if (map_.get_entry(block) != entry || damaged_blocks_.contains(block)) return;
   prepare_mutation();
   add_damage(block, entry.version);
-  context_.trigger.note_mutation();
+  context_.trigger.request_checkpoint();  // The log does not record the mark.
 }
 
 void ReplicaState::move_block(BlockIndex block, Address from, Address to) {
