@@ -88,6 +88,9 @@ class TrackedStore::TrackedReplica final : public Replica {
     }
     replica_.write_blocks(runs, checksums, data, std::move(done));
   }
+  void write_damaged_block(BlockIndex block, Sequence version, Completion done) override {
+    replica_.write_damaged_block(block, version, std::move(done));
+  }
   void add_coverage(ChunkIndex begin_chunk, ChunkIndex end_chunk,
                     const SequenceSet& sequences) override {
     spdlog::trace("replica={:016x} adds coverage to chunks [{}, {}), through sequence={}", id_,

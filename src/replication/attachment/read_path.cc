@@ -25,10 +25,16 @@ std::vector<AllocationExtent> clip_extents(Bytes result, uint64_t offset_bytes,
 
 void ReadPath::read(uint64_t offset_bytes, const Buffer& destination,
                     BlockDevice::Completion done) {
-  const GuestRequests::Id request = requests_.start_request(std::move(done));
+  add_parts(requests_.start_request(std::move(done)), offset_bytes, destination,
+            kMaxTransferBlocks);
+}
+
+void ReadPath::add_parts(GuestRequests::Id request, uint64_t offset_bytes,
+                         const Buffer& destination, uint64_t max_block_count) {
   for (uint64_t position = 0; position < destination.size();) {
     const uint64_t size_bytes =
-        get_transfer_bytes(offset_bytes + position, destination.size() - position);
+        std::min(get_transfer_bytes(offset_bytes + position, destination.size() - position),
+                 (max_block_count * kBlockBytes) - ((offset_bytes + position) % kBlockBytes));
     requests_.add_part(request);
     waiting_parts_.push_back(parts_.insert({offset_bytes + position,
                                             size_bytes,
@@ -75,12 +81,21 @@ void ReadPath::start_part(Slot slot) {
       divide_rounding_up(part.offset_bytes % kBlockBytes + part.size_bytes, kBlockBytes),
       part.on_extents ? ReadKind::kExtents : ReadKind::kData};
   started_bytes_ += part.get_cost_bytes();
-  reader_->read(query, reader_lifetime_.guard([this, slot](IoError error, Bytes result) {
-    REMORA_CHECK_LE(parts_[slot].get_cost_bytes(), started_bytes_);
-    started_bytes_ -= parts_[slot].get_cost_bytes();
-    start_waiting_parts();
-    finish_part(slot, error, result);
-  }));
+  const bool has_several_blocks = query.kind == ReadKind::kData && query.block_count > 1;
+  reader_->read(
+      query, reader_lifetime_.guard([this, slot, has_several_blocks](IoError error, Bytes result) {
+        REMORA_CHECK_LE(parts_[slot].get_cost_bytes(), started_bytes_);
+        started_bytes_ -= parts_[slot].get_cost_bytes();
+        // Each member may be damaged in another block.
+        if (error == IoError::kDamaged && has_several_blocks) return split_part(slot);
+        start_waiting_parts();
+        finish_part(slot, error, result);
+      }));
+}
+
+void ReadPath::split_part(Slot slot) {
+  const Part part = parts_.remove(slot);
+  add_parts(part.request, part.offset_bytes, part.destination, 1);
 }
 
 void ReadPath::finish_part(Slot slot, IoError error, Bytes result) {

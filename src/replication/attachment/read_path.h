@@ -33,6 +33,10 @@ class ReadPath {
   };
   using Slot = SlotPool<Part>::Slot;
 
+  // Replaces one part of `request` with those that cover the range.
+  void add_parts(GuestRequests::Id request, uint64_t offset_bytes, const Buffer& destination,
+                 uint64_t max_block_count);
+  void split_part(Slot slot);
   void start_waiting_parts();
   void start_part(Slot slot);
   void finish_part(Slot slot, IoError error, Bytes result);

@@ -61,6 +61,23 @@ class FillFixture : public testing::TestWithParam<uint64_t>, protected store::Te
               IoError::kNone);
   }
 
+  // Also corrupts the copies that other replicas already have of this version.
+  void write_corrupt_block(Replica& replica, BlockIndex block) {
+    write_run(replica, {block, 1, kOrderedSequence});
+    store::TestBlocks expected;
+    expected.add_blocks(target->get_info().id, block, 1, kOrderedSequence);
+    std::vector<std::byte> contents(kBlockBytes);
+    for (const uint64_t offset : disk.get_image().list_allocated_offsets()) {
+      disk.get_image().read(offset, contents);
+      if (contents == expected.data) disk.get_image().flip_bit(offset);
+    }
+  }
+
+  IoError read_target_block(uint64_t block) {
+    std::vector<Sequence> versions;
+    return read(*target, std::array{BlockIndex(block)}, versions, kOrderedSequence);
+  }
+
   void write_to_sources(BlockIndex first_block, uint64_t block_count = 1) {
     for (Replica* source : sources)
       write_run(*source, {first_block, block_count, kOrderedSequence});

@@ -18,12 +18,15 @@ struct FillSource::Slice {
   SequenceSet known_versions;
   BlockSet damaged_blocks;
   bool omits_data = false;
+  bool accepts_damage = false;
   CopyThrottle::Priority priority{};
   SequenceSet noted_coverage;
   BlockIndex first_block;
   BlockIndex end_block;
   std::vector<BlockRun> runs;
   std::vector<BlockIndex> data_blocks;
+  Sequence first_data_version;
+  std::optional<BlockIndex> unreadable_block;
 
   bool is_damaged_at_target(const BlockRun& run) const {
     BlockSet blocks(run.first_block, run.first_block + run.block_count);
@@ -40,6 +43,18 @@ struct FillSource::Slice {
       run.block_count = std::min(run.block_count, end_block - run.first_block);
   }
 
+  // After a failed read, ends the slice before the first damaged block, or makes that block the
+  // only one with data. It is reported only once a read of it alone has failed.
+  void isolate_damage(const BlockSet& marked_blocks) {
+    if (data_blocks.size() == 1) {
+      unreadable_block = std::exchange(data_blocks, {}).front();
+      return;
+    }
+    const auto marked = std::ranges::find_if(
+        data_blocks, [&](BlockIndex block) { return marked_blocks.contains(block); });
+    end_before(marked == data_blocks.end() ? data_blocks[1] : std::max(*marked, data_blocks[1]));
+  }
+
   void select_runs(const BlockListing& listing) {
     end_block = listing.end_block;
     for (const BlockRun& run : listing.runs) {
@@ -53,6 +68,7 @@ struct FillSource::Slice {
       for (BlockIndex block = run.first_block; block < run.first_block + run.block_count; ++block) {
         if (is_known && !damaged_blocks.contains(block)) continue;
         if (data_blocks.size() == kMaxTransferBlocks) return end_before(block);
+        if (data_blocks.empty()) first_data_version = run.version;
         data_blocks.push_back(block);
       }
     }
@@ -89,6 +105,7 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
             .known_versions = *std::move(known_versions),
             .damaged_blocks = *std::move(damaged_blocks),
             .omits_data = request.omit_data(),
+            .accepts_damage = request.accepts_damage(),
             .priority = {request.purpose(), first_block.value() % kBlocksPerChunk != 0},
             .noted_coverage = std::move(noted.sequences),
             .first_block = first_block});
@@ -116,8 +133,13 @@ void FillSource::select_blocks(std::unique_ptr<Slice> slice, const BlockListing&
 
 void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
   const std::span<const BlockIndex> data_blocks = slice->data_blocks;
-  auto done =
-      lifetime_.guard([this, slice = std::move(slice)](IoError error, const BlockData& blocks) {
+  if (data_blocks.empty()) return send_slice(*slice, {});
+  auto done = lifetime_.guard(
+      [this, slice = std::move(slice)](IoError error, const BlockData& blocks) mutable {
+        if (error == IoError::kDamaged && slice->accepts_damage) {
+          slice->isolate_damage(replica_.get_damaged_blocks());
+          return read_blocks(std::move(slice));
+        }
         if (error != IoError::kNone) return slice->responder.fail(convert_to_status(error));
         send_slice(*slice, blocks);
       });
@@ -154,6 +176,12 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
       last->set_is_zero(run.is_zero);
     }
     last->set_block_count(last->block_count() + run.block_count);
+  }
+  if (slice.unreadable_block) {
+    proto::BlockRun& damaged = *response.mutable_damaged_block();
+    damaged.set_first_block(slice.unreadable_block->value());
+    damaged.set_block_count(1);
+    damaged.set_version(slice.first_data_version.value());
   }
   response.set_end_block(slice.end_block.value());
   response.set_chunk_count(replica_.get_info().chunk_count);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
 #include "replication/protocol/replica_report.h"
@@ -24,6 +25,19 @@ std::span<const uint32_t> get_checksums(const proto::FillResponse& response) {
   return {response.checksums().data(), static_cast<size_t>(response.checksums_size())};
 }
 
+absl::StatusOr<BlockRun> decode_run(const proto::BlockRun& message, BlockIndex first_block,
+                                    BlockIndex end_block) {
+  const BlockRun run{BlockIndex(message.first_block()), message.block_count(),
+                     Sequence(message.version()), message.is_zero()};
+  if (run.first_block < first_block || run.first_block >= end_block || run.block_count == 0 ||
+      run.block_count > end_block - run.first_block || run.version == Sequence() ||
+      run.version > kMaxSequence) {
+    return absl::InvalidArgumentError(
+        fmt::format("the run at first_block={} is malformed", run.first_block));
+  }
+  return run;
+}
+
 // Returns the runs of a slice that starts at `first_block` and may extend to `max_end_block`.
 absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& response, Bytes data,
                                                   BlockIndex first_block,
@@ -35,14 +49,7 @@ absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& res
   std::vector<BlockRun> runs;
   uint64_t data_block_count = 0;
   for (const proto::BlockRun& message : response.runs()) {
-    const BlockRun run{BlockIndex(message.first_block()), message.block_count(),
-                       Sequence(message.version()), message.is_zero()};
-    if (run.first_block < first_block || run.first_block >= end_block || run.block_count == 0 ||
-        run.block_count > end_block - run.first_block || run.version == Sequence() ||
-        run.version > kMaxSequence) {
-      return absl::InvalidArgumentError(
-          fmt::format("the run at first_block={} is malformed", run.first_block));
-    }
+    REMORA_ASSIGN_OR_RETURN(const BlockRun run, decode_run(message, first_block, end_block));
     first_block = run.first_block + run.block_count;
     data_block_count += run.is_zero ? 0 : run.block_count;
     runs.push_back(run);
@@ -154,6 +161,7 @@ void FillTarget::request_slice(PassIterator pass) {
   *request.mutable_source() =
       metadata::make_replica_address(replica_.get_info().volume_id, pass->source);
   request.set_purpose(order_.purpose());
+  request.set_accepts_damage(true);
   request.set_first_block(pass->next_block.value());
   const ChunkSet& chunks = pass->claim.chunks;
   request.set_end_block(get_first_block(chunks.get_end()).value());
@@ -175,10 +183,6 @@ void FillTarget::request_slice(PassIterator pass) {
             spdlog::debug("replica {:016x}: fill of chunk {} from {} failed: {}",
                           replica_.get_info().id, get_chunk(pass->next_block), pass->source.host(),
                           status.ToString());
-            // Each source may be damaged in another of the chunks.
-            if (absl::IsDataLoss(status)) {
-              queue_.truncate_claim(pass->claim, get_chunk(pass->next_block) + 1);
-            }
             finish_attempt(pass);
           }));
 }
@@ -191,6 +195,12 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   const auto coverage = decode_intervals<Sequence>(response.coverage());
   if (!coverage.ok()) return coverage.status();
   if (!data.empty() && !has_space()) return convert_to_status(IoError::kNoSpace);
+  const BlockIndex end_block(response.end_block());
+  pass->unreadable_block.reset();
+  if (response.has_damaged_block()) {
+    REMORA_ASSIGN_OR_RETURN(pass->unreadable_block,
+                            decode_run(response.damaged_block(), pass->next_block, end_block));
+  }
 
   // The source's coverage may include writes to chunks that a resize has added. A sequence that all
   // chunks cover also counts for those added later, so the replica must have them first.
@@ -198,7 +208,6 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   // A takeover that finds this replica's coverage must also find the release that it includes.
   replica_.merge_release(decode_release(response.release()));
   pass->source_coverage.intersect(*coverage);
-  const BlockIndex end_block(response.end_block());
   const bool is_whole_claim = pass->next_block == get_first_block(pass->claim.chunks.get_begin()) &&
                               end_block == max_end_block;
   if (is_whole_claim && data.size() < kSliceBytes) queue_.enlarge_claims(pass->claim);
@@ -225,9 +234,35 @@ void FillTarget::handle_write(PassIterator pass, BlockIndex end_block, IoError e
                          lifetime_.guard([this, pass] { acquire_slice(pass); }));
 }
 
+// The block's version is known, so the rest of its chunk can be covered. Its data is then requested
+// from the other sources, like that of any damaged block.
+void FillTarget::record_unreadable_block(PassIterator pass, BlockIndex end_block) {
+  const BlockRun run = *std::exchange(pass->unreadable_block, std::nullopt);
+  pass->needs_checkpoint |=
+      !replica_.get_coverage().get_run(get_chunk(run.first_block)).sequences.contains(run.version);
+  // The read also restores a damage mark that a crash has erased.
+  replica_.read_blocks(std::array{run.first_block}, run.version, ReadPriority::kBackground,
+                       lifetime_.guard([=, this](IoError error, const BlockData& /*blocks*/) {
+                         if (error == IoError::kDamaged) return advance_pass(pass, end_block);
+                         if (error != IoError::kOutdated)
+                           return handle_write(pass, end_block, error);
+                         replica_.write_damaged_block(run.first_block, run.version,
+                                                      lifetime_.guard([=, this](IoError result) {
+                                                        handle_write(pass, end_block, result);
+                                                      }));
+                       }));
+}
+
 void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
+  if (pass->unreadable_block) return record_unreadable_block(pass, end_block);
   pass->next_block = end_block;
   if (end_block < get_first_block(pass->claim.chunks.get_end())) return acquire_slice(pass);
+  // Coverage without the damage mark would count as a copy of the block.
+  if (std::exchange(pass->needs_checkpoint, false)) {
+    return store_.write_checkpoint(lifetime_.guard([=, this](const absl::Status& status) {
+      status.ok() ? advance_pass(pass, end_block) : finish_attempt(pass);
+    }));
+  }
   // Under load each pass notes another end of the stream. Sequences above the order matter only if
   // the stream fails to deliver them, and the next order then requires them.
   if (replica_.get_coverage().get_set_count() >= kMaxCoverageSetCount - 1) {

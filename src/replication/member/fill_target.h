@@ -21,7 +21,7 @@ struct FillTotals {
 // rewritten. Progress is the replica's coverage, so a fill resumes after any failure.
 class FillTarget {
  public:
-  FillTarget(HostContext& host, const Store& store, Replica& replica, CopyThrottle& throttle)
+  FillTarget(HostContext& host, Store& store, Replica& replica, CopyThrottle& throttle)
       : host_(host), store_(store), replica_(replica), throttle_(throttle), queue_(replica) {}
 
   // Replaces the previous order, and retries the chunks that no source could complete under it.
@@ -43,6 +43,8 @@ class FillTarget {
     BlockIndex next_block;
     SequenceSet source_coverage;  // What the source covered during every slice.
     uint64_t data_chunk_count = 0;
+    std::optional<BlockRun> unreadable_block;  // At the source, in the current slice.
+    bool needs_checkpoint = false;
   };
   using PassIterator = std::list<Pass>::iterator;
 
@@ -57,10 +59,11 @@ class FillTarget {
   absl::Status store_slice(PassIterator pass, const proto::FillResponse& response, Bytes data);
   void handle_write(PassIterator pass, BlockIndex end_block, IoError error);
   void advance_pass(PassIterator pass, BlockIndex end_block);
+  void record_unreadable_block(PassIterator pass, BlockIndex end_block);
   void finish_attempt(PassIterator pass);
 
   HostContext& host_;
-  const Store& store_;
+  Store& store_;
   Replica& replica_;
   CopyThrottle& throttle_;
   proto::FillOrder order_;

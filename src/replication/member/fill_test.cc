@@ -89,20 +89,48 @@ TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
 TEST_P(FillTest, CombinesSourcesThatAreDamagedInDifferentChunksOfASlice) {
   for (size_t index = 0; index < sources.size(); ++index) {
     const BlockRun run{get_first_block(ChunkIndex(index)), 1, kOrderedSequence};
-    write_run(*sources[index], run);
-    store::TestBlocks expected;
-    expected.add_blocks(target->get_info().id, run.first_block, 1, run.version);
-    std::vector<std::byte> contents(kBlockBytes);
-    for (const uint64_t offset : disk.get_image().list_allocated_offsets()) {
-      disk.get_image().read(offset, contents);
-      if (contents == expected.data) disk.get_image().flip_bit(offset);
-    }
+    write_corrupt_block(*sources[index], run.first_block);
     write_run(*sources[1 - index], run);
     written_blocks.push_back(run.first_block);
   }
   order.set_preferred_source_count(1);
   run_fill();
   EXPECT_FALSE(sources[0]->get_damaged_blocks().empty());
+}
+
+// L17
+TEST_P(FillTest, CombinesSourcesThatAreDamagedInAdjacentBlocks) {
+  for (size_t index = 0; index < sources.size(); ++index) {
+    write_corrupt_block(*sources[index], BlockIndex(index));
+    write_run(*sources[1 - index], {BlockIndex(index), 1, kOrderedSequence});
+  }
+  fill->set_order(order, proto::ROLE_FULL);
+  scheduler.run_for(5s);
+  EXPECT_EQ(read_target_block(0), IoError::kNone);
+  EXPECT_EQ(read_target_block(1), IoError::kNone);
+  EXPECT_TRUE(target->get_damaged_blocks().empty());
+}
+
+// L17
+TEST_P(FillTest, BlockWithoutAnIntactCopyStaysDamagedAndItsNeighboursAreCopied) {
+  write_to_sources(BlockIndex(4));
+  for (Replica* source : sources) write_corrupt_block(*source, BlockIndex(5));
+  write_to_sources(BlockIndex(6));
+  write_run(*target, {BlockIndex(5), 1, kOrderedSequence - 1});
+  fill->set_order(order, proto::ROLE_FULL);
+  ASSERT_TRUE(scheduler.run_until(
+      [&] { return target->get_coverage().find_last_gap({}, kOrderedSequence) == Sequence(); },
+      5s));
+  EXPECT_EQ(target->get_damaged_blocks(), BlockSet(BlockIndex(5), BlockIndex(6)));
+  EXPECT_EQ(read_target_block(4), IoError::kNone);
+  EXPECT_EQ(read_target_block(5), IoError::kDamaged);
+  EXPECT_EQ(read_target_block(6), IoError::kNone);
+
+  write_run(*sources[1], {BlockIndex(5), 1, kOrderedSequence});
+  scheduler.run_for(5s);
+  fill->set_order(order, proto::ROLE_FULL);
+  scheduler.run_for(5s);
+  EXPECT_EQ(read_target_block(5), IoError::kNone);
 }
 
 INSTANTIATE_TEST_SUITE_P(ChunkCount, FillTest, testing::Values(256, 128'000, 1'280'000),

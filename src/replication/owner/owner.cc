@@ -180,7 +180,9 @@ void Owner::handle_record_change() {
 void Owner::adopt_record() {
   record_ = writer_.get_volume().record;
   record_revision_ = writer_.get_volume().revision;
-  stream_.forget_members(links_.update(record_, record_revision_));
+  const MemberMask removed_members = links_.update(record_, record_revision_);
+  stream_.forget_members(removed_members);
+  if (reads_) reads_->forget_members(removed_members);
   stream_.handle_link_change();
   send_heartbeats();
 }

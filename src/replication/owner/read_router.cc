@@ -86,6 +86,19 @@ void ReadRouter::retry_waiting_reads() {
   }
 }
 
+void ReadRouter::forget_members(MemberMask members) {
+  if (members == 0) return;
+  for (MemberMask rest = members; rest != 0; rest &= rest - 1) get_state(rest) = {};
+  for (const auto slot : attempts_.list_slots()) attempts_[slot].member &= ~members;
+  for (const Slot slot : reads_.list_slots()) {
+    Read& read = reads_[slot];
+    const bool was_awaited = (read.unanswered & members) != 0;
+    for (MemberMask* mask : {&read.unanswered, &read.tried, &read.failed, &read.damaged})
+      *mask &= ~members;
+    if (was_awaited) postpone_read({slot, generations_[slot]});
+  }
+}
+
 MemberLink* ReadRouter::choose_member(MemberMask tried, Instant now) {
   // A member that is stalled accumulates unanswered appends, and so is avoided.
   const auto get_cost = [&](const MemberLink& link) {
@@ -126,6 +139,7 @@ void ReadRouter::send_read(ReadId id, Instant now) {
 
 void ReadRouter::handle_reply(const Attempt& attempt, const absl::Status& status,
                               rpc::Payload reply) {
+  if (attempt.member == 0) return;
   const Instant now = loop_.get_time();
   Read* read = find_read(attempt.read);
   get_state(attempt.member).record_reply(attempt.cost_bytes, read != nullptr && status.ok(), now);
@@ -160,8 +174,14 @@ void ReadRouter::record_answer(const Read& read, const Attempt& attempt, Instant
 }
 
 bool ReadRouter::is_damaged_everywhere(const Read& read) const {
-  const MemberMask copies = links_.select([](const MemberLink& link) { return link.is_full(); });
-  return (copies & ~read.damaged) == 0 && (links_.select(is_readable) & ~read.failed) == 0;
+  const MemberMask lost = links_.select(
+      [](const MemberLink& link) { return link.is_reported_lost && !link.is_streaming(); });
+  const MemberMask full = links_.select([](const MemberLink& link) { return link.is_full(); });
+  // A lost member's replacement may have copied the block before it became unreachable.
+  const MemberMask candidates = links_.select([&](const MemberLink& link) {
+    return is_readable(link) || ((full & lost) != 0 && !link.is_spare());
+  });
+  return (full & ~lost & ~read.damaged) == 0 && (candidates & ~lost & ~read.failed) == 0;
 }
 
 void ReadRouter::postpone_read(ReadId id) {

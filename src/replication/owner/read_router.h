@@ -23,6 +23,8 @@ class ReadRouter final : public BlockReader {
 
   void read(const ReadQuery& query, Completion done) override;
   void retry_waiting_reads();
+  // Call for removed members, whose bits new ones reuse.
+  void forget_members(MemberMask members);
   const proto::ReadCounts& get_counts() const { return counts_; }
 
  private:
@@ -48,7 +50,7 @@ class ReadRouter final : public BlockReader {
     ReadId read;
     Instant send_time;
     uint64_t cost_bytes = 0;
-    MemberMask member = 0;
+    MemberMask member = 0;           // Zero once the member has been removed.
     MemberMask earlier_members = 0;  // Had not answered when this was sent.
     bool is_local = false;
   };

@@ -141,6 +141,10 @@ class Replica {
   // non-zero runs, and are copied. The blocks are visible when `done` runs.
   virtual void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums,
                             Bytes data, Completion done) = 0;
+  // Records that `block` has `version` but that its data is unavailable, as a damaged block. A
+  // stored version that is at least as high stays. Like any damage mark, this one is durable only
+  // after a checkpoint; a read of the block fails in any case.
+  virtual void write_damaged_block(BlockIndex block, Sequence version, Completion done) = 0;
   virtual void add_coverage(ChunkIndex begin_chunk, ChunkIndex end_chunk,
                             const SequenceSet& sequences) = 0;
 };

@@ -61,6 +61,9 @@ class LogReplica final : public Replica {
                     Completion done) override {
     mutations_.write_blocks(state_, runs, checksums, data, std::move(done));
   }
+  void write_damaged_block(BlockIndex block, Sequence version, Completion done) override {
+    mutations_.write_damaged_block(state_, block, version, std::move(done));
+  }
   void add_coverage(ChunkIndex begin_chunk, ChunkIndex end_chunk,
                     const SequenceSet& sequences) override {
     mutations_.add_coverage(state_, begin_chunk, end_chunk, sequences);

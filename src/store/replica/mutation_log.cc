@@ -114,6 +114,34 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
       });
 }
 
+// The block is stored as zeros with a checksum that does not match them.
+void MutationLog::write_damaged_block(ReplicaState& state, BlockIndex block, Sequence version,
+                                      Replica::Completion done) {
+  const ReplicaKey key = state.get_key();
+  const Buffer zeros(kBlockBytes);
+  std::ranges::fill(zeros.bytes(), std::byte{});
+  const uint32_t checksum = compute_checksum(zeros.bytes());
+  if (const IoError error = admit_record(std::span(&checksum, 1), zeros.bytes());
+      error != IoError::kNone) {
+    return device_.defer([error, done = std::move(done)]() mutable { done(error); });
+  }
+  extent_writer_.write_blocks(
+      key, zeros,
+      [=, this, done = std::move(done)](const ExtentWriter::Addresses& addresses) mutable {
+        const auto run = std::make_shared<BlockRun>(BlockRun{block, 1, version});
+        replicas_.load_blocks(
+            key, std::span(&run->first_block, 1),
+            [=, this, done = std::move(done)](IoError error, ReplicaState* loaded) mutable {
+              if (loaded != nullptr && loaded->get_map().get_entry(block).version < version) {
+                record_runs(*loaded, std::span(run.get(), 1), std::array{~checksum}, addresses);
+                loaded->mark_damaged(block, loaded->get_map().get_entry(block));
+              }
+              extent_writer_.release_blocks(addresses);
+              done(error);
+            });
+      });
+}
+
 void MutationLog::finish_fill(ReplicaKey key, Replica::Completion done) {
   const IoError error = replicas_.check_replica(key);
   Completions* const throttled =

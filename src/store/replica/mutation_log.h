@@ -27,6 +27,8 @@ class MutationLog {
   void flush(ReplicaState& state, Replica::Completion done);
   void write_blocks(ReplicaState& state, std::span<const BlockRun> runs,
                     std::span<const uint32_t> checksums, Bytes data, Replica::Completion done);
+  void write_damaged_block(ReplicaState& state, BlockIndex block, Sequence version,
+                           Replica::Completion done);
   void add_coverage(ReplicaState& state, ChunkIndex begin_chunk, ChunkIndex end_chunk,
                     const SequenceSet& sequences);
   bool is_file_system_full() const {

@@ -1,0 +1,46 @@
+"""Damage costs only the blocks that have no intact copy."""
+
+import nbd
+import pytest
+
+from tests.support.cluster import KIB, MIB
+from tests.support.disk_faults import corrupt_stored_data
+from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete
+from tests.support.waiting import wait_until
+
+
+def corrupt_block(guest, host, block):
+    corrupt_stored_data(guest.volume.cluster, host,
+                        guest.expected[block * BLOCK_BYTES:][:BLOCK_BYTES])
+
+
+@pytest.mark.sanitized
+def test_read_combines_members_that_are_damaged_in_different_blocks(cluster):
+    """L17"""
+    guest = create_filled_guest(cluster, MIB)
+    hosts = guest.volume.wait_until_converged()["replica_hosts"]
+    for intact_block, host in enumerate(hosts):
+        for block in {0, 1, 2} - {intact_block}:
+            corrupt_block(guest, host, block)
+    guest.check_range(512, 64 * KIB)
+    guest.volume.wait_until_converged()
+
+
+@pytest.mark.sanitized
+def test_read_of_a_block_fails_if_its_other_copies_are_on_lost_disks(cluster):
+    """G26"""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    guest.volume.wait_for_trimmed_spare()
+    remote_hosts = guest.volume.get_remote_hosts()
+    cluster.kill(*remote_hosts)
+    corrupt_block(guest, "host0", 5)
+    cluster.run("dev wipe " + " ".join(remote_hosts))
+    cluster.restart(*remote_hosts)
+
+    cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 5 * BLOCK_BYTES)
+    with pytest.raises(nbd.Error, match="Input/output error"):
+        wait_until(lambda: is_command_complete(guest.handle, cookie), description="the read")
+    guest.write(5 * BLOCK_BYTES)
+    guest.volume.wait_until_converged()
+    guest.check_content()
