@@ -161,7 +161,7 @@ void FillTarget::request_slice(PassIterator pass) {
   *request.mutable_source() =
       metadata::make_replica_address(replica_.get_info().volume_id, pass->source);
   request.set_purpose(order_.purpose());
-  request.set_accepts_damage(true);
+  request.set_accepts_damage(pass->attempt_count > order_.sources_size());
   request.set_first_block(pass->next_block.value());
   const ChunkSet& chunks = pass->claim.chunks;
   request.set_end_block(get_first_block(chunks.get_end()).value());
@@ -183,6 +183,11 @@ void FillTarget::request_slice(PassIterator pass) {
             spdlog::debug("replica {:016x}: fill of chunk {} from {} failed: {}",
                           replica_.get_info().id, get_chunk(pass->next_block), pass->source.host(),
                           status.ToString());
+            // Each source may be damaged in another of the chunks.
+            if (absl::IsDataLoss(status)) {
+              queue_.truncate_claim(pass->claim, get_chunk(pass->next_block) + 1);
+              pass->round_count = 2;
+            }
             finish_attempt(pass);
           }));
 }
@@ -281,7 +286,7 @@ void FillTarget::finish_attempt(PassIterator pass) {
   if (find_damaged_blocks(*pass).empty() &&
       replica_.get_coverage().find_last_gap(chunk, pass->through) == Sequence()) {
     queue_.finish_claim(pass->claim);
-  } else if (pass->attempt_count < order_.sources_size() && has_space()) {
+  } else if (pass->attempt_count < pass->round_count * order_.sources_size() && has_space()) {
     start_attempt(pass);
     return acquire_slice(pass);
   } else {

@@ -39,6 +39,7 @@ class FillTarget {
     Sequence through;
     uint64_t first_source_index = 0;
     int attempt_count = 0;
+    int round_count = 1;  // Over the sources. The second one accepts blocks without data.
     proto::Member source;
     BlockIndex next_block;
     SequenceSet source_coverage;  // What the source covered during every slice.
