@@ -14,6 +14,8 @@ struct StreamEnd {
   struct TailRecord {
     Epoch epoch;
     Sequence sequence;
+
+    auto operator<=>(const TailRecord&) const = default;
   };
 
   Sequence committed;               // Everything up to it is known to be committed.

@@ -85,8 +85,9 @@ void Takeover::advance_seal() {
     seal_time_ = host_.loop.get_time();
     timer_.start(kStragglerTimeout, [this] { advance_seal(); });
   }
-  const MemberMask stragglers =
-      links_.select([](const MemberLink& link) { return link.state == MemberLink::State::kNew; });
+  const MemberMask stragglers = links_.select([](const MemberLink& link) {
+    return link.state == MemberLink::State::kNew && !link.member.is_excluded();
+  });
   if (stragglers != 0 && timer_.is_running()) return;
   fetch_records();
 }
@@ -98,17 +99,20 @@ void Takeover::fetch_records() {
   }
   end_ = find_stream_end(record_, reports);
   // The owner's limit on uncommitted records bounds these.
-  fetched_records_.assign(end_->adopted.size(), {});
-  fetched_count_ = 0;
-  for (size_t index = 0; index < end_->adopted.size(); ++index) fetch_record(index);
-  if (end_->adopted.empty()) start_copying();
+  pending_fetch_count_ = 0;
+  for (size_t index = 0; index < end_->adopted.size(); ++index) {
+    if (!fetched_records_.contains(end_->adopted[index])) fetch_record(index);
+  }
+  if (pending_fetch_count_ == 0) start_copying();
 }
 
 void Takeover::fetch_record(size_t index) {
   const StreamEnd::TailRecord record = end_->adopted[index];
-  const MemberLink& holder = **std::ranges::find_if(links_, [&](const auto& link) {
-    return has_replied(*link) && has_tail_record(*link->session.report, record);
+  const MemberLink& holder = **std::ranges::min_element(links_, {}, [&](const auto& link) {
+    const bool has_record = has_replied(*link) && has_tail_record(*link->session.report, record);
+    return std::tuple(!has_record, failure_counts_[link->address.replica_id], !link->is_local);
   });
+  ++pending_fetch_count_;
   proto::ReadTailRequest request;
   *request.mutable_replica() =
       metadata::make_replica_address(holder.address.volume_id, holder.member);
@@ -122,16 +126,19 @@ void Takeover::fetch_record(size_t index) {
         const absl::Status status =
             response.ok() ? store_record(index, *response, data) : response.status();
         if (status.ok()) {
-          if (++fetched_count_ == fetched_records_.size()) start_copying();
+          if (--pending_fetch_count_ == 0) start_copying();
           return;
         }
         // Any sufficient set of replies is a valid seal, so choose the end again.
         spdlog::warn("volume {}: reading the tail of replica {:016x} failed: {}", record_.name(),
                      holder_id, status.ToString());
         if (absl::IsDataLoss(status)) ignored_members_.insert(holder_id);
+        ++failure_counts_[holder_id];
         fetch_lifetime_.reset();
         timer_.start(kRetryDelay, [this] {
           end_.reset();
+          // A read error may pass.
+          if (!has_enough_replies()) ignored_members_.clear();
           advance_seal();
         });
       }));
@@ -146,16 +153,18 @@ absl::Status Takeover::store_record(size_t index, const proto::ReadTailResponse&
       descriptor->header.sequence != end_->adopted[index].sequence) {
     return absl::InvalidArgumentError("the member returned another record");
   }
-  fetched_records_[index] = {*descriptor, Buffer::copy_from(data)};
+  fetched_records_[end_->adopted[index]] = {*descriptor, Buffer::copy_from(data)};
   return absl::OkStatus();
 }
 
 void Takeover::start_copying() {
   is_copying_ = true;
   stream_.start(stream_.get_epoch(), end_->committed);
-  for (FetchedRecord& record : std::exchange(fetched_records_, {})) {
+  for (const StreamEnd::TailRecord& adopted : end_->adopted) {
+    FetchedRecord& record = fetched_records_.at(adopted);
     stream_.append(record.descriptor, std::move(record.data));
   }
+  fetched_records_.clear();
   on_copy_start_();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "replication/owner/stream_end.h"
@@ -57,8 +58,9 @@ class Takeover {
   std::set<ReplicaId> abandoned_members_;
   Timer timer_;
   std::optional<StreamEnd> end_;
-  std::vector<FetchedRecord> fetched_records_;  // One for each adopted record.
-  size_t fetched_count_ = 0;
+  std::map<StreamEnd::TailRecord, FetchedRecord> fetched_records_;  // By all attempts.
+  std::map<ReplicaId, int> failure_counts_;                         // Of fetches.
+  size_t pending_fetch_count_ = 0;
   bool is_copying_ = false;
   Lifetime fetch_lifetime_;
 };
