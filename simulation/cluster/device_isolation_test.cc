@@ -98,6 +98,22 @@ TEST_P(DeviceIsolationTest, DiskHangsForAMinute) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+// W29
+TEST_P(DeviceIsolationTest, ReadsAreLocalOnceAHungDeviceIsReplaced) {
+  const uint64_t hung_store_id = list_local_members().at(0).store_id();
+  device->get_disk().set_hung(true);
+  measure_max_latency_us(1s);
+  ASSERT_TRUE(simulation->run_for(cluster->parameters.host_replacement_delay + 5min));
+  ASSERT_EQ(list_local_members().size(), 1);
+  ASSERT_NE(list_local_members().at(0).store_id(), hung_store_id);
+  const auto count_remote_reads = [&] {
+    return fetch_statistics(get_owner())->attachments(0).remote_read_count();
+  };
+  const uint64_t initial_count = count_remote_reads();
+  measure_max_latency_us(1s);
+  EXPECT_EQ(count_remote_reads(), initial_count);
+}
+
 TEST_P(DeviceIsolationTest, MapIsFrozen) {
   device->get_map_state().is_frozen = true;
   EXPECT_LE(measure_max_latency_us(25s), kMaxLatencyUs);

@@ -207,7 +207,7 @@ void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
   const AttachmentId id(volume.record.attachment().id());
   const bool is_open = volume.has_guest() && volume.ownership.can_read(id);
   call_leader(rpc::kDetachVolume, request,
-              [&volume, id, is_open](const proto::Empty& /*response*/) {
+              [&volume, id, is_open](const proto::DetachVolumeResponse& /*response*/) {
                 if (is_open) volume.ownership.confirm_detach(id);
               });
 }

@@ -103,6 +103,30 @@ TEST_P(OwnerChangeTest, DeputyDoesNotFenceAnOwnerThatOnlyPlacementCannotReach) {
   EXPECT_EQ(volume->record.epoch(), epoch);
 }
 
+// G5
+TEST_P(OwnerChangeTest, DeputyDoesNotFenceAnOwnerThatItsOwnHostCannotReach) {
+  const uint64_t epoch = volume->record.epoch();
+  NetworkFabric& fabric = cluster->environment.fabric;
+  fabric.block_link(get_owner().get_name(), list_hosts(proto::ROLE_FULL).at(0)->get_name());
+  for (const auto& placement : cluster->placements)
+    fabric.block_link(placement->get_process().get_name(), get_owner().get_name());
+  get_owner().get_key_values().set_reachable(false);
+  ASSERT_TRUE(simulation->run_for(40s));
+  EXPECT_TRUE(wait_for_write(10s));
+  EXPECT_EQ(volume->record.epoch(), epoch);
+}
+
+// P2
+TEST_P(OwnerChangeTest, SourceDoesNotFenceADirectSuccessorThatCannotReachEtcd) {
+  Host& source = get_owner();
+  const Host& destination = migrate_without_etcd();
+  source.get_key_values().set_reachable(true);
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_TRUE(wait_for_write(1s));
+  set_etcd_reachable(true);
+  expect_owner(destination);
+}
+
 TEST_P(OwnerChangeTest, VolumeIsRepairedWhileItsUnrecordedDestinationIsAbsent) {
   Host& destination = *list_hosts(proto::ROLE_FULL).at(0);
   if (GetParam() % 2 == 0) {

@@ -30,6 +30,33 @@ class ResumedGuestTest : public IdleClusterFixture {
     send_event(*destination, kStarted);
     return wait_for_owner(*destination);
   }
+  // The destination's guest starts while the source is silent, and exits without a write.
+  void take_over_from_silent_source() {
+    send_event(*owner, kPaused);
+    send_event(*destination, kStarted);
+    ASSERT_TRUE(run_request(*destination, RequestKind::kRead, 10s));
+    send_event(*destination, kDisconnected);
+    allow_return();
+  }
+  void set_source_reachable(bool is_reachable) {
+    is_reachable ? get_fabric().reconnect_process(owner->get_name())
+                 : get_fabric().isolate_process(owner->get_name());
+    owner->get_key_values().set_reachable(is_reachable);
+  }
+  // The source's guest resumes before its attachment ends. The destination records the abort, is
+  // separated from the source, and writes.
+  void write_on_destination_during_abort() {
+    send_event(*owner, kPaused);
+    owner->get_key_values().set_reachable(false);
+    ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+    allow_return();
+    send_event(*owner, kResumed);
+    owner->get_key_values().set_reachable(true);
+    ASSERT_TRUE(cluster->run_until([&] { return volume->record.successor().is_abort(); }, 20s));
+    partition_hosts({owner}, {destination});
+    ASSERT_TRUE(write_block(*destination));
+    ASSERT_TRUE(simulation->run_for(20s));
+  }
   void allow_return() { volume->ownership.observe_command(OwnershipCommand::kAbort); }
 
   void expect_resume_to_return_volume() {
@@ -99,6 +126,58 @@ TEST_P(ResumedGuestTest, AbortCommandIgnoresAConnectedGuestOnTheDestination) {
   ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
   send_event(*owner, kResumed);
   expect_resume_to_return_volume();
+}
+
+// W8
+TEST_P(ResumedGuestTest, VolumeReturnsAfterATakeover) {
+  set_source_reachable(false);
+  ASSERT_NO_FATAL_FAILURE(take_over_from_silent_source());
+  set_source_reachable(true);
+  ASSERT_TRUE(simulation->run_for(10s));
+  send_event(*owner, kResumed);
+  expect_resume_to_return_volume();
+}
+
+// W8
+TEST_P(ResumedGuestTest, VolumeReturnsIfTheGuestResumesBeforeTheSourceLearnsOfTheTakeover) {
+  set_source_reachable(false);
+  ASSERT_NO_FATAL_FAILURE(take_over_from_silent_source());
+  send_event(*owner, kResumed);
+  set_source_reachable(true);
+  ASSERT_TRUE(simulation->run_for(10s));
+  expect_resume_to_return_volume();
+}
+
+// L2. The release that returns the volume has the sequence of the write that the takeover dropped.
+TEST_P(ResumedGuestTest, WriteThatATakeoverDroppedRunsAgainAfterTheAbort) {
+  set_source_reachable(false);
+  ASSERT_FALSE(write_block(*owner));
+  ASSERT_NO_FATAL_FAILURE(take_over_from_silent_source());
+  get_fabric().reconnect_process(owner->get_name());
+  ASSERT_TRUE(simulation->run_for(5s));
+  send_event(*owner, kResumed);
+  owner->get_key_values().set_reachable(true);
+  ASSERT_TRUE(wait_for_write(20s));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 1s));
+}
+
+// L27
+TEST_P(ResumedGuestTest, SourceThatWasOnceADestinationDoesNotTakeOverFromAWriter) {
+  ASSERT_TRUE(switch_over());
+  owner = std::exchange(destination, first_peer);
+  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_NO_FATAL_FAILURE(write_on_destination_during_abort());
+  EXPECT_EQ(&get_owner(), destination);
+}
+
+// W5
+TEST_P(ResumedGuestTest, RefusedRenewalEndsTheAbort) {
+  ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
+  ASSERT_TRUE(simulation->run_for(1s));
+  destination = first_peer;
+  ASSERT_NO_FATAL_FAILURE(write_on_destination_during_abort());
+  get_fabric().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([&] { return !volume->record.has_successor(); }, 20s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ResumedGuestTest, ::testing::Range<uint64_t>(1, 9));

@@ -100,19 +100,14 @@ void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolu
   entry.guest_export->handle_resize();
 }
 
-void AttachmentTable::adopt_owner_settings(Attachment& attachment) {
-  const Owner& owner = *attachment.get_owner();
-  apply_settings(entries_.at(AttachmentId(attachment.get_identity().id())),
-                 {owner.get_record(), owner.get_record_revision()});
-}
-
 absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attachment& identity,
                                                              const proto::VolumeRecord& record) {
   const AttachmentId id(identity.id());
   if (Attachment* attachment = find_attachment(id)) return attachment;
   Entry entry{.attachment = std::make_unique<Attachment>(
                   host_, identity, record,
-                  [this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); })};
+                  [this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); },
+                  [this, id](const auto& volume) { apply_settings(entries_.at(id), volume); })};
   entry.reporter = std::make_unique<OwnershipReporter>(*entry.attachment, events_, record);
   if (!identity.is_internal()) {
     entry.device = std::make_unique<ThrottledDevice>(
@@ -165,6 +160,11 @@ void AttachmentTable::fill_report(proto::HostReport& report) const {
     const Owner* owner = entry.attachment->get_owner();
     if (owner != nullptr && owner->get_epoch() != Epoch()) {
       *report.add_owned_volumes() = owner->make_report();
+    }
+    if (const std::string& host = entry.attachment->get_unrecorded_destination(); !host.empty()) {
+      proto::UnrecordedRelease& release = *report.add_unrecorded_releases();
+      release.set_volume_id(entry.attachment->get_volume_id().value());
+      release.set_destination(host);
     }
   }
 }

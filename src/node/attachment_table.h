@@ -24,8 +24,6 @@ class AttachmentTable {
   // Returns the attachment with `identity`, which is created if it does not exist.
   absl::StatusOr<Attachment*> open_attachment(const proto::Attachment& identity,
                                               const proto::VolumeRecord& record);
-  // Applies the size and the limits in the record of the attachment's owner, which must exist.
-  void adopt_owner_settings(Attachment& attachment);
 
   // For a planned restart: every owner stops serving, so that the next daemon's takeovers need not
   // wait for a lease. `done` runs once the records show that, which may be at once or never.

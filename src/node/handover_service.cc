@@ -1,5 +1,6 @@
 #include "node/handover_service.h"
 
+#include "proto/attachments.pb.h"
 #include "replication/protocol/command_deadline.h"
 
 namespace remora {
@@ -35,7 +36,15 @@ void prepare_handover(Owner& owner, const proto::PrepareHandoverRequest& request
       });
 }
 
-void release_volume(Owner& owner, const proto::ReleaseRequest& request, rpc::Responder responder) {
+void release_volume(AttachmentTable& attachments, Owner& owner,
+                    const proto::ReleaseRequest& request, rpc::Responder responder) {
+  // A guest's request has no deadline, and may arrive after its migration has failed. A destination
+  // whose guest still waits takes over instead.
+  const bool is_for_guest = !request.has_deadline() && !request.has_direct() &&
+                            !owner.get_record().successor().is_abort();
+  if (is_for_guest &&
+      attachments.find_attachment(AttachmentId(request.source_id()))->has_resumed_guest())
+    return responder.fail(absl::FailedPreconditionError("the guest has resumed on the source"));
   owner.get_closer().release_to_successor(
       request,
       [responder = std::move(responder)](absl::StatusOr<proto::ReleaseResponse> response) mutable {
@@ -76,8 +85,12 @@ void add_handover_handlers(const HostContext& host, AttachmentTable& attachments
                          }
                        });
   };
-  add_handler(rpc::kRelease, release_volume);
+  add_handler(rpc::kRelease, std::bind_front(release_volume, std::ref(attachments)));
   add_handler(rpc::kForwardRead, forward_read);
+  server.add_handler(rpc::kCheckServing, [&](const auto& request, rpc::Responder responder) {
+    if (find_source(attachments, request.attachment_id(), 0, responder) != nullptr)
+      responder.reply();
+  });
 }
 
 }  // namespace remora

@@ -3,14 +3,13 @@
 #include "base/status_macros.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
+#include "node/owner_probe.h"
 #include "proto/attachments.pb.h"
 #include "replication/attachment/store_choice.h"
 #include "replication/protocol/command_deadline.h"
 
 namespace remora {
 namespace {
-
-constexpr Duration kProbeTimeout = 2s;
 
 absl::Status make_released_error(const HostContext& host, const proto::VolumeRecord& record) {
   return absl::AbortedError(
@@ -75,7 +74,7 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
     if (prepared != nullptr && !request.is_abort() &&
         prepared->get_identity().id() == request.observed_ownership().successor_id() &&
         host_.loop.get_time() < get_deadline(host_, request)) {
-      return start_switchover(*prepared, std::move(responder));
+      return start_switchover(*prepared, request, std::move(responder));
     }
     if (request.has_record()) return migrate_directly(request, std::move(responder));
     run_with_record(request, std::move(responder), &VolumeCommands::handle_switchover);
@@ -108,21 +107,13 @@ void VolumeCommands::run_with_record(const Request& request, rpc::Responder resp
 void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
                                    const metadata::VersionedVolume& volume,
                                    rpc::Responder responder) {
-  const auto& members = volume.record.members();
-  const auto local = std::ranges::find(members, host_.host_name, &proto::Member::host);
-  if (!request.is_deputy() || volume.record.has_deputy() || local == members.end()) {
+  if (!request.is_deputy() || volume.record.has_deputy())
     return claim_volume(request, volume, std::move(responder));
-  }
-  // The guest may still run on a host that only the placement service cannot reach.
-  proto::InspectReplicaRequest probe;
-  *probe.mutable_replica() = metadata::make_replica_address(VolumeId(volume.record.id()), *local);
-  host_.share_channel(*local)->call(
-      rpc::kProbeReplica, probe, kProbeTimeout,
-      lifetime_.guard([=, this, responder = std::move(responder)](const auto& response) mutable {
-        if (!response.ok() || !response->has_live_owner())
-          return claim_volume(request, volume, std::move(responder));
-        responder.fail(absl::FailedPreconditionError("the owner still reaches its members"));
-      }));
+  check_owner_is_gone(
+      host_, lifetime_, volume.record,
+      [=, this, responder = std::move(responder)](const absl::Status& status) mutable {
+        status.ok() ? claim_volume(request, volume, std::move(responder)) : responder.fail(status);
+      });
 }
 
 void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
@@ -185,7 +176,7 @@ void VolumeCommands::handle_switchover(const proto::HostMigrationRequest& reques
   }
   const auto attachment = open_destination(request, volume.record);
   if (!attachment.ok()) return responder.fail(attachment.status());
-  start_switchover(**attachment, std::move(responder));
+  start_switchover(**attachment, request, std::move(responder));
 }
 
 // The request's record may be outdated. The source refuses the handover if the owner has changed,
@@ -193,7 +184,7 @@ void VolumeCommands::handle_switchover(const proto::HostMigrationRequest& reques
 void VolumeCommands::migrate_directly(const proto::HostMigrationRequest& request,
                                       rpc::Responder responder) {
   if (Attachment* repeated = find_direct_successor(request.record())) {
-    return start_switchover(*repeated, std::move(responder));
+    return start_switchover(*repeated, request, std::move(responder));
   }
   const absl::Status status = check_migration(host_, request, request.record());
   if (!status.ok()) return responder.fail(status);
@@ -201,10 +192,7 @@ void VolumeCommands::migrate_directly(const proto::HostMigrationRequest& request
   if (!opened.ok()) return responder.fail(opened.status());
   Attachment& attachment = **opened;
   attachment.start_direct_handover(request);
-  attachment.await_serving([this, &attachment](const absl::Status& result) {
-    if (result.ok()) attachments_.adopt_owner_settings(attachment);
-  });
-  start_switchover(attachment, std::move(responder));
+  start_switchover(attachment, request, std::move(responder));
 }
 
 Attachment* VolumeCommands::find_direct_successor(const proto::VolumeRecord& record) const {
@@ -213,9 +201,11 @@ Attachment* VolumeCommands::find_direct_successor(const proto::VolumeRecord& rec
   });
 }
 
-void VolumeCommands::start_switchover(Attachment& attachment, rpc::Responder responder) {
+void VolumeCommands::start_switchover(Attachment& attachment,
+                                      const proto::HostMigrationRequest& request,
+                                      rpc::Responder responder) {
   attachments_.get_reporter(AttachmentId(attachment.get_identity().id())).handle_migrate_command();
-  attachment.request_handover();
+  attachment.request_handover(request);
   attachment.await_serving(make_attachment_reply(attachment, std::move(responder)));
 }
 
@@ -223,7 +213,14 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
     const proto::HostMigrationRequest& request, const proto::VolumeRecord& record) {
   REMORA_RETURN_IF_ERROR(check_migration(host_, request, record));
   Attachment* successor = find_live_attachment(record.successor().attachment());
-  if (successor != nullptr && record.successor().is_abort() == request.is_abort()) return successor;
+  if (successor != nullptr && record.successor().is_abort() == request.is_abort()) {
+    // The domain may have started after the preparation.
+    if (request.has_vm() && successor->is_prepared() &&
+        request.vm().uuid() != record.successor().attachment().vm().uuid()) {
+      successor->start_preparation(record, request, StoreId());
+    }
+    return successor;
+  }
   if (request.is_abort() && record.predecessor().attachment().host() != host_.host_name) {
     return absl::FailedPreconditionError(
         fmt::format("volume {} has no migration to abort", record.name()));
@@ -245,14 +242,20 @@ void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
                                       const metadata::VersionedVolume& volume,
                                       rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
-  if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
+  const AttachmentId successor_id(request.observed_ownership().successor_id());
+  if (attachment == nullptr ||
+      absl::IsAborted(attachment->get_serving_owner(successor_id).status()))
+    return responder.fail(make_released_error(host_, volume.record));
   const absl::Status ownership_status = check_command_is_current(host_, request, volume.record);
   if (volume.record.has_successor() && !ownership_status.ok())
     return responder.fail(ownership_status);
   attachment->await_serving(
-      [this, attachment, deadline = get_deadline(host_, request),
+      [this, attachment, successor_id, deadline = get_deadline(host_, request),
        done = rpc::make_status_reply(std::move(responder))](const absl::Status& status) mutable {
         if (!status.ok()) return done(absl::AbortedError(status.message()));
+        // A successor that takes over is recorded as both until its epoch opens.
+        if (attachment->get_identity().id() == successor_id.value())
+          return done(absl::AbortedError("the switchover has finished"));
         if (host_.loop.get_time() >= deadline) return done(make_expired_error());
         attachment->get_owner()->get_closer().cancel_handover(std::move(done));
       });
@@ -269,7 +272,8 @@ void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
   // The source of a direct handover either serves again, or ends.
   Attachment* source = find_live_attachment(volume.record.attachment());
   if (source == nullptr) return responder.reply();
-  source->await_serving(rpc::make_status_reply(std::move(responder)));
+  source->await_serving(
+      [responder = std::move(responder)](const absl::Status&) mutable { responder.reply(); });
 }
 
 void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,

@@ -38,7 +38,8 @@ class VolumeCommands {
                                                const proto::VolumeRecord& record);
   void migrate_directly(const proto::HostMigrationRequest& request, rpc::Responder responder);
   Attachment* find_direct_successor(const proto::VolumeRecord& record) const;
-  void start_switchover(Attachment& attachment, rpc::Responder responder);
+  void start_switchover(Attachment& attachment, const proto::HostMigrationRequest& request,
+                        rpc::Responder responder);
   Attachment* find_live_attachment(const proto::Attachment& identity) const;
   proto::Attachment make_identity(bool is_internal) const;
   StatusCallback make_attachment_reply(Attachment& attachment, rpc::Responder responder) const;

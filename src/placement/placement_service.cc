@@ -68,6 +68,7 @@ class PlacementService::Instance {
     add_command(rpc::kVerifyVolume, &VolumeCommands::verify_volume);
     add_command(rpc::kFindVolumeSources, &VolumeCommands::find_volume_sources);
     add_command(rpc::kFindSalvageSources, &VolumeCommands::find_salvage_sources);
+    add_command(rpc::kFinishSalvage, &VolumeCommands::finish_salvage);
     add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);
     add_command(rpc::kDetachVolume, &AttachmentCommands::detach_volume);
     add_command(rpc::kPrepareMigration, &MigrationCommands::prepare_migration);
@@ -110,37 +111,49 @@ class PlacementService::Instance {
   std::string get_address() const { return listener_->get_address(); }
 
  private:
-  template <class Request, class Response, class Commands>
+  // `command` takes the request, optionally its CommandLimits, and the callback for the response.
+  template <class Request, class Response, class Commands, class... Parameters>
   void add_command(const rpc::Method<Request, Response>& method,
-                   void (Commands::*command)(const Request&, ResultCallback<Response>)) {
+                   void (Commands::*command)(const Request&, Parameters...)) {
     Request::GetDescriptor();  // The first use of reflection is too slow for a migration's pause.
-    server_.add_handler(
-        method, [this, method, command](const Request& request, rpc::Responder responder) {
-          if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
-          // The caches may be wrong. A prepared migration's switchover does not depend on them.
-          if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
-            return responder.fail(store_.get_status());
-          }
-          const PeerIdentity caller = responder.get_caller();
-          std::optional<placement::CommandEvent> event;
-          if (method.roles != rpc::kReaders && !is_repetition(request)) {
-            event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
-                          request);
-          }
-          if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
-          auto reply = [caller, responder = std::move(responder),
-                        event = std::move(event)](absl::StatusOr<Response> result) mutable {
-            if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
-              if (result.ok()) placement::redact_volume(caller, *result);
-            }
-            send_result(responder, result);
-            if (event) event->record_outcome(result.status());
-          };
-          placement::authorize_command(
-              leader_->get_context(), caller, method, request,
-              placement::on_success(std::move(reply),
-                                    std::bind_front(command, &leader_->get_commands<Commands>())));
-        });
+    server_.add_handler(method, [this, method, command](const Request& request,
+                                                        rpc::Responder responder) {
+      if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
+      // The caches may be wrong. A prepared migration's switchover does not depend on them.
+      if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
+        return responder.fail(store_.get_status());
+      }
+      const PeerIdentity caller = responder.get_caller();
+      std::optional<placement::CommandEvent> event;
+      if (method.roles != rpc::kReaders && !is_repetition(request)) {
+        event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
+                      request);
+      }
+      if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
+      auto reply = [caller, responder = std::move(responder),
+                    event = std::move(event)](absl::StatusOr<Response> result) mutable {
+        if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
+          if (result.ok()) placement::redact_volume(caller, *result);
+        }
+        send_result(responder, result);
+        if (event) event->record_outcome(result.status());
+      };
+      const placement::Context context = leader_->get_context();
+      const placement::CommandDeadline deadline(loop_);
+      auto run_command = [=, commands = &leader_->get_commands<Commands>()](
+                             const Request& permitted, ResultCallback<Response> done) {
+        if constexpr (sizeof...(Parameters) == 1) {
+          (commands->*command)(permitted, std::move(done));
+        } else {
+          (commands->*command)(
+              permitted,
+              placement::make_command_limits(context, caller, method.id, permitted, deadline),
+              std::move(done));
+        }
+      };
+      placement::authorize_command(context, caller, method, request,
+                                   placement::on_success(std::move(reply), std::move(run_command)));
+    });
   }
 
   template <class Response>

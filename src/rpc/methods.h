@@ -19,6 +19,7 @@ class CountConnectionsResponse;
 class CreateVolumeRequest;
 class DetachVolumeRequest;
 class DomainReport;
+class DetachVolumeResponse;
 class Empty;
 class FillRequest;
 class FillResponse;
@@ -66,6 +67,7 @@ class VerifyVolumeResponse;
 class VolumeActivityRequest;
 class VolumeAttachments;
 class VolumeRanking;
+class VolumeRecord;
 class VolumeRequest;
 class VolumeSources;
 class VolumeSourcesRequest;
@@ -109,6 +111,8 @@ inline constexpr Method<proto::HeartbeatRequest, proto::ReplicaReport> kHeartbea
 inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kReadTail{{4, "read tail", kHosts}};
 inline constexpr Method<proto::ForwardedReadRequest, proto::Empty> kForwardRead{{5, "forward read", kHosts}};
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kProbeReplica{{104, "probe replica", kHosts}};
+// Succeeds if the attachment serves its volume, without reading etcd.
+inline constexpr Method<proto::CountConnectionsRequest, proto::Empty> kCheckServing{{105, "check serving", kHosts}};
 inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{6, "fill", kHosts | kAdministrators}};
 inline constexpr Method<proto::PrepareHandoverRequest, proto::PrepareHandoverResponse> kPrepareHandover{{7, "prepare handover", kHosts}};
 inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{{8, "release", kHosts}};
@@ -141,7 +145,7 @@ inline constexpr Method<proto::ReadTapRequest, proto::ReadTapResponse> kReadTap{
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kHypervisors}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{{65, "volume delete", kHypervisors}};
 inline constexpr Method<proto::AttachVolumeRequest, proto::AttachmentInfo> kAttachVolume{{66, "volume attach", kHypervisors}};
-inline constexpr Method<proto::DetachVolumeRequest, proto::Empty> kDetachVolume{{67, "volume detach", kHypervisors}};
+inline constexpr Method<proto::DetachVolumeRequest, proto::DetachVolumeResponse> kDetachVolume{{67, "volume detach", kHypervisors}};
 inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kPrepareMigration{{68, "volume prepare-migration", kHypervisors}};
 inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kMigrateVolume{{69, "volume migrate", kHypervisors}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kAbortMigration{{70, "volume abort-migration", kHypervisors}};
@@ -163,6 +167,7 @@ inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kHypervisors}};
 inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{{240, "copies limit", kAdministrators}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
+inline constexpr Method<proto::VolumeRecord, proto::Empty> kFinishSalvage{{106, "finish salvage", kAdministrators}};
 inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{{219, "volume export", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{{220, "volume restore", kHypervisors}};
 // The placement service forwards these two to the host.

@@ -146,6 +146,18 @@ def test_preparation_without_a_vm_does_not_receive_the_volumes(deployment, volum
     assert get_hosts(volumes) == {(None, None)}
 
 
+def test_domain_stays_recorded_if_its_migration_was_prepared_before_its_start(deployment, volumes):
+    """W40"""
+    volumes[0].attach("host0")
+    volumes[0].prepare_migration("host1")
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    source.stop()
+    with pytest.raises(CommandError, match="in use by the libvirt domain"):
+        volumes[0].run("detach")
+    destination.write_all()
+
+
 def test_unreachable_destination_keeps_its_preparation(deployment, volumes):
     source = Domain(deployment, "host0", ["data"]).start()
     destination = Domain(deployment, "host1", ["data"]).receive_migration()

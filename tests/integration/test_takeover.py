@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.cluster import MIB, CommandError
+from tests.support.cluster import MIB, Cluster, CommandError
 from tests.support.guest import assert_fenced, connect_nbd, create_filled_guest
 
 # Long enough for a command that was wrongly kept to take effect. A shorter one only misses faults.
@@ -83,6 +83,23 @@ def test_command_that_failed_in_a_paused_placement_service_has_no_effect(cluster
     time.sleep(LATE_EFFECT_WAIT_S)
     guest.write()
     guest.check_content()
+
+
+def test_hypervisor_command_that_failed_during_its_authorization_has_no_effect(cluster):
+    """W6"""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.prepare_migration("host4")
+    cluster.run("dev pause host4")
+    hypervisor = Cluster(cluster.directory / "clients" / "hypervisor")
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(hypervisor.run, "volume detach db")
+        time.sleep(0.4)  # The authorization and the command each wait a second for the destination.
+        cluster.run("dev pause placement")
+        cluster.run("dev resume host4")
+        assert isinstance(command.exception(), CommandError)
+    cluster.run("dev resume placement")
+    time.sleep(LATE_EFFECT_WAIT_S)
+    guest.write()
 
 
 @pytest.mark.parametrize("verb, options, host", [

@@ -83,6 +83,8 @@ def switch_one_host_late(cluster):
                "the refusal in the status")
     with pytest.raises(CommandError, match="format_version"):
         Cluster(cluster.directory, Path(PREVIOUS_PROGRAM).resolve()).run("volume list")
+    with pytest.raises(CommandError, match="run on another release"):  # W26
+        cluster.run("host fence host0")
     cluster.restart("host0")
 
 

@@ -82,6 +82,12 @@ class Cluster:
         self._stopped_names.update(names)
         self.run("dev kill " + " ".join(names))
 
+    def terminate(self, name: str) -> None:
+        """Begins a planned stop."""
+        self._record_crashes([name])
+        self._stopped_names.add(name)
+        os.kill(self.get_processes()[name]["pid"], signal.SIGTERM)
+
     def restart(self, *names: str) -> None:
         for name in names:
             self._record_crashes([name])

@@ -113,13 +113,16 @@ CommandResult undrain_host(PlacementClient& client, const HostArguments& argumen
 CommandResult fence_host(PlacementClient& client, const HostArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const auto listing, list_current_hosts(client, arguments.name));
   const proto::HostStatus& host = listing.hosts(0);
-  if (host.is_up() && !arguments.fences_running_host) {
+  if ((host.is_up() || host.is_incompatible()) && !arguments.fences_running_host) {
     return absl::FailedPreconditionError(fmt::format(
-        "host '{}' is up; migrate its VMs, or use --force to take their disks from them",
-        host.name()));
+        "host '{}' is up{}, or use --force to take their disks from them", host.name(),
+        host.is_up() ? "; migrate its VMs"
+                     : ", and its VMs run on another release; activate this one there"));
   }
+  auto names = host.attached_volumes();
+  names.MergeFrom(host.unsettled_volumes());
   std::vector<proto::DetachVolumeRequest> requests;
-  for (const std::string& name : host.attached_volumes()) {
+  for (const std::string& name : names) {
     proto::DetachVolumeRequest& request = requests.emplace_back();
     request.set_name(name);
     request.set_host(host.name());
@@ -129,8 +132,11 @@ CommandResult fence_host(PlacementClient& client, const HostArguments& arguments
                           client.call_each_once(rpc::kDetachVolume, requests));
   Output output{{{"name", host.name()}, {"detached_volumes", Json::array()}}, ""};
   Json& detached_volumes = output.json["detached_volumes"];
+  size_t volume_count = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
     const absl::Status& status = responses[index].status();
+    if (status.ok() && responses[index]->is_attachment_kept()) continue;
+    ++volume_count;
     if (status.ok()) {
       detached_volumes.push_back(requests[index].name());
     } else {
@@ -140,7 +146,7 @@ CommandResult fence_host(PlacementClient& client, const HostArguments& arguments
     }
   }
   output.text += fmt::format("Detached {} of {} from host {}.\n", detached_volumes.size(),
-                             format_count(requests.size(), "volume"), host.name());
+                             format_count(volume_count, "volume"), host.name());
   return output;
 }
 

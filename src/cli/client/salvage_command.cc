@@ -209,6 +209,9 @@ CommandResult salvage_volume(PlacementClient& client,
   } else {
     REMORA_RETURN_IF_ERROR(salvage.copy_to_volume(client, arguments));
   }
+  // Without this, `volume delete --force` is refused and names the remedy. The copy is unaffected.
+  if (!arguments.is_dry_run)
+    client.call_idempotent(rpc::kFinishSalvage, sources.record()).IgnoreError();
   return salvage.describe_result(arguments);
 }
 

@@ -12,11 +12,20 @@ constexpr Duration kAttachTimeout = 30s;
 constexpr Duration kDetachRetryDelay = 100ms;
 
 void call_detach(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
-                 Duration timeout, ResultCallback<proto::Empty> done) {
+                 Duration timeout, AttachmentCommands::DetachCallback done) {
   const std::string& host = record.attachment().host();
   auto request = bind_request(context, host, proto::HostDetachRequest(), record, deadline);
   request.set_attachment_id(record.attachment().id());
-  context.monitor.call_host(host, rpc::kHostDetach, request, timeout, std::move(done));
+  context.monitor.call_host(host, rpc::kHostDetach, request, timeout,
+                            on_success(std::move(done), [](const proto::Empty&, auto done) {
+                              done(proto::DetachVolumeResponse());
+                            }));
+}
+
+proto::DetachVolumeResponse make_kept_response(bool is_attachment_kept) {
+  proto::DetachVolumeResponse response;
+  response.set_is_attachment_kept(is_attachment_kept);
+  return response;
 }
 
 }  // namespace
@@ -30,13 +39,14 @@ void end_internal_attachment(Context context, const proto::VolumeRecord& record,
 }
 
 void AttachmentCommands::attach_volume(const proto::AttachVolumeRequest& request,
-                                       AttachmentCallback done) {
-  auto attach = [this, request, deadline = CommandDeadline(context_.loop)](
-                    const VersionedVolume& volume, AttachmentCallback done) {
+                                       const CommandLimits& limits, AttachmentCallback done) {
+  auto attach = [this, request, deadline = limits.deadline](const VersionedVolume& volume,
+                                                            AttachmentCallback done) {
     attach_on_host(volume, request, deadline, std::move(done));
   };
-  auto read_volume = [this, request, attach](const HostView* /*host*/, AttachmentCallback done) {
-    read_current_volume(context_, request.name(), on_success(std::move(done), attach));
+  auto read_volume = [this, request, limits, attach](const HostView* /*host*/,
+                                                     AttachmentCallback done) {
+    read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), attach));
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), read_volume));
 }
@@ -64,28 +74,55 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
 }
 
 void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request,
-                                       EmptyCallback done) {
-  auto detach = [this, request, deadline = CommandDeadline(context_.loop)](
-                    const VersionedVolume& volume, EmptyCallback done) {
-    const auto action = choose_detach_action(request, volume.record);
+                                       const CommandLimits& limits, DetachCallback done) {
+  auto detach = [this, request, deadline = limits.deadline](const VersionedVolume& volume,
+                                                            DetachCallback done) {
+    const auto action = choose_detach_action(request, volume.record,
+                                             context_.catalog.get_destination(volume.record));
     if (!action.ok()) return done(action.status());
-    if (*action == OwnershipAction::kNone) return done(proto::Empty());
+    if (*action == OwnershipAction::kNone)
+      return done(make_kept_response(has_guest(volume.record)));
+    if (*action == OwnershipAction::kCancelPreparation)
+      return fence_destination(volume.record, deadline, std::move(done));
     detach_with_retries(volume.record, *action, deadline, std::move(done));
   };
-  read_current_volume(context_, request.name(), on_success(std::move(done), detach));
+  read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), detach));
+}
+
+// Only the source knows whether its prepared destination has switched over.
+void AttachmentCommands::fence_destination(const proto::VolumeRecord& record,
+                                           CommandDeadline deadline, DetachCallback done) {
+  auto fence = [this, record, deadline](const VersionedVolume& volume, DetachCallback done) {
+    const proto::VolumeRecord& current = volume.record;
+    const uint64_t successor_id = record.successor().attachment().id();
+    if (current.attachment().id() != successor_id &&
+        (current.epoch() != record.epoch() ||
+         current.successor().attachment().id() != successor_id)) {
+      return done(absl::AbortedError(fmt::format(
+          "the migration of volume '{}' changed during the command; repeat it", record.name())));
+    }
+    detach_with_retries(current, OwnershipAction::kReleaseOrFence, deadline, std::move(done));
+  };
+  call_cancel(context_, record, deadline,
+              [this, id = VolumeId(record.id()), fence,
+               done = std::move(done)](const auto& result) mutable {
+                if (result.ok()) return done(make_kept_response(true));
+                if (!absl::IsAborted(result.status())) return done(result.status());
+                context_.catalog.read_volume(id, on_success(std::move(done), fence));
+              });
 }
 
 // The client cannot repeat the command, because it might end a later attachment.
 void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record,
                                              OwnershipAction action, CommandDeadline deadline,
-                                             EmptyCallback done) {
-  auto handle_result = [=, this,
-                        done = std::move(done)](absl::StatusOr<proto::Empty> result) mutable {
+                                             DetachCallback done) {
+  auto handle_result = [=, this, done = std::move(done)](
+                           absl::StatusOr<proto::DetachVolumeResponse> result) mutable {
     if (result.ok()) return done(std::move(result));
     auto retry = [=, this,
                   done = std::move(done)](const absl::StatusOr<VersionedVolume>& volume) mutable {
       if (volume.ok() && get_ownership_state(volume->record) == OwnershipState::kDetached)
-        return done(proto::Empty());
+        return done(proto::DetachVolumeResponse());
       if (!volume.ok() || !deadline.check().ok()) return done(result);
       if (volume->record.attachment().id() != record.attachment().id()) return done(result);
       detach_with_retries(volume->record, action, deadline, std::move(done));
@@ -96,13 +133,13 @@ void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record,
           read_current_volume(context_, name, std::move(retry));
         }));
   };
-  attempt_detach(
-      record, action, deadline,
-      reread_before<proto::Empty>(context_, VolumeId(record.id()), std::move(handle_result)));
+  attempt_detach(record, action, deadline,
+                 reread_before<proto::DetachVolumeResponse>(context_, VolumeId(record.id()),
+                                                            std::move(handle_result)));
 }
 
 void AttachmentCommands::attempt_detach(const proto::VolumeRecord& record, OwnershipAction action,
-                                        CommandDeadline deadline, EmptyCallback done) {
+                                        CommandDeadline deadline, DetachCallback done) {
   if (action == OwnershipAction::kRelease)
     return call_detach(context_, record, deadline, kHandoverTimeout, std::move(done));
   call_detach(context_, record, deadline, kOptionalCallTimeout,
@@ -115,7 +152,7 @@ void AttachmentCommands::attempt_detach(const proto::VolumeRecord& record, Owner
 // The guest is detached once the forced attachment is open. If that attachment does not end here,
 // the reconciler ends it.
 void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline,
-                                     EmptyCallback done) {
+                                     DetachCallback done) {
   const HostView* host = choose_internal_owner(record, context_.hosts);
   if (host == nullptr) {
     return done(absl::FailedPreconditionError(
@@ -123,11 +160,13 @@ void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, CommandD
                     record.attachment().host(), record.name())));
   }
   const VolumeId id(record.id());
-  auto detach = [this](const VersionedVolume& volume, EmptyCallback done) {
-    end_internal_attachment(context_, volume.record,
-                            [done = std::move(done)]() mutable { done(proto::Empty()); });
+  auto detach = [this](const VersionedVolume& volume, DetachCallback done) {
+    end_internal_attachment(context_, volume.record, [done = std::move(done)]() mutable {
+      done(proto::DetachVolumeResponse());
+    });
   };
-  auto read_volume = [this, id, detach](const proto::AttachmentInfo& /*info*/, EmptyCallback done) {
+  auto read_volume = [this, id, detach](const proto::AttachmentInfo& /*info*/,
+                                        DetachCallback done) {
     context_.catalog.read_volume(id, on_success(std::move(done), detach));
   };
   proto::HostAttachRequest request;

@@ -15,23 +15,30 @@ void end_internal_attachment(Context context, const proto::VolumeRecord& record,
 // Attach and detach. The hosts check and execute them. `done` may run inside the call.
 class AttachmentCommands {
  public:
+  using DetachCallback = ResultCallback<proto::DetachVolumeResponse>;
+
   AttachmentCommands(Context context, Reconciler& reconciler)
       : context_(context), reconciler_(reconciler) {}
 
-  void attach_volume(const proto::AttachVolumeRequest& request, AttachmentCallback done);
+  void attach_volume(const proto::AttachVolumeRequest& request, const CommandLimits& limits,
+                     AttachmentCallback done);
   // Succeeds if no guest is attached.
-  void detach_volume(const proto::DetachVolumeRequest& request, EmptyCallback done);
+  void detach_volume(const proto::DetachVolumeRequest& request, const CommandLimits& limits,
+                     DetachCallback done);
   void list_attachments(const proto::NamedVolumeRequest& request,
                         ResultCallback<proto::VolumeAttachments> done);
 
  private:
   void attach_on_host(const VersionedVolume& volume, const proto::AttachVolumeRequest& request,
                       CommandDeadline deadline, AttachmentCallback done);
+  void fence_destination(const proto::VolumeRecord& record, CommandDeadline deadline,
+                         DetachCallback done);
   void detach_with_retries(const proto::VolumeRecord& record, OwnershipAction action,
-                           CommandDeadline deadline, EmptyCallback done);
+                           CommandDeadline deadline, DetachCallback done);
   void attempt_detach(const proto::VolumeRecord& record, OwnershipAction action,
-                      CommandDeadline deadline, EmptyCallback done);
-  void fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline, EmptyCallback done);
+                      CommandDeadline deadline, DetachCallback done);
+  void fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline,
+                   DetachCallback done);
 
   Context context_;
   Reconciler& reconciler_;

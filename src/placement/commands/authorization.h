@@ -101,6 +101,18 @@ void authorize_command(Context context, const PeerIdentity& caller, const rpc::R
   }
 }
 
+// `request` is the result of authorize_command().
+template <class Request>
+CommandLimits make_command_limits(Context context, const PeerIdentity& caller, uint16_t method_id,
+                                  const Request& request, CommandDeadline deadline) {
+  return {deadline, [=](const proto::VolumeRecord& record) {
+            if (caller.role != PeerRole::kHypervisor) return absl::OkStatus();
+            Request copy = request;
+            return apply_policy(HypervisorPolicy(caller.name, context.hosts), method_id, copy,
+                                record);
+          }};
+}
+
 // Removes the UUID of a VM that `caller` does not run.
 void redact_volume(const PeerIdentity& caller, proto::VolumeStatus& volume);
 

@@ -1,6 +1,7 @@
 #include "placement/commands/host_commands.h"
 
 #include "metadata/keys.h"
+#include "placement/commands/ownership_table.h"
 #include "placement/health/cluster_status.h"
 #include "placement/health/volume_reasons.h"
 #include "placement/state/continuation.h"
@@ -125,6 +126,7 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   status.set_name(host.name);
   status.set_domain(host.domain);
   status.set_is_up(host.is_up);
+  status.set_is_incompatible(host.is_incompatible);
   status.set_is_draining(host.is_draining);
   status.set_is_retiring(host.is_retiring);
   status.set_maintenance(host.maintenance);
@@ -142,6 +144,8 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     if (has_guest(*record) && record->attachment().host() == host.name) {
       status.add_attached_volumes(record->name());
+    } else if (may_be_used_on(*record, context_.catalog.get_destination(*record), host.name)) {
+      status.add_unsettled_volumes(record->name());
     }
     if (!host.is_draining) continue;
     if (const std::string reason = progress_.get_drain_wait_reason(*record, host);

@@ -36,8 +36,14 @@ ResultCallback<proto::AttachmentInfo> await_direct_outcome(
     request.set_volume_id(record.id());
     context.monitor.call_host(
         record.attachment().host(), rpc::kAwaitSwitchover, request, kOutcomeTimeout,
-        [result = std::move(result), done = std::move(done)](const auto&) mutable {
-          done(std::move(result));
+        [=, status = result.status(), done = std::move(done)](const auto& outcome) mutable {
+          if (outcome.ok()) return done(status);
+          done(absl::Status(status.code(),
+                            fmt::format("{}; volume '{}' may be on host '{}' or '{}', and `volume "
+                                        "show` names both until that "
+                                        "is decided",
+                                        std::string(status.message()), record.name(),
+                                        record.attachment().host(), host)));
         });
   };
 }
@@ -45,49 +51,51 @@ ResultCallback<proto::AttachmentInfo> await_direct_outcome(
 }  // namespace
 
 void MigrationCommands::prepare_migration(const proto::MigrateVolumeRequest& request,
-                                          AttachmentCallback done) {
-  migrate_from_cache(OwnershipCommand::kPrepare, request, std::move(done));
+                                          const CommandLimits& limits, AttachmentCallback done) {
+  migrate_from_cache(OwnershipCommand::kPrepare, request, limits, std::move(done));
 }
 
 void MigrationCommands::migrate_volume(const proto::MigrateVolumeRequest& request,
-                                       AttachmentCallback done) {
-  migrate_from_cache(OwnershipCommand::kMigrate, request, std::move(done));
+                                       const CommandLimits& limits, AttachmentCallback done) {
+  migrate_from_cache(OwnershipCommand::kMigrate, request, limits, std::move(done));
 }
 
 // The destination refuses a request from a stale record, so etcd is read only after a failure.
 void MigrationCommands::migrate_from_cache(OwnershipCommand command,
                                            const proto::MigrateVolumeRequest& request,
-                                           AttachmentCallback done) {
-  const CommandDeadline deadline(context_.loop);
+                                           const CommandLimits& limits, AttachmentCallback done) {
   const VersionedVolume* cached = context_.catalog.find_volume(request.name());
   const proto::VolumeRecord& record =
       cached != nullptr ? cached->record : proto::VolumeRecord::default_instance();
   const std::string& destination = context_.catalog.get_destination(record);
-  const bool is_plausible = has_guest(record) && context_.monitor.is_registered(request.host()) &&
-                            (destination.empty() ? record.attachment().host() != request.host()
-                                                 : destination == request.host());
+  // A preparation for another host may have been abandoned. If not, the source refuses.
+  const bool has_direct_successor = destination != record.successor().attachment().host();
+  const bool is_plausible =
+      has_guest(record) && context_.monitor.is_registered(request.host()) &&
+      (destination == request.host() ||
+       (!has_direct_successor && record.attachment().host() != request.host()));
   // A preparation chooses a store from the host's report, and waits for a running switchover.
   const bool needs_refresh =
       command == OwnershipCommand::kPrepare &&
       (!destination.empty() || !context_.hosts.get_host(request.host()).is_up);
   if (!is_plausible || needs_refresh)
-    return read_and_migrate(command, request, deadline, std::move(done));
+    return read_and_migrate(command, request, limits, std::move(done));
   migrate_with_record(
-      command, request, record, deadline,
-      [this, command, request, deadline, done = std::move(done)](auto result) mutable {
+      command, request, record, limits,
+      [this, command, request, limits, done = std::move(done)](auto result) mutable {
         if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
           return done(std::move(result));
         }
-        read_and_migrate(command, request, deadline, std::move(done));
+        read_and_migrate(command, request, limits, std::move(done));
       });
 }
 
 void MigrationCommands::read_and_migrate(OwnershipCommand command,
                                          const proto::MigrateVolumeRequest& request,
-                                         CommandDeadline deadline, AttachmentCallback done) {
-  auto migrate = [this, command, request, deadline](const VersionedVolume& volume,
-                                                    AttachmentCallback done) {
-    migrate_with_record(command, request, volume.record, deadline, std::move(done));
+                                         const CommandLimits& limits, AttachmentCallback done) {
+  auto migrate = [this, command, request, limits](const VersionedVolume& volume,
+                                                  AttachmentCallback done) {
+    migrate_with_record(command, request, volume.record, limits, std::move(done));
   };
   auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
     read_current_volume(context_, request.name(), on_success(std::move(done), migrate));
@@ -97,8 +105,9 @@ void MigrationCommands::read_and_migrate(OwnershipCommand command,
 
 void MigrationCommands::migrate_with_record(OwnershipCommand command,
                                             const proto::MigrateVolumeRequest& request,
-                                            proto::VolumeRecord record, CommandDeadline deadline,
+                                            proto::VolumeRecord record, const CommandLimits& limits,
                                             AttachmentCallback done) {
+  if (absl::Status status = limits.check_permission(record); !status.ok()) return done(status);
   const auto action = choose_action(command, record);
   if (!action.ok()) return done(action.status());
   if (*action == kSwitchOver) {
@@ -106,7 +115,7 @@ void MigrationCommands::migrate_with_record(OwnershipCommand command,
   } else if (request.has_vm()) {
     *record.mutable_attachment()->mutable_vm() = request.vm();
   }
-  call_destination(*action, record, request.host(), deadline, std::move(done));
+  call_destination(*action, record, request.host(), limits.deadline, std::move(done));
 }
 
 void MigrationCommands::call_destination(OwnershipAction action, const proto::VolumeRecord& record,
@@ -145,13 +154,13 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
 }
 
 void MigrationCommands::abort_migration(const proto::NamedVolumeRequest& request,
-                                        EmptyCallback done) {
-  auto abort = [this, deadline = CommandDeadline(context_.loop)](const VersionedVolume& volume,
-                                                                 EmptyCallback done) {
+                                        const CommandLimits& limits, EmptyCallback done) {
+  auto abort = [this, deadline = limits.deadline](const VersionedVolume& volume,
+                                                  EmptyCallback done) {
     run_abort_action(choose_action(OwnershipCommand::kAbort, volume.record), volume.record,
                      deadline, std::move(done));
   };
-  read_current_volume(context_, request.name(), on_success(std::move(done), abort));
+  read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), abort));
 }
 
 void MigrationCommands::run_abort_action(const absl::StatusOr<OwnershipAction>& action,
@@ -172,15 +181,11 @@ void MigrationCommands::cancel_preparation(const proto::VolumeRecord& record,
     run_abort_action(choose_resumed_abort_action(record, volume.record), volume.record, deadline,
                      std::move(done));
   };
-  context_.monitor.call_host(
-      record.attachment().host(), rpc::kHostCancelMigration,
-      bind_request(context_, record.attachment().host(), proto::HostCancelRequest(), record,
-                   deadline),
-      kHandoverTimeout,
-      [this, name = record.name(), resume, done = std::move(done)](auto result) mutable {
-        if (!absl::IsAborted(result.status())) return done(std::move(result));
-        read_current_volume(context_, name, on_success(std::move(done), resume));
-      });
+  call_cancel(context_, record, deadline,
+              [this, name = record.name(), resume, done = std::move(done)](auto result) mutable {
+                if (!absl::IsAborted(result.status())) return done(std::move(result));
+                read_current_volume(context_, name, on_success(std::move(done), resume));
+              });
 }
 
 }  // namespace remora::placement

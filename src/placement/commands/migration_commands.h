@@ -11,19 +11,22 @@ class MigrationCommands {
  public:
   explicit MigrationCommands(Context context) : context_(context) {}
 
-  void prepare_migration(const proto::MigrateVolumeRequest& request, AttachmentCallback done);
+  void prepare_migration(const proto::MigrateVolumeRequest& request, const CommandLimits& limits,
+                         AttachmentCallback done);
   // Runs inside the guest's pause, so it reads etcd only if the caches contradict the request or
   // the destination refuses it.
-  void migrate_volume(const proto::MigrateVolumeRequest& request, AttachmentCallback done);
-  void abort_migration(const proto::NamedVolumeRequest& request, EmptyCallback done);
+  void migrate_volume(const proto::MigrateVolumeRequest& request, const CommandLimits& limits,
+                      AttachmentCallback done);
+  void abort_migration(const proto::NamedVolumeRequest& request, const CommandLimits& limits,
+                       EmptyCallback done);
 
  private:
   void migrate_from_cache(OwnershipCommand command, const proto::MigrateVolumeRequest& request,
-                          AttachmentCallback done);
+                          const CommandLimits& limits, AttachmentCallback done);
   void read_and_migrate(OwnershipCommand command, const proto::MigrateVolumeRequest& request,
-                        CommandDeadline deadline, AttachmentCallback done);
+                        const CommandLimits& limits, AttachmentCallback done);
   void migrate_with_record(OwnershipCommand command, const proto::MigrateVolumeRequest& request,
-                           proto::VolumeRecord record, CommandDeadline deadline,
+                           proto::VolumeRecord record, const CommandLimits& limits,
                            AttachmentCallback done);
   void call_destination(OwnershipAction action, const proto::VolumeRecord& record,
                         const std::string& host, CommandDeadline deadline, AttachmentCallback done);

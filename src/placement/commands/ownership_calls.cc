@@ -30,4 +30,22 @@ void read_current_volume(Context context, const std::string& name,
   context.catalog.read_volume(name, on_success(std::move(done), await_switchover));
 }
 
+void read_permitted_volume(Context context, const std::string& name, const CommandLimits& limits,
+                           ResultCallback<VersionedVolume> done) {
+  auto check_permission = [limits](VersionedVolume volume, ResultCallback<VersionedVolume> done) {
+    const absl::Status status = limits.check_permission(volume.record);
+    status.ok() ? done(std::move(volume)) : done(status);
+  };
+  read_current_volume(context, name, on_success(std::move(done), check_permission));
+}
+
+void call_cancel(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
+                 EmptyCallback done) {
+  const std::string& host = record.attachment().host();
+  context.monitor.call_host(
+      host, rpc::kHostCancelMigration,
+      bind_request(context, host, proto::HostCancelRequest(), record, deadline), kHandoverTimeout,
+      std::move(done));
+}
+
 }  // namespace remora::placement

@@ -1,6 +1,7 @@
 // The reads and host calls that the commands which change a volume's owner share.
 #pragma once
 
+#include "placement/commands/command_limits.h"
 #include "placement/control/context.h"
 #include "proto/admin.pb.h"
 
@@ -17,6 +18,14 @@ inline constexpr Duration kOptionalCallTimeout = 1s;
 // record, so if the record has a successor, this first waits for any switchover that has begun.
 void read_current_volume(Context context, const std::string& name,
                          ResultCallback<VersionedVolume> done);
+
+// Also fails unless the caller may run the command on that record.
+void read_permitted_volume(Context context, const std::string& name, const CommandLimits& limits,
+                           ResultCallback<VersionedVolume> done);
+
+// Asks the owner in `record` to revoke its preparation. Fails with kAborted if it is too late.
+void call_cancel(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
+                 EmptyCallback done);
 
 // Returns a callback that brings the cached record up to date, then calls `done`.
 template <class Response>

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/status_macros.h"
+#include "metadata/volume_records.h"
 #include "placement/planning/volume_layout.h"
 
 namespace remora::placement {
@@ -35,12 +36,26 @@ absl::Status check_no_running_vm(const proto::VolumeRecord& record) {
       record.name(), attachment.vm().name(), attachment.host()));
 }
 
+// `host` may use the volume, although the record names another host's guest.
+absl::StatusOr<OwnershipAction> choose_fence_beside_guest(const proto::VolumeRecord& record,
+                                                          const std::string& host) {
+  if (record.opened_epoch() < record.epoch() ||
+      std::ranges::count(record.unfenced_hosts(), host) != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "host '{}' may use volume '{}' until host '{}' has taken it over; repeat the command then",
+        host, record.name(), metadata::get_owner(record).host()));
+  }
+  return record.successor().attachment().host() == host ? kCancelPreparation : kReleaseOrFence;
+}
+
 }  // namespace
 
 OwnershipState get_ownership_state(const proto::VolumeRecord& record) {
   using enum OwnershipState;
   if (!has_guest(record)) {
-    return record.has_attachment() && record.opened_epoch() < record.epoch() ? kFencing : kDetached;
+    const bool is_fenced =
+        record.opened_epoch() == record.epoch() && record.unfenced_hosts().empty();
+    return record.has_attachment() && !is_fenced ? kFencing : kDetached;
   }
   if (record.has_successor() && !record.successor().is_abort()) return kPrepared;
   return record.has_predecessor() ? kMigrated : kAttached;
@@ -56,10 +71,14 @@ absl::StatusOr<OwnershipAction> choose_action(OwnershipCommand command,
 }
 
 absl::StatusOr<OwnershipAction> choose_detach_action(const proto::DetachVolumeRequest& request,
-                                                     const proto::VolumeRecord& record) {
+                                                     const proto::VolumeRecord& record,
+                                                     const std::string& destination) {
   const proto::Attachment& attachment = record.attachment();
   if (request.transfer_id() != 0 && request.transfer_id() != attachment.transfer_id()) return kNone;
-  if (!request.host().empty() && request.host() != attachment.host()) return kNone;
+  if (!request.host().empty() && request.host() != attachment.host()) {
+    if (!request.is_forced() || !may_be_used_on(record, destination, request.host())) return kNone;
+    if (has_guest(record)) return choose_fence_beside_guest(record, request.host());
+  }
   if (request.is_forced()) return choose_action(OwnershipCommand::kForcedDetach, record);
   REMORA_ASSIGN_OR_RETURN(const auto action, choose_action(OwnershipCommand::kDetach, record));
   if (action != kNone && !request.ignores_vm()) REMORA_RETURN_IF_ERROR(check_no_running_vm(record));
@@ -98,6 +117,12 @@ absl::StatusOr<OwnershipAction> choose_resumed_abort_action(const proto::VolumeR
 bool has_guest_on(const proto::VolumeRecord& record, const std::string& host) {
   return (has_guest(record) && record.attachment().host() == host) ||
          record.successor().attachment().host() == host;
+}
+
+bool may_be_used_on(const proto::VolumeRecord& record, const std::string& destination,
+                    const std::string& host) {
+  return has_guest_on(record, host) || destination == host ||
+         std::ranges::count(record.unfenced_hosts(), host) != 0;
 }
 
 absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id) {

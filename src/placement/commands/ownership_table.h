@@ -10,7 +10,7 @@ namespace remora::placement {
 
 enum class OwnershipState : uint8_t {
   kDetached,  // No guest can write. There may be an internal attachment.
-  kFencing,   // An internal attachment has yet to open its epoch, so a displaced guest can write.
+  kFencing,   // An internal attachment does not serve yet, so a displaced guest may.
   kAttached,
   kPrepared,  // Attached, with a successor that is not an abort.
   kMigrated,  // Attached by a migration, whose source the record still names.
@@ -33,15 +33,22 @@ OwnershipState get_ownership_state(const proto::VolumeRecord& record);
 // Fails with kFailedPrecondition if `command` does not apply to the state of `record`.
 absl::StatusOr<OwnershipAction> choose_action(OwnershipCommand command,
                                               const proto::VolumeRecord& record);
-// Also applies the conditions of `request`.
+// Also applies the conditions of `request`. `destination` is as for may_be_used_on().
 absl::StatusOr<OwnershipAction> choose_detach_action(const proto::DetachVolumeRequest& request,
-                                                     const proto::VolumeRecord& record);
+                                                     const proto::VolumeRecord& record,
+                                                     const std::string& destination = "");
 // Continues an abort after the owner has refused to cancel the preparation in `observed`.
 absl::StatusOr<OwnershipAction> choose_resumed_abort_action(const proto::VolumeRecord& observed,
                                                             const proto::VolumeRecord& current);
 
 // True if the guest's attachment or its successor is on `host`.
 bool has_guest_on(const proto::VolumeRecord& record, const std::string& host);
+
+// True if a guest on `host` may use the volume now, or without a further command. A destination
+// serves before it is recorded, and a displaced guest until it is fenced. `destination` is that of
+// the catalog, which includes an unrecorded direct handover.
+bool may_be_used_on(const proto::VolumeRecord& record, const std::string& destination,
+                    const std::string& host);
 
 // Fails with kNotFound unless `expected_id` is zero or the id in `record`.
 absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id);

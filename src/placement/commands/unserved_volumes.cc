@@ -1,5 +1,6 @@
 #include "placement/commands/unserved_volumes.h"
 
+#include <map>
 #include <set>
 
 #include "placement/commands/attachment_commands.h"
@@ -11,59 +12,105 @@ namespace {
 
 constexpr Duration kReportTimeout = 2s;
 
-// `owner` counts, since it may be cut off only from the placement service.
-bool may_have_quorum(Context context, const proto::VolumeRecord& record, const std::string& owner) {
-  std::set<std::string> hosts;
-  for (const proto::Member& member : record.members()) {
-    if (member.host() == owner || context.hosts.get_host(member.host()).can_serve(member)) {
-      hosts.insert(member.host());
-    }
-  }
-  return std::ssize(hosts) >= kCopyCount;
+using Reports = std::map<std::string, absl::StatusOr<proto::HostReport>>;  // By host.
+
+bool may_have_guest(const proto::VolumeRecord& record) {
+  // No host acts on an unproven record, and the claim that ends that state changes it.
+  if (record.has_missing_proof()) return false;
+  const bool is_epoch_closed =
+      record.opened_epoch() == 0 ||
+      std::ranges::count(record.ends(), record.opened_epoch(), &proto::EpochEnd::epoch) != 0;
+  const bool is_fencing =
+      record.opened_epoch() < record.epoch() && !record.unfenced_hosts().empty();
+  return !is_epoch_closed && (has_guest(record) || is_fencing);
 }
 
-void check_host(Context context, const proto::VolumeRecord& record, const std::string& host,
-                StatusCallback done) {
-  auto handle_report = [context, record, host, done = std::move(done)](
-                           const absl::StatusOr<proto::HostReport>& report) mutable {
+class Survey {
+ public:
+  Survey(const HostTable& hosts, const proto::VolumeRecord& record, const Reports& reports,
+         SilentHosts silent_hosts)
+      : hosts_(hosts), record_(record), reports_(reports), silent_hosts_(silent_hosts) {}
+
+  absl::Status check_unserved() const {
+    const proto::OwnedVolumeReport* blocked_takeover = nullptr;
+    for (const auto& [host, report] : reports_) {
+      if (!report.ok()) continue;
+      for (const proto::OwnedVolumeReport& owned : report->owned_volumes()) {
+        if (owned.volume_id() != record_.id()) continue;
+        if (!owned.awaited_replica_ids().empty()) blocked_takeover = &owned;
+        // The owner of an opened epoch only waits for earlier leases to expire.
+        if (!owned.has_read_counts() && owned.epoch() != record_.opened_epoch()) continue;
+        if (host == record_.deputy().host()) continue;
+        return absl::FailedPreconditionError(
+            fmt::format("volume '{}' is served by host '{}'; stop its guest and detach it",
+                        record_.name(), host));
+      }
+    }
+    // A takeover that is not blocked is about to serve, so its seal is no evidence.
+    std::set<std::string> writable_hosts;
+    for (const proto::Member& member : record_.members()) {
+      const auto* state = find_member_state(blocked_takeover, member);
+      if (may_exist(member) && (state == nullptr || !state->has_promised_epoch()))
+        writable_hosts.insert(member.host());
+    }
+    if (std::ssize(writable_hosts) < kCopyCount) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "volume '{}' may be served by host '{}', through its members on {}; fence it with `volume "
+        "detach --force`. If that cannot finish because hosts are lost for good, first salvage the "
+        "volume and then pass --force, or run `host remove` for them",
+        record_.name(),
+        record_.unfenced_hosts().empty() ? record_.attachment().host() : record_.unfenced_hosts(0),
+        fmt::join(writable_hosts, ", ")));
+  }
+
+ private:
+  bool may_exist(const proto::Member& member) const {
+    const absl::StatusOr<proto::HostReport>& report = reports_.at(member.host());
+    const HostView& host = hosts_.get_host(member.host());
     if (!report.ok()) {
-      if (!may_have_quorum(context, record, host)) return done(absl::OkStatus());
-      return done(absl::FailedPreconditionError(fmt::format(
-          "volume '{}' may be served by host '{}', which does not answer; fence it with `volume "
-          "detach --force`",
-          record.name(), host)));
+      return silent_hosts_ == SilentHosts::kRunning
+                 ? !host.is_retiring && !host.has_lost(member)
+                 : has_guest_on(record_,
+                                member.host());  // It may be cut off only from this service.
     }
-    for (const proto::OwnedVolumeReport& owned : report->owned_volumes()) {
-      // The owner of an opened epoch only waits for earlier leases to expire.
-      const bool is_serving = owned.has_read_counts() || owned.epoch() == record.opened_epoch();
-      if (owned.volume_id() != record.id() || !is_serving) continue;
-      return done(absl::FailedPreconditionError(
-          fmt::format("volume '{}' is served by host '{}'; stop its guest and detach it",
-                      record.name(), host)));
-    }
-    done(absl::OkStatus());
-  };
-  context.monitor.call_host(host, rpc::kGetHostReport, {}, kReportTimeout,
-                            std::move(handle_report));
-}
+    const auto store =
+        std::ranges::find(report->stores(), member.store_id(), &proto::StoreReport::id);
+    return store != report->stores().end() &&
+           (store->failure().empty() ||
+            (store->is_missing() && silent_hosts_ == SilentHosts::kRunning));
+  }
+
+  const HostTable& hosts_;
+  const proto::VolumeRecord& record_;
+  const Reports& reports_;
+  SilentHosts silent_hosts_;
+};
 
 }  // namespace
 
-void check_unserved(Context context, const proto::VolumeRecord& record, StatusCallback done) {
-  // No host acts on an unproven record, and the claim that ends that state changes it.
-  if (!has_guest(record) || record.has_missing_proof()) return done(absl::OkStatus());
-  check_host(context, record, record.attachment().host(),
-             [context, record, done = std::move(done)](const absl::Status& status) mutable {
-               if (!status.ok() || !record.has_successor()) return done(status);
-               // A successor serves before it updates the record.
-               check_host(context, record, record.successor().attachment().host(), std::move(done));
-             });
+void check_unserved(Context context, const proto::VolumeRecord& record, SilentHosts silent_hosts,
+                    StatusCallback done) {
+  if (!may_have_guest(record)) return done(absl::OkStatus());
+  const auto reports = std::make_shared<Reports>();
+  const auto request_report = [&](const std::string& host, const auto& finish) {
+    (*reports)[host] = make_unknown_host_error(host);
+    if (!context.monitor.is_registered(host)) return finish();
+    context.monitor.call_host(host, rpc::kGetHostReport, {}, kReportTimeout,
+                              [reports, host, finish](absl::StatusOr<proto::HostReport> report) {
+                                (*reports)[host] = std::move(report);
+                                finish();
+                              });
+  };
+  run_in_parallel(context.catalog.collect_hosts(record), request_report,
+                  [=, done = std::move(done)]() mutable {
+                    done(Survey(context.hosts, record, *reports, silent_hosts).check_unserved());
+                  });
 }
 
 void find_salvage_sources(Context context, const std::string& name,
                           ResultCallback<proto::VolumeSources> done) {
   auto reply_if_unserved = [context](const proto::VolumeSources& sources, auto done) {
-    check_unserved(context, sources.record(),
+    check_unserved(context, sources.record(), SilentHosts::kLost,
                    [sources, done = std::move(done)](const absl::Status& status) mutable {
                      status.ok() ? done(sources) : done(status);
                    });

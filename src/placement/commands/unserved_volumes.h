@@ -6,11 +6,16 @@
 
 namespace remora::placement {
 
-// Fails with kFailedPrecondition if an owner serves the record's guest, or if the owner's host does
-// not answer and enough members are available for it to commit writes.
-void check_unserved(Context context, const proto::VolumeRecord& record, StatusCallback done);
+// What to assume of a host that does not answer and that no operator has removed.
+enum class SilentHosts : uint8_t { kRunning, kLost };
 
-// Fails like check_unserved().
+// Fails with kFailedPrecondition unless no guest can commit a write: either the record shows that
+// the last one has been detached or fenced, or fewer than three hosts could still accept its
+// writes.
+void check_unserved(Context context, const proto::VolumeRecord& record, SilentHosts silent_hosts,
+                    StatusCallback done);
+
+// Fails like check_unserved(). A salvage changes nothing, so it assumes that silent hosts are lost.
 void find_salvage_sources(Context context, const std::string& name,
                           ResultCallback<proto::VolumeSources> done);
 

@@ -135,9 +135,10 @@ void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusRepl
   done(compute_volume_status(volume.record, inspections, Sequence()));
 }
 
-void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done) {
-  auto start_deletion = [this, request, deadline = CommandDeadline(context_.loop)](
-                            const VersionedVolume& volume, EmptyCallback done) {
+void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request,
+                                   const CommandLimits& limits, EmptyCallback done) {
+  auto start_deletion = [this, request, deadline = limits.deadline](const VersionedVolume& volume,
+                                                                    EmptyCallback done) {
     if (absl::Status status = check_volume_id(volume.record, request.volume_id()); !status.ok()) {
       return done(status);
     }
@@ -149,7 +150,8 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request, Emp
           attempt_deletion(id, deletion, std::move(done));
         });
   };
-  read_current_volume(context_, request.name(), on_success(std::move(done), start_deletion));
+  read_permitted_volume(context_, request.name(), limits,
+                        on_success(std::move(done), start_deletion));
 }
 
 // The host of a remaining attachment ends it when it sees its key disappear.
@@ -182,7 +184,12 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
       if (!status.ok()) return done(status);
       execute_deletion(*current, deletion, std::move(done));
     };
-    check_unserved(context_, record, std::move(delete_if_unserved));
+    const auto salvage = salvaged_epochs_.find(VolumeId(record.id()));
+    const bool is_salvaged =
+        salvage != salvaged_epochs_.end() && salvage->second == record.opened_epoch();
+    check_unserved(context_, record,
+                   deletion.is_forced && is_salvaged ? SilentHosts::kLost : SilentHosts::kRunning,
+                   std::move(delete_if_unserved));
   });
 }
 
@@ -200,13 +207,14 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
   context_.store.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
 }
 
-void VolumeCommands::update_volume(const proto::VolumeUpdate& update,
+void VolumeCommands::update_volume(const proto::VolumeUpdate& update, const CommandLimits& limits,
                                    ResultCallback<proto::VolumeSummary> done) {
   auto add_health = [this](proto::VolumeSummary summary, auto done) {
     add_volume_health(context_, reconciler_, summary);
     done(std::move(summary));
   };
-  placement::update_volume(context_, lifetime_, update, on_success(std::move(done), add_health));
+  placement::update_volume(context_, lifetime_, update, limits,
+                           on_success(std::move(done), add_health));
 }
 
 void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
@@ -252,6 +260,11 @@ void VolumeCommands::find_volume_sources(const proto::VolumeSourcesRequest& requ
 void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& request,
                                           ResultCallback<proto::VolumeSources> done) {
   placement::find_salvage_sources(context_, request.name(), std::move(done));
+}
+
+void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, EmptyCallback done) {
+  salvaged_epochs_[VolumeId(record.id())] = record.opened_epoch();
+  done(proto::Empty());
 }
 
 }  // namespace remora::placement

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
+#include "placement/commands/command_limits.h"
 #include "placement/control/context.h"
 #include "placement/control/reconciler.h"
 #include "placement/planning/planner.h"
@@ -23,8 +25,10 @@ class VolumeCommands {
 
   // Writes only the record. Hosts create the replicas at the first attachment.
   void create_volume(const proto::CreateVolumeRequest& request, StatusReply done);
-  void delete_volume(const proto::NamedVolumeRequest& request, EmptyCallback done);
-  void update_volume(const proto::VolumeUpdate& update, ResultCallback<proto::VolumeSummary> done);
+  void delete_volume(const proto::NamedVolumeRequest& request, const CommandLimits& limits,
+                     EmptyCallback done);
+  void update_volume(const proto::VolumeUpdate& update, const CommandLimits& limits,
+                     ResultCallback<proto::VolumeSummary> done);
   void list_volumes(const proto::ListVolumesRequest& request,
                     ResultCallback<proto::ListVolumesResponse> done);
   void show_volume(const proto::NamedVolumeRequest& request, StatusReply done);
@@ -34,6 +38,8 @@ class VolumeCommands {
                            ResultCallback<proto::VolumeSources> done);
   void find_salvage_sources(const proto::NamedVolumeRequest& request,
                             ResultCallback<proto::VolumeSources> done);
+  // With a salvage, the operator has given up the members of `record` that do not answer.
+  void finish_salvage(const proto::VolumeRecord& record, EmptyCallback done);
 
  private:
   struct Deletion {
@@ -56,6 +62,7 @@ class VolumeCommands {
   Context context_;
   Reconciler& reconciler_;
   Revision last_deletion_revision_ = 0;  // May be outdated; a creation then learns it and retries.
+  std::map<VolumeId, uint64_t> salvaged_epochs_;  // The opened epoch at each volume's last salvage.
   Lifetime lifetime_;
 };
 

@@ -241,6 +241,10 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
         *status.mutable_read_counts() = owned.read_counts();
       }
     }
+    for (const proto::UnrecordedRelease& release : owner_report_.unrecorded_releases()) {
+      if (release.volume_id() == record_.id())
+        status.set_migration_destination(release.destination());
+    }
     diagnose_members(record_, inspections_, activity_, status);
     done_(std::move(status));
   }

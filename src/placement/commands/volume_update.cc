@@ -21,8 +21,9 @@ absl::Status make_conflict_error() { return absl::AbortedError("its record keeps
 class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
  public:
   VolumeUpdater(Context context, const Lifetime& lifetime, proto::VolumeUpdate update,
-                ResultCallback<proto::VolumeSummary> done)
+                CommandLimits limits, ResultCallback<proto::VolumeSummary> done)
       : context_(context),
+        limits_(std::move(limits)),
         lifetime_(lifetime),
         update_(std::move(update)),
         done_(std::move(done)),
@@ -48,11 +49,12 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
         next.SerializeAsString() == volume.record.SerializeAsString()) {
       return done_(summarize_volume(next));
     }
-    if (++attempt_count_ > kMaxAttemptCount || !deadline_.check().ok()) {
-      last_failure_.Update(deadline_.check());
+    if (++attempt_count_ > kMaxAttemptCount || !limits_.deadline.check().ok()) {
+      last_failure_.Update(limits_.deadline.check());
       return done_(absl::AbortedError(fmt::format("volume '{}' has not been changed yet: {}",
                                                   next.name(), last_failure_.ToString())));
     }
+    if (status = limits_.check_permission(volume.record); !status.ok()) return done_(status);
     if (next.has_attachment()) return call_owner(next);
     if (metadata::sets_limits(update_)) next.set_limits_version(volume.record.limits_version() + 1);
     // The internal attachment that follows passes the record to the replicas. The swap token stays,
@@ -71,7 +73,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     request.set_volume_id(record.id());
     *request.mutable_update() = update_;
     *request.mutable_deadline() =
-        context_.monitor.convert_deadline(record.attachment().host(), deadline_);
+        context_.monitor.convert_deadline(record.attachment().host(), limits_.deadline);
     request.set_observed_limits_version(record.limits_version());
     context_.monitor.call_host(
         record.attachment().host(), rpc::kHostUpdateVolume, request, kOwnerTimeout,
@@ -85,7 +87,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   }
 
   Context context_;
-  const CommandDeadline deadline_{context_.loop};
+  const CommandLimits limits_;
   const Lifetime& lifetime_;
   proto::VolumeUpdate update_;
   ResultCallback<proto::VolumeSummary> done_;
@@ -100,8 +102,9 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
 }  // namespace
 
 void update_volume(Context context, const Lifetime& lifetime, const proto::VolumeUpdate& update,
-                   ResultCallback<proto::VolumeSummary> done) {
-  std::make_shared<VolumeUpdater>(context, lifetime, update, std::move(done))->read_record();
+                   const CommandLimits& limits, ResultCallback<proto::VolumeSummary> done) {
+  std::make_shared<VolumeUpdater>(context, lifetime, update, limits, std::move(done))
+      ->read_record();
 }
 
 }  // namespace remora::placement

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "placement/commands/command_limits.h"
 #include "placement/control/context.h"
 #include "proto/volumes.pb.h"
 
@@ -9,6 +10,6 @@ namespace remora::placement {
 // success, the exports of the owner and of a reachable destination have the new settings.
 // `lifetime` ends with `context`.
 void update_volume(Context context, const Lifetime& lifetime, const proto::VolumeUpdate& update,
-                   ResultCallback<proto::VolumeSummary> done);
+                   const CommandLimits& limits, ResultCallback<proto::VolumeSummary> done);
 
 }  // namespace remora::placement

@@ -102,6 +102,7 @@ std::set<std::string> VolumeCatalog::collect_hosts(const proto::VolumeRecord& re
   for (const auto* attachment : metadata::list_attachments(record))
     hosts.insert(attachment->host());
   for (const proto::Member& member : record.members()) hosts.insert(member.host());
+  hosts.insert(record.unfenced_hosts().begin(), record.unfenced_hosts().end());
   hosts.erase("");
   return hosts;
 }

@@ -46,6 +46,8 @@ class VolumeCatalog {
   void add_direct_handover(const proto::VolumeRecord& record, const std::string& host);
   // Returns the host of such a handover, or else of the prepared successor, or an empty string.
   const std::string& get_destination(const proto::VolumeRecord& record) const;
+  // Returns the hosts that have a member of the volume, or may have an attachment.
+  std::set<std::string> collect_hosts(const proto::VolumeRecord& record) const;
 
  private:
   struct DirectDestination {
@@ -54,7 +56,6 @@ class VolumeCatalog {
   };
 
   void read_through_name_key(const std::string& name, ResultCallback<VersionedVolume> done);
-  std::set<std::string> collect_hosts(const proto::VolumeRecord& record) const;
   void add_to_indexes(const VersionedVolume& volume);
   void remove_from_indexes(const proto::VolumeRecord& record);
 

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "proto/attachments.pb.h"
+#include "replication/protocol/command_deadline.h"
 
 namespace remora {
 namespace {
@@ -10,19 +12,25 @@ namespace {
 constexpr Duration kPrepareTimeout = 10s;
 // After this long without an answer, the destination takes the volume over.
 constexpr Duration kReleaseTimeout = 2s;
+// A source that refuses at once may be in a planned restart, which is shorter than a lease wait.
+constexpr Duration kReleaseRetryPeriod = ReadLease::kDuration;
+constexpr Duration kReleaseRetryDelay = 10ms;
 // A direct successor that stays unrecorded for this long may have crashed, or missed the reply.
-constexpr Duration kSuccessorRecordTimeout = 2s;
+constexpr Duration kSuccessorRecordTimeout = 1s;
+constexpr Duration kSuccessorProbeTimeout = 1s;
 
 }  // namespace
 
 Attachment::Attachment(HostContext& host, proto::Attachment identity,
-                       const proto::VolumeRecord& record, Callback<void()> request_record)
+                       const proto::VolumeRecord& record, Callback<void()> request_record,
+                       HandoverListener on_handover)
     : host_(host),
       identity_(std::move(identity)),
       volume_id_(record.id()),
       volume_name_(record.name()),
       size_bytes_(record.size_bytes()),
       request_record_(std::move(request_record)),
+      on_handover_(std::move(on_handover)),
       queue_(host.loop),
       retry_timer_(host.loop) {}
 
@@ -32,13 +40,13 @@ void Attachment::read(uint64_t offset_bytes, Buffer destination, BlockDevice::Co
 
 void Attachment::write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) {
   queue_.write(offset_bytes, data.size(), data, std::move(done));
-  request_handover();
+  request_handover_for_guest();
 }
 
 void Attachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
                               BlockDevice::Completion done) {
   queue_.write(offset_bytes, size_bytes, {}, std::move(done));
-  request_handover();
+  request_handover_for_guest();
 }
 
 void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) {
@@ -46,20 +54,29 @@ void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, Extents
 }
 
 void Attachment::handle_guest_event(GuestEvent event) {
+  resume_time_.reset();
   if (event == GuestEvent::kStarted) ++started_guest_count_;
   if (event == GuestEvent::kDisconnected) {
-    --started_guest_count_;
+    if (--started_guest_count_ == 0 && !queue_.has_waiting_writes())
+      is_handover_requested_by_guest_ = false;
   } else if (event == GuestEvent::kPaused) {
     was_paused_as_owner_ = get_serving_owner({}).ok();
   } else if (event == GuestEvent::kStarted || !was_paused_as_owner_) {
-    request_handover();
-  } else if (!is_ended()) {
-    facts_.is_return_requested = !get_serving_owner({}).ok();  // The release may have begun.
-  } else if (released_to_ != AttachmentId()) {
+    request_handover_for_guest();
+  } else if (get_serving_owner({}).ok()) {
+    resume_time_ = host_.loop.get_time();
+  } else {
     facts_.is_return_requested = true;
+    if (!is_ended()) return;
     set_state(State::kResolving);
     request_record_();
   }
+}
+
+// An owner that is cut off does not know that the destination has taken over.
+void Attachment::check_resumed_guest() {
+  if (resume_time_ && owner_ && !owner_->was_current_at(*resume_time_))
+    facts_.is_return_requested = true;
 }
 
 void Attachment::set_state(State state) {
@@ -73,12 +90,16 @@ void Attachment::set_state(State state) {
   if (state != State::kPrepared) member_channels_.clear();
   if (owner_) known_revision_ = std::max(known_revision_, owner_->get_record_revision());
   owner_.reset();
+  resume_time_.reset();
 }
 
 void Attachment::end_attachment(const absl::Status& reason) {
   set_state(State::kEnded);
   last_failure_ = reason;
-  is_handover_requested_ = facts_.may_claim = facts_.is_return_requested = false;
+  is_handover_requested_by_guest_ = has_source_failed_ = false;
+  facts_.may_claim = facts_.is_return_requested = false;
+  command_deadline_ = Instant::min();
+  unrecorded_destination_.clear();
   queue_.close_queue();
   notify_waiters(preparation_waiters_, reason);
   notify_waiters(serving_waiters_, reason);
@@ -100,6 +121,8 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
     return;
   }
   known_revision_ = volume.revision;
+  check_resumed_guest();
+  facts_.needs_takeover = has_source_failed_ && is_handover_requested();
   const RecordReaction reaction = choose_reaction(AttachmentId(identity_.id()), facts_, record);
   is_recorded_ = reaction == RecordReaction::kRecordSuccessor ||
                  std::ranges::count(metadata::list_attachments(record), identity_.id(),
@@ -113,7 +136,7 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
     case RecordReaction::kAwaitSuccessor:
       return await_successor();
     case RecordReaction::kClaim:
-      return start_takeover(volume, ClaimKind::kRecovery);
+      return claim_epoch(volume);
     case RecordReaction::kRenewPreparation:
       return renew_preparation(record);
     case RecordReaction::kAwaitForcedTakeover:
@@ -131,6 +154,14 @@ void Attachment::reconcile(const metadata::VersionedVolume& volume) {
   }
 }
 
+// A takeover that only a command needs must not begin after that command has failed.
+void Attachment::claim_epoch(const metadata::VersionedVolume& volume) {
+  const bool is_for_command = volume.record.successor().attachment().id() == identity_.id() &&
+                              volume.record.attachment().id() != identity_.id() &&
+                              !facts_.may_claim && !is_handover_requested_by_guest_;
+  start_takeover(volume, ClaimKind::kRecovery, is_for_command ? command_deadline_ : Instant::max());
+}
+
 // The handover then continues as a prepared one would.
 void Attachment::record_successor(const metadata::VersionedVolume& volume) {
   if (successor_writer_ && !successor_writer_->is_idle()) return;
@@ -146,8 +177,17 @@ void Attachment::record_successor(const metadata::VersionedVolume& volume) {
 void Attachment::await_successor() {
   if (retry_timer_.is_running()) return;
   retry_timer_.start(kSuccessorRecordTimeout, [this] {
-    facts_.is_successor_overdue = true;
-    request_record_();
+    if (unrecorded_destination_.empty()) return request_record_();
+    proto::CountConnectionsRequest request;
+    request.set_volume_id(volume_id_.value());
+    request.set_attachment_id(facts_.last_handover.attachment().id());
+    auto done = state_lifetime_.guard([this](const absl::StatusOr<proto::Empty>& response) {
+      facts_.is_successor_serving = response.ok();
+      facts_.is_successor_overdue = true;
+      request_record_();
+    });
+    host_.call_through_control(unrecorded_destination_, rpc::kCheckServing, request,
+                               kSuccessorProbeTimeout, std::move(done));
   });
 }
 
@@ -184,6 +224,8 @@ void Attachment::start_preparation(const proto::VolumeRecord& record,
                                    const proto::HostMigrationRequest& command, StoreId store_id) {
   proto::PrepareHandoverRequest request;
   *request.mutable_successor()->mutable_attachment() = identity_;
+  if (command.has_vm())
+    *request.mutable_successor()->mutable_attachment()->mutable_vm() = command.vm();
   *request.mutable_successor()->mutable_source() = record.attachment();
   request.mutable_successor()->set_is_abort(command.is_abort());
   if (command.has_source_deadline()) *request.mutable_deadline() = command.source_deadline();
@@ -196,7 +238,10 @@ void Attachment::start_preparation(const proto::VolumeRecord& record,
     member.set_role(proto::ROLE_INCOMING);
     member.set_boot_count(host_.boot_count);
   }
+  facts_.may_claim = false;  // The handover that once brought the volume here is over.
   send_preparation(record, std::move(request));
+  // The stream continues with the destination's records, if only with its release.
+  if (command.is_abort()) queue_.end_epoch(Sequence(record.predecessor().release_sequence()));
 }
 
 void Attachment::send_preparation(const proto::VolumeRecord& record,
@@ -205,14 +250,14 @@ void Attachment::send_preparation(const proto::VolumeRecord& record,
   is_recorded_ = true;
   request.mutable_successor()->set_boot_count(host_.boot_count);
   successor_ = request.successor();
-  is_handover_requested_ |= successor_.is_abort();
+  is_renewing_ = request.is_renewal();
+  has_source_failed_ = false;
   request.set_volume_id(volume_id_.value());
   host_.call_through_control(
       successor_.source().host(), rpc::kPrepareHandover, request, kPrepareTimeout,
-      state_lifetime_.guard([this, is_renewal = request.is_renewal()](const auto& response) {
-        handle_preparation(is_renewal, response);
-      }));
+      state_lifetime_.guard([this](const auto& response) { handle_preparation(response); }));
   connect_members(record);
+  if (is_handover_requested()) start_handover();
 }
 
 void Attachment::connect_members(const proto::VolumeRecord& record) {
@@ -222,10 +267,10 @@ void Attachment::connect_members(const proto::VolumeRecord& record) {
 }
 
 void Attachment::handle_preparation(
-    bool is_renewal, const absl::StatusOr<proto::PrepareHandoverResponse>& response) {
+    const absl::StatusOr<proto::PrepareHandoverResponse>& response) {
   if (!response.ok()) {
     const bool is_refused = absl::IsFailedPrecondition(response.status());
-    if (is_renewal || (facts_.is_return_requested && !is_refused))
+    if (is_renewing_ || (facts_.is_return_requested && !is_refused))
       return handle_source_failure(response.status());
     end_attachment(response.status());
     return request_record_();
@@ -233,7 +278,8 @@ void Attachment::handle_preparation(
   set_state(State::kPrepared);
   known_revision_ = std::max(known_revision_, response->record_revision());
   request_record_();  // Changes of the record were ignored while preparing.
-  if (is_handover_requested_) return send_release_request();
+  if (successor_.is_abort() || is_handover_requested()) return send_release_request();
+  notify_waiters(serving_waiters_, make_expired_error());
   source_channel_ =
       host_.channels.share_channel(successor_.source().host(), rpc::Route::to_volume(volume_id_));
   source_channel_->connect();
@@ -244,10 +290,34 @@ void Attachment::handle_preparation(
   notify_waiters(preparation_waiters_, absl::OkStatus());
 }
 
-void Attachment::request_handover() {
-  if (facts_.state == State::kOwning || is_ended()) return;
-  is_handover_requested_ = true;
-  if (facts_.state == State::kPrepared) send_release_request();
+void Attachment::request_handover(const proto::HostMigrationRequest& command) {
+  if (is_ended() || get_deadline(host_, command) < command_deadline_) return;
+  command_deadline_ = get_deadline(host_, command);
+  source_deadline_.reset();
+  if (command.has_source_deadline()) source_deadline_ = command.source_deadline();
+  start_handover();
+}
+
+void Attachment::request_handover_for_guest() {
+  if (is_ended()) return;
+  is_handover_requested_by_guest_ = true;
+  start_handover();
+}
+
+void Attachment::start_handover() {
+  if (facts_.state == State::kPrepared) return send_release_request();
+  if (facts_.state != State::kPreparing || !is_renewing_ || successor_.is_abort() ||
+      retry_timer_.is_running()) {
+    return;
+  }
+  retry_timer_.start(kReleaseTimeout, [this] {
+    handle_source_failure(
+        absl::DeadlineExceededError("the source has not renewed the preparation"));
+  });
+}
+
+bool Attachment::is_handover_requested() const {
+  return is_handover_requested_by_guest_ || host_.loop.get_time() < command_deadline_;
 }
 
 void Attachment::start_direct_handover(const proto::HostMigrationRequest& command) {
@@ -264,6 +334,15 @@ void Attachment::start_direct_handover(const proto::HostMigrationRequest& comman
 void Attachment::send_release_request(proto::ReleaseRequest request) {
   const std::shared_ptr<rpc::Channel> channel = source_channel_;
   set_state(request.has_direct() ? State::kSwitchingDirectly : State::kSwitching);
+  release_start_time_ = host_.loop.get_time();
+  call_release(std::move(request), channel);
+}
+
+void Attachment::call_release(proto::ReleaseRequest request,
+                              const std::shared_ptr<rpc::Channel>& channel) {
+  // The owner has the deadline of an abort from its preparation.
+  if (source_deadline_ && !is_handover_requested_by_guest_ && !successor_.is_abort())
+    *request.mutable_deadline() = *source_deadline_;
   request.set_volume_id(volume_id_.value());
   request.set_source_id(successor_.source().id());
   request.set_successor_id(identity_.id());
@@ -277,18 +356,24 @@ void Attachment::send_release_request(proto::ReleaseRequest request) {
 
 void Attachment::handle_release(const absl::StatusOr<proto::ReleaseResponse>& response) {
   if (!response.ok()) {
-    if (facts_.state == State::kSwitching) return handle_source_failure(response.status());
-    end_attachment(response.status());
-    return request_record_();
+    if (facts_.state == State::kSwitchingDirectly) {
+      end_attachment(response.status());
+      return request_record_();
+    }
+    if (!absl::IsUnavailable(response.status()) ||
+        host_.loop.get_time() >= release_start_time_ + kReleaseRetryPeriod) {
+      return handle_source_failure(response.status());
+    }
+    return retry_timer_.start(kReleaseRetryDelay, [this] { call_release({}, nullptr); });
   }
   set_state(State::kOwning);
   // If this epoch is fenced, it is never opened again. A direct successor must have served first.
   facts_.may_claim = !response->has_direct_successor();
   facts_.last_handover = get_successor(*response);
   released_to_ = {};
-  owner_ = std::make_unique<Owner>(
-      host_, identity_, metadata::VersionedVolume{response->record(), response->record_revision()},
-      static_cast<Owner::Listener&>(*this));
+  const metadata::VersionedVolume volume{response->record(), response->record_revision()};
+  on_handover_(volume);
+  owner_ = std::make_unique<Owner>(host_, identity_, volume, static_cast<Owner::Listener&>(*this));
   owner_->start_after_handover(*response);
 }
 
@@ -299,9 +384,11 @@ void Attachment::handle_source_failure(const absl::Status& status) {
   last_failure_ = status;
   // kAborted proves that the source has released. Without that proof an abort must not take over,
   // because the source may have written.
-  facts_.may_claim |= absl::IsAborted(status) || (is_handover_requested_ && !successor_.is_abort());
-  retry_timer_.start(facts_.may_claim || absl::IsFailedPrecondition(status) ? 1ms : kRetryDelay,
-                     [this] { request_record_(); });
+  facts_.may_claim |= absl::IsAborted(status);
+  has_source_failed_ = is_handover_requested() && !successor_.is_abort();
+  const bool is_decided =
+      facts_.may_claim || has_source_failed_ || absl::IsFailedPrecondition(status);
+  retry_timer_.start(is_decided ? 1ms : kRetryDelay, [this] { request_record_(); });
 }
 
 void Attachment::handle_serving_change() {
@@ -311,6 +398,7 @@ void Attachment::handle_serving_change() {
   last_failure_ = absl::OkStatus();
   facts_.may_claim |= Epoch(facts_.last_handover.reserved_epoch()) == owner->get_epoch();
   facts_.is_return_requested = false;
+  unrecorded_destination_.clear();
   notify_waiters(preparation_waiters_, absl::OkStatus());
   notify_waiters(serving_waiters_, absl::OkStatus());
 }
@@ -324,8 +412,10 @@ void Attachment::handle_epoch_end(const absl::Status& status, const proto::Succe
     facts_.released_epoch = owner_->get_epoch();
     facts_.last_handover = successor;
     released_to_ = AttachmentId(successor.attachment().id());
-    facts_.is_successor_overdue = false;
-    if (facts_.is_return_requested || lacks_successor(owner_->get_record(), successor)) {
+    facts_.is_successor_overdue = facts_.is_successor_serving = false;
+    if (lacks_successor(owner_->get_record(), successor))
+      unrecorded_destination_ = successor.attachment().host();
+    if (facts_.is_return_requested || !unrecorded_destination_.empty()) {
       set_state(State::kResolving);
     } else {
       end_attachment(absl::FailedPreconditionError(
@@ -333,6 +423,7 @@ void Attachment::handle_epoch_end(const absl::Status& status, const proto::Succe
     }
     return request_record_();
   }
+  check_resumed_guest();
   const bool has_claimed = owner_->get_epoch() != Epoch();
   set_state(State::kResolving);
   // The command has changed nothing, so its client may repeat it.
@@ -363,7 +454,9 @@ void Attachment::await_serving(StatusCallback done) {
 }
 
 void Attachment::await_switchover(StatusCallback done) {
-  if (is_ended() || (!is_handover_requested_ && !facts_.may_claim)) return done(absl::OkStatus());
+  const bool has_begun = is_handover_requested() || facts_.may_claim || successor_.is_abort() ||
+                         facts_.state == State::kSwitching || facts_.state == State::kOwning;
+  if (is_ended() || !has_begun) return done(absl::OkStatus());
   await_serving([this, done = std::move(done)](const absl::Status& status) mutable {
     status.ok() && owner_ ? owner_->await_record(std::move(done)) : done(absl::OkStatus());
   });

@@ -14,9 +14,12 @@ namespace remora {
 // owner, whose requests fail until an aborted migration returns the volume to it.
 class Attachment final : public BlockDevice, private Owner::Listener {
  public:
+  // Receives the source's record, whose settings may be newer than those that this host has read.
+  using HandoverListener = Callback<void(const metadata::VersionedVolume&)>;
+
   // `request_record` asks for a later call of reconcile() with a record read after the request.
   Attachment(HostContext& host, proto::Attachment identity, const proto::VolumeRecord& record,
-             Callback<void()> request_record);
+             Callback<void()> request_record, HandoverListener on_handover);
 
   uint64_t get_size_bytes() const override { return size_bytes_; }
   void read(uint64_t offset_bytes, Buffer destination, BlockDevice::Completion done) override;
@@ -26,7 +29,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
                     BlockDevice::Completion done) override;
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override;
   // A guest that starts on a prepared destination starts the switchover. A guest that was paused on
-  // the owner and resumes after the release aborts the migration; its requests wait for the result.
+  // the owner and resumes after the switchover aborts the migration; its requests wait for the
+  // result.
   void handle_guest_event(GuestEvent event) override;
 
   // These two start a new or ended attachment. A nonzero `store_id` receives a local replica.
@@ -37,8 +41,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // Takes the volume from the owner of the command's record, without etcd. The attachment must be
   // new.
   void start_direct_handover(const proto::HostMigrationRequest& command);
-  // Takes the volume over as soon as the handover is prepared.
-  void request_handover();
+  // Takes the volume over as soon as the handover is prepared, unless `command` has expired by
+  // then.
+  void request_handover(const proto::HostMigrationRequest& command);
   // Acts on what the record says about this attachment. Ignores records older than it has seen.
   void reconcile(const metadata::VersionedVolume& volume);
   void handle_volume_deletion();
@@ -56,6 +61,10 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool is_prepared() const { return facts_.state == State::kPrepared && !successor_.is_abort(); }
   // True from start_direct_handover() until the record shows the result, or the attachment ends.
   bool is_direct_successor_of(const proto::VolumeRecord& record) const;
+  // The host of a direct handover from this attachment, until the record shows the outcome.
+  const std::string& get_unrecorded_destination() const { return unrecorded_destination_; }
+  // True from a guest's resume on the serving owner until its next pause.
+  bool has_resumed_guest() const { return resume_time_.has_value(); }
   bool is_ended() const { return facts_.state == State::kEnded; }
   // True if the attachment has ended and no peer or record can refer to it any more.
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
@@ -74,6 +83,11 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void handle_write_progress() override;
   void handle_epoch_end(const absl::Status& status, const proto::Successor& successor) override;
 
+  void request_handover_for_guest();
+  void start_handover();
+  bool is_handover_requested() const;
+  void check_resumed_guest();
+  void claim_epoch(const metadata::VersionedVolume& volume);
   void set_state(State state);
   void end_attachment(const absl::Status& reason);
   void record_successor(const metadata::VersionedVolume& volume);
@@ -82,9 +96,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void abort_migration(const proto::VolumeRecord& record);
   void connect_members(const proto::VolumeRecord& record);
   void send_preparation(const proto::VolumeRecord& record, proto::PrepareHandoverRequest request);
-  void handle_preparation(bool is_renewal,
-                          const absl::StatusOr<proto::PrepareHandoverResponse>& response);
+  void handle_preparation(const absl::StatusOr<proto::PrepareHandoverResponse>& response);
   void send_release_request(proto::ReleaseRequest request = {});
+  void call_release(proto::ReleaseRequest request, const std::shared_ptr<rpc::Channel>& channel);
   void handle_release(const absl::StatusOr<proto::ReleaseResponse>& response);
   void handle_source_failure(const absl::Status& status);
   void notify_waiters(std::vector<StatusCallback>& waiters, const absl::Status& status);
@@ -95,6 +109,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   const std::string volume_name_;
   uint64_t size_bytes_;
   Callback<void()> request_record_;
+  HandoverListener on_handover_;
 
   int started_guest_count_ = 0;  // Connections between kStarted and kDisconnected.
   AttachmentFacts facts_;
@@ -104,7 +119,13 @@ class Attachment final : public BlockDevice, private Owner::Listener {
 
   // As a destination.
   proto::Successor successor_;
-  bool is_handover_requested_ = false;
+  bool is_handover_requested_by_guest_ = false;
+  // Of the last command that requested the handover, on this host's clock and on the source's.
+  Instant command_deadline_ = Instant::min();
+  std::optional<proto::HostTime> source_deadline_;
+  bool has_source_failed_ = false;  // In the last attempt at a requested handover.
+  bool is_renewing_ = false;        // Only in kPreparing.
+  Instant release_start_time_;
   // Connected in advance, which keeps the TLS handshakes out of the pause.
   std::vector<std::shared_ptr<rpc::Channel>> member_channels_;
   std::shared_ptr<rpc::Channel> source_channel_;
@@ -113,7 +134,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // As an owner, and as a former one.
   std::unique_ptr<Owner> owner_;
   AttachmentId released_to_;
+  std::string unrecorded_destination_;
   bool was_paused_as_owner_ = false;
+  std::optional<Instant> resume_time_;  // Of a guest that resumed while `owner_` seemed to serve.
 
   std::optional<RecordWriter> successor_writer_;
   GuestQueue queue_;

@@ -34,17 +34,21 @@ RecordReaction choose_reaction(AttachmentId id, const AttachmentFacts& facts,
   if (lacks_successor(record, facts.last_handover)) {
     if (is_named(facts.last_handover.attachment()))
       return facts.may_claim ? kRecordSuccessor : kAwaitSuccessor;
-    // Only a takeover can tell whether the successor has accepted the volume.
+    if (is_current && facts.is_successor_serving) return kRecordSuccessor;
+    // Only a takeover can tell whether a silent successor has accepted the volume.
     if (is_current) return facts.is_successor_overdue ? kClaim : kAwaitSuccessor;
   }
   if (is_current) return kNone;
   if (is_named(record.successor().attachment())) {
     if (facts.state == kPrepared || facts.state == kSwitching) return kNone;
     if (record.is_forced()) return kAwaitForcedTakeover;
-    return facts.may_claim ? kClaim : kRenewPreparation;
+    return facts.may_claim || facts.needs_takeover ? kClaim : kRenewPreparation;
   }
   if (facts.is_return_requested && is_named(record.predecessor().attachment()))
     return kAbortMigration;
+  // A destination that takes over records its predecessor only when its epoch opens.
+  if (facts.is_return_requested && is_named(record.successor().source()) && !record.is_forced())
+    return kAwaitSuccessor;
   return facts.state == kEnded ? kNone : kEnd;
 }
 

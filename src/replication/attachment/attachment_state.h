@@ -21,16 +21,18 @@ bool is_transition_allowed(AttachmentState from, AttachmentState to);
 // What an attachment knows that the record may not show.
 struct AttachmentFacts {
   AttachmentState state = AttachmentState::kResolving;
-  bool may_claim = false;             // The handover cannot finish as planned, so a takeover must.
-  bool is_return_requested = false;   // The guest has resumed, so a release must be aborted.
-  Epoch released_epoch;               // The last one that it ended by a release.
-  proto::Successor last_handover;     // From or to this attachment.
+  bool may_claim = false;            // The source has released the volume to this attachment.
+  bool needs_takeover = false;       // The source has failed, and a guest or a command still waits.
+  bool is_return_requested = false;  // The guest has resumed, so a release must be aborted.
+  Epoch released_epoch;              // The last one that it ended by a release.
+  proto::Successor last_handover;    // From or to this attachment.
   bool is_successor_overdue = false;  // It has not recorded a direct handover from this attachment.
+  bool is_successor_serving = false;  // It has said so since.
 };
 
 enum class RecordReaction : uint8_t {
   kNone,
-  kRecordSuccessor,  // Itself, because a takeover has overtaken its direct handover.
+  kRecordSuccessor,  // That of a direct handover, which has served but has not recorded it.
   kAwaitSuccessor,
   kClaim,
   kRenewPreparation,

@@ -22,6 +22,9 @@ class GuestQueue {
   void close_queue();
 
   void handle_write_progress(Sequence commit_point) { writes_.handle_progress(commit_point); }
+  // See WritePath.
+  void end_epoch(Sequence end) { writes_.end_epoch(end); }
+  bool has_waiting_writes() const { return writes_.has_waiting_writes(); }
   // False until a request can first be served.
   bool has_started() const { return has_started_; }
 

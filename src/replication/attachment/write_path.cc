@@ -49,12 +49,15 @@ void WritePath::set_owner(Owner* owner) {
   owner_lifetime_.reset();
   owner_ = nullptr;
   if (owner == nullptr) return;
-  // No other attachment has written since the earlier epoch, so its records up to here are ours.
-  const Sequence end = owner->get_stream().get_commit_point();
-  handle_progress(end);
-  requeue_parts();
+  end_epoch(owner->get_stream().get_commit_point());
   owner_ = owner;
   append_waiting_parts();
+}
+
+void WritePath::end_epoch(Sequence end) {
+  REMORA_CHECK(owner_ == nullptr);
+  handle_progress(end);
+  requeue_parts();
 }
 
 void WritePath::handle_progress(Sequence commit_point) {

@@ -19,8 +19,13 @@ class WritePath {
   void write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
              BlockDevice::Completion done);
 
-  // `owner` is null or has just started to serve. Without one, new writes wait.
+  // `owner` is null or has just started to serve. Without one, new writes wait. If another
+  // attachment may have appended to the stream since the last owner, end_epoch() must come first.
   void set_owner(Owner* owner);
+  // The last owner's records end at `end`. Completes the writes up to it, and queues the others
+  // again. There must be no owner.
+  void end_epoch(Sequence end);
+  bool has_waiting_writes() const { return !waiting_zeros_.empty() || !waiting_data_.empty(); }
   // Completes the writes up to `commit_point`, and appends those that wait.
   void handle_progress(Sequence commit_point);
   // Fails every request with kNotOwner. There must be no owner.

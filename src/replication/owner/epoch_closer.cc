@@ -48,6 +48,25 @@ absl::Status EpochCloser::check_abort(const proto::Successor& successor,
   return absl::OkStatus();
 }
 
+absl::Status EpochCloser::check_recorded_abort(const proto::VolumeRecord& record) const {
+  REMORA_RETURN_IF_ERROR(check_abort(record.successor(), record));
+  if (!record.successor().is_abort() || loop_.get_time() < abort_deadline_) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the abort expired before host {} released volume {}", host_.host_name, record.name()));
+}
+
+void EpochCloser::withdraw_refused_abort(StatusCallback done) {
+  writer_.submit_change(
+      [this](proto::VolumeRecord& record) {
+        if (!release_ && !check_recorded_abort(record).ok()) {
+          successor_.reset();
+          record.clear_successor();
+        }
+        return absl::OkStatus();
+      },
+      std::move(done));
+}
+
 absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest& request,
                                             const proto::VolumeRecord& record) const {
   const proto::Attachment& attachment = request.successor().attachment();
@@ -56,7 +75,8 @@ absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest&
   if (request.is_renewal() && record.successor().attachment().id() != attachment.id()) {
     return absl::FailedPreconditionError("the migration is no longer prepared");
   }
-  return check_abort(request.successor(), record);
+  return request.is_renewal() ? check_recorded_abort(record)
+                              : check_abort(request.successor(), record);
 }
 
 void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
@@ -70,6 +90,7 @@ void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
                                       request.has_member() ? &request.member() : nullptr);
         }
         if (status.ok()) successor_.reset();
+        if (status.ok() && !request.is_renewal()) abort_deadline_ = deadline;
         return status;
       },
       [this, deadline, done = std::move(done)](const absl::Status& status) mutable {
@@ -79,7 +100,15 @@ void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
             done(make_expired_error());
           });
         }
-        if (status.ok()) adopt_preparation();
+        if (!status.ok()) {
+          return withdraw_refused_abort(
+              [status, done = std::move(done)](const absl::Status&) mutable { done(status); });
+        }
+        adopt_preparation();
+        if (deadline != Instant::max() && writer_.get_volume().record.successor().is_abort()) {
+          abort_timer_.start(deadline - loop_.get_time(),
+                             [this] { withdraw_refused_abort([](const absl::Status&) {}); });
+        }
         done(status);
       });
 }
@@ -111,8 +140,9 @@ void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
       successor_->boot_count() != request.boot_count()) {
     return done(absl::FailedPreconditionError("the migration is no longer prepared"));
   }
-  if (absl::Status status = check_abort(*successor_, writer_.get_volume().record); !status.ok()) {
-    return cancel_handover(
+  if (loop_.get_time() >= get_deadline(host_, request)) return done(make_expired_error());
+  if (absl::Status status = check_recorded_abort(writer_.get_volume().record); !status.ok()) {
+    return withdraw_refused_abort(
         [status, done = std::move(done)](const absl::Status&) mutable { done(status); });
   }
   // If etcd is lost, a takeover that finds the release must also find the successor that it names.

@@ -27,8 +27,10 @@ class EpochCloser {
         stream_(stream),
         heartbeats_(heartbeats),
         listener_(listener),
-        timer_(host.loop) {}
+        timer_(host.loop),
+        abort_timer_(host.loop) {}
 
+  // An abort is withdrawn at `deadline`, unless its release has begun.
   void prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
                         StatusCallback done);
   // Honours the successor in the record that this owner has just written, if there is one.
@@ -54,6 +56,8 @@ class EpochCloser {
                                  const proto::VolumeRecord& record) const;
   absl::Status check_abort(const proto::Successor& successor,
                            const proto::VolumeRecord& record) const;
+  absl::Status check_recorded_abort(const proto::VolumeRecord& record) const;
+  void withdraw_refused_abort(StatusCallback done);
   void release_directly(const proto::ReleaseRequest& request,
                         ResultCallback<proto::ReleaseResponse> done);
   void append_release(const proto::Successor& successor);
@@ -77,7 +81,9 @@ class EpochCloser {
   bool is_release_committed_ = false;
   ResultCallback<proto::ReleaseResponse> on_handover_;
   StatusCallback on_detach_;
+  Instant abort_deadline_ = Instant::max();  // Of the recorded successor, if that is an abort.
   Timer timer_;
+  Timer abort_timer_;
 };
 
 inline const proto::Successor& get_successor(const proto::ReleaseResponse& release) {

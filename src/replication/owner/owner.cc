@@ -125,6 +125,14 @@ void Owner::open_epoch() {
 void Owner::start_serving_if_ready() {
   if (phase_ == Phase::kOpening && !lease_expiry_timer_.is_running() &&
       heartbeats_.is_opening_stored() && heartbeats_.is_direct_successor_stored()) {
+    if (!record_.unfenced_hosts().empty()) {
+      writer_.submit_change(
+          [](proto::VolumeRecord& record) {
+            record.clear_unfenced_hosts();
+            return absl::OkStatus();
+          },
+          [](const absl::Status&) {});
+    }
     set_phase(Phase::kServing);
   }
 }
@@ -301,7 +309,8 @@ void Owner::send_heartbeats() {
   heartbeat_interval_ = std::min(2 * heartbeat_interval_, kActiveHeartbeatInterval);
   heartbeat_timer_.start(
       get_time_to_next_tick(host_, is_idle ? kIdleHeartbeatInterval : heartbeat_interval_), [this] {
-        if (is_serving() && idle_round_count_ < kIdleRoundCount - 1 &&
+        if (is_serving() &&
+            (idle_round_count_ < kIdleRoundCount - 1 || reads_->has_waiting_reads()) &&
             !lease_.is_valid_for(kLeaseRenewalMargin)) {
           renew_lease_from_etcd();
         }

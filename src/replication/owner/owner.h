@@ -43,6 +43,8 @@ class Owner final : public BlockReader,
   void start_after_handover(const proto::ReleaseResponse& release);
 
   bool is_serving() const { return phase_ == Phase::kServing; }
+  // True if there is proof that no later epoch served at `time`.
+  bool was_current_at(Instant time) const { return lease_.was_extended_since(time); }
   // Zero until the claim has succeeded.
   Epoch get_epoch() const { return stream_.get_epoch(); }
   const proto::VolumeRecord& get_record() const { return writer_.get_volume().record; }

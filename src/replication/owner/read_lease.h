@@ -19,6 +19,7 @@ class ReadLease {
 
   void extend(Instant send_time) { expiry_ = std::max(expiry_, send_time + kDuration); }
   bool is_valid_for(Duration margin) const { return loop_.get_time() + margin < expiry_; }
+  bool was_extended_since(Instant time) const { return expiry_ >= time + kDuration; }
   bool is_valid() const { return is_valid_for(Duration::zero()); }
 
  private:

@@ -23,6 +23,7 @@ class ReadRouter final : public BlockReader {
 
   void read(const ReadQuery& query, Completion done) override;
   void retry_waiting_reads();
+  bool has_waiting_reads() const { return !waiting_reads_.empty(); }
   // Call for removed members, whose bits new ones reuse.
   void forget_members(MemberMask members);
   const proto::ReadCounts& get_counts() const { return counts_; }

@@ -13,6 +13,13 @@ void save_last_vm(proto::VolumeRecord& record) {
   if (record.attachment().has_vm()) *record.mutable_last_vm() = record.attachment().vm();
 }
 
+void add_unfenced_host(proto::VolumeRecord& record, const proto::Attachment& attachment) {
+  if (attachment.id() != 0 && !attachment.is_internal() &&
+      std::ranges::count(record.unfenced_hosts(), attachment.host()) == 0) {
+    record.add_unfenced_hosts(attachment.host());
+  }
+}
+
 uint64_t get_unused_epoch(const proto::VolumeRecord& record) {
   return std::max(record.epoch(), record.successor().reserved_epoch()) + 1;
 }
@@ -51,6 +58,9 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
       // Survives a restart of the claimant, so that its next takeover also ignores any release.
       record.set_is_forced(true);
     }
+    for (const auto* displaced : {&record.attachment(), &record.successor().attachment()}) {
+      if (displaced->id() != attachment.id()) add_unfenced_host(record, *displaced);
+    }
     save_last_vm(record);
     *record.mutable_attachment() = attachment;
   }
@@ -67,6 +77,7 @@ void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {
 }
 
 void pass_to_successor(proto::VolumeRecord& record, Sequence release_sequence) {
+  save_last_vm(record);
   *record.mutable_attachment() = record.successor().attachment();
   record.clear_predecessor();
   if (!record.successor().is_abort()) {
@@ -78,6 +89,7 @@ void pass_to_successor(proto::VolumeRecord& record, Sequence release_sequence) {
 void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
   save_last_vm(record);
   record.clear_attachment();
+  record.clear_unfenced_hosts();
   record.clear_deputy();
   record.clear_predecessor();
   record.set_needs_repair(needs_repair);

@@ -42,6 +42,14 @@ class RecordChangesTest : public testing::Test {
   const Release release{Epoch(4), Sequence(9), AttachmentId(2)};
 };
 
+// A5
+TEST_F(RecordChangesTest, HandoverToAnAttachmentWithoutAVmKeepsTheLastOne) {
+  record.mutable_attachment()->mutable_vm()->set_uuid("uuid");
+  record_handover(record, release.sequence);
+  record_detach(record, release.sequence + 1, /*needs_repair=*/false);
+  EXPECT_EQ(record.last_vm().uuid(), "uuid");
+}
+
 TEST_F(RecordChangesTest, ReleasedLeaseCountsOnlyUntilTheNextClaim) {
   EXPECT_TRUE(can_epoch_hold_lease(record));
   record.set_leaseless_epoch(4);

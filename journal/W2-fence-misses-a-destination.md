@@ -1,0 +1,13 @@
+# W2: `host fence` missed a host that had just become the owner
+
+**Found by** an independent model tester of recorded histories.
+
+**Cause.** The command detached only the volumes whose record named the host, but a destination serves before it is
+recorded.
+
+**Fix.** `may_be_used_on()` also covers prepared and direct destinations. For a prepared one, the source is asked to
+revoke the preparation, and the volume is fenced only if the source has released it. If the source is silent, the
+command fails, since either host may run the guest. A detach now says whether it kept the attachment, so the list of
+detached volumes is true.
+
+**Tests.** `test_fencing.py`.
