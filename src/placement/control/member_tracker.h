@@ -62,10 +62,13 @@ class MemberTracker {
   std::set<ReplicaId> update_verifications(const proto::VolumeRecord& record,
                                            const proto::OwnedVolumeReport* report, Instant now,
                                            DeadlineCheck has_passed);
+  std::set<ReplicaId> update_awaited_members(const proto::OwnedVolumeReport* report, Instant now,
+                                             DeadlineCheck has_passed);
   Instant start_exclusion(Instant now);
 
   Duration replacement_delay_;
   std::map<ReplicaId, Observation> observations_;
+  std::map<ReplicaId, Instant> await_start_times_;
   std::map<std::string, Instant> exclusion_deadlines_;
   std::map<ReplicaId, Verification> verifications_;
   std::map<std::string, FailingHost> failing_hosts_;

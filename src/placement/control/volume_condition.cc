@@ -50,8 +50,15 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
       has_unidentified_incomplete_copy(layout)
           ? std::min(current_count, layout.count_hosts(&MemberView::is_full) - 1)
           : current_count;
+  // It may hold the third copy of the writes that a member in maintenance has missed.
+  const bool has_offline_auxiliary =
+      std::ranges::any_of(layout.get_members(), [](const MemberView& member) {
+        return member.is_auxiliary() && !member.is_reachable &&
+               (member.is_dead || !member.host->has_grant());
+      });
   const int excused_count = layout.count_hosts([&](const MemberView& member) {
-    return member.host->has_grant() && member.is_live_full() && !is_current(member);
+    return !has_offline_auxiliary && member.host->has_grant() && member.is_live_full() &&
+           !is_current(member);
   });
   const int granted_count = layout.count_hosts(
       [&](const MemberView& member) { return member.host->has_grant() && is_current(member); });

@@ -35,8 +35,9 @@ int count_reachable_members(const proto::VolumeRecord& record, const HostTable& 
 }
 
 // A takeover waits for an absent member if the others have restarted, in case they were rolled
-// back. It stops once that member must be replaced: a loss then takes two rollbacks. With two
-// absent members one rollback is enough, so only an operator's `host remove` ends the wait.
+// back. It stops after the replacement delay: a loss then takes two rollbacks. With two absent
+// members one rollback is enough, so the wait ends only if neither can return. A store that is
+// missing, unresponsive or failed can.
 bool may_abandon_awaited_members(const VolumeLayout& layout,
                                  const proto::OwnedVolumeReport& report) {
   const auto count_awaited_hosts = [&](auto predicate) {
@@ -46,11 +47,14 @@ bool may_abandon_awaited_members(const VolumeLayout& layout,
     });
   };
   const int host_count = count_awaited_hosts([](const MemberView&) { return true; });
-  return host_count > 0 && host_count < kCopyCount &&
-         count_awaited_hosts([&](const MemberView& member) {
-           return !member.is_dead ||
-                  (host_count > 1 && !member.is_lost && !member.host->is_retiring);
-         }) == 0;
+  const auto is_expected = [&](const MemberView& member) {
+    const HostView& host = *member.host;
+    const bool is_overdue = member.is_lost || host.is_absent ||
+                            layout.get_history().overdue_members.contains(member.id);
+    const bool is_removed = host.is_retiring && (!host.is_up || is_overdue);
+    return !host.has_lost(*member.entry) && !is_removed && (host_count > 1 || !is_overdue);
+  };
+  return host_count > 0 && host_count < kCopyCount && count_awaited_hosts(is_expected) == 0;
 }
 
 const char* describe_removal(const MemberView& member) {

@@ -241,6 +241,9 @@ const std::vector<Scenario> kScenarios = {
     {"RequestAddsSpareForOneThatIsDown", "A B C:requested D:down E", "A B C D?", "A", "?E"},
     {"MaintenanceKeepsItsSpare", "A B C:requested D=A", "A B C D?", "A", ""},
     {"SpareInUsedDomainEndsWithTheMaintenance", "A B C D=A", "A B C D?", "A", "-D"},
+    // W36.
+    {"LostSpareEndsTheWaitForAGrantedHost", "A B C:down:granted D:failed E", "A B C D? E?", "A", "+E"},
+    {"SpareThatIsBrieflyDownStartsNoRepair", "A B C:down:granted D:down E", "A B C D? E?", "A", ""},
     {"GrantedHostReceivesNothing", "A B C:draining D:granted E", "A B C E?", "", "+E"},
     {"GrantKeepsCopyOnDrainingHost", "A B:granted C:draining D E", "A B C D E?", "A", "", "", "three other copies"},
     {"SurplusCopyRetiresOnGrantedHost", "B:granted A C D E", "A B C D? E", "E", "-B"},

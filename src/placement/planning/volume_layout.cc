@@ -37,6 +37,7 @@ VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& h
     : record_(record), hosts_(hosts), report_(report), history_(std::move(history)) {
   members_.reserve(record.members_size());
   for (const proto::Member& member : record.members()) members_.push_back(make_view(member));
+  expire_offline_copies();
   mark_replaced_members();
   select_kept_members();
 }
@@ -62,6 +63,19 @@ MemberView VolumeLayout::make_view(const proto::Member& member) const {
   view.is_local = has_guest(record_) && member.host() == record_.attachment().host();
   view.is_destination = member.host() == record_.successor().attachment().host();
   return view;
+}
+
+// The writes that an offline full member has missed have their third copy on another member. If
+// that one is dead, only a new full member restores it.
+void VolumeLayout::expire_offline_copies() {
+  const bool has_dead_auxiliary = std::ranges::any_of(members_, [](const MemberView& member) {
+    return member.is_auxiliary() && member.is_dead && !member.is_reachable;
+  });
+  if (!has_dead_auxiliary || (!record_.has_attachment() && !record_.needs_repair()) ||
+      count_hosts(&MemberView::is_online_full) >= kCopyCount) {
+    return;
+  }
+  for (MemberView& member : members_) member.is_dead |= member.is_full() && !member.is_reachable;
 }
 
 void VolumeLayout::mark_replaced_members() {

@@ -21,6 +21,7 @@ struct MemberHistory {
   std::set<ReplicaId> unverified_members;
   std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
+  std::set<ReplicaId> overdue_members;  // A takeover has awaited them for the replacement delay.
   uint64_t partial_removal_count = 0;   // Removals that were requested with counts_partial_copies.
 };
 
@@ -50,6 +51,8 @@ struct MemberView {
   bool may_return_intact() const { return is_full() && !is_lost && !host->is_retiring; }
   bool is_kept_copy() const { return is_kept && !is_spare(); }
   bool is_kept_spare() const { return is_kept && is_spare(); }
+  // It takes the writes that an offline full member misses, and its own loss starts no copy.
+  bool is_auxiliary() const { return !is_full() || is_destination; }
   bool lacks_space() const;  // Requires `is_reachable`.
   // Returns why a member is not reachable or not accepting, as in "is down".
   const char* describe_outage() const;
@@ -122,6 +125,7 @@ class VolumeLayout {
 
  private:
   MemberView make_view(const proto::Member& member) const;
+  void expire_offline_copies();
   void mark_replaced_members();
   void select_kept_members();
   proto::CopyPurpose get_copy_purpose(const MemberView& incoming) const;

@@ -1,0 +1,30 @@
+// The choice of spares, and the reaction to their failures.
+#include "simulation/placement/service_fixture.h"
+
+namespace remora::placement {
+namespace {
+
+using ::testing::ElementsAre;
+
+using SpareTest = ServiceFixture;
+
+// W36.
+TEST_F(SpareTest, OfflineSpareDegradesAVolumeInMaintenance) {
+  add_hosts(6);
+  add_guest("db", "host0");
+  scheduler.run_for(1s);
+  ASSERT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3"));
+  proto::StartMaintenanceRequest request;
+  request.set_host("host1");
+  request.set_max_downtime_seconds(3600);
+  ASSERT_TRUE(call(rpc::kStartMaintenance, request)->is_ready());
+  stop_host("host1");
+  scheduler.run_for(3s);
+  ASSERT_EQ(get_status().volumes_at_risk_size(), 0);
+  stop_host("host3");
+  scheduler.run_for(4s);
+  EXPECT_EQ(get_status().degraded_volume_count(), 1);
+}
+
+}  // namespace
+}  // namespace remora::placement
