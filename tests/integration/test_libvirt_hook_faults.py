@@ -9,6 +9,7 @@ import pytest
 from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
 from tests.support.cluster import CommandError
+from tests.support.guest import connect_nbd
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
@@ -136,3 +137,36 @@ def test_unwritten_volume_returns_once_its_source_answers(deployment, volumes):
         handle = nbd.NBD()
         handle.connect_unix(str(source.link_directory / "data/nbd"))
         handle.pwrite(BLOCK, 0)
+
+
+def test_stale_source_loses_a_volume_that_it_took_back_by_itself(deployment, volumes):
+    """L39"""
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    destination.handles["data"].pwrite(BLOCK, 0)
+    volumes[1].run("migrate", "--to host1 --force")
+    volumes[1].run("abort-migration")
+    destination.stop()
+    with pytest.raises(nbd.Error, match="not permitted"):
+        source.handles["log"].pwrite(BLOCK, 0)
+
+
+def test_stop_during_an_outage_of_the_daemon_detaches_afterwards(deployment, volumes):
+    """W41"""
+    domain = Domain(deployment, "host0")
+    domain.run_hook("prepare")
+    deployment.kill("host0")
+    with pytest.raises(CommandError):
+        domain.stop()
+    deployment.start("host0")
+    domain.wait_for_release()
+    assert get_hosts(volumes) == {(None, None)}
+
+
+def test_fenced_domain_leaves_a_later_attachment_on_its_host(deployment, volumes):
+    """W42"""
+    domain = Domain(deployment, "host0").start()
+    volumes[0].run("detach", "--force")
+    handle = connect_nbd(volumes[0].attach("host0"))
+    domain.stop()
+    handle.pwrite(BLOCK, 0)

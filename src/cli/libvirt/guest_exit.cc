@@ -89,8 +89,11 @@ void GuestExit::refresh_states(const std::set<std::string>& volumes) {
   run_for_each_volume(cluster_directory_, volumes, refresh_state).IgnoreError();
   for (const std::string& volume : volumes) {
     const auto& attachments = states_.at(volume).attachments;
-    has_written_ |= attachments.ok() && attachments->owner().host() == host_ &&
-                    attachments->owner().domain().has_written();
+    if (attachments.ok() && attachments->owner().host() == host_ &&
+        attachments->owner().domain().has_written()) {
+      has_written_ = true;
+      if (may_have_vm(attachments->source())) stale_source_ = attachments->source().host();
+    }
   }
 }
 
@@ -102,11 +105,12 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   const bool is_prepared_here = attachments.destination().host() == host_;
   const Entry& local = is_prepared_here ? attachments.destination() : attachments.owner();
   if (local.host() != host_) return detach_from_unusable_host(client, volume);
-  if (attempt != Attempt::kDelayed) {
+  if (state.attachment_id == 0 && attempt != Attempt::kDelayed) {
     state.attachment_id = local.attachment_id();
-  } else if (local.attachment_id() != state.attachment_id || has_vm(local)) {
-    return absl::OkStatus();
-  } else if (may_have_vm(local)) {
+  }
+  if (local.attachment_id() != state.attachment_id) return absl::OkStatus();
+  if (attempt == Attempt::kDelayed && may_have_vm(local)) {
+    if (has_vm(local)) return absl::OkStatus();
     return absl::UnavailableError(fmt::format("host {} does not answer", host_));
   }
 
@@ -116,7 +120,12 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   }
   REMORA_ASSIGN_OR_RETURN(const bool is_passed, pass_to_vm_host(client, volume));
   if (is_passed) return detach_from_unusable_host(client, volume);
-  if (attachments.has_destination() && attempt == Attempt::kEarly) {
+  // A delayed attempt may directly follow the daemon's restart, so it leaves a claimed destination
+  // to that host's release.
+  const bool awaits_destination =
+      attempt == Attempt::kEarly ||
+      (attempt == Attempt::kDelayed && attachments.destination().domain().is_claimed());
+  if (attachments.has_destination() && awaits_destination) {
     return absl::UnavailableError("the destination's VM may be reconnecting");
   }
   return detach_from_host(client, volume, host_);
@@ -159,15 +168,16 @@ absl::Status GuestExit::return_to_source(PlacementClient& client, const std::str
 absl::Status GuestExit::detach_from_unusable_host(PlacementClient& client,
                                                   const std::string& volume) const {
   const VolumeState& state = states_.at(volume);
-  if (state.returned_to.empty() && state.migrated_to.empty()) return absl::OkStatus();
+  if (state.returned_to.empty() && state.migrated_to.empty() && stale_source_.empty())
+    return absl::OkStatus();
   REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
   const Entry& owner = attachments.owner();
-  if (!attachments.has_owner() ||
-      (owner.host() != state.returned_to && owner.host() != state.migrated_to)) {
-    return absl::OkStatus();
-  }
-  const bool is_stale = has_written_ && owner.host() == state.returned_to;
+  if (!attachments.has_owner()) return absl::OkStatus();
+  // A resumed source also takes volumes back by itself.
+  const bool is_stale =
+      has_written_ && (owner.host() == state.returned_to || owner.host() == stale_source_);
   const bool is_released =
+      (owner.host() == state.returned_to || owner.host() == state.migrated_to) &&
       !may_have_vm(owner) && !owner.domain().is_claimed() && !attachments.has_destination();
   if (!is_stale && !is_released) return absl::OkStatus();
   return detach_from_host(client, volume, owner.host(), domain_uuid_);

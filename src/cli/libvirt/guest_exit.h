@@ -27,7 +27,7 @@ class GuestExit {
   enum class Attempt : uint8_t {
     kEarly,    // A VM without libvirt may still be reconnecting to a restarted daemon.
     kLast,     // Of the hook itself.
-    kDelayed,  // After the hook's end. Changes only the domain's own attachments, while unused.
+    kDelayed,  // After the hook's end. Changes no attachment that is in use.
   };
 
   GuestExit(std::filesystem::path cluster_directory, std::string host, std::string domain_uuid)
@@ -35,7 +35,7 @@ class GuestExit {
         host_(std::move(host)),
         domain_uuid_(std::move(domain_uuid)) {}
 
-  // Identifies the domain's attachment for kDelayed, in case no earlier attempt gets an answer.
+  // Any other attachment of the volume is left alone. By default it is the first that is listed.
   void set_attachment_id(const std::string& volume, uint64_t id) {
     states_[volume].attachment_id = id;
   }
@@ -74,6 +74,7 @@ class GuestExit {
   const std::string domain_uuid_;
   std::map<std::string, VolumeState> states_;  // Each thread changes only its volume's entry.
   bool has_written_ = false;                   // This host, to any volume, since it migrated here.
+  std::string stale_source_;  // That migration's source, if it may still have the VM.
 };
 
 }  // namespace remora::cli
