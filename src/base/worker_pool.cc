@@ -3,13 +3,28 @@
 #include "base/check.h"
 
 namespace remora {
+namespace {
+
+constexpr std::chrono::milliseconds kThreadRetryDelay{20};
+
+WorkerPool& get_retry_pool() {
+  static auto* pool = new WorkerPool("thread-retry", 1);  // Outlives every other pool.
+  return *pool;
+}
+
+}  // namespace
 
 WorkerPool::WorkerPool(const char* name, size_t max_thread_count)
     : name_(name), max_thread_count_(max_thread_count) {
   sem_init(&wakeups_, /*pshared=*/0, /*value=*/0);
+  retry_target_->pool = this;
 }
 
 WorkerPool::~WorkerPool() {
+  {
+    const std::scoped_lock lock(retry_target_->mutex);
+    retry_target_->pool = nullptr;
+  }
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
@@ -27,11 +42,35 @@ void WorkerPool::submit_task(Callback<void()> task) {
     lock.unlock();
     sem_post(&wakeups_);
   } else if (!is_stopping_ && threads_.size() < max_thread_count_) {
+    try_start_thread();
+  }
+}
+
+void WorkerPool::start_retry_thread() {
+  get_retry_pool().submit_task([] {});
+}
+
+void WorkerPool::try_start_thread() {
+  try {
     threads_.emplace_back([this] {
       pthread_setname_np(pthread_self(), name_);
       while (Callback<void()> next = wait_for_task()) next();
     });
+  } catch (const std::system_error&) {
+    if (this == &get_retry_pool()) throw;
+    if (!threads_.empty() || std::exchange(is_retry_pending_, true)) return;
+    get_retry_pool().submit_task([target = retry_target_] {
+      std::this_thread::sleep_for(kThreadRetryDelay);
+      const std::scoped_lock lock(target->mutex);
+      if (target->pool != nullptr) target->pool->retry_thread_start();
+    });
   }
+}
+
+void WorkerPool::retry_thread_start() {
+  const std::scoped_lock lock(mutex_);
+  is_retry_pending_ = false;
+  if (threads_.empty()) try_start_thread();
 }
 
 Callback<void()> WorkerPool::wait_for_task() {

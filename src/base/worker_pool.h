@@ -3,6 +3,7 @@
 #include <semaphore.h>
 
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -20,7 +21,20 @@ class WorkerPool {
 
   void submit_task(Callback<void()> task);
 
+  // After this call, a pool that cannot create its first thread keeps its tasks and tries again.
+  // Before it, submit_task() may throw std::system_error in that case.
+  static void start_retry_thread();
+
  private:
+  // Lets the retry thread outlive the pool.
+  struct RetryTarget {
+    std::mutex mutex;
+    WorkerPool* pool = nullptr;
+  };
+
+  // Requires mutex_.
+  void try_start_thread();
+  void retry_thread_start();
   Callback<void()> wait_for_task();
 
   const char* name_;
@@ -31,6 +45,8 @@ class WorkerPool {
   std::deque<Callback<void()>> tasks_;
   size_t idle_count_ = 0;  // Threads that wait, and for which no wake-up is pending.
   bool is_stopping_ = false;
+  bool is_retry_pending_ = false;
+  const std::shared_ptr<RetryTarget> retry_target_ = std::make_shared<RetryTarget>();
   std::vector<std::jthread> threads_;
 };
 

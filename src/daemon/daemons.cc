@@ -60,6 +60,7 @@ class Daemon {
     reserve_descriptor_table();
     reserve_heaps();
     avoid_disk_completion_core();
+    WorkerPool::start_retry_thread();
     // Both conditions are handled as errors of the write that caused them.
     for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
     start_background_log(name);

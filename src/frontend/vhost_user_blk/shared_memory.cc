@@ -3,10 +3,10 @@
 #include <sys/mman.h>
 
 #include <mutex>
-#include <thread>
 
 #include "base/check.h"
 #include "base/types.h"
+#include "base/worker_pool.h"
 #include "os/system_error.h"
 
 namespace remora::vhost {
@@ -24,6 +24,12 @@ size_t release_slice(MutableBytes mapping, size_t offset_bytes) {
   const size_t size_bytes = std::min(kSliceBytes, mapping.size() - offset_bytes);
   madvise(mapping.data() + offset_bytes, size_bytes, MADV_DONTNEED);
   return offset_bytes + size_bytes;
+}
+
+// Never destroyed, so that an exit does not wait for it.
+WorkerPool& get_unmap_pool() {
+  static auto* pool = new WorkerPool("guest-unmap", /*max_thread_count=*/4);
+  return *pool;
 }
 
 }  // namespace
@@ -78,10 +84,10 @@ SharedMemory::~SharedMemory() {
     return;
   }
   // Takes seconds for a large guest, whose memory is also freed here if it has exited.
-  std::thread([mapping = mapping_, file = std::move(file_)] {
+  get_unmap_pool().submit_task([mapping = mapping_, file = std::move(file_)] {
     for (size_t offset = 0; offset < mapping.size();) offset = release_slice(mapping, offset);
     munmap(mapping.data(), mapping.size());
-  }).detach();
+  });
 }
 
 bool SharedMemory::release_next_slice() {
