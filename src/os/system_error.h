@@ -10,7 +10,7 @@ namespace remora {
 // Returns errno as a status whose message is the formatted text and the error's description.
 template <class... Arguments>
 absl::Status make_errno_status(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  const int error_number = errno;
+  const int error_number = errno != 0 ? errno : EIO;  // Zero would yield OK.
   return absl::ErrnoToStatus(error_number,
                              fmt::format(format, std::forward<Arguments>(arguments)...));
 }

@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "network/sockets.h"
+#include "os/files.h"
 #include "os/system_error.h"
 #include "proto/restart.pb.h"
 
@@ -12,6 +13,17 @@ namespace remora {
 namespace {
 
 using MessageState = proto::VhostUserConnectionState::Message;
+
+constexpr size_t kMaxInlineBytes = 4 * kKiB;
+constexpr const char* kFileName = "remora-restart";
+
+absl::StatusOr<SharedDescriptor> create_memory_file(std::string_view content) {
+  FileDescriptor file(memfd_create(kFileName, MFD_CLOEXEC));
+  if (!file.is_open()) return make_errno_status("cannot create a memory file");
+  REMORA_RETURN_IF_ERROR(write_content(file, kFileName, content));
+  if (lseek(file.get(), 0, SEEK_SET) != 0) return make_errno_status("cannot rewind a memory file");
+  return share_descriptor(std::move(file));
+}
 
 // The first descriptor is a memory file with the RestartState.
 class DescriptorList {
@@ -24,6 +36,16 @@ class DescriptorList {
     if (index < descriptors.size()) return descriptors[index];
     return absl::DataLossError(
         fmt::format("descriptor index={} exceeds descriptor_count={}", index, descriptors.size()));
+  }
+  // Frees `content`.
+  absl::StatusOr<uint32_t> add_file(std::string& content) {
+    REMORA_ASSIGN_OR_RETURN(auto file, create_memory_file(std::exchange(content, {})));
+    return add_descriptor(std::move(file));
+  }
+  // Frees the file.
+  absl::StatusOr<std::string> take_file_content(uint32_t index) {
+    REMORA_RETURN_IF_ERROR(get_descriptor(index).status());
+    return read_content(*std::exchange(descriptors[index], share_descriptor({})), kFileName);
   }
 
   std::vector<SharedDescriptor> descriptors;
@@ -48,12 +70,23 @@ absl::StatusOr<vhost::Message> decode_message(const MessageState& state,
   return message;
 }
 
-void encode_export(SuspendedExport& suspended, proto::ExportState& state, DescriptorList& list) {
+absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state,
+                           DescriptorList& list) {
   for (auto& [features, stream] : suspended.nbd_connections) {
     proto::NbdConnectionState& connection = *state.add_nbd_connections();
     connection.set_socket_index(list.add_descriptor(share_descriptor(std::move(stream.socket))));
     connection.set_has_structured_replies(features.has_structured_replies);
     connection.set_has_allocation_context(features.has_allocation_context);
+    connection.set_is_in_handshake(features.is_incomplete);
+    if (features.client_flags) connection.set_client_flags(*features.client_flags);
+    if (stream.input.size() > kMaxInlineBytes) {
+      REMORA_ASSIGN_OR_RETURN(const uint32_t index, list.add_file(stream.input));
+      connection.set_input_file_index(index);
+    }
+    if (stream.output.size() > kMaxInlineBytes) {
+      REMORA_ASSIGN_OR_RETURN(const uint32_t index, list.add_file(stream.output));
+      connection.set_output_file_index(index);
+    }
     connection.set_input(std::move(stream.input));
     connection.set_output(std::move(stream.output));
   }
@@ -67,10 +100,11 @@ void encode_export(SuspendedExport& suspended, proto::ExportState& state, Descri
       encode_message(*session.unanswered_request, *connection.mutable_unanswered_request(), list);
     }
   }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
-                                              const DescriptorList& list) {
+                                              DescriptorList& list) {
   SuspendedExport suspended;
   for (const proto::NbdConnectionState& connection : state.nbd_connections()) {
     REMORA_ASSIGN_OR_RETURN(const auto shared, list.get_descriptor(connection.socket_index()));
@@ -79,6 +113,16 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
     suspended.nbd_connections.push_back(
         {{connection.has_structured_replies(), connection.has_allocation_context()},
          {std::move(socket), connection.input(), connection.output()}});
+    auto& [features, stream] = suspended.nbd_connections.back();
+    features.is_incomplete = connection.is_in_handshake();
+    if (connection.has_client_flags()) features.client_flags = connection.client_flags();
+    if (connection.has_input_file_index()) {
+      REMORA_ASSIGN_OR_RETURN(stream.input, list.take_file_content(connection.input_file_index()));
+    }
+    if (connection.has_output_file_index()) {
+      REMORA_ASSIGN_OR_RETURN(stream.output,
+                              list.take_file_content(connection.output_file_index()));
+    }
   }
   for (const proto::VhostUserConnectionState& connection : state.vhost_user_connections()) {
     vhost::Session::State& session = suspended.vhost_connections.emplace_back();
@@ -97,18 +141,14 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
 }  // namespace
 
 absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports) {
-  const auto file = share_descriptor(FileDescriptor(memfd_create("remora-restart", MFD_CLOEXEC)));
-  DescriptorList list{{file}};
+  DescriptorList list{{nullptr}};
   proto::RestartState state;
   for (auto& [attachment_id, suspended] : exports) {
     proto::ExportState& export_state = *state.add_exports();
     export_state.set_attachment_id(attachment_id.value());
-    encode_export(suspended, export_state, list);
+    REMORA_RETURN_IF_ERROR(encode_export(suspended, export_state, list));
   }
-  if (!file->is_open() || !state.SerializeToFileDescriptor(file->get()) ||
-      lseek(file->get(), 0, SEEK_SET) != 0) {
-    return make_errno_status("cannot write {} bytes of connection state", state.ByteSizeLong());
-  }
+  REMORA_ASSIGN_OR_RETURN(list.descriptors[0], create_memory_file(state.SerializeAsString()));
   REMORA_ASSIGN_OR_RETURN(auto sockets, open_socket_pair());
   for (std::span rest(list.descriptors); !rest.empty();) {
     const size_t count = std::min(rest.size(), kMaxDescriptorsPerMessage);

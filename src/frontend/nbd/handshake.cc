@@ -44,20 +44,25 @@ std::optional<std::vector<std::string_view>> parse_queries(Bytes data) {
 
 }  // namespace
 
-Handshake::Handshake(Stream& stream, std::string_view export_name, uint64_t size_bytes)
-    : stream_(stream), export_name_(export_name), size_bytes_(size_bytes) {
-  stream_.write(view_struct(Greeting()));
+Handshake::Handshake(Stream& stream, std::string_view export_name, uint64_t size_bytes,
+                     const std::optional<Features>& features)
+    : stream_(stream),
+      export_name_(export_name),
+      size_bytes_(size_bytes),
+      features_(features.value_or(Features())) {
+  if (!features) stream_.write(view_struct(Greeting()));
 }
 
 absl::StatusOr<Handshake::Progress> Handshake::consume_message(Bytes& input) {
-  return client_flags_ ? consume_option(input) : consume_client_flags(input);
+  return features_.client_flags ? consume_option(input) : consume_client_flags(input);
 }
 
 absl::StatusOr<Handshake::Progress> Handshake::consume_client_flags(Bytes& input) {
-  client_flags_ = consume_struct<BigEndian<uint32_t>>(input);
-  if (!client_flags_) return Progress::kNeedsInput;
-  if ((*client_flags_ & ~uint32_t{kFlagFixedNewstyle | kFlagNoZeroes}) != 0) {
-    return absl::InvalidArgumentError(fmt::format("unknown client_flags={:#x}", *client_flags_));
+  features_.client_flags = consume_struct<BigEndian<uint32_t>>(input);
+  if (!features_.client_flags) return Progress::kNeedsInput;
+  if ((*features_.client_flags & ~uint32_t{kFlagFixedNewstyle | kFlagNoZeroes}) != 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("unknown client_flags={:#x}", *features_.client_flags));
   }
   return Progress::kContinues;
 }
@@ -115,7 +120,7 @@ absl::StatusOr<Handshake::Progress> Handshake::answer_option(Bytes data) {
 absl::StatusOr<Handshake::Progress> Handshake::answer_export_name(Bytes data) {
   if (absl::Status status = check_export_name(view_as_text(data)); !status.ok()) return status;
   stream_.write(view_struct(get_export_info()));
-  if ((client_flags_.value_or(0) & kFlagNoZeroes) == 0) stream_.write(kExportPadding);
+  if ((features_.client_flags.value_or(0) & kFlagNoZeroes) == 0) stream_.write(kExportPadding);
   return Progress::kFinished;
 }
 

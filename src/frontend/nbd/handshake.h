@@ -13,6 +13,8 @@ namespace remora::nbd {
 struct Features {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  std::optional<uint32_t> client_flags{};
+  bool is_incomplete = false;  // The handshake was suspended before its end.
 };
 
 // The server's side of fixed newstyle negotiation, for a socket with one export. The empty name
@@ -21,8 +23,10 @@ class Handshake {
  public:
   enum class Progress : uint8_t { kNeedsInput, kContinues, kFinished, kAborted };
 
-  // Sends the greeting. `stream` and `export_name` must be valid in every call.
-  Handshake(Stream& stream, std::string_view export_name, uint64_t size_bytes);
+  // Sends the greeting, unless it continues a suspended handshake with `features`. `stream` and
+  // `export_name` must be valid in every call.
+  Handshake(Stream& stream, std::string_view export_name, uint64_t size_bytes,
+            const std::optional<Features>& features = {});
 
   // Removes one message from the front of `input` and answers it. After an error the connection
   // must be closed.
@@ -52,7 +56,6 @@ class Handshake {
   Stream& stream_;
   std::string_view export_name_;
   uint64_t size_bytes_;
-  std::optional<uint32_t> client_flags_;
   Option option_ = Option::kAbort;  // The option being answered.
   Features features_;
 };

@@ -22,19 +22,22 @@ Session::Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<S
                  std::optional<Features> features)
     : context_(context), account_(budget), stream_(std::move(stream)) {
   stream_->start(*this);
-  if (features) {
+  if (features && !features->is_incomplete) {
     features_ = *features;
     phase_ = Phase::kHeader;
-    stream_->resume_input();
   } else {
-    handshake_.emplace(*stream_, context.name, context.device.get_size_bytes());
+    handshake_.emplace(*stream_, context.name, context.device.get_size_bytes(), features);
   }
+  if (features) stream_->resume_input();
 }
 
 std::optional<Session::State> Session::extract_state() {
-  const bool has_partial_write = phase_ == Phase::kPayload && !incoming_error_;
-  if (phase_ != Phase::kHeader && !has_partial_write) return std::nullopt;
-  State state{.stream = std::move(stream_), .features = features_};
+  const bool has_partial_write = phase_ == Phase::kPayload;
+  if (!is_connected() || (has_partial_write && incoming_error_)) return std::nullopt;
+  // NBD_CMD_DISC and a partial option remain in the stream's input.
+  State state{.stream = std::move(stream_),
+              .features = handshake_ ? handshake_->get_features() : features_};
+  state.features.is_incomplete = phase_ == Phase::kHandshake;
   const auto append_request = [&](const Request& request, size_t missing_bytes) {
     append_bytes(view_struct(request.header), state.unanswered_input);
     if (request.header.command != Command::kWrite) return;

@@ -27,12 +27,12 @@ class Session final : private StreamHandler {
     std::string unanswered_input;
   };
 
-  // With `features`, continues a connection whose handshake has finished.
+  // With `features`, continues a suspended connection.
   Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
           std::optional<Features> features);
 
-  // Returns nothing unless the connection is between its handshake and its end, or if it is inside
-  // the payload of an invalid write. Only destruction may follow.
+  // Returns nothing if the connection is closed, or is inside the payload of an invalid write. Only
+  // destruction may follow.
   std::optional<State> extract_state();
 
   // Presents paused input again; the session pauses again if it still cannot proceed.
