@@ -26,7 +26,7 @@ pid_t spawn_child(char* const* arguments, int output, int errors, int error_pipe
   const pid_t child = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (child != 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  setpgid(0, 0);
+  setsid();
   dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   dup2(output, STDOUT_FILENO);
   dup2(errors, STDERR_FILENO);

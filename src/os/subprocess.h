@@ -12,7 +12,7 @@
 
 namespace remora {
 
-// A child in its own process group, so Ctrl-C does not interrupt it. It is killed on destruction,
+// A child that leads its own session, so Ctrl-C does not interrupt it. It is killed on destruction,
 // and when the thread that started it ends.
 class Subprocess {
  public:
@@ -24,6 +24,7 @@ class Subprocess {
   Subprocess& operator=(const Subprocess&) = delete;
   ~Subprocess();
 
+  pid_t get_pid() const { return process_->get_pid(); }
   // Returns the status from waitpid(), or nothing after `timeout`.
   std::optional<int> wait_for_exit(Duration timeout);
 

@@ -1,12 +1,23 @@
 """`remora host patch` on real daemons."""
 
 import json
+import os
+import select
+import signal
 import subprocess
 
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, CommandError
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+# The start of a hook. The rest runs only for `patch`.
+MIGRATE_SCRIPT = """if [ $1 = migrate ]; then
+  shift 2
+  for move; do remora volume migrate ${move%=*} --to ${move#*=} || exit; done
+  exit
+fi
+"""
 
 
 def create_hook(cluster, hook_script):
@@ -19,6 +30,12 @@ def create_hook(cluster, hook_script):
 
 def run_cycle(cluster, arguments, hook_script="true"):
     return cluster.run(f"host patch {arguments} --hook '{create_hook(cluster, hook_script)}'")
+
+
+def start_cycle(cluster, arguments, hook_script, **options):
+    return subprocess.Popen(
+        [BUILD_DIRECTORY / "remora", "host", "patch", *arguments.split(), "--hook",
+         create_hook(cluster, hook_script), "--cluster", cluster.directory], **options)
 
 
 def list_patched_hosts(cluster):
@@ -120,3 +137,52 @@ def test_resumption_after_a_crash_moves_the_vms_back(cluster):
     # The destination updates the record after the switchover.
     wait_until(lambda: cluster.get_host("host1")["attached_volumes"] == ["db"])
     assert not (cluster.directory / "patch-state.json").exists()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_no_command_of_a_hook_outlives_the_cycle(cluster, signal_number):
+    """W18. timeout(1) moves its command to another process group."""
+    pid_path = cluster.directory / "pid"
+    cycle = start_cycle(
+        cluster, "host1", f"timeout 300 sh -c 'echo $$ > {pid_path}; exec sleep 300'; true",
+        start_new_session=True, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
+    pid = int(wait_until(lambda: pid_path.exists() and pid_path.read_text()))
+    with open(os.pidfd_open(pid), "rb") as pidfd:
+        os.killpg(cycle.pid, signal_number)
+        assert cycle.wait() == -signal_number
+        assert select.select([pidfd], [], [], TIMEOUT_S)[0]
+
+
+@pytest.mark.parametrize("options", ["", "--drain"])
+def test_vm_that_starts_after_the_plan_is_migrated(cluster, options):
+    """G37."""
+    for name in ("db", "late"):
+        cluster.run(f"volume create {name} --size 4MiB --host host1")
+    cluster.run("volume attach db --host host1")
+    run_cycle(cluster, f"host1 {options} --timeout 60",
+              f"mkdir {cluster.directory}/attached && remora volume attach late --host host1\n"
+              + MIGRATE_SCRIPT)
+    assert list_patched_hosts(cluster) == ["host1"]
+    expected_volumes = [] if options else ["db", "late"]
+    wait_until(lambda: cluster.get_host("host1")["attached_volumes"] == expected_volumes)
+
+
+def test_resumption_starts_with_the_host_that_has_a_grant(cluster):
+    """G35. A volume that is created after the plan makes the batch's hosts block each other."""
+    cluster.run("host drain host2")
+    cluster.run("volume create db --size 4MiB --host host1")
+    cluster.run("host undrain host2")
+    with pytest.raises(CommandError, match="has 2 hosts left"):
+        run_cycle(cluster, "host1 host2 --batch-size 2",
+                  f"until grep -q host2 {cluster.directory}/hook-calls; do sleep 0.1; done; false")
+    cluster.run("host maintenance host1 --end")
+    cluster.run("host maintenance host2 --end")
+    cluster.run("host drain host0 --wait")
+    cluster.run("volume create shared --size 4MiB --host host1")
+    state_path = cluster.directory / "patch-state.json"
+    state = state_path.read_text()
+    with pytest.raises(CommandError, match="host2 failed"):
+        run_cycle(cluster, "--resume --skip host1", "false")
+    state_path.write_text(state)
+    assert cluster.get_host("host2")["maintenance"] == "granted"
+    assert run_cycle(cluster, "--resume --timeout 60")["host_count"] == 2

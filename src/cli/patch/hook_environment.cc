@@ -38,19 +38,25 @@ void HookEnvironment::run_hook(std::vector<std::string> arguments, StatusCallbac
   const std::string label = fmt::format("hook `{} {}`", arguments[0], arguments[1]);
   arguments.insert(arguments.begin(), {"/bin/sh", "-c", "exec " + hook_ + " \"$@\" 2>&1", "sh"});
   auto child = Subprocess::start(arguments);
-  child.ok() ? await_hook(*std::move(child), label, std::move(done)) : done(child.status());
+  if (!child.ok()) return done(child.status());
+  auto watchdog = SessionWatchdog::start((*child)->get_pid());
+  if (!watchdog.ok()) return done(watchdog.status());
+  await_hook({label, *std::move(child), *std::move(watchdog)}, std::move(done));
 }
 
-void HookEnvironment::await_hook(std::unique_ptr<Subprocess> child, const std::string& label,
-                                 StatusCallback done) {
-  const std::optional<int> status = child->wait_for_exit(0s);
+// A command that a failed or interrupted hook has started could reboot a host after its grant ends.
+void HookEnvironment::await_hook(RunningHook hook, StatusCallback done) {
+  const std::optional<int> status = hook.process->wait_for_exit(0s);
   if (!status) {
     loop_.start_timer(loop_.get_time() + kExitPollInterval,
-                      [this, child = std::move(child), label, done = std::move(done)]() mutable {
-                        await_hook(std::move(child), label, std::move(done));
+                      [this, hook = std::move(hook), done = std::move(done)]() mutable {
+                        await_hook(std::move(hook), std::move(done));
                       });
     return;
   }
+  auto& [label, child, watchdog] = hook;
+  if (*status == 0) watchdog->cancel_kill();
+  watchdog.reset();
   const std::string output = child->read_output().value_or("") + child->read_errors().value_or("");
   for (const auto line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
     report_progress(fmt::format("{}: {}", label, std::string(line)));

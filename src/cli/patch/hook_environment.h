@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/patch/orchestrator.h"
+#include "cli/patch/session_watchdog.h"
 #include "os/subprocess.h"
 
 namespace remora::cli {
@@ -19,9 +20,15 @@ class HookEnvironment final : public PatchEnvironment {
   void report_progress(const std::string& message) override;
 
  private:
+  struct RunningHook {
+    std::string label;
+    std::unique_ptr<Subprocess> process;
+    std::unique_ptr<SessionWatchdog> watchdog;
+  };
+
   // The first two arguments are the operation and the host.
   void run_hook(std::vector<std::string> arguments, StatusCallback done);
-  void await_hook(std::unique_ptr<Subprocess> child, const std::string& label, StatusCallback done);
+  void await_hook(RunningHook hook, StatusCallback done);
 
   EventLoop& loop_;
   std::string hook_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/parallel.h"
+#include "base/status_macros.h"
 #include "cli/client/progress_output.h"
 #include "cli/client/waiting.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Duration kFirstReportDelay = 2s;
 constexpr Duration kReportInterval = 60s;
+constexpr Duration kFirstGuestCheckDelay = 2s;
+constexpr Duration kGuestCheckInterval = 10s;
 
 auto make_readiness_describer(const char* subject) {
   return [subject](const proto::HostReadiness& readiness) -> absl::StatusOr<std::string> {
@@ -99,18 +102,27 @@ void Orchestrator::plan_batch(StatusCallback done) {
   const HostSet& hosts = state_.started_hosts.empty() ? state_.pending_hosts : state_.started_hosts;
   // A resumed batch whose hosts have all rebooted only needs its last steps.
   if (state_.started_hosts.empty() && !state_.rebooted_hosts.empty()) return done(absl::OkStatus());
+  // The grants of an interrupted run may block its other hosts, so their hosts come first.
+  HostSet granted_hosts = state_.started_hosts;
+  std::erase_if(granted_hosts, [this](const std::string& host) {
+    return host_statuses_[host].maintenance() != proto::MAINTENANCE_STATE_GRANTED;
+  });
+  request_plan(granted_hosts.empty() ? hosts : granted_hosts,
+               [this, done = std::move(done)](const auto& plan) mutable {
+                 done(plan.ok() ? start_batch(plan->batches(0)) : plan.status());
+               });
+}
+
+void Orchestrator::request_plan(const HostSet& hosts, ResultCallback<proto::MaintenancePlan> done) {
   proto::PlanMaintenanceRequest request;
   request.mutable_hosts()->Add(hosts.begin(), hosts.end());
   request.set_max_batch_size(state_.max_batch_size);
   request.set_max_volumes_per_host(state_.max_volumes_per_host);
   request.set_assumes_drains(state_.drains_hosts);
-  client_.call_idempotent(rpc::kPlanMaintenance, request,
-                          [this, done = std::move(done)](const auto& plan) mutable {
-                            done(plan.ok() ? start_batch(plan->batches(0)) : plan.status());
-                          });
+  client_.call_idempotent(rpc::kPlanMaintenance, request, std::move(done));
 }
 
-absl::Status Orchestrator::start_batch(const proto::MaintenancePlan::Batch& batch) {
+absl::Status Orchestrator::add_moves(const proto::MaintenancePlan::Batch& batch) {
   for (const proto::MaintenancePlan::Move& move : batch.moves()) {
     if (move.destination().empty()) {
       return absl::FailedPreconditionError(
@@ -121,6 +133,11 @@ absl::Status Orchestrator::start_batch(const proto::MaintenancePlan::Batch& batc
   for (const proto::MaintenancePlan::Move& move : batch.return_moves()) {
     state_.return_hosts.emplace(move.volume(), move.destination());
   }
+  return absl::OkStatus();
+}
+
+absl::Status Orchestrator::start_batch(const proto::MaintenancePlan::Batch& batch) {
+  REMORA_RETURN_IF_ERROR(add_moves(batch));
   batch_hosts_ = {batch.hosts().begin(), batch.hosts().end()};
   for (const std::string& host : batch_hosts_) {
     state_.pending_hosts.erase(host);
@@ -189,12 +206,34 @@ void Orchestrator::migrate_guests(const std::string& host, StatusCallback done) 
       });
 }
 
+// A VM may have started on the host, or arrived there, since the batch was planned.
+void Orchestrator::migrate_remaining_guests(const std::string& host, StatusCallback done) {
+  const Step plan_moves = [this, host](StatusCallback finish) {
+    request_plan({host}, [this, finish = std::move(finish)](const auto& plan) mutable {
+      const absl::Status status = plan.ok() ? add_moves(plan->batches(0)) : plan.status();
+      finish(status.ok() ? environment_.save_state(state_) : status);
+    });
+  };
+  // Unlike that of a plan, the cost of this request does not grow with the cluster.
+  proto::ListHostsRequest request;
+  request.set_host(host);
+  client_.call_idempotent(
+      rpc::kListHosts, request, [=, this, done = std::move(done)](const auto& response) mutable {
+        if (!response.ok() || response->hosts(0).attached_volumes().empty()) {
+          return done(response.status());
+        }
+        run_steps({plan_moves, std::bind_front(&Orchestrator::migrate_guests, this, host)},
+                  std::move(done));
+      });
+}
+
 void Orchestrator::await_drain(const std::string& host, StatusCallback done) {
   if (!state_.drains_hosts) return done(absl::OkStatus());
   proto::ListHostsRequest request;
   request.set_host(host);
   request.set_awaits_reports(true);
-  poll_leader(rpc::kListHosts, request, describe_drain, start_wait(host, std::move(done)));
+  poll_leader(rpc::kListHosts, request, describe_drain,
+              start_evacuation_wait(host, std::move(done)));
 }
 
 void Orchestrator::await_grant(const std::string& host, StatusCallback done) {
@@ -205,7 +244,7 @@ void Orchestrator::await_grant(const std::string& host, StatusCallback done) {
   }
   request.set_allows_control_plane_outage(options_.allows_control_plane_outage);
   poll_leader(rpc::kStartMaintenance, request, make_readiness_describer("must not go down yet"),
-              start_wait(host, std::move(done)));
+              start_evacuation_wait(host, std::move(done)));
 }
 
 void Orchestrator::reboot_host(const std::string& host, StatusCallback done) {
@@ -249,6 +288,13 @@ Orchestrator::Wait Orchestrator::start_wait(const std::string& host, StatusCallb
   return {host, loop_.get_time(), loop_.get_time() + kFirstReportDelay, std::move(done)};
 }
 
+Orchestrator::Wait Orchestrator::start_evacuation_wait(const std::string& host,
+                                                       StatusCallback done) const {
+  Wait wait = start_wait(host, std::move(done));
+  wait.next_guest_check_time = wait.start_time + kFirstGuestCheckDelay;
+  return wait;
+}
+
 template <class Request, class Response, class Function>
 void Orchestrator::poll_leader(const rpc::Method<Request, Response>& method, const Request& request,
                                Function describe_wait, Wait wait) {
@@ -269,9 +315,15 @@ void Orchestrator::poll_leader(const rpc::Method<Request, Response>& method, con
     }
     if constexpr (requires { request.is_repeated(); }) request.set_is_repeated(true);
     const Instant poll_time = now + get_poll_interval(now - wait.start_time);
-    loop_.start_timer(poll_time, lifetime_.guard([=, this, wait = std::move(wait)]() mutable {
+    const std::string host = wait.host;
+    const bool checks_guests = now >= wait.next_guest_check_time;
+    auto poll_again = [=, this, wait = std::move(wait)](const absl::Status& status = {}) mutable {
+      if (!status.ok()) return wait.done(status);
+      if (checks_guests) wait.next_guest_check_time = loop_.get_time() + kGuestCheckInterval;
       poll_leader(method, request, describe_wait, std::move(wait));
-    }));
+    };
+    if (checks_guests) return migrate_remaining_guests(host, std::move(poll_again));
+    loop_.start_timer(poll_time, lifetime_.guard(std::move(poll_again)));
   };
   client_.call_idempotent(method, request, lifetime_.guard(std::move(handle_response)));
 }

@@ -53,6 +53,7 @@ class Orchestrator {
     Instant start_time;
     Instant next_report_time;
     StatusCallback done;
+    Instant next_guest_check_time = Instant::max();
   };
 
   // Stops at the first error.
@@ -64,6 +65,8 @@ class Orchestrator {
   // The steps of a batch.
   void load_hosts(StatusCallback done);
   void plan_batch(StatusCallback done);
+  void request_plan(const HostSet& hosts, ResultCallback<proto::MaintenancePlan> done);
+  absl::Status add_moves(const proto::MaintenancePlan::Batch& batch);
   absl::Status start_batch(const proto::MaintenancePlan::Batch& batch);
   void plan_return_moves();
   absl::Status finish_batch();
@@ -72,6 +75,7 @@ class Orchestrator {
   void start_drain(const std::string& host, StatusCallback done);
   void maintain_host(const std::string& host, StatusCallback done);
   void migrate_guests(const std::string& host, StatusCallback done);
+  void migrate_remaining_guests(const std::string& host, StatusCallback done);
   void await_drain(const std::string& host, StatusCallback done);
   void await_grant(const std::string& host, StatusCallback done);
   void reboot_host(const std::string& host, StatusCallback done);
@@ -84,6 +88,8 @@ class Orchestrator {
   void poll_leader(const rpc::Method<Request, Response>& method, const Request& request,
                    Function describe_wait, Wait wait);
   Wait start_wait(const std::string& host, StatusCallback done) const;
+  // For a wait that a guest on `host` would block. Such guests are migrated meanwhile.
+  Wait start_evacuation_wait(const std::string& host, StatusCallback done) const;
 
   EventLoop& loop_;
   LeaderClient& client_;
