@@ -40,7 +40,7 @@ absl::StatusOr<http::Response> make_json_response(const google::protobuf::Messag
 class PlacementContent final : public Content {
  public:
   PlacementContent(EventLoop& loop, Network& network, KeyValueStore& store, std::string address)
-      : store_(store), address_(std::move(address)), client_(loop, network, store) {}
+      : store_(store), address_(std::move(address)), client_(loop, network, store, address_) {}
 
   absl::Status collect_metrics(ReactorBridge& bridge, MetricSet& metrics) override {
     const auto probe = bridge.call<TransactionResult>([this](auto done) {

@@ -1,5 +1,6 @@
 """The status page, in Chromium."""
 
+import shutil
 from urllib.error import HTTPError
 from urllib.parse import quote
 
@@ -151,3 +152,68 @@ def test_bad_requests_are_refused(cluster):
         with pytest.raises(HTTPError) as error:
             fetch_text(url + path)
         assert error.value.code == status_code, (path, error.value.read())
+
+
+def test_rate_is_shown_only_while_the_owner_reports_it(cluster, browser):
+    """W33."""
+    volume = Volume(cluster, "db", 4 * MIB)
+    browser.get(f"{get_http_url(cluster, 'placement')}/#volume=db")
+    for end_reports in (lambda: volume.run("detach"), lambda: cluster.kill("host0")):
+        volume.attach("host0")
+        wait_for_text(browser, "#volume", "requests/s")
+        end_reports()
+        wait_until(lambda: get_texts(browser, "#volume")[0],
+                   lambda text: "Latency" in text and "requests/s" not in text, "no rate")
+
+
+@pytest.mark.cluster(nodes=3, capacity="512MiB")
+def test_space_of_a_host_that_is_down_is_unknown(cluster, browser):
+    """W33."""
+    create_filled_guest(cluster)
+    capacity_bytes = cluster.run("status")["capacity_bytes"]
+    cluster.kill("host2")
+    assert cluster.run("status")["capacity_bytes"] == capacity_bytes * 2 // 3
+    cluster.restart("placement")
+    wait_for_text(browser, "#host-table", "down unknownunknown")
+    cluster.kill("host0", "host1")
+    wait_for_text(browser, "#summary", "Space usedunknown")
+    assert "Space: unknown" in " ".join(cluster.run_as_text("status").split())
+
+
+@pytest.mark.cluster(nodes=3)
+def test_names_frozen_metadata_and_shows_rates_after_the_recovery(cluster, browser):
+    """W33."""
+    create_filled_guest(cluster)
+    cluster.restart("host0")
+    cluster.kill("etcd")
+    shutil.rmtree(cluster.get_data_directory("etcd"))
+    cluster.restart("etcd")
+    wait_for_text(browser, "#error", "frozen")
+    assert "does not answer" not in get_texts(browser, "#health")[0]
+    wait_until(lambda: cluster.run("metadata recover --dry-run")["host_count"] == 3)
+    cluster.run("metadata recover")
+    browser.get(f"{get_http_url(cluster, 'placement')}/#volume=db")
+    wait_for_text(browser, "#volume", "requests/s")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_dates_search_and_title_are_not_misleading(cluster, browser):
+    """W33."""
+    cluster.kill("host2")
+    wait_for_text(browser, "#conditions", "host_down")
+    browser.find_element(By.CSS_SELECTOR, "section:has(#conditions) input").send_keys("host down")
+    assert "host_down" in get_texts(browser, "#conditions")[0]
+
+    wait_for_text(browser, "#events", "leader change")
+    year = browser.execute_script("""
+        const year = new Date(document.querySelector('#events time').title).getFullYear();
+        Date = class extends Date {
+          constructor(timeMs = Date.now() + 2 * 86_400_000) { super(timeMs); }
+        };
+        return year;""")
+    wait_for_text(browser, "#events time", str(year))
+
+    browser.execute_script("""
+        Object.defineProperty(document, 'hidden', {value: true});
+        document.dispatchEvent(new Event('visibilitychange', {bubbles: true}));""")
+    assert browser.title == "remora"

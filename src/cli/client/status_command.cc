@@ -53,15 +53,17 @@ void add_totals(Output& output, const proto::ClusterStatus& status) {
                  {"degraded_volume_count", status.degraded_volume_count()},
                  {"critical_volume_count", status.critical_volume_count()},
                  {"maintenance_volume_count", status.maintenance_volume_count()}};
+  const std::string space = fmt::format("{} of {} used ({:.0f}%); the fullest host is at {:.0f}%",
+                                        format_size(live_bytes), format_size(capacity_bytes),
+                                        mean_usage * 100, max_usage * 100);
+  const std::string provisioned_share =
+      fmt::format(" ({:.0f}% of the capacity)", get_usage(provisioned_bytes, capacity_bytes) * 100);
   output.text = format_table({
       {"Health:", health},
       {"Hosts:", fmt::format("{} of {} up", up_count, status.hosts_size())},
-      {"Space:", fmt::format("{} of {} used ({:.0f}%); the fullest host is at {:.0f}%",
-                             format_size(live_bytes), format_size(capacity_bytes), mean_usage * 100,
-                             max_usage * 100)},
-      {"Provisioned:",
-       fmt::format("{} in all copies ({:.0f}% of the capacity)", format_size(provisioned_bytes),
-                   get_usage(provisioned_bytes, capacity_bytes) * 100)},
+      {"Space:", capacity_bytes == 0 ? "unknown" : space},
+      {"Provisioned:", format_size(provisioned_bytes) + " in all copies" +
+                           (capacity_bytes == 0 ? "" : provisioned_share)},
       {"Volumes:", fmt::format("{} ({} attached); {} critical, {} degraded, {} with a copy offline "
                                "for maintenance",
                                status.volume_count(), status.attached_volume_count(),

@@ -35,6 +35,7 @@ function renderSummary(cluster) {
   const {hosts, copies} = cluster;
   const liveBytes = sumValues(hosts, host => host.live_bytes);
   const capacityBytes = sumValues(hosts, host => host.capacity_bytes);
+  const usage = `${formatPercent(liveBytes / capacityBytes)} of ${formatBytes(capacityBytes)}`;
   const sumProgress = field => sumValues(copies, entry => entry.progress?.[field] ?? 0);
   const runningCount = sumValues(copies, entry => entry.running_count);
   const waitingCount = sumValues(copies, entry => entry.waiting_count);
@@ -43,9 +44,9 @@ function renderSummary(cluster) {
                 `in ${formatCount(new Set(hosts.map(host => host.domain)).size, 'domain')}`),
     createTotal('Volumes', formatNumber(cluster.volume_count),
                 `${formatNumber(cluster.attached_volume_count)} attached`),
-    createTotal('Space used', formatBytes(liveBytes),
-                `${formatPercent(liveBytes / capacityBytes || 0)} of ${formatBytes(capacityBytes)}` +
-                `, ${formatBytes(sumValues(hosts, host => host.provisioned_bytes))} provisioned`),
+    createTotal('Space used', capacityBytes > 0 ? formatBytes(liveBytes) : 'unknown',
+                (capacityBytes > 0 ? `${usage}, ` : '') +
+                `${formatBytes(sumValues(hosts, host => host.provisioned_bytes))} provisioned`),
     createTotal('Copying', `${formatBytes(sumProgress('bytes_per_second'))}/s`,
                 `${formatNumber(runningCount)} running, ${formatNumber(waitingCount)} waiting, ` +
                 `${formatBytes(sumProgress('remaining_bytes'))} left`));
@@ -67,8 +68,8 @@ const conditionTable = new PagedTable('conditions', [
 function renderConditions(conditions) {
   const items = conditions.filter(condition => !condition.volume);
   document.getElementById('conditions').parentElement.hidden = items.length === 0;
-  conditionTable.renderItems(
-    items, ({code, host, store, message}) => `${code} ${host} ${store} ${message}`);
+  conditionTable.renderItems(items, ({code, host, store, message}) =>
+    `${code.replaceAll('_', ' ')} ${code} ${host} ${store} ${message}`);
 }
 
 // The service does not know how much a drain started with, so a bar measures from the largest

@@ -21,9 +21,9 @@ export function formatDuration(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
-// Rounds down, so that 100% means all.
+// Rounds down, so that 100% means all. A fraction of an unknown total is not finite.
 export function formatPercent(fraction) {
-  return `${Math.floor(fraction * 100)}%`;
+  return Number.isFinite(fraction) ? `${Math.floor(fraction * 100)}%` : 'unknown';
 }
 
 export function formatNumber(value) {

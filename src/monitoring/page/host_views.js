@@ -26,7 +26,9 @@ const HOST_STATES = [
 const UP_STATE = {name: 'up', label: 'up'};
 const ALL_STATES = [...HOST_STATES, UP_STATE];
 
-const getShare = field => host => host[field] / host.capacity_bytes || 0;
+// A host that is down has no known capacity, and sorts first.
+const getShare = field => host =>
+  host.capacity_bytes > 0 ? host[field] / host.capacity_bytes : -Infinity;
 const getUsedShare = getShare('live_bytes');
 const getProvisionedShare = getShare('provisioned_bytes');
 const describeStates = host => host.states.map(state => state.label).join(', ');
@@ -62,8 +64,8 @@ function createTile(host, isNamed, isSelected) {
   const description = state === UP_STATE ? `${formatBytes(host.live_bytes)} used` : state.label;
   return createElement(`a.host.${state.name}`, {
     href: getLinkTarget({host: isSelected ? '' : host.name}),
-    title: `${host.name}: ${describeStates(host)}, ${formatPercent(getUsedShare(host))} full`,
-    style: `--fraction: ${getUsedShare(host).toFixed(2)}`,
+    title: `${host.name}: ${describeStates(host)}, used: ${formatPercent(getUsedShare(host))}`,
+    style: `--fraction: ${Math.max(getUsedShare(host), 0).toFixed(2)}`,
     'aria-current': isSelected,
   }, isNamed && [createElement('b', {}, host.name), description]);
 }

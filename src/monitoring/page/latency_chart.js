@@ -28,12 +28,14 @@ function computeQuantile(current, previous, quantile) {
 export class LatencyChart {
   #samples = [];
   #previous = undefined;
+  #currentSample = undefined;  // From the last attempt to read, if that gave one.
 
   // `activity` is an AttachmentStatistics from `host`.
   addReading(host, activity) {
     const reading = {host, id: activity.attachment_id, guest: activity.guest, timeMs: Date.now()};
     const previous = this.#previous;
     this.#previous = reading;
+    this.clearCurrentSample();
     if (!previous) return;
     // A new attachment counts from zero, so its first sample includes the migration's pause.
     const baseline = previous.id === reading.id ? previous.guest : undefined;
@@ -49,10 +51,15 @@ export class LatencyChart {
       latenciesNs: SERIES.map(({operation, quantile}) =>
         computeQuantile(reading.guest[operation].latency, baseline?.[operation].latency, quantile)),
     });
+    this.#currentSample = this.#samples.at(-1);
+  }
+
+  clearCurrentSample() {
+    this.#currentSample = undefined;
   }
 
   describeLoad() {
-    const sample = this.#samples.at(-1);
+    const sample = this.#currentSample;
     return sample ? `${formatNumber(sample.requestsPerSecond)} requests/s` : '';
   }
 
@@ -78,7 +85,7 @@ export class LatencyChart {
         SERIES.map(({name}, index) => createLine(name, samples.map(({timeMs, latenciesNs}) =>
           latenciesNs[index] && [getX(timeMs), getY(Math.log10(latenciesNs[index]))])))),
       createLegend(Object.fromEntries(SERIES.map(({name, label}, index) => {
-        const latencyNs = samples.at(-1)?.latenciesNs[index];
+        const latencyNs = this.#currentSample?.latenciesNs[index];
         return [name, latencyNs ? `${label} ${formatLatency(latencyNs)}` : label];
       }))),
     ];

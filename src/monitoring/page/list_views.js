@@ -53,10 +53,14 @@ export const riskTable = new PagedTable('risks', [
 
 function createEvent(event) {
   const time = new Date(event.unix_time_us / 1000);
+  const isToday = time.toDateString() === new Date().toDateString();
   const outcome = {OUTCOME_FAILED: `failed: ${event.error}`, OUTCOME_UNKNOWN: 'outcome unknown'};
   const hosts = [event.previous_host, event.host].filter(Boolean).join(' → ');
   return createElement('div.event', {},
-    createElement('time.note', {title: time.toISOString()}, time.toLocaleTimeString('en-GB')),
+    createElement('time.note', {title: time.toISOString()},
+                  !isToday && [time.toLocaleDateString('en-GB', {dateStyle: 'medium'}),
+                               createElement('br')],
+                  time.toLocaleTimeString('en-GB')),
     createElement('div', {},
       createElement('b', {}, event.action), ' ',
       event.volume !== '' && [createVolumeLink(event.volume), ' '], hosts,

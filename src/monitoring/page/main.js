@@ -13,6 +13,8 @@ const FAST_POLL_INTERVAL_MS = 1000;
 const SLOW_POLL_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 10_000;
 
+class ApiError extends Error {}
+
 // Calls refresh(callApi) repeatedly while the page is visible. Returns a function that abandons the
 // current refresh and starts another, so that an outdated answer is never rendered.
 function startPolling(intervalMs, refresh, handleError) {
@@ -28,7 +30,7 @@ function startPolling(intervalMs, refresh, handleError) {
       const response = await fetch(`api/${name}?${query}`, {
         signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
       });
-      if (!response.ok) throw new Error(await response.text());
+      if (!response.ok) throw new ApiError(await response.text());
       return response.json();
     };
     try {
@@ -47,7 +49,8 @@ function showConnectionError(error) {
   banner.hidden = !error;
   if (!error) return;
   banner.textContent = `The data below is out of date. ${error.message}`;
-  renderHealth('unknown', 'The placement service does not answer');
+  renderHealth('unknown', error instanceof ApiError ? 'The placement service reports an error'
+                                                    : 'The placement service does not answer');
 }
 
 let oldestReportTimeMs;
@@ -118,11 +121,12 @@ async function refreshSelectedVolume(callApi) {
   const {chart} = selected;
   const volume = await callApi('volume', {name});
   renderVolume(volume, chart);
-  if (!volume.owner) return;
   // An owner that is down or has just changed leaves a gap in the chart.
-  const activity = await callApi('activity', {host: volume.owner, volume: name}).catch(() => {});
-  if (!activity || chart !== selected.chart) return;
-  chart.addReading(volume.owner, activity);
+  const activity = volume.owner &&
+      await callApi('activity', {host: volume.owner, volume: name}).catch(() => {});
+  if (chart !== selected.chart) return;
+  if (activity) chart.addReading(volume.owner, activity);
+  else chart.clearCurrentSample();
   renderVolume(volume, chart);
 }
 
@@ -150,6 +154,10 @@ document.getElementById('events').addEventListener('click', ({target}) => {
 });
 addEventListener('hashchange', () => {
   eventPages = {index: 0, tokens: ['']};
+});
+// A hidden page does not poll, so its title must not keep the last health.
+addEventListener('visibilitychange', () => {
+  if (document.hidden) document.title = 'remora';
 });
 for (const eventName of ['hashchange', 'visibilitychange']) {
   addEventListener(eventName, () => polls.forEach(poll => poll()));

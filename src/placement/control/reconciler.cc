@@ -43,9 +43,7 @@ void Reconciler::call_when_planned(Callback<void()> done) {
 }
 
 void Reconciler::call_when_current(Callback<void()> done) {
-  if (runnable_volumes_.empty() || context_.monitor.is_reachability_changing()) {
-    return call_when_planned(std::move(done));
-  }
+  if (runnable_volumes_.empty()) return call_when_planned(std::move(done));
   planning_waiters_.push_back(std::move(done));
 }
 
@@ -114,17 +112,54 @@ void Reconciler::schedule_batch() {
 // Copies start only after every runnable volume has joined the queue, so that the most urgent of
 // the volumes that one event affects starts first.
 void Reconciler::run_batch() {
-  if (context_.monitor.is_reachability_changing()) {
-    return batch_timer_.start(kPostponedBatchDelay, [this] { run_batch(); });
-  }
+  if (context_.monitor.is_reachability_changing()) return postpone_batch();
+  runnable_volumes_.merge(postponed_volumes_);
+  postponed_volumes_.clear();
   int run_count = 0;
   while (const std::optional<VolumeId> volume = take_runnable_volume()) {
     run_volume(*volume, false);
     if (++run_count == kMaxVolumesPerBatch) return schedule_batch();
   }
   is_planned_ = true;
-  for (Callback<void()>& waiter : std::exchange(planning_waiters_, {})) waiter();
+  notify_planning_waiters();
   admit_copies();
+}
+
+// Takes no step, but keeps the volumes' conditions current.
+void Reconciler::postpone_batch() {
+  for (int count = 0; !runnable_volumes_.empty(); ++count) {
+    if (count == kMaxVolumesPerBatch) return schedule_batch();
+    const VolumeId volume = runnable_volumes_.extract(runnable_volumes_.begin()).value();
+    const VersionedVolume* current = context_.catalog.find_volume(volume);
+    if (current == nullptr) {
+      run_volume(volume, false);
+      continue;
+    }
+    Entry& entry = get_entry(volume);
+    remove_condition(volume, entry);
+    entry.controller.update_condition(current->record);
+    add_condition(volume, entry);
+    postponed_volumes_.insert(volume);
+  }
+  batch_timer_.start(kPostponedBatchDelay, [this] { run_batch(); });
+  if (is_planned_) notify_planning_waiters();
+}
+
+void Reconciler::notify_planning_waiters() {
+  for (Callback<void()>& waiter : std::exchange(planning_waiters_, {})) waiter();
+}
+
+void Reconciler::add_condition(VolumeId volume, Entry& entry) {
+  const VolumeCondition& condition = entry.controller.get_condition();
+  entry.has_run = true;
+  if (condition.type != nullptr) volumes_by_condition_[condition.type].insert(volume);
+  attached_volume_count_ += condition.has_guest ? 1 : 0;
+}
+
+void Reconciler::remove_condition(VolumeId volume, const Entry& entry) {
+  const VolumeCondition& condition = entry.controller.get_condition();
+  if (condition.type != nullptr) volumes_by_condition_[condition.type].erase(volume);
+  attached_volume_count_ -= condition.has_guest ? 1 : 0;
 }
 
 // The volumes that wait for the pacer come first, so that no other takes their slot.
@@ -136,12 +171,10 @@ std::optional<VolumeId> Reconciler::take_runnable_volume() {
 
 void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   Entry& entry = get_entry(volume);
-  const VolumeCondition& condition = entry.controller.get_condition();
   if (const auto key = std::exchange(entry.queue_key, std::nullopt)) copy_queue_.erase(*key);
   volumes_needing_host_.erase(volume);
   volumes_needing_domain_.erase(volume);
-  if (condition.type != nullptr) volumes_by_condition_[condition.type].erase(volume);
-  attached_volume_count_ -= condition.has_guest ? 1 : 0;
+  remove_condition(volume, entry);
   const uint64_t previous_release_count = admission_.get_release_count();
 
   if (const VersionedVolume* current = context_.catalog.find_volume(volume)) {
@@ -151,9 +184,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
       copy_queue_.emplace(entry.queue_key.emplace(make_queue_key(volume, *plan.copy)), *plan.copy);
     if (plan.needs_domain) volumes_needing_domain_.insert(volume);
     if (plan.needs_host) volumes_needing_host_.insert(volume);
-    entry.has_run = true;
-    if (condition.type != nullptr) volumes_by_condition_[condition.type].insert(volume);
-    attached_volume_count_ += condition.has_guest ? 1 : 0;
+    add_condition(volume, entry);
     needs_admission_ |= plan.is_copy_admitted && !may_start_copy;
   } else {
     entries_.erase(volume.value());

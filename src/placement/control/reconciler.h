@@ -34,8 +34,8 @@ class Reconciler {
   void start();
   // Calls `done`, possibly inside this call, once every host was polled and every volume planned.
   void call_when_planned(Callback<void()> done);
-  // The same, but also waits for the volumes that events have made runnable since, unless planning
-  // is paused.
+  // The same, but also waits for the volumes that events have made runnable since. While planning
+  // is paused, only their conditions are updated.
   void call_when_current(Callback<void()> done);
   void handle_record_change(VolumeId volume);
   void handle_volume_report(VolumeId volume, bool is_newly_suspect);
@@ -80,6 +80,11 @@ class Reconciler {
   void request_run(VolumeId volume);
   void schedule_batch();
   void run_batch();
+  void postpone_batch();
+  void notify_planning_waiters();
+  // These two update the indexes and counts of the conditions.
+  void add_condition(VolumeId volume, Entry& entry);
+  void remove_condition(VolumeId volume, const Entry& entry);
   std::optional<VolumeId> take_runnable_volume();
   void run_volume(VolumeId volume, bool may_start_copy);
   void admit_copies();
@@ -93,6 +98,7 @@ class Reconciler {
   // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
   std::multiset<VolumeId> suspended_volumes_;
   std::set<VolumeId> runnable_volumes_;
+  std::set<VolumeId> postponed_volumes_;  // They run when planning resumes.
   std::set<VolumeId> volumes_needing_host_;
   std::set<VolumeId> volumes_needing_domain_;
   size_t domain_count_ = 0;  // At the last change of a host.

@@ -117,6 +117,14 @@ VolumeController::VolumeController(Context context, CopyAdmission& admission, St
 
 VolumeController::~VolumeController() { admission_.set_copies(id_, {}); }
 
+void VolumeController::update_condition(const proto::VolumeRecord& record) {
+  const proto::OwnedVolumeReport* report = context_.find_owner_report(record);
+  const VolumeLayout layout(record, context_.hosts, report, update_history(record, report));
+  const bool was_stalled = std::exchange(condition_, assess_volume(context_, layout)).is_stalled();
+  if (was_stalled) wait_reason_.clear();
+  if (condition_.type == &kVolumeStalled) wait_reason_ = layout.describe_stall();
+}
+
 Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   const proto::VolumeRecord& record = volume.record;
   const proto::OwnedVolumeReport* report = context_.find_owner_report(record);

@@ -26,6 +26,8 @@ class VolumeController {
   // An action that is not urgent needs a slot of the pacer; an admitted copy keeps its admission
   // while it waits for one. Returns the plan, which is empty if no step can be sent now.
   Plan run(const VersionedVolume& volume, bool may_start_copy);
+  // Like run(), but plans and requests nothing.
+  void update_condition(const proto::VolumeRecord& record);
 
   // The next run starts this move if the planner accepts it, and otherwise forgets it.
   void propose_move(const BalanceMove& move) { move_ = move; }

@@ -27,8 +27,10 @@ proto::ClusterStatus::Host describe_host(Context context, const HostView& view) 
   host.set_failed_store_count(
       std::ranges::count_if(context.monitor.get_reported_state(view.name).get_stores(),
                             [](const auto& store) { return !store.failure().empty(); }));
-  host.set_capacity_bytes(view.get_capacity_bytes());
-  host.set_live_bytes(view.get_live_bytes());
+  if (view.is_up || view.is_awaiting_poll) {
+    host.set_capacity_bytes(view.get_capacity_bytes());
+    host.set_live_bytes(view.get_live_bytes());
+  }
   host.set_provisioned_bytes(view.get_provisioned_bytes());
   return host;
 }
@@ -132,7 +134,7 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
   if (context.monitor.is_reachability_changing()) {
     add_condition(
         status, kPlanningPaused,
-        "many hosts are falling silent or returning; the volumes' states are out of date");
+        "many hosts are falling silent or returning, so repairs and other copies do not start yet");
   }
   *status.mutable_copy_limits() = context.hosts.get_copy_limits();
   if (status.copy_limits().is_paused()) {

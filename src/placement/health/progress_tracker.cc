@@ -81,6 +81,12 @@ proto::DrainStatus ProgressTracker::make_drain_status(const HostView& host,
     status.set_stuck_volume_count(status.stuck_volume_count() + 1);
     add_volume_reason(*status.mutable_stuck_volumes(), record->name(), reason);
   }
+  const bool is_copying = std::ranges::any_of(
+      remaining, [](const auto& entry) { return entry.second.target != ReplicaId(); });
+  if (!is_copying && status.stuck_volume_count() == remaining.size()) {
+    status.mutable_progress()->clear_bytes_per_second();
+    status.mutable_progress()->clear_remaining_seconds();
+  }
   return status;
 }
 

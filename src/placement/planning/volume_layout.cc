@@ -10,6 +10,7 @@ namespace {
 std::string describe_takeover_remedy(const MemberView& member) {
   const std::string& host = member.host->name;
   if (member.host->has_lost(*member.entry)) return "it cannot return";
+  if (member.host->is_incompatible) return "it runs another release; run `remora-activate` there";
   if (!member.host->is_up) return fmt::format("start it, or run `remora host remove {}`", host);
   if (member.is_reachable) return "check the network";
   return fmt::format("restore it, or run `remora host discard-store {} {:016x}`", host,
