@@ -223,6 +223,35 @@ TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsC
   }
 }
 
+// W43
+TEST_P(DelayedCommandTest, FailedPreparationDoesNotCancelALaterOne) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Operator& client = simulation->get_operator();
+  owner->get_key_values().get_options() = {.timeout = 200ms, .lost_request_probability = 1};
+  client.send_command(Command::kPrepareMigration, *volume, first_peer->get_name());
+  ASSERT_FALSE(wait_for_commands().ok());
+  client.send_command(Command::kPrepareMigration, *volume, first_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(500ms));
+  owner->get_key_values().get_options() = {};
+  ASSERT_EQ(wait_for_commands(), absl::OkStatus());
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_TRUE(volume->record.has_successor());
+}
+
+// W45
+TEST_P(DelayedCommandTest, ReleaseDoesNotBeginWithoutThreeMembers) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  second_peer->get_process().crash();
+  // A migration adds no round trip to its pause, so it needs the owner to have noticed the crash.
+  ASSERT_TRUE(simulation->run_for(1s * (GetParam() % 2)));
+  simulation->get_operator().send_command(
+      GetParam() % 2 == 0 ? Command::kDetach : Command::kMigrate, *volume, first_peer->get_name());
+  ASSERT_FALSE(wait_for_commands().ok());
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 1s));
+  second_peer->start_daemon();
+  expect_unchanged_owner();
+}
+
 TEST_P(DelayedCommandTest, DetachOutlastsARestartOfTheOwner) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   owner->get_process().crash();

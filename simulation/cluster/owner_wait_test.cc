@@ -30,6 +30,26 @@ TEST_P(OwnerWaitTest, TakeoverReadsTheTailFromAnotherMemberThanASlowOne) {
   disk.get_options() = {};
 }
 
+// L41
+TEST_P(OwnerWaitTest, RemovalThatHasWaitedForEtcdIsWithdrawn) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
+  ASSERT_TRUE(simulation->run_for(20s));
+  ASSERT_EQ(get_role(destination), proto::ROLE_FULL);
+  owner->get_key_values().get_options() = {.lost_request_probability = 1};
+  simulation->get_operator().set_draining(first_peer->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(5s));
+  second_peer->get_process().crash();
+  ASSERT_TRUE(simulation->run_for(15s));
+  owner->get_key_values().get_options() = {};
+  const auto is_removed = [&] { return get_role(*first_peer) == proto::ROLE_UNSPECIFIED; };
+  if (cluster->run_until(is_removed, 20s)) {
+    EXPECT_EQ(get_role(*spare), proto::ROLE_FULL);
+  }
+  EXPECT_TRUE(write_block(*owner));
+}
+
 // G27
 TEST_P(OwnerWaitTest, ReadThatWaitsForALeaseCompletesWhenEtcdReturns) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));

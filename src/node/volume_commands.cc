@@ -257,7 +257,7 @@ void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
         if (attachment->get_identity().id() == successor_id.value())
           return done(absl::AbortedError("the switchover has finished"));
         if (host_.loop.get_time() >= deadline) return done(make_expired_error());
-        attachment->get_owner()->get_closer().cancel_handover(std::move(done));
+        attachment->get_owner()->get_closer().cancel_handover(successor_id, std::move(done));
       });
 }
 

@@ -63,3 +63,21 @@ def test_failed_direct_migration_names_both_possible_owners(cluster, firewall):
         status = volume.get_status()
         assert (status["owner"], status["migration_destination"]) == ("host0", destination)
     volume.wait_for_status(lambda status: status["migration_destination"] is None, "one owner")
+
+
+def test_migration_is_not_resent_after_its_leader_has_hung():
+    """W44"""
+    with create_deployment() as deployment, ThreadPoolExecutor() as executor:
+        start_cluster(deployment, placement_count=2)
+        volume = create_filled_guest(deployment.administrator, MIB).volume
+        volume.prepare_migration("host1")
+        (leader,) = (name for name in ("placement0", "placement1")
+                     if "is the leader" in deployment.read_log(name))
+        deployment.pause("host0")  # The destination takes over, and replies after the lease wait.
+        command = executor.submit(volume.migrate, "host1")
+        wait_until(lambda: "claimed epoch" in deployment.read_log("host1"))
+        deployment.pause(leader)
+        deployment.resume("host0")
+        with pytest.raises(CommandError, match="may have been applied"):
+            command.result()
+        deployment.resume(leader)

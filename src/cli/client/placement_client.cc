@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kMaxResendDelay = 1s;  // Shorter than an election.
 constexpr Duration kRelayPingTimeout = 300ms;
 // How long an instance may take to answer before the next one is asked too.
 constexpr Duration kNextInstanceDelay = 100ms;
@@ -175,6 +176,10 @@ absl::Status PlacementClient::retry_while_unavailable(
     }
     std::this_thread::sleep_for(delay);
   }
+}
+
+bool PlacementClient::is_late_silence(const absl::Status& status, Instant send_time) const {
+  return is_channel_error(status) && reactor_->get_time() - send_time >= kMaxResendDelay;
 }
 
 absl::Status PlacementClient::annotate_unknown_outcome(const absl::Status& status) {

@@ -42,6 +42,22 @@ class PlacementClient {
     return response;
   }
 
+  // Like call_idempotent(), but does not resend a request that an instance has held before it fell
+  // silent. It may have been applied, and another command may have undone it since.
+  template <class Request, class Response>
+  absl::StatusOr<Response> call_without_late_resend(const rpc::Method<Request, Response>& method,
+                                                    const Request& request) {
+    absl::StatusOr<Response> response;
+    REMORA_RETURN_IF_ERROR(retry_while_unavailable([&] {
+      const Instant send_time = reactor_->get_time();
+      response = call_current_endpoint(method, request, kCallTimeout);
+      if (!is_late_silence(response.status(), send_time)) return response.status();
+      response = annotate_unknown_outcome(response.status());
+      return absl::OkStatus();
+    }));
+    return response;
+  }
+
   // Sends `request` at most once. A lost connection does not tell whether a request was applied, so
   // the leader is found beforehand.
   template <class Request, class Response>
@@ -107,6 +123,7 @@ class PlacementClient {
   absl::Status check_instance();
   absl::Status ping_relay();
   absl::Status retry_while_unavailable(const std::function<absl::Status()>& attempt);
+  bool is_late_silence(const absl::Status& status, Instant send_time) const;
   static absl::Status annotate_unknown_outcome(const absl::Status& status);
 
   ClientConfig config_;

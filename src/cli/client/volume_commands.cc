@@ -185,7 +185,8 @@ CommandResult delete_volume(PlacementClient& client, const VolumeArguments& argu
 
 CommandResult attach_volume(PlacementClient& client, const VolumeArguments& arguments) {
   const auto request = make_request<proto::AttachVolumeRequest>(arguments);
-  REMORA_ASSIGN_OR_RETURN(const auto info, client.call_idempotent(rpc::kAttachVolume, request));
+  REMORA_ASSIGN_OR_RETURN(const auto info,
+                          client.call_without_late_resend(rpc::kAttachVolume, request));
   return describe_attachment(arguments, info);
 }
 
@@ -198,7 +199,8 @@ CommandResult detach_volume(PlacementClient& client, const VolumeArguments& argu
 
 CommandResult prepare_migration(PlacementClient& client, const VolumeArguments& arguments) {
   const auto request = make_request<proto::MigrateVolumeRequest>(arguments);
-  REMORA_ASSIGN_OR_RETURN(const auto info, client.call_idempotent(rpc::kPrepareMigration, request));
+  REMORA_ASSIGN_OR_RETURN(const auto info,
+                          client.call_without_late_resend(rpc::kPrepareMigration, request));
   return Output{{{"name", arguments.name},
                  {"migration_destination", arguments.host},
                  {"nbd_uri", info.nbd_uri()},
@@ -211,7 +213,8 @@ CommandResult prepare_migration(PlacementClient& client, const VolumeArguments& 
 
 CommandResult migrate_volume(PlacementClient& client, const VolumeArguments& arguments) {
   const auto request = make_request<proto::MigrateVolumeRequest>(arguments);
-  REMORA_ASSIGN_OR_RETURN(const auto info, client.call_idempotent(rpc::kMigrateVolume, request));
+  REMORA_ASSIGN_OR_RETURN(const auto info,
+                          client.call_without_late_resend(rpc::kMigrateVolume, request));
   return describe_attachment(arguments, info);
 }
 

@@ -67,6 +67,16 @@ void EpochCloser::withdraw_refused_abort(StatusCallback done) {
       std::move(done));
 }
 
+// A release cannot be withdrawn. Without a quorum it would stop the reads, and take effect whenever
+// a member returned.
+absl::Status EpochCloser::check_release_can_commit() const {
+  if (links_.has_quorum([](const MemberLink& link) { return link.is_streaming(); }))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "host {} cannot release volume {}, because it reaches members on fewer than {} hosts",
+      host_.host_name, writer_.get_volume().record.name(), kCopyCount));
+}
+
 absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest& request,
                                             const proto::VolumeRecord& record) const {
   const proto::Attachment& attachment = request.successor().attachment();
@@ -81,7 +91,8 @@ absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest&
 
 void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
                                    StatusCallback done) {
-  writer_.submit_change(
+  writer_.submit_expiring_change(
+      deadline,
       [this, request, deadline](proto::VolumeRecord& record) {
         if (loop_.get_time() >= deadline) return make_expired_error();
         absl::Status status = check_preparation(request, record);
@@ -93,10 +104,11 @@ void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
         if (status.ok() && !request.is_renewal()) abort_deadline_ = deadline;
         return status;
       },
-      [this, deadline, done = std::move(done)](const absl::Status& status) mutable {
-        // The swap is resent until etcd answers, and a source completes any abort that it finds.
+      [this, deadline, id = AttachmentId(request.successor().attachment().id()),
+       done = std::move(done)](const absl::Status& status) mutable {
+        // etcd may have applied the swap after the command failed.
         if (status.ok() && loop_.get_time() >= deadline) {
-          return cancel_handover([done = std::move(done)](const absl::Status&) mutable {
+          return cancel_handover(id, [done = std::move(done)](const absl::Status&) mutable {
             done(make_expired_error());
           });
         }
@@ -120,10 +132,12 @@ void EpochCloser::adopt_preparation() {
   preparation_revision_ = volume.revision;
 }
 
-void EpochCloser::cancel_handover(StatusCallback done) {
+void EpochCloser::cancel_handover(AttachmentId successor_id, StatusCallback done) {
   writer_.submit_change(
-      [this](proto::VolumeRecord& record) {
+      [this, successor_id](proto::VolumeRecord& record) {
         if (release_) return make_released_error();
+        if (record.has_successor() && record.successor().attachment().id() != successor_id.value())
+          return absl::AbortedError("another migration has been prepared");
         successor_.reset();
         record.clear_successor();
         return absl::OkStatus();
@@ -169,6 +183,7 @@ void EpochCloser::release_directly(const proto::ReleaseRequest& request,
   const proto::Attachment& attachment = request.direct().attachment();
   absl::Status status = check_command_is_current(host_, request.direct(), record);
   status.Update(check_identity(attachment));
+  status.Update(check_release_can_commit());
   if (!status.ok()) return done(status);
   on_handover_ = std::move(done);
   is_release_direct_ = true;
@@ -179,6 +194,7 @@ void EpochCloser::retry_waiting_release() {
   if (auto waiting = std::exchange(waiting_release_, {})) {
     release_to_successor(waiting->request, std::move(waiting->done));
   }
+  advance_waiting_detach();
 }
 
 void EpochCloser::detach(Instant deadline, StatusCallback done) {
@@ -186,11 +202,24 @@ void EpochCloser::detach(Instant deadline, StatusCallback done) {
   writer_.await_changes(
       [this, deadline, done = std::move(done)](const absl::Status& status) mutable {
         if (!status.ok()) return done(status);
-        if (release_) return done(make_released_error());
-        if (loop_.get_time() >= deadline) return done(make_expired_error());
-        on_detach_ = std::move(done);
-        append_release({});
+        waiting_detach_ = {heartbeats_.start_round(), deadline, std::move(done)};
+        advance_waiting_detach();
       });
+}
+
+// An idle owner notices a dead member only at its next heartbeat.
+void EpochCloser::advance_waiting_detach() {
+  if (!waiting_detach_) return;
+  absl::Status status = release_ ? make_released_error() : check_release_can_commit();
+  if (loop_.get_time() >= waiting_detach_->deadline) status.Update(make_expired_error());
+  if (!status.ok()) return std::exchange(waiting_detach_, {})->done(status);
+  if (!links_.has_quorum([this](const MemberLink& link) {
+        return link.session.report_round >= waiting_detach_->round;
+      })) {
+    return;
+  }
+  on_detach_ = std::move(std::exchange(waiting_detach_, {})->done);
+  append_release({});
 }
 
 void EpochCloser::append_release(const proto::Successor& successor) {

@@ -35,8 +35,8 @@ class EpochCloser {
                         StatusCallback done);
   // Honours the successor in the record that this owner has just written, if there is one.
   void adopt_preparation();
-  // Fails with kAborted once a release has begun.
-  void cancel_handover(StatusCallback done);
+  // Fails with kAborted once a release has begun, or if another successor is recorded.
+  void cancel_handover(AttachmentId successor_id, StatusCallback done);
   // The owner keeps serving until three hosts have stored the preparation, if there is one.
   void release_to_successor(const proto::ReleaseRequest& request,
                             ResultCallback<proto::ReleaseResponse> done);
@@ -51,15 +51,22 @@ class EpochCloser {
     proto::ReleaseRequest request;
     ResultCallback<proto::ReleaseResponse> done;
   };
+  struct WaitingDetach {
+    uint64_t round = 0;  // Of the heartbeats that must show a quorum.
+    Instant deadline;
+    StatusCallback done;
+  };
 
   absl::Status check_preparation(const proto::PrepareHandoverRequest& request,
                                  const proto::VolumeRecord& record) const;
   absl::Status check_abort(const proto::Successor& successor,
                            const proto::VolumeRecord& record) const;
   absl::Status check_recorded_abort(const proto::VolumeRecord& record) const;
+  absl::Status check_release_can_commit() const;
   void withdraw_refused_abort(StatusCallback done);
   void release_directly(const proto::ReleaseRequest& request,
                         ResultCallback<proto::ReleaseResponse> done);
+  void advance_waiting_detach();
   void append_release(const proto::Successor& successor);
   void finish_handover(Instant deadline);
   void finish_detach(Instant deadline);
@@ -75,6 +82,7 @@ class EpochCloser {
   std::optional<proto::Successor> successor_;
   Revision preparation_revision_ = 0;
   std::optional<WaitingRelease> waiting_release_;  // A later request replaces it.
+  std::optional<WaitingDetach> waiting_detach_;    // Likewise.
   std::optional<Release> release_;
   proto::Successor released_successor_;
   bool is_release_direct_ = false;

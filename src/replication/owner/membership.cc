@@ -5,7 +5,7 @@
 namespace remora {
 namespace {
 
-// How long a removal waits for fresh reports before the member counts again.
+// How long a removal waits for fresh reports, and then for etcd, before the member counts again.
 constexpr Duration kRemovalTimeout = 2s;
 
 absl::Status make_incomplete_error() {
@@ -78,12 +78,25 @@ void Membership::advance_removal() {
   }
   removal_->is_swap_submitted = true;
   removal_timer_.cancel();
-  writer_.submit_change(
-      [id = removal_->id](proto::VolumeRecord& record) {
-        remove_member(record, id);
+  const Instant deadline = loop_.get_time() + kRemovalTimeout;
+  writer_.submit_expiring_change(
+      deadline,
+      [this, deadline, id = removal_->id](proto::VolumeRecord& record) {
+        // Later the reports prove nothing. Another swap then makes an unanswered one fail.
+        if (loop_.get_time() < deadline) {
+          remove_member(record, id);
+        } else {
+          record.set_swap_token(record.swap_token() + 1);
+        }
         return absl::OkStatus();
       },
-      [this](const absl::Status& status) { finish_removal(status); });
+      [this](const absl::Status& status) {
+        if (!status.ok() || links_.find_link(removal_->id) == nullptr)
+          return finish_removal(status);
+        removal_->is_swap_submitted = false;
+        finish_removal(
+            absl::FailedPreconditionError("the removal expired while it waited for etcd"));
+      });
 }
 
 void Membership::finish_removal(const absl::Status& status) {

@@ -13,7 +13,8 @@ class Membership {
  public:
   Membership(EventLoop& loop, RecordWriter& writer, MemberLinks& links, WriteStream& stream,
              Heartbeats& heartbeats)
-      : writer_(writer),
+      : loop_(loop),
+        writer_(writer),
         links_(links),
         stream_(stream),
         heartbeats_(heartbeats),
@@ -39,6 +40,7 @@ class Membership {
   MemberMask find_promotable_members() const;
   bool can_prune_ends() const;
 
+  EventLoop& loop_;
   RecordWriter& writer_;
   MemberLinks& links_;
   WriteStream& stream_;

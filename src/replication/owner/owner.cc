@@ -52,8 +52,8 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       lease_expiry_timer_(host.loop) {}
 
 void Owner::start_takeover(ClaimKind kind, Instant deadline) {
-  writer_.set_resend_deadline(deadline);
-  writer_.submit_change(
+  writer_.submit_expiring_change(
+      deadline,
       [this, kind, deadline](proto::VolumeRecord& record) {
         if (host_.loop.get_time() >= deadline) return make_expired_error();
         // A command's claim that was delayed must not undo a later command.
@@ -75,7 +75,6 @@ void Owner::start_seal() {
   const Epoch epoch(writer_.get_volume().record.epoch());
   spdlog::info("volume {}: claimed epoch {}", record_.name(), epoch);
   writer_.require_epoch(epoch);
-  writer_.set_resend_deadline(Instant::max());
   stream_.start(epoch, Sequence());
   takeover_.emplace(host_, record_, links_, stream_, [this] { record_end_if_finished(); });
   set_phase(Phase::kTakingOver);

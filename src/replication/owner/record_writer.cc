@@ -13,6 +13,11 @@ void RecordWriter::submit_change(Change change, StatusCallback done, Duration ma
   timer_.start(requests_.size() == 1 ? max_delay : Duration::zero(), [this] { start_change(); });
 }
 
+void RecordWriter::submit_expiring_change(Instant deadline, Change change, StatusCallback done) {
+  submit_change(std::move(change), std::move(done));
+  requests_.back().resend_deadline = deadline;
+}
+
 void RecordWriter::await_changes(StatusCallback done) {
   submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); }, std::move(done));
 }
@@ -37,7 +42,9 @@ void RecordWriter::send_swap(bool is_expired) {
                  : metadata::make_volume_transaction(volume_, &proposed_),
       lifetime_.guard([this](absl::StatusOr<TransactionResult> result) {
         if (result.ok()) return handle_result(*result);
-        timer_.start(kRetryDelay, [this] { send_swap(host_.loop.get_time() >= resend_deadline_); });
+        timer_.start(kRetryDelay, [this] {
+          send_swap(host_.loop.get_time() >= requests_.front().resend_deadline);
+        });
       }));
 }
 

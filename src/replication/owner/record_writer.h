@@ -34,9 +34,9 @@ class RecordWriter {
   // `done` runs before the next change does. It gets kNotFound if the volume was deleted.
   // An idle writer starts the change after `max_delay`, or when another one is submitted.
   void submit_change(Change change, StatusCallback done, Duration max_delay = Duration::zero());
-  // From `deadline` on, an unanswered swap is not resent. Its change runs again on the current
-  // record instead, and can refuse.
-  void set_resend_deadline(Instant deadline) { resend_deadline_ = deadline; }
+  // From `deadline` on, an unanswered swap is not resent. `change` runs again on the current record
+  // instead, and can refuse.
+  void submit_expiring_change(Instant deadline, Change change, StatusCallback done);
   // Runs `done` once the changes that were submitted so far have finished.
   void await_changes(StatusCallback done);
   bool is_idle() const { return requests_.empty(); }
@@ -46,6 +46,7 @@ class RecordWriter {
   struct Request {
     Change change;
     StatusCallback done;
+    Instant resend_deadline = Instant::max();
   };
 
   void start_change();
@@ -57,7 +58,6 @@ class RecordWriter {
   metadata::VersionedVolume volume_;
   Callback<void()> on_finish_;
   std::optional<Epoch> required_epoch_;
-  Instant resend_deadline_ = Instant::max();
   proto::VolumeRecord proposed_;
   std::deque<Request> requests_;
   bool is_change_running_ = false;
