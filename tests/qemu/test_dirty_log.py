@@ -9,6 +9,7 @@ import pytest
 
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.disks import read_block, write_block
+from tests.qemu.keeper import kill_daemon_and_keeper
 from tests.support.cluster import GIB, MIB
 from tests.support.guest import connect_nbd
 from tests.support.volume import Volume
@@ -71,7 +72,7 @@ def migration(cluster, machines):
 def test_memory_is_correct_after_a_restart_of_the_source(cluster, migration, is_crash):
     with migration.run_with_unread_log():
         if is_crash:
-            cluster.kill("host0")
+            kill_daemon_and_keeper(cluster, "host0")
         cluster.restart("host0")
         for volume in migration.volumes:
             read_block(migration.source, volume.name)
@@ -81,7 +82,7 @@ def test_memory_is_correct_after_a_restart_of_the_source(cluster, migration, is_
 def test_guest_does_not_run_after_reloading_its_drivers_without_a_daemon(cluster, migration):
     source = migration.source
     with migration.run_with_unread_log():
-        cluster.kill("host0")
+        kill_daemon_and_keeper(cluster, "host0")
         for volume in migration.volumes:
             device = source.run_command(f"basename $(readlink /sys/block/{volume.name}/device)")
             driver_command = f"echo {device.strip()} >/sys/bus/virtio/drivers/virtio_blk/"
@@ -100,7 +101,7 @@ def test_guest_does_not_run_after_a_crash_of_the_source(cluster, migration, owne
             volume.migrate(owner)
         for volume in migration.volumes:
             volume.wait_for_status(lambda status: status["owner"] == owner, "the owner")
-        cluster.kill("host0")
+        kill_daemon_and_keeper(cluster, "host0")
     wait_until(lambda: "refusing to start" in cluster.read_log("host1"), description="the refusal")
     cluster.restart("host1")
     migration.destination.assert_start_is_blocked()

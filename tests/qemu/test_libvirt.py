@@ -9,6 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from tests.qemu.disks import assert_disk_rejects_requests, read_block, write_block
+from tests.qemu.keeper import kill_daemon_and_keeper
 from tests.qemu.libvirt import make_domain_xml, run_libvirt_host
 from tests.qemu.machine import FRONTENDS
 from tests.qemu.write_load import WriteLoad, verify_file_system
@@ -163,7 +164,7 @@ def test_source_keeps_working_disks_after_a_cancelled_or_failed_migration(site):
 @pytest.mark.parametrize("frontend", ["vhost-user"])
 def test_migration_fails_after_a_crash_of_the_source_daemon(site):
     with site.run_failing_migration():
-        site.deployment.kill("host0")
+        kill_daemon_and_keeper(site.deployment, "host0")
         site.source.run_domain_command("migrate-setspeed", "10000")
     site.deployment.start("host0")
     site.wait_for_release(site.destination)

@@ -16,6 +16,8 @@ struct ExportContext {
   Callback<void()> schedule_update;
   Callback<void(GuestStart)> report_start = [](GuestStart /*start*/) {};
   std::string serial = name;
+  // False in the connection keeper, which answers control messages and executes no request.
+  bool executes_requests = true;
   // Mutations in flight whose client has disconnected. The client may resend them on another
   // connection and then overwrite them, so no request reaches the device until this is zero.
   size_t orphaned_mutation_count = 0;

@@ -11,16 +11,31 @@
 
 namespace remora {
 
-SocketExport::SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device,
+std::string get_socket_prefix(const std::string& socket_directory, AttachmentId id) {
+  return fmt::format("{}/{:016x}", socket_directory, id);
+}
+
+// O_RDWR prevents SIGPIPE.
+void report_guest_start(const std::string& vhost_user_socket, GuestStart start) {
+  const std::string path = vhost_user_socket + kGuestStartFifoSuffix;
+  const FileDescriptor fifo(open(path.c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  if (fifo.is_open()) std::ignore = write(fifo.get(), &start, sizeof start);
+}
+
+SocketExport::SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id,
+                           BlockDevice& device, KeeperChannel* keeper,
                            std::atomic<size_t>& total_connection_count,
                            Callback<void(SocketExport&)> on_destruction)
     : reactor_(reactor),
+      id_(id),
+      keeper_(keeper),
       total_connection_count_(total_connection_count),
       on_destruction_(std::move(on_destruction)),
-      context_{std::move(volume_name), device, [this] { schedule_update(); },
-               [this](GuestStart start) { report_start(start); }},
+      context_{
+          std::move(volume_name), device, [this] { schedule_update(); },
+          [this](GuestStart start) { report_guest_start(vhost_listener_->get_address(), start); }},
       nbd_server_(context_),
-      vhost_server_(reactor, context_) {
+      vhost_server_(reactor, context_, keeper != nullptr ? this : nullptr) {
   context_.has_unhandled_close = [this] { return has_unhandled_close(); };
 }
 
@@ -35,7 +50,8 @@ absl::Status SocketExport::listen(const std::string& path_prefix) {
     update_connection_count();
   };
   REMORA_ASSIGN_OR_RETURN(nbd_listener_, create_listener(path_prefix + kNbdSuffix, accept_nbd));
-  REMORA_ASSIGN_OR_RETURN(vhost_listener_, create_listener(path_prefix + ".vblk", accept_vhost));
+  REMORA_ASSIGN_OR_RETURN(vhost_listener_,
+                          create_listener(path_prefix + kVhostUserSuffix, accept_vhost));
   return absl::OkStatus();
 }
 
@@ -89,11 +105,18 @@ size_t SocketExport::get_connection_count() const {
   return nbd_server_.get_connection_count() + vhost_server_.get_connection_count();
 }
 
-// O_RDWR prevents SIGPIPE.
-void SocketExport::report_start(GuestStart start) const {
-  const std::string path = vhost_listener_->get_address() + kGuestStartFifoSuffix;
-  const FileDescriptor fifo(open(path.c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-  if (fifo.is_open()) std::ignore = write(fifo.get(), &start, sizeof start);
+absl::StatusOr<SharedDescriptor> SocketExport::save_state(vhost::Session::State state) {
+  SuspendedExports exports;
+  exports[id_].vhost_connections.push_back(std::move(state));
+  REMORA_ASSIGN_OR_RETURN(SharedDescriptor saved_state, pack_exports(std::move(exports)));
+  REMORA_RETURN_IF_ERROR(keeper_->send_state(saved_state, context_.device.get_size_bytes()));
+  return saved_state;
+}
+
+absl::Status SocketExport::resume_state(const FileDescriptor& saved_state) {
+  REMORA_ASSIGN_OR_RETURN(SuspendedExports exports, unpack_exports(saved_state));
+  resume_connections(std::move(exports[id_]));
+  return absl::OkStatus();
 }
 
 void SocketExport::schedule_update() {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "frontend/exporter/keeper_channel.h"
 #include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
 #include "frontend/vhost_user_blk/server.h"
@@ -14,15 +15,20 @@
 
 namespace remora {
 
+std::string get_socket_prefix(const std::string& socket_directory, AttachmentId id);
+// Writes `start` to the socket's FIFO, if it has one.
+void report_guest_start(const std::string& vhost_user_socket, GuestStart start);
+
 // One attachment's NBD and vhost-user-blk servers, and their sockets.
-class SocketExport final : public Export {
+class SocketExport final : public Export, private vhost::Session::Keeper {
  public:
   static constexpr const char* kNbdSuffix = ".sock";
+  static constexpr const char* kVhostUserSuffix = ".vblk";
 
   // The export adds its connections to `total_connection_count`. `on_destruction` may call
-  // suspend_connections().
-  SocketExport(Reactor& reactor, std::string volume_name, BlockDevice& device,
-               std::atomic<size_t>& total_connection_count,
+  // suspend_connections(). `keeper` may be null.
+  SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id, BlockDevice& device,
+               KeeperChannel* keeper, std::atomic<size_t>& total_connection_count,
                Callback<void(SocketExport&)> on_destruction);
   ~SocketExport() override {
     total_connection_count_ -= added_connection_count_;
@@ -44,12 +50,15 @@ class SocketExport final : public Export {
  private:
   absl::StatusOr<std::unique_ptr<Listener>> create_listener(
       const std::string& path, SocketListener::AcceptCallback on_accept);
-  void report_start(GuestStart start) const;
+  absl::StatusOr<SharedDescriptor> save_state(vhost::Session::State state) override;
+  absl::Status resume_state(const FileDescriptor& saved_state) override;
   void schedule_update();
   void update_connection_count();
   bool has_unhandled_close();
 
   Reactor& reactor_;
+  const AttachmentId id_;
+  KeeperChannel* const keeper_;
   std::atomic<size_t>& total_connection_count_;
   size_t added_connection_count_ = 0;
   Callback<void(SocketExport&)> on_destruction_;

@@ -24,7 +24,8 @@ absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
     EventLoop& loop, const std::string& volume_name, AttachmentId attachment_id,
     BlockDevice& device) {
   auto result = std::make_unique<SocketExport>(
-      dynamic_cast<Reactor&>(loop), volume_name, device, connection_count_,
+      dynamic_cast<Reactor&>(loop), volume_name, attachment_id, device,
+      KeeperChannel::is_enabled ? &keeper_ : nullptr, connection_count_,
       [this, attachment_id](SocketExport& destroyed) {
         if (keeps_connections_ && destroyed.get_connection_count() > 0) {
           SuspendedExport suspended = destroyed.suspend_connections();
@@ -32,7 +33,7 @@ absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
           suspended_[attachment_id] = std::move(suspended);
         }
       });
-  REMORA_RETURN_IF_ERROR(result->listen(get_path_prefix(attachment_id)));
+  REMORA_RETURN_IF_ERROR(result->listen(get_socket_prefix(socket_directory_, attachment_id)));
   std::unique_lock lock(mutex_);
   auto entry = suspended_.extract(attachment_id);
   lock.unlock();
@@ -41,13 +42,9 @@ absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
 }
 
 DomainState SocketExporter::get_domain_state(AttachmentId id) const {
-  const std::string path = get_path_prefix(id) + SocketExport::kNbdSuffix;
+  const std::string path = get_socket_prefix(socket_directory_, id) + SocketExport::kNbdSuffix;
   if (!is_socket_reserved(path)) return DomainState::kNone;
   return has_reserving_process(path) ? DomainState::kRunning : DomainState::kWithoutProcess;
-}
-
-std::string SocketExporter::get_path_prefix(AttachmentId id) const {
-  return fmt::format("{}/{:016x}", socket_directory_, id);
 }
 
 void SocketExporter::prepare_restart(Reactor& reactor, Callback<void()> done) {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "frontend/exporter/keeper_channel.h"
 #include "frontend/exporter/suspended_exports.h"
 #include "io/block_device.h"
 #include "reactor/reactor.h"
@@ -19,7 +20,9 @@ class SocketExporter final : public Exporter {
  public:
   // An export continues its attachment's connections in `suspended`.
   SocketExporter(std::string socket_directory, SuspendedExports suspended)
-      : socket_directory_(std::move(socket_directory)), suspended_(std::move(suspended)) {}
+      : socket_directory_(std::move(socket_directory)),
+        keeper_(socket_directory_),
+        suspended_(std::move(suspended)) {}
 
   absl::StatusOr<std::unique_ptr<Export>> create_export(EventLoop& loop,
                                                         const std::string& volume_name,
@@ -41,9 +44,8 @@ class SocketExporter final : public Exporter {
   DomainState get_domain_state(AttachmentId id) const override;
 
  private:
-  std::string get_path_prefix(AttachmentId id) const;
-
   const std::string socket_directory_;
+  KeeperChannel keeper_;
   std::mutex mutex_;
   SuspendedExports suspended_;
   std::atomic<size_t> connection_count_ = 0;

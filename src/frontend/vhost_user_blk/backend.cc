@@ -185,6 +185,7 @@ absl::Status Backend::read_config(const Message& message, Message& reply) {
         fmt::format("offset_bytes={} size_bytes={} exceeds the configuration's {} bytes",
                     range.offset_bytes, range.size_bytes, kMaxConfigBytes));
   }
+  has_read_config_ = true;
   announced_size_bytes_ = environment_.context.device.get_size_bytes();
   std::array<std::byte, kMaxConfigBytes> config{};
   copy_bytes(view_struct(make_device_config(announced_size_bytes_)), config.data());
@@ -217,8 +218,7 @@ absl::StatusOr<Backend::Outcome> Backend::set_log(const Message& message, Messag
 // so requests in rings that were never served show a reset without a daemon. That was on another
 // host if this is QEMU's first connection, the only one on which it reads the configuration first.
 absl::Status Backend::check_driver_start() const {
-  const bool is_first_start =
-      guest_state_ == GuestState::kNeverStarted && announced_size_bytes_ != 0;
+  const bool is_first_start = guest_state_ == GuestState::kNeverStarted && has_read_config_;
   const bool guest_awaits_start = status_ != 0 && (features_ & kFeatureVersion1) != 0;
   if (is_first_start && guest_awaits_start && has_queue(&Queue::has_chains) &&
       !has_queue(&Queue::was_served)) {

@@ -30,11 +30,19 @@ class Backend {
   void resume_queues();
   // Tells the client if the device's size differs from the one that it has read.
   void announce_size();
+  // Call it after a message whose reply was not sent.
+  void reset_announced_size() { announced_size_bytes_ = 0; }
   // Call it after kStopped, once the end of this process can no longer discard the log.
   void clear_log_marks();
 
   // QEMU 8.0 and later reset the status between their last ring stop and their reading of the log.
   bool expects_status_reset() const { return status_ != 0; }
+  // QEMU discards the dirty log at a disconnection. If its rings are stopped, it starts the guest
+  // without asking a backend, and version 7.2 stops handling reconnections.
+  bool tolerates_disconnection() const {
+    return guest_state_ == GuestState::kRunning && !environment_.memory.is_logging() &&
+           !is_guest_refused_;
+  }
   bool has_inflight_region() const { return inflight_region_.has_value(); }
 
  private:
@@ -61,6 +69,7 @@ class Backend {
   bool is_new_connection_ = false;  // Until the rings run. False after a planned restart.
   bool is_logging_all_pages_ = false;
   bool is_guest_refused_ = false;
+  bool has_read_config_ = false;
   std::optional<InflightRegion> inflight_region_;
   std::map<uint32_t, Queue> queues_;
   uint32_t first_resumed_index_ = 0;  // Rotates, so that the queues share the executor's capacity.

@@ -8,10 +8,10 @@ namespace {
 using enum RequestType;
 
 // Those from kSetRingSize on apply to one queue, whose index is the first byte of the payload.
-constexpr std::array kRankedTypes{kSetFeatures,    kSetStatus,         kSetBackendChannel,
-                                  kSetMemoryTable, kSetInflightRegion, kSetLogBase,
-                                  kSetRingSize,    kSetRingBase,       kSetRingAddresses,
-                                  kSetRingCall,    kSetRingEnable,     kSetRingKick};
+constexpr std::array kRankedTypes{
+    kGetConfig,         kSetFeatures,   kSetStatus,   kSetBackendChannel, kSetMemoryTable,
+    kSetInflightRegion, kSetLogBase,    kSetRingSize, kSetRingBase,       kSetRingAddresses,
+    kSetRingCall,       kSetRingEnable, kSetRingKick};
 
 size_t get_rank(RequestType type) {
   return std::ranges::find(kRankedTypes, type) - kRankedTypes.begin();
@@ -28,6 +28,9 @@ void ConfigurationLog::record_message(Message message) {
   } else if (rank < kRankedTypes.size()) {
     messages_[{rank, queue_index}] = std::move(message);
   }
+  // A reading of the configuration matters only until the first start.
+  has_enabled_ring_ |= rank == get_rank(kSetRingEnable);
+  if (has_enabled_ring_) messages_.erase({get_rank(kGetConfig), 0});
 }
 
 std::vector<Message> ConfigurationLog::list_messages() const {

@@ -19,6 +19,7 @@ class ConfigurationLog {
  private:
   // By the rank of the type, and the queue index.
   std::map<std::pair<size_t, uint8_t>, Message> messages_;
+  bool has_enabled_ring_ = false;
 };
 
 }  // namespace remora::vhost

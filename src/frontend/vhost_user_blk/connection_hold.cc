@@ -12,14 +12,14 @@ absl::StatusOr<std::unique_ptr<ConnectionHold>> ConnectionHold::create(
   REMORA_ASSIGN_OR_RETURN(auto sockets, open_socket_pair());
   REMORA_RETURN_IF_ERROR(
       send_with_descriptors(sockets.first.get(), view_struct(std::byte{}), {&connection, 1}));
-  return std::unique_ptr<ConnectionHold>(
-      new ConnectionHold(share_descriptor(std::move(sockets.second))));
+  return std::make_unique<ConnectionHold>(share_descriptor(std::move(sockets.second)));
 }
 
 // Without a control buffer, the kernel closes the queued descriptor.
 ConnectionHold::~ConnectionHold() {
   std::byte unused{};
-  recv(descriptor_->get(), &unused, sizeof unused, MSG_DONTWAIT);
+  while (recv(descriptor_->get(), &unused, sizeof unused, MSG_DONTWAIT) > 0) {
+  }
 }
 
 }  // namespace remora::vhost

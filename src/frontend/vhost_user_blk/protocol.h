@@ -32,6 +32,8 @@ enum class RequestType : uint32_t {
 };
 // The backend channel numbers its requests separately.
 inline constexpr RequestType kBackendConfigChange{2};
+// Not in the protocol: the connection keeper returns the connection in the attached descriptor.
+inline constexpr RequestType kResumeKeptConnection{0x524d};
 
 inline constexpr uint32_t kFlagVersion = 1;
 inline constexpr uint32_t kFlagVersionMask = 3;

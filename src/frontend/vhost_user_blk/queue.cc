@@ -73,13 +73,15 @@ std::optional<uint16_t> Queue::try_stop() {
   if (!is_started()) return stopped_index_;
   is_stopping_ = true;
   // The index that is returned counts the recovered requests, so they must complete too.
-  const bool has_recovered_requests = ring_->has_recovered_chains();
+  const bool executes_requests = environment_.context.executes_requests;
+  const bool has_recovered_requests = executes_requests && ring_->has_recovered_chains();
   if (has_recovered_requests) start_polling();
   if (has_recovered_requests || request_count_ > 0) return std::nullopt;
   publish_completions();
   set_state(State::kWaiting);
   set_kick_descriptor(nullptr);
-  stopped_index_ = ring_->get_available_index();
+  stopped_index_ =
+      executes_requests ? ring_->get_available_index() : ring_->get_first_unfinished_index();
   ring_.reset();
   is_stopping_ = false;
   return stopped_index_;

@@ -38,9 +38,10 @@ class PartLayout {
 }  // namespace
 
 bool RequestExecutor::check_capacity() {
-  const bool has_capacity =
-      parts_.size() < kMaxRequestsInFlight && bytes_in_flight_ < kMaxBufferedBytes &&
-      context_.orphaned_mutation_count == 0 && !context_.has_unhandled_close();
+  const bool has_capacity = context_.executes_requests && parts_.size() < kMaxRequestsInFlight &&
+                            bytes_in_flight_ < kMaxBufferedBytes &&
+                            context_.orphaned_mutation_count == 0 &&
+                            !context_.has_unhandled_close();
   is_capacity_awaited_ |= !has_capacity;
   return has_capacity;
 }

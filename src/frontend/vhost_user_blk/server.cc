@@ -24,7 +24,7 @@ std::vector<Session::State> Server::suspend_sessions() {
 }
 
 void Server::resume_session(Session::State state) {
-  sessions_.emplace_back(reactor_, context_, std::move(state));
+  sessions_.emplace_back(reactor_, context_, keeper_, std::move(state));
 }
 
 void Server::update_sessions() {

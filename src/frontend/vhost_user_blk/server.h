@@ -15,11 +15,12 @@ class Server {
   // completed its requests.
   static constexpr size_t kMaxConnectionCount = 4;
 
-  Server(Reactor& reactor, ExportContext& context) : reactor_(reactor), context_(context) {}
+  Server(Reactor& reactor, ExportContext& context, Session::Keeper* keeper = nullptr)
+      : reactor_(reactor), context_(context), keeper_(keeper) {}
 
   void accept(FileDescriptor socket);
   // Removes the connections, so that resume_session() can continue them, also in another process.
-  // Only destruction may follow.
+  // If requests are in flight, only destruction may follow.
   std::vector<Session::State> suspend_sessions();
   void resume_session(Session::State state);
   // Destroys finished sessions, and lets the others continue.
@@ -32,6 +33,7 @@ class Server {
  private:
   Reactor& reactor_;
   ExportContext& context_;
+  Session::Keeper* const keeper_;
   std::list<Session> sessions_;
 };
 

@@ -353,10 +353,13 @@ class VhostMigrationTest : public VhostServerTest {
     client.start_logging(log);
   }
 
-  void start_destination() {
+  void start_destination(bool restarts_server = false) {
     client.discard_inflight_region();
     client.connect(server.connect());
     client.read_config();
+    if (restarts_server) {
+      for (auto& state : server.server->suspend_sessions()) server.server->resume_session(state);
+    }
     client.send(TestClient::make_message(RequestType::kSetStatus, uint64_t{8}));
     device.guest_events.clear();
     submit_sector_write(0, 'a');
@@ -399,6 +402,39 @@ TEST_F(VhostMigrationTest, GuestThatWasResetWhileDisconnectedRunsOnlyOnItsSource
   client.discard_inflight_region();
   connect_client();
   EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused, GuestStart::kAccepted));
+}
+
+// L13
+TEST_F(VhostMigrationTest, ResetGuestIsRefusedAfterARestartOfTheDestination) {
+  client.disconnect();
+  server.run_iterations();
+  std::memset(client.memory.bytes.data(), 0, client.get_data_address());
+  start_destination(/*restarts_server=*/true);
+  EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused));
+}
+
+// L13
+TEST_F(VhostMigrationTest, KeeperStopsRingsAtTheirUnfinishedRequestsUnlessThoseAreUnknown) {
+  device.is_paused = true;
+  for (const size_t queue_index : {0, 1}) {
+    for (uint16_t slot = 0; slot < 2; ++slot) {
+      submit_request(slot, Command::kRead, 0, {{kDataAddress, 512}}, queue_index);
+    }
+    server.run_iterations();
+  }
+  for (const size_t index : {3, 0}) device.complete_request(index);
+  server.run_iterations();
+  server.context.executes_requests = false;
+  for (auto& state : server.server->suspend_sessions()) server.server->resume_session(state);
+  client.request_stop(0);
+  EXPECT_EQ(client.receive().value().parse<RingState>()->value, 1);
+  client.request_stop(1);
+  EXPECT_EQ(client.receive().value().parse<RingState>()->value, 0);  // Behind the used index.
+  EXPECT_EQ(device.request_count, 4);
+  server.context.executes_requests = true;
+  client.start_rings();
+  server.run_iterations();
+  EXPECT_EQ(device.request_count, 6);
 }
 
 TEST_F(VhostMigrationTest, OnlyAReconnectionLogsAllPages) {

@@ -1,6 +1,7 @@
 #include "frontend/vhost_user_blk/session.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include "base/status_macros.h"
 
@@ -9,16 +10,21 @@ namespace {
 
 // QEMU sends a ring's messages without waiting, inside a migration's pause.
 constexpr size_t kBatchMessageCount = 64;
+// Saving the state after each message would lengthen that pause.
+constexpr Duration kSaveDelay = 2ms;
 
 }  // namespace
 
-Session::Session(Reactor& reactor, ExportContext& context, State state)
+Session::Session(Reactor& reactor, ExportContext& context, Keeper* keeper, State state)
     : reactor_(reactor),
       context_(context),
+      keeper_(keeper),
       socket_(state.socket),
+      save_timer_(reactor),
       executor_(context, memory_),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
   reactor_.add_descriptor(socket_->get(), EPOLLIN, *this);
+  invalidate_saved_state();
   close_on_error(restore_state(std::move(state)));
 }
 
@@ -39,6 +45,7 @@ absl::Status Session::restore_state(State state) {
   for (const Message& message : state.configuration) {
     Message unsent_reply;
     REMORA_RETURN_IF_ERROR(apply_message(message, unsent_reply).status());
+    backend_->reset_announced_size();
   }
   if (!state.unanswered_request) return absl::OkStatus();
   return answer_message(*std::move(state.unanswered_request));
@@ -64,6 +71,7 @@ void Session::handle_events(uint32_t /*events*/) {
 }
 
 absl::Status Session::receive_messages() {
+  invalidate_saved_state();
   for (size_t count = 0; count < kBatchMessageCount && !deferred_message_; ++count) {
     REMORA_ASSIGN_OR_RETURN(std::optional<Message> message, reader_.read_message(socket_->get()));
     if (!message) break;
@@ -73,6 +81,7 @@ absl::Status Session::receive_messages() {
 }
 
 absl::Status Session::answer_message(Message message) {
+  if (message.header.type == kResumeKeptConnection) return resume_kept_connection(message);
   hold_.reset();
   Message reply{.header = {message.header.type, kFlagVersion | kFlagReply}};
   REMORA_ASSIGN_OR_RETURN(const Backend::Outcome outcome, apply_message(message, reply));
@@ -81,6 +90,7 @@ absl::Status Session::answer_message(Message message) {
     reactor_.modify_descriptor(socket_->get(), 0, *this);
     return absl::OkStatus();
   }
+  invalidate_saved_state();
   if (outcome == Backend::Outcome::kStopped) return send_last_stop_reply(reply);
   if (outcome == Backend::Outcome::kApplied) {
     if ((message.header.flags & kFlagNeedsReply) == 0) return absl::OkStatus();
@@ -126,6 +136,37 @@ absl::StatusOr<Backend::Outcome> Session::apply_message(const Message& message, 
                                                 std::string(outcome.status().message())));
 }
 
+// Ends this connection, which tells the keeper that its state has been taken.
+absl::Status Session::resume_kept_connection(const Message& message) {
+  ucred peer{};
+  socklen_t size_bytes = sizeof peer;
+  if (keeper_ == nullptr ||
+      getsockopt(socket_->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size_bytes) != 0 ||
+      peer.uid != geteuid()) {
+    return absl::PermissionDeniedError("only the daemon's user may return a kept connection");
+  }
+  REMORA_ASSIGN_OR_RETURN(const SharedDescriptor saved_state, message.get_descriptor());
+  REMORA_RETURN_IF_ERROR(keeper_->resume_state(*saved_state));
+  return absl::UnavailableError("");
+}
+
+void Session::invalidate_saved_state() {
+  saved_state_.reset();
+  if (keeper_ != nullptr) save_timer_.start(kSaveDelay, [this] { save_state(); });
+}
+
+void Session::save_state() {
+  std::optional<State> state = backend_->tolerates_disconnection() ? std::nullopt : get_state();
+  if (!state) return;
+  absl::StatusOr<SharedDescriptor> descriptor = keeper_->save_state(*std::move(state));
+  if (descriptor.ok()) {
+    saved_state_.emplace(*std::move(descriptor));
+  } else {
+    spdlog::warn("volume {}: a crash would close its vhost-user connection: {}", context_.name,
+                 std::string(descriptor.status().message()));
+  }
+}
+
 void Session::close_on_error(const absl::Status& status) {
   if (status.ok()) return;
   if (!absl::IsUnavailable(status)) {
@@ -133,6 +174,8 @@ void Session::close_on_error(const absl::Status& status) {
                  std::string(status.message()));
   }
   executor_.abandon_requests();
+  save_timer_.cancel();
+  saved_state_.reset();
   backend_.reset();
   hold_.reset();
   deferred_message_.reset();

@@ -20,8 +20,18 @@ class Session final : private Reactor::DescriptorHandler {
     std::optional<Message> unanswered_request;
   };
 
-  // A new connection's state has only its socket.
-  Session(Reactor& reactor, ExportContext& context, State state);
+  // Another process, which continues a connection if this one is killed.
+  class Keeper {
+   public:
+    virtual ~Keeper() = default;
+    // Returns a socket whose receive queue holds `state`. Emptying it revokes the state.
+    virtual absl::StatusOr<SharedDescriptor> save_state(State state) = 0;
+    // Continues the connection in such a socket.
+    virtual absl::Status resume_state(const FileDescriptor& saved_state) = 0;
+  };
+
+  // A new connection's state has only its socket. `keeper` is null, or outlives the session.
+  Session(Reactor& reactor, ExportContext& context, Keeper* keeper, State state);
   ~Session() override;
 
   // Returns nothing if the connection is closed, or is inside a message. The session must be
@@ -45,12 +55,19 @@ class Session final : private Reactor::DescriptorHandler {
   absl::Status send_last_stop_reply(const Message& reply);
   absl::StatusOr<Backend::Outcome> apply_message(const Message& message, Message& reply);
   absl::Status check_memory() const;
+  absl::Status resume_kept_connection(const Message& message);
+  // Call it before each change of the state that get_state() returns.
+  void invalidate_saved_state();
+  void save_state();
   void close_on_error(const absl::Status& status);
 
   Reactor& reactor_;
   ExportContext& context_;
+  Keeper* const keeper_;
   SharedDescriptor socket_;
   std::unique_ptr<ConnectionHold> hold_;
+  std::optional<ConnectionHold> saved_state_;
+  Timer save_timer_;
   MessageReader reader_;
   std::optional<Message> deferred_message_;  // No other message is read until it is answered.
   ConfigurationLog configuration_;

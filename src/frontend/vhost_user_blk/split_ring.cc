@@ -152,6 +152,12 @@ absl::Status SplitRing::take_chain(DescriptorChain& chain) {
   return absl::OkStatus();
 }
 
+uint16_t SplitRing::get_first_unfinished_index() const {
+  const bool is_reordered =
+      (load_shared(used_header_->flags) & get_reorder_mark(has_event_index_)) != 0;
+  return is_reordered && has_chains() ? used_index_ - 1 : used_index_;
+}
+
 void SplitRing::record_progress(uint16_t head_index, uint8_t completed_part_count) {
   store_shared(record_.is_in_flight[head_index], completed_part_count + 1);
 }

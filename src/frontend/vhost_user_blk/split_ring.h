@@ -56,6 +56,9 @@ class SplitRing {
   absl::Status take_chain(DescriptorChain& chain);
   // The count of chains taken since the guest's last reset, modulo 2^16.
   uint16_t get_available_index() const { return available_index_; }
+  // The available index from which a device without the record can continue. If there is none,
+  // returns one with which QEMU refuses to load the guest.
+  uint16_t get_first_unfinished_index() const;
 
   // A recovered chain has the last count that was recorded, which must be below 255.
   void record_progress(uint16_t head_index, uint8_t completed_part_count);

@@ -1,0 +1,27 @@
+# L13, G16: stale memory or a hung disk after a daemon's crash
+
+**Found by** independent model testers of guards and of guests; two cases were already recorded. After the source's
+daemon crashed in a migration, the guest ran with about 2,000 stale pages if it had unloaded its driver, or if the
+destination's daemon was down, crashed or had restarted. A paused domain was killed at its resume. With QEMU 7.2, a crash
+while a guest was paused ended its reconnections (G16).
+
+**Cause.** QEMU discards the dirty log at a disconnection. The refusal works only if QEMU asks a backend, and it does not
+without a driver or a connection. A planned restart also forgot that QEMU had read the configuration.
+
+**Fix.** QEMU no longer sees these crashes. 2 ms after its last message, a session that is logging or stopped packs its
+state as for a planned restart, and sends that socket to a keeper process. Before the next message it empties the socket,
+which revokes the state without any exchange. When the daemon dies, the keeper runs the same session code without a
+volume. It stops a ring at its used index, so the destination repeats the unfinished requests. If they are not a suffix of the
+ring, it answers an index that QEMU refuses to load. The restart state now also has the reading of the configuration.
+
+**Cost.** One idle process on hosts with vhost-user guests, and `KillMode=process`, which was not run under systemd.
+
+**Rejected.** A descriptor that QEMU itself holds keeps the connection open, but nobody can answer on it or close it.
+systemd's descriptor store answers nothing either, so QEMU would block for as long as the daemon is down.
+
+**Remains.** A stopped daemon, a killed keeper, or a crash within the 2 ms is a real disconnection, with the marks and
+their limits. A running guest that is not migrating is disconnected by a crash, as before. So two cases of G16 are open:
+a suspend during that outage spoils a later save, and libvirt's NBD disks get errors.
+
+**Tests.** `tests/qemu/test_connection_keeper.py`, and those marked L13 in `server_test.cc`. The tests of the refusal now
+kill the keeper with the daemon.

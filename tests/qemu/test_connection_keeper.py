@@ -1,0 +1,67 @@
+"""Crashes of a daemon while its vhost-user guest migrates or is paused."""
+
+import pytest
+
+from tests.qemu.cluster_guest import ClusterGuest
+from tests.qemu.disks import read_block, write_block
+from tests.qemu.keeper import kill_daemon_and_keeper
+from tests.qemu.test_dirty_log import INITIAL_LINE, Migration
+from tests.support.cluster import MIB
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+
+def test_memory_is_correct_if_the_guest_unloads_its_drivers_after_the_crash(cluster, machines):
+    """L13"""
+    migration = Migration(cluster, machines)
+    with migration.run_with_unread_log():
+        cluster.kill("host0")
+        for volume in migration.volumes:
+            migration.source.run_command(f"basename $(readlink /sys/block/{volume.name}/device)"
+                                         " >/sys/bus/virtio/drivers/virtio_blk/unbind")
+    assert int(migration.destination.run_command(
+        f"grep -a -c {INITIAL_LINE} /tmp/buffer || true")) == 0
+
+
+@pytest.mark.parametrize("restart_count", [0, 2])
+def test_guest_is_intact_if_both_daemons_are_down_at_the_end(cluster, machines, restart_count):
+    """L13"""
+    migration = Migration(cluster, machines)
+    with migration.run_with_unread_log():
+        for _ in range(restart_count):
+            cluster.kill("host0")
+            cluster.restart("host0")
+            read_block(migration.source, "vdc")
+        cluster.kill("host0", "host1")
+        reader_id = migration.source.start_command(
+            "dd if=/dev/vdc of=/dev/null bs=4096 count=1 iflag=direct")
+        wait_until(lambda: migration.source.run_command("cat /sys/block/vdc/inflight").split(),
+                   lambda counts: counts == ["1", "0"], "the read to be in flight")
+    cluster.restart("host0", "host1")
+    migration.destination.wait_for_command(reader_id)
+    migration.assert_guest_is_intact(migration.destination)
+
+
+def test_stale_guest_is_refused_while_the_destination_daemon_is_down(cluster, machines):
+    """L13"""
+    migration = Migration(cluster, machines)
+    with migration.run_with_unread_log():
+        kill_daemon_and_keeper(cluster, "host0")
+        cluster.kill("host1")
+    wait_until(lambda: "refusing to start" in cluster.read_log("host1"), description="the refusal")
+    migration.destination.assert_start_is_blocked()
+
+
+def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machines):
+    """G16"""
+    machine = ClusterGuest(machines, [Volume(cluster, "vdb", MIB)], "vhost-user", "host0").machine
+    write_block(machine, "vdb", "initial")
+    machine.monitor.call("stop")
+    cluster.run("status")  # The daemon saves a connection 2 ms after its last message.
+    cluster.kill("host0")
+    machine.monitor.call("cont")
+    cluster.restart("host0")
+    write_block(machine, "vdb", "resumed")
+    cluster.kill("host0")
+    cluster.restart("host0")
+    assert read_block(machine, "vdb") == "resumed"
