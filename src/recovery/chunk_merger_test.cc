@@ -165,6 +165,17 @@ TEST_F(SalvageTest, UsesTheTailOfAClosedEpochOnlyUpToItsEnd) {
   EXPECT_TRUE(survey.outdated_chunks.empty());
 }
 
+// L33: sequence 2 is the release, which the survivor does not report.
+TEST_F(SalvageTest, AppliesTheTailOfAnUnrecordedSuccessor) {
+  FakeReplica& replica = add_replica("a");
+  replica.commit_writes({{1, 0, 'a'}});
+  replica.coverage.add_to_all_chunks(Sequence(2));
+  replica.tail = {{3, 0, 'b'}};
+  replica.tail_epoch = Epoch(3);
+  EXPECT_EQ(salvage_content(), (Content{{0, 'b'}}));
+  EXPECT_TRUE(survey.outdated_chunks.empty());
+}
+
 TEST_F(SalvageTest, LaterWritesArePossibleIfThreeHostsAreMissingOrUnconfirmed) {
   EXPECT_THAT(survey_members(*this, record).status().ToString(), testing::HasSubstr("d is down"));
   add_replica("a");

@@ -62,13 +62,24 @@ bool may_lack_later_writes(const SalvageSurvey& survey) {
   return std::ssize(hosts) >= kCopyCount;
 }
 
+// A later epoch than the record's is that of a successor. Unlike the members of a seal, the
+// survivors may all lack the release that precedes its writes.
+Sequence find_last_sequence(const SalvageSurvey& survey) {
+  std::vector<const ReplicaReport*> reports;
+  SequenceSet successor_sequences;
+  for (const Survivor& survivor : survey.survivors) {
+    reports.push_back(&survivor.report);
+    for (const EpochTail& tail : survivor.report.tails) {
+      if (tail.epoch > Epoch(survey.record.opened_epoch())) successor_sequences.add(tail.sequences);
+    }
+  }
+  const Sequence end = find_stream_end(survey.record, reports).get_end();
+  return successor_sequences.find_first_missing(end + 1) - 1;
+}
+
 // A closed epoch's records beyond its end were never acknowledged, and their sequences were reused.
 Sequence find_epoch_end(const SalvageSurvey& survey, Epoch epoch) {
-  if (epoch >= Epoch(survey.record.opened_epoch())) {
-    const bool is_in_stream = epoch == Epoch(survey.record.opened_epoch()) ||
-                              epoch == Epoch(survey.record.successor().reserved_epoch());
-    return is_in_stream ? survey.end : Sequence();
-  }
+  if (epoch >= Epoch(survey.record.opened_epoch())) return survey.end;
   const auto end = std::ranges::find(survey.record.ends(), epoch.value(), &proto::EpochEnd::epoch);
   return Sequence(end == survey.record.ends().end() ? 0 : end->sequence());
 }
@@ -146,10 +157,7 @@ absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::Volum
     return absl::FailedPreconditionError(
         fmt::format("no member of volume '{}' can be read:{}", survey.record.name(), causes));
   }
-  std::vector<const ReplicaReport*> reports;
-  reports.reserve(survey.survivors.size());
-  for (const Survivor& survivor : survey.survivors) reports.push_back(&survivor.report);
-  survey.end = find_stream_end(survey.record, reports).get_end();
+  survey.end = find_last_sequence(survey);
   survey.may_lack_later_writes = may_lack_later_writes(survey);
   for (const Survivor& survivor : survey.survivors) {
     REMORA_RETURN_IF_ERROR(fetch_tails(reader, survivor, survey));

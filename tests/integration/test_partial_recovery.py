@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 from tests.integration.test_recovery import erase_etcd
+from tests.integration.test_salvage import run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import Guest, connect_nbd, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
@@ -129,7 +130,7 @@ def test_unproven_volume_waits_for_the_absent_hosts(cluster, outdated_guest):
     with pytest.raises(CommandError, match="unproven: stores on host0, .* may hold later writes"):
         volume.attach(guest.remaining_host, is_forced=True)
     wait_for_condition(cluster, "may hold later writes")
-    assert volume.run("salvage", "--dry-run")["may_lack_later_writes"]
+    assert run_incomplete_salvage(volume, "--dry-run")["may_lack_later_writes"]
 
     cluster.restart(*guest.absent_hosts)
     recover_metadata(cluster)
@@ -157,7 +158,7 @@ def test_accepted_volume_keeps_one_history_when_the_absent_hosts_return(cluster,
 @pytest.mark.cluster(nodes=6)
 def test_unproven_volume_is_salvaged_and_deleted(cluster, outdated_guest, tmp_path):
     volume = outdated_guest.volume
-    assert not volume.run("salvage", f"--output {tmp_path}/db.raw")["is_complete"]
+    run_incomplete_salvage(volume, f"--output {tmp_path}/db.raw")
     assert (tmp_path / "db.raw").read_bytes() == outdated_guest.earlier_content
     volume.run("delete", "--force")
     cluster.wait_until_empty(outdated_guest.remaining_host)

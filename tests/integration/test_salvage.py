@@ -1,10 +1,28 @@
+import json
+import subprocess
+
 import pytest
 
-from tests.support.cluster import CHUNK_BYTES, GIB, MIB, CommandError
+from tests.support.cluster import BUILD_DIRECTORY, CHUNK_BYTES, GIB, MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
 from tests.support.volume import Volume
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+
+def run_failing_salvage(volume, options):
+    """Returns stdout. N8: an incomplete salvage prints its report, and exits with 1."""
+    result = subprocess.run(
+        [BUILD_DIRECTORY / "remora", "volume", "salvage", volume.name, *options.split(),
+         "--cluster", volume.cluster.directory], capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 1 and "may lack acknowledged writes" in result.stderr, result
+    return result.stdout
+
+
+def run_incomplete_salvage(volume, options):
+    report = json.loads(run_failing_salvage(volume, f"{options} --json"))
+    assert (report["is_complete"], report["error"]["code"]) == (False, "data_loss")
+    return report
 
 
 def list_hosts(report, is_missing):
@@ -34,14 +52,14 @@ def test_salvage_changes_nothing_so_that_returning_hosts_heal_the_volume(cluster
     corrupt_stored_data(cluster, "host2", guest.expected[5 * MIB:5 * MIB + BLOCK_BYTES])
     epoch = guest.volume.get_status()["epoch"]
 
-    report = guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+    report = run_incomplete_salvage(guest.volume, f"--output {tmp_path}/db.raw")
     assert list_hosts(report, is_missing=True) == ["host0", "host1"]
     assert report["unreadable_ranges"] == [{"offset_bytes": 5 * MIB, "length_bytes": BLOCK_BYTES}]
     assert (report["outdated_ranges"], report["is_complete"]) == ([], False)
     expected = guest.expected.copy()
     expected[5 * MIB:5 * MIB + BLOCK_BYTES] = bytes(BLOCK_BYTES)
     assert (tmp_path / "db.raw").read_bytes() == expected
-    assert "bytes 5242880 to 5246975" in cluster.run_as_text("volume salvage db --dry-run")
+    assert "bytes 5242880 to 5246975" in run_failing_salvage(guest.volume, "--dry-run")
     with pytest.raises(CommandError, match="db.raw exists"):
         guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
     assert guest.volume.get_status()["epoch"] == epoch
@@ -65,11 +83,11 @@ def test_thin_volume_is_salvaged_and_deleted_after_the_loss_of_three_members(clu
         cluster.run(f"dev wipe {host}")
     cluster.restart(*hosts)
 
-    dry_run = volume.run("salvage", "--to new --host host1 --dry-run")
+    dry_run = run_incomplete_salvage(volume, "--to new --host host1 --dry-run")
     assert [entry["name"] for entry in cluster.run("volume list")["volumes"]] == ["db"]
     with pytest.raises(CommandError, match="already exists"):
         volume.run("salvage", "--to db --host host1")
-    report = volume.run("salvage", "--to new --host host1")
+    report = run_incomplete_salvage(volume, "--to new --host host1")
     assert report["salvaged_bytes"] == dry_run["salvaged_bytes"] == len(blocks) * BLOCK_BYTES
     assert list_hosts(report, is_missing=True) == hosts[1:]
     assert report["may_lack_later_writes"]
@@ -98,7 +116,7 @@ def test_salvage_of_a_partial_copy_reports_every_range_that_differs(cluster, tmp
     guest.write(63 * MIB)
     kill_hosts(cluster, *full_hosts)
 
-    report = guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+    report = run_incomplete_salvage(guest.volume, f"--output {tmp_path}/db.raw")
     assert list_hosts(report, is_missing=False) == [destination]
     content = bytearray((tmp_path / "db.raw").read_bytes())
     assert content[63 * MIB:][:BLOCK_BYTES] == guest.expected[63 * MIB:][:BLOCK_BYTES]

@@ -130,9 +130,14 @@ class Salvage {
     describe_ranges("outdated_ranges", "May be outdated", get_blocks(survey_.outdated_chunks),
                     output);
     describe_ranges("unreadable_ranges", "Unreadable", merger_.get_unreadable_blocks(), output);
-    output.json["is_complete"] = !survey_.may_lack_later_writes &&
-                                 survey_.outdated_chunks.empty() &&
-                                 merger_.get_unreadable_blocks().empty();
+    const bool is_complete = !survey_.may_lack_later_writes && survey_.outdated_chunks.empty() &&
+                             merger_.get_unreadable_blocks().empty();
+    output.json["is_complete"] = is_complete;
+    if (!is_complete) {
+      output.status = absl::DataLossError(
+          fmt::format("the salvage of volume '{}' may lack acknowledged writes{}", arguments.name,
+                      arguments.is_dry_run ? "" : "; what was found is kept in " + target));
+    }
     return output;
   }
 
