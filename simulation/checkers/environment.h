@@ -28,21 +28,12 @@ struct Environment {
     spdlog::critical("violation: {}", violation);
   }
 
-  // Ends the simulation, because the seed has broken an assumption of docs/guarantees.md.
-  void stop_without_verdict(const std::string& cause) {
-    if (!violation.empty()) return;
-    ++counters["no verdict: " + cause];
-    violation = cause;
-    has_verdict = false;
-  }
-
   Scheduler scheduler;
   NetworkFabric fabric{scheduler};
   KeyValueService etcd{scheduler};
   uint64_t last_tick = 0;  // A logical clock for the checkers.
   Counters counters;
   std::string violation;
-  bool has_verdict = true;
 };
 
 }  // namespace remora::sim

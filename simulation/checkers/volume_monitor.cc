@@ -67,6 +67,7 @@ void VolumeMonitor::handle_restore() {
 }
 
 void VolumeMonitor::handle_recovery() {
+  environment_.etcd.set_restored(false);
   for (MonitoredVolume* volume : list_live_volumes()) {
     if (read_key(*volume).revision != 0) continue;
     if (volume->durability.get_commit_point() != Sequence()) {
@@ -102,7 +103,11 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   }
   if (volume->is_rolled_back && !is_rebuilt) {
     if (is_claim_by_owner(next)) return;  // It has no effect until members accept it.
-    return environment_.stop_without_verdict("an outdated record changed before the freeze");
+    if (!is_restore_detectable_) {
+      return environment_.report_violation("an outdated record changed before the freeze");
+    }
+    ++environment_.counters["record: outdated change revealed a restore"];
+    return environment_.etcd.set_restored(true);
   }
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
   apply_record(*volume, std::move(next), is_rebuilt);

@@ -44,6 +44,10 @@ class VolumeMonitor {
 
   void observe_release(MonitoredVolume& volume, const RecordHeader& release);
 
+  // The production client reports a restored snapshot with every reply. The simulated etcd then does
+  // so only from the first change of an outdated record, which leaves work for the other detectors.
+  // Otherwise that change is a violation.
+  void enable_restore_detection() { is_restore_detectable_ = true; }
   // A recovery has finished. A volume that it has not rebuilt must not have had data.
   void handle_recovery();
 
@@ -64,6 +68,7 @@ class VolumeMonitor {
 
   Environment& environment_;
   uint64_t observer_id_;
+  bool is_restore_detectable_ = false;
   std::map<VolumeId, std::unique_ptr<MonitoredVolume>> volumes_;
   std::map<std::string, MonitoredVolume*> volumes_by_name_;
   ChangeCallback on_change_;

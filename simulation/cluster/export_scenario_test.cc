@@ -143,9 +143,7 @@ TEST_P(RandomExportTest, IncrementalExportsEqualTheStreamUnderFaultsAndCommands)
                 simulation.poll_until_resolved([&, count = success_count] {
                   return success_count > count ? "" : "no export succeeds";
                 });
-  if (cluster.environment.has_verdict) {
-    EXPECT_EQ(simulation.get_result().violation, "");
-  }
+  EXPECT_EQ(simulation.get_result().violation, "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, RandomExportTest, ::testing::Range<uint64_t>(1, 61));

@@ -66,6 +66,7 @@ bool Simulation::run_faults() {
   faults_.start_faults();
   operator_.start_random_commands();
   if (cluster_.parameters.loses_metadata) {
+    cluster_.monitor.enable_restore_detection();
     metadata_loss_.schedule_loss(cluster_.parameters.fault_phase_duration);
   }
   if (!run_for(cluster_.parameters.fault_phase_duration)) return false;
@@ -227,9 +228,7 @@ SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_lev
   Simulation simulation(seed, log_level, [](Parameters& /*parameters*/) {});
   std::ignore =
       simulation.start_cluster() && simulation.run_faults() && simulation.check_recovery();
-  SimulationResult result = simulation.get_result();
-  if (!simulation.get_cluster().environment.has_verdict) result.violation.clear();
-  return result;
+  return simulation.get_result();
 }
 
 }  // namespace remora::sim

@@ -34,7 +34,7 @@ std::vector<KeyValue> KeyValueService::read_prefix(const std::string& prefix) co
 
 absl::StatusOr<TransactionResult> KeyValueService::execute(const Transaction& transaction) {
   REMORA_RETURN_IF_ERROR(validate_transaction(transaction));
-  TransactionResult result{.is_applied = true, .revision = revision_};
+  TransactionResult result{.is_applied = true, .revision = revision_, .is_restored = is_restored_};
   for (const Transaction::Condition& condition : transaction.conditions) {
     result.current.push_back(read(condition.key));
     if (result.current.back().revision != condition.revision) result.is_applied = false;
@@ -44,7 +44,7 @@ absl::StatusOr<TransactionResult> KeyValueService::execute(const Transaction& tr
     if (put.lease != 0 && !leases_.contains(put.lease)) return make_expired_lease_error(put.lease);
   }
   apply_mutations(transaction);
-  return TransactionResult{.is_applied = true, .revision = revision_};
+  return TransactionResult{.is_applied = true, .revision = revision_, .is_restored = is_restored_};
 }
 
 absl::Status KeyValueService::validate_transaction(const Transaction& transaction) const {

@@ -42,6 +42,8 @@ class KeyValueService {
   };
   Backup take_backup() const;
   void restore_backup(const Backup& backup);
+  // Sets TransactionResult::is_restored, also for a transaction whose observer calls this.
+  void set_restored(bool is_restored) { is_restored_ = is_restored; }
 
   // `observer` runs inside each later modification until it is removed, and must not modify keys.
   // A restore calls it with no changes. Modifications of no key under `prefix` are omitted.
@@ -73,6 +75,7 @@ class KeyValueService {
   std::multimap<std::string, uint64_t, std::less<>> observer_ids_by_prefix_;
   uint64_t last_observer_id_ = 0;
   bool is_available_ = true;
+  bool is_restored_ = false;
   Lifetime lifetime_;
 };
 

@@ -5,6 +5,7 @@
 #include "etcd/conversions.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_watch.h"
+#include "etcd/restore_detector.h"
 #include "etcd_api/rpc.grpc.pb.h"
 
 namespace remora {
@@ -79,9 +80,11 @@ auto adapt_callback(const Lifetime& lifetime, ResultCallback<Result> done, Conve
 
 class EtcdStore final : public KeyValueStore {
  public:
-  EtcdStore(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files)
+  EtcdStore(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files, bool detects_restores)
       : reactor_(reactor),
-        client_(std::make_shared<EtcdClient>(reactor, std::move(endpoints), files)) {}
+        client_(std::make_shared<EtcdClient>(reactor, std::move(endpoints), files)) {
+    if (detects_restores) restore_detector_.emplace(reactor, *client_);
+  }
 
   void read(const std::string& key, ResultCallback<KeyValue> done) override {
     api::RangeRequest request;
@@ -102,6 +105,7 @@ class EtcdStore final : public KeyValueStore {
   }
 
   void execute(Transaction transaction, ResultCallback<TransactionResult> done) override {
+    if (restore_detector_) done = add_restore_check(std::move(done));
     client_->call(
         &api::KV::Stub::PrepareAsyncTxn, convert_transaction(transaction),
         adapt_callback(lifetime_, std::move(done),
@@ -140,16 +144,30 @@ class EtcdStore final : public KeyValueStore {
   }
 
  private:
+  ResultCallback<TransactionResult> add_restore_check(ResultCallback<TransactionResult> done) {
+    restore_detector_->start_check_if_due();
+    return [this, done = std::move(done)](absl::StatusOr<TransactionResult> result) mutable {
+      if (!result.ok()) return done(result.status());
+      restore_detector_->check_reply([result = *std::move(result), done = std::move(done)](
+                                         const absl::StatusOr<bool>& is_restored) mutable {
+        if (!is_restored.ok()) return done(convert_error(is_restored.status()));
+        result.is_restored = *is_restored;
+        done(std::move(result));
+      });
+    };
+  }
+
   Reactor& reactor_;
   std::shared_ptr<EtcdClient> client_;  // Shared with the watches, which may outlive the store.
+  std::optional<RestoreDetector> restore_detector_;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
 std::unique_ptr<KeyValueStore> connect_etcd(Reactor& reactor, std::vector<std::string> endpoints,
-                                            const TlsFiles& files) {
-  return std::make_unique<EtcdStore>(reactor, std::move(endpoints), files);
+                                            const TlsFiles& files, bool detects_restores) {
+  return std::make_unique<EtcdStore>(reactor, std::move(endpoints), files, detects_restores);
 }
 
 }  // namespace remora

@@ -40,6 +40,7 @@ struct TransactionResult {
   bool is_applied = false;        // False if a condition did not hold.
   Revision revision = 0;          // Of the store, after the transaction.
   std::vector<KeyValue> current;  // If not applied: each condition's key, in order.
+  bool is_restored = false;       // From a snapshot, with no recovery since. False if unknown.
 };
 
 struct WatchUpdate {

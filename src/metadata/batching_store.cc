@@ -133,7 +133,7 @@ void BatchingStore::RequestQueue::finish_batch(std::vector<Request> batch,
     return;
   }
   for (Request& request : batch) {
-    TransactionResult own_result{.revision = result->revision};
+    TransactionResult own_result{.revision = result->revision, .is_restored = result->is_restored};
     for (const Transaction::Condition& condition : request.transaction.conditions) {
       own_result.current.push_back(
           *std::ranges::find(result->current, condition.key, &KeyValue::key));

@@ -213,6 +213,7 @@ void GenerationGuard::handle_result(Request request, TransactionResult result) {
 
 std::string GenerationGuard::describe_loss(const Request& request,
                                            const TransactionResult& result) const {
+  if (result.is_restored) return "etcd was restored from a snapshot";
   const Revision min_revision =
       std::max(request.min_store_revision, tag_revision(required_generation_, 1));
   if (result.revision < min_revision) {

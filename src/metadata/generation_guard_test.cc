@@ -57,6 +57,14 @@ TEST_F(GenerationGuardTest, ChangesNothingInGenerationZero) {
   EXPECT_EQ(etcd.read(kGenerationKey).revision, 0);
 }
 
+// L19.
+TEST_F(GenerationGuardTest, FreezesARestoredEtcdWhoseRevisionShowsNothing) {
+  put("a");
+  etcd.set_restored(true);
+  EXPECT_THAT(read("a").status().ToString(), testing::HasSubstr("restored from a snapshot"));
+  EXPECT_TRUE(is_frozen());
+}
+
 TEST_F(GenerationGuardTest, HidesAnEmptyEtcdFromWatchesUntilTheNextGeneration) {
   put("a");
   std::vector<WatchUpdate> updates;

@@ -8,6 +8,7 @@
 //   orders/HOST/address                  HostRecord      that host, while frozen
 //   orders/.generation                   Generation      placement, any host
 //   orders/.cluster-id                   ClusterIdentity  placement, any host
+//   orders/.raft-index                   (decimal)       placement, any host
 //   hosts/HOST                           HostRecord      that host
 //   watermarks/HOST                      HostWatermark   that host
 //   names/NAME                           VolumeName      placement
@@ -41,6 +42,8 @@ inline constexpr const char* kVolumeNamePrefix = "/remora/v1/names/";
 // Under orders/, so that any host can freeze it with the permissions that it has.
 inline constexpr const char* kGenerationKey = "/remora/v1/orders/.generation";
 inline constexpr const char* kClusterIdKey = "/remora/v1/orders/.cluster-id";
+// See etcd/restore_detector.h. A recovery deletes it.
+inline constexpr const char* kRaftIndexKey = "/remora/v1/orders/.raft-index";
 inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";

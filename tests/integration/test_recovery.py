@@ -1,11 +1,14 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
 from tests.support.cluster import MIB, CommandError
 from tests.support.etcd import run_dev_etcdctl
-from tests.support.guest import Guest, assert_fenced, create_filled_guest, run_load, run_tool
+from tests.support.guest import (BLOCK_BYTES, Guest, assert_fenced, create_filled_guest,
+                                 is_command_complete, run_load, run_tool)
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -195,3 +198,65 @@ def test_bad_backup_changes_nothing(cluster, tmp_path):
         with pytest.raises(CommandError, match="not an intact file"):
             cluster.run(f"metadata recover --backup {backup}")
     assert Volume(cluster, "db", MIB).run("attach", "--host host0")["epoch"] == 1
+
+
+def roll_back_forced_attach(guest, new_hosts, save_etcd, restore_etcd):
+    """Returns the new attachment's URI. Only hosts that have missed the takeover run afterwards."""
+    volume, cluster = guest.volume, guest.volume.cluster
+    paused_hosts = sorted(set(cluster.get_host_names()) - set(new_hosts))
+    # A new epoch has no tail, which a takeover would have to copy to three hosts.
+    cluster.reload("host0")
+    guest.check_content()
+    volume.wait_until_converged()
+    cluster.run("dev pause " + " ".join(paused_hosts))
+    save_etcd()
+    uri = volume.attach(new_hosts[0], is_forced=True)
+
+    cluster.kill("placement", *new_hosts)
+    restore_etcd()
+    cluster.run("dev resume " + " ".join(paused_hosts))
+    return uri
+
+
+def test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced(cluster, tmp_path):
+    def copy_directory():
+        cluster.kill("etcd")
+        shutil.copytree(cluster.get_data_directory("etcd") / "member", tmp_path / "member")
+        cluster.restart("etcd")
+
+    def restore_directory():
+        erase_etcd(cluster)
+        shutil.copytree(tmp_path / "member", cluster.get_data_directory("etcd") / "member")
+        cluster.restart("etcd")
+
+    guest = create_filled_guest(cluster, 4 * MIB)
+    roll_back_forced_attach(guest, guest.volume.get_remote_hosts(), copy_directory,
+                            restore_directory)
+    cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0)
+    wait_until(lambda: "the metadata is frozen" in cluster.read_log("host0")
+               or is_command_complete(guest.handle, cookie), description="a freeze or the read")
+    with expect_bug("L19"):
+        assert "the metadata is frozen" in cluster.read_log("host0")
+
+
+def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_path):
+    """L19: the fenced owner, its spare and a free host would otherwise form a quorum."""
+    guest = create_filled_guest(cluster, 4 * MIB)
+    fenced_handle, fenced_uri = guest.handle, guest.uri
+    new_hosts = guest.volume.get_remote_hosts()
+    path = tmp_path / "etcd.db"
+    uri = roll_back_forced_attach(guest, new_hosts, lambda: save_etcd_snapshot(cluster, path),
+                                  lambda: restore_etcd_snapshot(cluster, path))
+    wait_until_frozen(cluster, "host0")
+    cluster.restart("placement")
+    with ThreadPoolExecutor() as executor:
+        restarts = [executor.submit(cluster.restart, host) for host in new_hosts]
+        for host in new_hosts:
+            wait_until_frozen(cluster, host)
+        cluster.run("metadata recover")
+        for restart in restarts:
+            restart.result()
+    assert_fenced(fenced_handle, fenced_uri)
+    guest.connect(uri)
+    guest.write()
+    guest.check_content()
