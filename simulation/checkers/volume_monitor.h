@@ -44,9 +44,9 @@ class VolumeMonitor {
 
   void observe_release(MonitoredVolume& volume, const RecordHeader& release);
 
-  // The production client reports a restored snapshot with every reply. The simulated etcd then does
-  // so only from the first change of an outdated record, which leaves work for the other detectors.
-  // Otherwise that change is a violation.
+  // The production client reports a restored snapshot with every reply. The simulated etcd then
+  // does so only from the first change of an outdated record, which leaves work for the other
+  // detectors. Otherwise that change is a violation.
   void enable_restore_detection() { is_restore_detectable_ = true; }
   // A recovery has finished. A volume that it has not rebuilt must not have had data.
   void handle_recovery();

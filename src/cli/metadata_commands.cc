@@ -75,24 +75,6 @@ absl::StatusOr<Connections> connect_to_cluster(const fs::path& directory,
   return connections;
 }
 
-CommandResult back_up_metadata(const fs::path& directory, const MetadataArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(Connections connections, connect_to_cluster(directory, arguments));
-  recovery::SnapshotReader reader(*connections.reactor, *connections.etcd);
-  REMORA_ASSIGN_OR_RETURN(const auto snapshot, connections.wait_for_result<recovery::Snapshot>(
-                                                   [&](auto done) { reader.read_snapshot(done); }));
-  REMORA_ASSIGN_OR_RETURN(const std::string content, recovery::encode_backup(snapshot));
-  REMORA_ASSIGN_OR_RETURN(const auto file,
-                          PartialFile::create(arguments.backup_path, arguments.may_overwrite));
-  REMORA_RETURN_IF_ERROR(file->write(content));
-  REMORA_RETURN_IF_ERROR(file->publish());
-  const size_t volume_count = recovery::count_keys(snapshot, metadata::kVolumePrefix);
-  const size_t host_count = recovery::count_keys(snapshot, metadata::kHostPrefix);
-  return Output{
-      {{"path", arguments.backup_path}, {"volume_count", volume_count}, {"host_count", host_count}},
-      fmt::format("Saved the records of {} and {} in {}.\n", format_count(volume_count, "volume"),
-                  format_count(host_count, "host"), arguments.backup_path)};
-}
-
 absl::StatusOr<recovery::Snapshot> load_backup(const std::string& path) {
   absl::Status invalid = absl::InvalidArgumentError(
       fmt::format("{} is not an intact file of `remora metadata backup`", path));
@@ -101,6 +83,39 @@ absl::StatusOr<recovery::Snapshot> load_backup(const std::string& path) {
   std::optional<recovery::Snapshot> backup = recovery::decode_backup(std::move(content));
   if (!backup) return invalid;
   return *std::move(backup);
+}
+
+// No daemon may have noticed yet that etcd has lost data.
+absl::Status check_backup_is_older(const std::string& path, const recovery::Snapshot& snapshot) {
+  if (!fs::is_regular_file(path)) return absl::OkStatus();
+  const absl::StatusOr<recovery::Snapshot> backup = load_backup(path);
+  if (!backup.ok() || recovery::find_last_volume_revision(*backup) <=
+                          recovery::find_last_volume_revision(snapshot)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "{} is newer than etcd's records, so it is kept; run `remora metadata recover` with it, or "
+      "remove it if it is another cluster's",
+      path));
+}
+
+CommandResult back_up_metadata(const fs::path& directory, const MetadataArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(Connections connections, connect_to_cluster(directory, arguments));
+  recovery::SnapshotReader reader(*connections.reactor, *connections.etcd);
+  REMORA_ASSIGN_OR_RETURN(const auto snapshot, connections.wait_for_result<recovery::Snapshot>(
+                                                   [&](auto done) { reader.read_snapshot(done); }));
+  REMORA_ASSIGN_OR_RETURN(const std::string content, recovery::encode_backup(snapshot));
+  REMORA_ASSIGN_OR_RETURN(const auto file,
+                          PartialFile::create(arguments.backup_path, arguments.may_overwrite));
+  REMORA_RETURN_IF_ERROR(check_backup_is_older(arguments.backup_path, snapshot));
+  REMORA_RETURN_IF_ERROR(file->write(content));
+  REMORA_RETURN_IF_ERROR(file->publish());
+  const size_t volume_count = recovery::count_keys(snapshot, metadata::kVolumePrefix);
+  const size_t host_count = recovery::count_keys(snapshot, metadata::kHostPrefix);
+  return Output{
+      {{"path", arguments.backup_path}, {"volume_count", volume_count}, {"host_count", host_count}},
+      fmt::format("Saved the records of {} and {} in {}.\n", format_count(volume_count, "volume"),
+                  format_count(host_count, "host"), arguments.backup_path)};
 }
 
 void describe_unproven_volumes(const proto::RecoveryReport& report, Output& output) {
@@ -134,7 +149,7 @@ Output describe_recovery(const proto::RecoveryReport& report, bool is_dry_run) {
     output.json[key] = names;
     if (!names.empty()) output.text += fmt::format("{}: {}\n", title, absl::StrJoin(names, ", "));
   };
-  add_list("deleted_volumes", report.deleted_volumes(), "Deleted since the backup");
+  add_list("deleted_volumes", report.deleted_volumes(), "Deleted");
   add_list("incomplete_volumes", report.incomplete_volumes(),
            "Fewer than three replicas (their hosts are lost, or they were being deleted)");
   add_list("renamed_volumes", report.renamed_volumes(), "Renamed, since a newer one has the name");
@@ -146,6 +161,7 @@ Output describe_recovery(const proto::RecoveryReport& report, bool is_dry_run) {
            report.unsurveyed_hosts_size() < kCopyCount
                ? "Absent, or with an unread store"
                : "Volumes that only these hosts know are missing until a recovery with them");
+  add_list("draining_hosts", report.draining_hosts(), "Draining, as of the backup or snapshot");
   describe_unproven_volumes(report, output);
   return output;
 }

@@ -74,7 +74,8 @@ class Daemon {
     const auto revocations = std::make_shared<RevocationList>();
     REMORA_ASSIGN_OR_RETURN(daemon->network_,
                             create_network(*daemon->reactor_, config.tls, revocations));
-    daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls, /*detects_restores=*/true);
+    daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls,
+                                 /*detects_restores=*/true);
     daemon->revocation_watch_ = watch_revocations(*daemon->etcd_, revocations);
     for (const std::string& path : config.relayed_client_paths) {
       // Without a relay, commands connect to the placement service themselves.

@@ -80,7 +80,8 @@ auto adapt_callback(const Lifetime& lifetime, ResultCallback<Result> done, Conve
 
 class EtcdStore final : public KeyValueStore {
  public:
-  EtcdStore(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files, bool detects_restores)
+  EtcdStore(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files,
+            bool detects_restores)
       : reactor_(reactor),
         client_(std::make_shared<EtcdClient>(reactor, std::move(endpoints), files)) {
     if (detects_restores) restore_detector_.emplace(reactor, *client_);

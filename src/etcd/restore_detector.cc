@@ -32,8 +32,9 @@ void RestoreDetector::start_check_if_due() {
   client_.call(&api::KV::Stub::PrepareAsyncRange, std::move(request),
                lifetime_.guard([this, now](const absl::StatusOr<api::RangeResponse>& response) {
                  if (!response.ok()) return finish_check(now, response.status());
-                 compare_with_status(
-                     now, response->kvs().empty() ? KeyValue() : convert_key_value(response->kvs(0)));
+                 compare_with_status(now, response->kvs().empty()
+                                              ? KeyValue()
+                                              : convert_key_value(response->kvs(0)));
                }));
 }
 

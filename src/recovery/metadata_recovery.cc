@@ -124,6 +124,7 @@ void MetadataRecovery::retry_round(const absl::Status& cause) {
 
 void MetadataRecovery::freeze_generation() {
   auto generation = metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey));
+  if (!generation.record.is_frozen()) generation.record.set_was_intact(true);
   generation.record.set_is_frozen(true);
   generation.record.set_cause("a recovery has started");
   store_.execute({.conditions = {{metadata::kGenerationKey, generation.revision}},

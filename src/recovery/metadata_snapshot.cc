@@ -82,6 +82,14 @@ std::optional<Snapshot> decode_backup(std::string content) {
   return snapshot;
 }
 
+Revision find_last_volume_revision(const Snapshot& snapshot) {
+  Revision revision = find_entry(snapshot, metadata::kLastDeletionKey).revision;
+  for (const auto& [key, entry] : snapshot) {
+    if (key.starts_with(metadata::kVolumePrefix)) revision = std::max(revision, entry.revision);
+  }
+  return revision;
+}
+
 size_t count_keys(const Snapshot& snapshot, std::string_view prefix) {
   return std::ranges::count_if(snapshot,
                                [&](const auto& entry) { return entry.first.starts_with(prefix); });

@@ -37,6 +37,8 @@ absl::StatusOr<std::string> encode_backup(const Snapshot& snapshot);
 // Returns nothing if `content` is truncated, damaged or no backup.
 std::optional<Snapshot> decode_backup(std::string content);
 
+// Returns the revision of the last change or deletion of a volume, which only a loss lowers.
+Revision find_last_volume_revision(const Snapshot& snapshot);
 size_t count_keys(const Snapshot& snapshot, std::string_view prefix);
 // Returns revision zero if the key is absent.
 KeyValue find_entry(const Snapshot& snapshot, const std::string& key);

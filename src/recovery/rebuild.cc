@@ -6,6 +6,7 @@
 #include "metadata/host_stores.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
+#include "proto/copy_limits.pb.h"
 #include "recovery/survey_scope.h"
 #include "recovery/volume_remains.h"
 #include "replication/owner/record_changes.h"
@@ -13,13 +14,30 @@
 namespace remora::recovery {
 namespace {
 
-// With a dot and the volume's id, a name has 63 characters.
-constexpr size_t kRenamedPrefixLength = 46;
-
 // True for the keys that make_volume_transaction() derives from a record, and for address keys.
 bool is_volume_key(const std::string& key) {
   return key.starts_with(metadata::kVolumePrefix) || key.starts_with(metadata::kVolumeNamePrefix) ||
          (key.starts_with(metadata::kOrderPrefix) && key != metadata::kGenerationKey);
+}
+
+bool is_policy_key(const std::string& key) {
+  return key == metadata::kCopyLimitsKey || key.starts_with(metadata::kHostPolicyPrefix);
+}
+
+// False for a healthy cluster.
+bool is_data_lost(const Snapshot& etcd, Revision backup_revision) {
+  const proto::Generation generation =
+      metadata::decode_generation(find_entry(etcd, metadata::kGenerationKey)).record;
+  return (generation.is_frozen() && !generation.was_intact()) ||
+         find_last_volume_revision(etcd) < backup_revision;
+}
+
+template <class Message, class Function>
+void edit_value(std::string& value, Function edit_message) {
+  auto message = metadata::decode_value<Message>({.value = value, .revision = 1});
+  if (!message.ok()) return;
+  edit_message(*message);
+  value = metadata::encode_value(*message);
 }
 
 template <class Predicate>
@@ -32,11 +50,15 @@ class Rebuild {
  public:
   Rebuild(const Snapshot& etcd, const Snapshot& backup, const Inventories& inventories,
           const Declarations& declarations)
-      : etcd_(etcd), inventories_(inventories), declarations_(declarations) {
+      : etcd_(etcd),
+        inventories_(inventories),
+        declarations_(declarations),
+        backup_revision_(find_last_volume_revision(backup)) {
     add_snapshot(etcd);
     add_snapshot(backup);
     for (const auto& [host, inventory] : inventories) add_inventory(host, inventory);
     add_absent_hosts(backup);
+    end_temporary_policies();
   }
 
   RebuiltMetadata finish(uint64_t generation) && {
@@ -72,6 +94,28 @@ class Rebuild {
                  (!is_volume_key(key) && !key.starts_with(metadata::kHostPrefix) &&
                   entry.revision > find_entry(etcd_, key).revision)) {
         result_.values[key] = entry.value;
+      }
+    }
+  }
+
+  // The operator may have ended these since the snapshot. A removal lets takeovers abandon members,
+  // and a grant permits a reboot, so only a new command may start them.
+  void end_temporary_policies() {
+    if (is_data_lost(etcd_, backup_revision_)) {
+      result_.obsolete_keys.insert(metadata::kMaintenanceKey);
+      for (const auto& [key, entry] : etcd_) {
+        if (is_policy_key(key)) result_.values.try_emplace(key, entry.value);
+      }
+    }
+    for (auto& [key, value] : result_.values) {
+      if (key == metadata::kCopyLimitsKey) {
+        edit_value<proto::CopyLimits>(value, [](auto& limits) { limits.set_is_paused(false); });
+      } else if (is_policy_key(key)) {
+        edit_value<proto::HostPolicy>(value, [&](auto& policy) {
+          policy.set_is_retiring(false);
+          if (!policy.is_draining()) return;
+          result_.report.add_draining_hosts(std::string(metadata::get_trailing_name(key)));
+        });
       }
     }
   }
@@ -140,12 +184,16 @@ class Rebuild {
     if (!source.has_record()) return;  // Its replicas are empty.
     std::optional<proto::MissingProof> missing_proof = scope_.find_missing_data_proof(source);
     remove_members(record, [&](const auto& member) { return has_tombstone(member); });
-    if (is_deleted(record, volume)) {
+    if (is_deleted_in_etcd(volume) || (!missing_proof && has_deletion_begun(volume))) {
+      for (const Remains::Replica& replica : volume.get_replicas()) add_tombstone(id, replica);
+      return result_.report.add_deleted_volumes(record.name());
+    }
+    if (has_nothing_to_recover(record, volume)) {
       return missing_proof ? result_.report.add_omitted_volumes(record.name())
                            : result_.report.add_deleted_volumes(record.name());
     }
     if (has_name(record)) {
-      record.set_name(fmt::format("{}.{:016x}", record.name().substr(0, kRenamedPrefixLength), id));
+      rename_volume(record);
       result_.report.add_renamed_volumes(record.name());
     }
     if (record.opened_epoch() != 0 && std::ssize(volume.get_replicas()) < kCopyCount) {
@@ -201,10 +249,32 @@ class Rebuild {
     return result_.values.contains(metadata::get_volume_name_key(record.name()));
   }
 
+  // Only the backup knows the volume, and etcd has continued the backup's history.
+  bool is_deleted_in_etcd(const Remains& volume) const {
+    const Revision revision = find_entry(etcd_, metadata::kLastDeletionKey).revision;
+    const VolumeId id(volume.get_newest_copy().record().id());
+    return volume.get_replicas().empty() && !etcd_.contains(metadata::get_volume_key(id)) &&
+           revision > backup_revision_ &&
+           metadata::get_generation(revision) == metadata::get_generation(backup_revision_);
+  }
+
+  // A proven record lacks at most one removal, so only the volume's deletion explains a second.
+  bool has_deletion_begun(const Remains& volume) const {
+    std::set<std::string> hosts;
+    for (const proto::Member& member : volume.get_newest_copy().record().members()) {
+      if (scope_.has_deletion_marker(member) || has_tombstone(member)) hosts.insert(member.host());
+    }
+    return hosts.size() > 1 && std::ssize(volume.get_replicas()) < kCopyCount;
+  }
+
   // A volume that has been attached has three replicas, and one that has not has no data.
-  bool is_deleted(const proto::VolumeRecord& record, const Remains& volume) const {
+  bool has_nothing_to_recover(const proto::VolumeRecord& record, const Remains& volume) const {
     if (!volume.get_replicas().empty()) return false;
-    if (record.opened_epoch() == 0) return has_name(record) || record.members_size() < kCopyCount;
+    const auto is_deleted = [&](const auto& member) { return scope_.has_deletion_marker(member); };
+    if (record.opened_epoch() == 0) {
+      return has_name(record) || record.members_size() < kCopyCount ||
+             std::ranges::any_of(record.members(), is_deleted);
+    }
     return std::ranges::count_if(record.members(), [&](const proto::Member& member) {
              return !scope_.has_store(member);
            }) < kCopyCount;
@@ -221,13 +291,17 @@ class Rebuild {
     for (const auto& [host, state] : volume.get_replicas()) {
       if (is_listed(*state)) commit_point = std::max(commit_point, state->commit_point());
     }
-    proto::Tombstone tombstone;
-    tombstone.set_volume_id(record.id());
-    for (const auto& [host, state] : volume.get_replicas()) {
-      if (is_listed(*state) || state->commit_point() > commit_point) continue;
-      result_.values[metadata::get_tombstone_key(*host, ReplicaId(state->id()))] =
-          metadata::encode_value(tombstone);
+    for (const Remains::Replica& replica : volume.get_replicas()) {
+      if (is_listed(*replica.state) || replica.state->commit_point() > commit_point) continue;
+      add_tombstone(VolumeId(record.id()), replica);
     }
+  }
+
+  void add_tombstone(VolumeId id, const Remains::Replica& replica) {
+    proto::Tombstone tombstone;
+    tombstone.set_volume_id(id.value());
+    result_.values[metadata::get_tombstone_key(*replica.host, ReplicaId(replica.state->id()))] =
+        metadata::encode_value(tombstone);
   }
 
   void add_keys(proto::VolumeRecord& record) {
@@ -255,6 +329,7 @@ class Rebuild {
   const Snapshot& etcd_;
   const Inventories& inventories_;
   const Declarations& declarations_;
+  const Revision backup_revision_;
   uint64_t last_generation_ = 0;
   SurveyScope scope_;
   std::map<VolumeId, Remains> volumes_;

@@ -7,6 +7,7 @@
 #include "metadata/keys.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
+#include "proto/copy_limits.pb.h"
 
 namespace remora::recovery {
 namespace {
@@ -110,7 +111,8 @@ TEST_F(RebuildTest, RemovesASingleDeletedMemberIfThreeOthersRemain) {
   EXPECT_EQ(get_record(1).members_size(), 3);
   EXPECT_EQ(get_record(1).members(1).host(), "host2");
   EXPECT_EQ(get_record(2).members_size(), 3);
-  EXPECT_EQ(get_record(3).members_size(), 5);
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));  // W22: volume 3.
+  EXPECT_TRUE(has_tombstone(3, 0));
 }
 
 TEST_F(RebuildTest, IgnoresAClaimOfAnOutdatedRecordWhateverItsRevision) {
@@ -307,6 +309,86 @@ TEST_F(PartialRebuildTest, VolumeThatMayHaveMovedToAbsentHostsIsNotReportedAsDel
   rebuild();
   EXPECT_THAT(result.report.omitted_volumes(), ElementsAre("db"));
   EXPECT_THAT(result.report.deleted_volumes(), ElementsAre());
+}
+
+// W22: the two markers may stem from removals, and the volume may live on the absent hosts.
+TEST_F(PartialRebuildTest, DeletionMarkersDoNotDeleteAnUnprovenVolume) {
+  add_replica(0, make_record(1, 10, {0, 1, 2, 3}));
+  for (const int index : {1, 2}) {
+    inventories[get_host_name(index)].add_deleted_replica_ids(get_replica_id(1, index));
+  }
+  lose_hosts({3, 4, 5});
+  rebuild();
+  EXPECT_EQ(get_record(1).members_size(), 4);
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  EXPECT_FALSE(has_tombstone(1, 0));
+}
+
+// W20: an unfinished recovery's keys have the low revisions of an empty etcd.
+TEST_F(PartialRebuildTest, RepetitionOfAnUnfinishedRecoveryKeepsTheNames) {
+  add_replica(0, make_record(2, 10));
+  add_replicas(make_detached_record(20, {1, 2, 3}));
+  rebuild();
+  for (const auto& [key, value] : result.values) etcd[key] = {key, value, 2};
+  rebuild();
+  EXPECT_EQ(get_record(1).name(), "db");
+  EXPECT_EQ(get_record(2).name(), "db.0000000000000002");
+}
+
+// W22.
+TEST_F(RebuildTest, DeletionMarkerShowsThatABackupPredatesTheFirstAttachment) {
+  proto::VersionedRecord unattached = make_record(1, 10);
+  unattached.mutable_record()->clear_attachment();
+  unattached.mutable_record()->set_opened_epoch(0);
+  add_keys(backup, unattached);
+  inventories["host0"].add_deleted_replica_ids(get_replica_id(1, 0));
+  rebuild();
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
+}
+
+// W22.
+TEST_F(RebuildTest, LaterDeletionInEtcdOutranksABackupWhoseStoresWereReplaced) {
+  add_keys(backup, make_record(1, 10));
+  for (auto& [host, inventory] : inventories) inventory.clear_store_ids();
+  etcd[metadata::kLastDeletionKey] = {metadata::kLastDeletionKey, "", 11};
+  rebuild();
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
+}
+
+// W24.
+TEST_F(RebuildTest, EndsRemovalsPausesAndGrantsUnlessEtcdWasIntact) {
+  const auto add_key = [](Snapshot& snapshot, const std::string& key, const auto& message) {
+    snapshot[key] = {key, metadata::encode_value(message), 5};
+  };
+  proto::HostPolicy drain;
+  drain.set_is_draining(true);
+  proto::HostPolicy removal = drain;
+  removal.set_is_retiring(true);
+  proto::CopyLimits limits;
+  limits.set_is_paused(true);
+  limits.set_host_bytes_per_second(kMiB);
+  proto::Generation generation;
+  generation.set_is_frozen(true);
+  generation.set_was_intact(true);
+  add_key(backup, metadata::get_host_policy_key("host0"), removal);
+  add_key(etcd, metadata::get_host_policy_key("host1"), removal);
+  add_key(etcd, metadata::kCopyLimitsKey, limits);
+  add_key(etcd, metadata::kGenerationKey, generation);
+  rebuild();
+  EXPECT_EQ(result.values.at(metadata::get_host_policy_key("host0")),
+            metadata::encode_value(drain));
+  EXPECT_FALSE(result.values.contains(metadata::kCopyLimitsKey));
+  EXPECT_FALSE(result.obsolete_keys.contains(metadata::kMaintenanceKey));
+
+  generation.set_was_intact(false);
+  add_key(etcd, metadata::kGenerationKey, generation);
+  rebuild();
+  limits.set_is_paused(false);
+  EXPECT_EQ(result.values.at(metadata::get_host_policy_key("host1")),
+            metadata::encode_value(drain));
+  EXPECT_EQ(result.values.at(metadata::kCopyLimitsKey), metadata::encode_value(limits));
+  EXPECT_TRUE(result.obsolete_keys.contains(metadata::kMaintenanceKey));
+  EXPECT_THAT(result.report.draining_hosts(), ElementsAre("host0", "host1"));
 }
 
 TEST_F(RebuildTest, ChoosesAGenerationAboveAnUnfinishedSeal) {

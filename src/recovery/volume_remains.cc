@@ -10,6 +10,13 @@
 namespace remora::recovery {
 namespace {
 
+// With a dot and the volume's id, a name has 63 characters.
+constexpr size_t kRenamedPrefixLength = 46;
+
+std::string get_rename_suffix(const proto::VolumeRecord& record) {
+  return fmt::format(".{:016x}", record.id());
+}
+
 // Members are not told of a detach, but they have its release.
 void apply_committed_detach(proto::VolumeRecord& record, const proto::Inventory::Replica& state) {
   const proto::Release& release = state.release();
@@ -45,6 +52,10 @@ void apply_claim(proto::VolumeRecord& record, const proto::VolumeRecord& claim) 
 
 }  // namespace
 
+void rename_volume(proto::VolumeRecord& record) {
+  record.set_name(record.name().substr(0, kRenamedPrefixLength) + get_rename_suffix(record));
+}
+
 void Remains::add_record(proto::VersionedRecord copy) {
   proto::VolumeRecord& record = *copy.mutable_record();
   // An unproven record keeps the rank of the copy from which it was made.
@@ -54,6 +65,7 @@ void Remains::add_record(proto::VersionedRecord copy) {
     record.clear_missing_proof();
   }
   size_bytes_ = std::max(size_bytes_, record.size_bytes());
+  if (record.name().ends_with(get_rename_suffix(record))) new_name_ = record.name();
   newest_ = merge_records(newest_, copy);
 }
 
@@ -72,6 +84,7 @@ bool Remains::is_record_sufficient() const {
 proto::VolumeRecord Remains::make_record() const {
   proto::VolumeRecord record = newest_.record();
   record.set_size_bytes(size_bytes_);
+  if (!new_name_.empty()) record.set_name(new_name_);
   return record;
 }
 

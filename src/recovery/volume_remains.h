@@ -8,6 +8,9 @@
 
 namespace remora::recovery {
 
+// Appends the volume's id to its name, which a newer volume has taken.
+void rename_volume(proto::VolumeRecord& record);
+
 class Remains {
  public:
   struct Replica {
@@ -32,6 +35,7 @@ class Remains {
  private:
   proto::VersionedRecord newest_;
   uint64_t size_bytes_ = 0;
+  std::string new_name_;  // From an earlier recovery, even an unfinished one.
   std::vector<Replica> replicas_;
 };
 

@@ -260,3 +260,17 @@ def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_pa
     guest.connect(uri)
     guest.write()
     guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_backup_of_an_older_etcd_does_not_replace_a_newer_one(cluster, tmp_path):
+    backup = tmp_path / "backup"
+    save_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    Volume(cluster, "db", MIB)
+    cluster.run(f"metadata backup {backup}")
+    content = backup.read_bytes()
+    cluster.kill("placement", *cluster.get_host_names())
+    restore_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    with pytest.raises(CommandError, match="is newer than etcd's records"):
+        cluster.run(f"metadata backup {backup} --overwrite")
+    assert backup.read_bytes() == content
