@@ -49,7 +49,11 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
 
 void OwnershipChecker::restore_attachment(const proto::Attachment& attachment) {
   const auto entry = attachments_.find(AttachmentId(attachment.id()));
-  if (entry == attachments_.end() || !entry->second.was_superseded) return;
+  if (entry == attachments_.end()) return;
+  const bool is_displaced_direct_successor =
+      attachment.id() == direct_successor_.attachment().id() &&
+      last_forced_epoch_ > Epoch(direct_successor_.reserved_epoch());
+  if (!entry->second.was_superseded && !is_displaced_direct_successor) return;
   entry->second.has_failed = false;
   entry->second.is_claim_undone = true;
 }

@@ -10,8 +10,15 @@ bool is_claim(const proto::VolumeRecord& record) {
   return record.has_attachment() && record.opened_epoch() < record.epoch();
 }
 
+// A successor opens its epoch before etcd shows it, so a claim may still name the source's.
+bool does_claim_follow(const proto::VolumeRecord& claim, const proto::VolumeRecord& record) {
+  return claim.opened_epoch() == record.opened_epoch() ||
+         (record.has_predecessor() && !record.ends().empty() &&
+          claim.opened_epoch() == record.ends().rbegin()->epoch());
+}
+
 void keep_latest_claim(const proto::VolumeRecord& record, proto::VersionedRecord& merged) {
-  if (is_claim(record) && record.opened_epoch() == merged.record().opened_epoch() &&
+  if (is_claim(record) && does_claim_follow(record, merged.record()) &&
       record.epoch() > std::max(merged.record().epoch(), merged.claim().epoch())) {
     *merged.mutable_claim() = record;
   }
