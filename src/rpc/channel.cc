@@ -45,7 +45,8 @@ class Channel::Connection final : public StreamHandler,
       call.timer_id = loop_.start_timer(
           loop_.get_time(), [this, id = call.request_id, status] { fail_call(id, status); });
     } else {
-      if (timeout != kNoTimeout) call.timer_id = start_timeout(call.request_id, timeout);
+      if (timeout != kNoTimeout)
+        call.timer_id = start_timeout(call.request_id, timeout, method.tolerates_queueing);
       if (stream_)
         write_frame(*stream_, {FrameKind::kRequest, method.id, call.request_id, request});
     }
@@ -66,8 +67,15 @@ class Channel::Connection final : public StreamHandler,
   }
 
  private:
-  EventLoop::TimerId start_timeout(RequestId request_id, Duration timeout) {
-    return loop_.start_timer(loop_.get_time() + timeout, [this, request_id, timeout] {
+  EventLoop::TimerId start_timeout(RequestId request_id, Duration timeout,
+                                   bool tolerates_queueing) {
+    return loop_.start_timer(loop_.get_time() + timeout, [=, this,
+                                                          answered_id = highest_answered_id_] {
+      if (tolerates_queueing && answered_id < highest_answered_id_ &&
+          highest_answered_id_ < request_id) {
+        calls_.at(request_id).timer_id = start_timeout(request_id, timeout, tolerates_queueing);
+        return;
+      }
       fail_call(request_id,
                 absl::DeadlineExceededError(fmt::format("no reply within {} ms", timeout / 1ms)));
     });
@@ -118,6 +126,7 @@ class Channel::Connection final : public StreamHandler,
     }
     const std::optional<Frame>& frame = *result;
     if (!frame) return false;
+    highest_answered_id_ = std::max(highest_answered_id_, frame->request_id);
     switch (frame->kind) {
       case FrameKind::kRequest:
         fail_all_calls("received a request instead of a reply");
@@ -184,6 +193,7 @@ class Channel::Connection final : public StreamHandler,
   std::unique_ptr<Stream> stream_;
   absl::flat_hash_map<RequestId, PendingCall> calls_;
   RequestId last_request_id_;
+  RequestId highest_answered_id_;
   Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
   int silent_intervals_ = 0;
   bool has_received_input_ = false;

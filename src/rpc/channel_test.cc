@@ -49,6 +49,23 @@ TEST_F(ChannelTest, TimeoutFailsOnlyThatCallAndIgnoresItsLateReply) {
   EXPECT_TRUE(results[1].status.ok());
 }
 
+// G3
+TEST_F(ChannelTest, HeartbeatTimesOutOnlyOnceTheQueueBeforeItHasStoppedAdvancing) {
+  server->add_raw_handler(kHeartbeat, [this](Payload, Responder responder) {
+    responders.push_back(std::move(responder));
+  });
+  for (int index = 0; index < 10; ++index) start_call(kAppend, "append");
+  start_call(kHeartbeat, "heartbeat", 50ms);
+  ASSERT_TRUE(wait_for_responders(11));
+  for (int index = 0; index < 10; ++index) {
+    responders[index].reply();
+    scheduler.run_for(30ms);
+  }
+  EXPECT_EQ(results.size(), 10);
+  scheduler.run_for(100ms);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(results.back().status));
+}
+
 TEST_F(ChannelTest, ConnectionFailureFailsCallsInOrderWithoutResending) {
   for (int index = 0; index < 100; ++index) start_call(kAppend, std::to_string(index), 10s);
   ASSERT_TRUE(wait_for_responders(100));

@@ -98,6 +98,9 @@ struct RawMethod {
   uint16_t id;
   const char* name;
   RoleSet roles;
+  // A call's timeout starts again while earlier calls are being answered, and no later one has
+  // been.
+  bool tolerates_queueing = false;
 };
 
 template <class Request, class Response>
@@ -107,7 +110,7 @@ struct Method : RawMethod {};
 // Host to host. Id 0 is reserved for the channel's keepalive.
 inline constexpr RawMethod kAppend{1, "append", kHosts};
 inline constexpr RawMethod kRead{2, "read", kHosts};
-inline constexpr Method<proto::HeartbeatRequest, proto::ReplicaReport> kHeartbeat{{3, "heartbeat", kHosts}};
+inline constexpr Method<proto::HeartbeatRequest, proto::ReplicaReport> kHeartbeat{{3, "heartbeat", kHosts, /*tolerates_queueing=*/true}};
 inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kReadTail{{4, "read tail", kHosts}};
 inline constexpr Method<proto::ForwardedReadRequest, proto::Empty> kForwardRead{{5, "forward read", kHosts}};
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kProbeReplica{{104, "probe replica", kHosts}};
