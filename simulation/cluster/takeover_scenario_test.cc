@@ -1,4 +1,6 @@
 // Takeovers that meet dead, restarted and rolled-back members, and prepared migrations.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -22,7 +24,35 @@ class TakeoverScenarioTest : public IdleClusterFixture {
     ASSERT_TRUE(simulation->run_for(20s));
     ASSERT_LT(volume->record.opened_epoch(), volume->record.epoch());
   }
+
+  void leave_last_write_only_on_absent_spare() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+    StorageSnapshot owner_snapshot = prepare_rollback(*owner);
+    StorageSnapshot peer_snapshot = prepare_rollback(*first_peer);
+    second_peer->get_process().crash();
+    ASSERT_TRUE(write_block(*owner));
+    spare->get_process().crash();
+    restart_from_snapshot(*owner, std::move(owner_snapshot));
+    restart_from_snapshot(*first_peer, std::move(peer_snapshot));
+    second_peer->start_daemon();
+  }
 };
+
+class AbandonedMemberTest : public TakeoverScenarioTest {
+ protected:
+  void TearDown() override {}
+};
+
+// An expected failure: known issue N2.
+TEST_P(AbandonedMemberTest, ReturningMemberBringsItsWriteBack) {
+  ASSERT_NO_FATAL_FAILURE(leave_last_write_only_on_absent_spare());
+  std::ignore = simulation->run_for(cluster->parameters.host_replacement_delay + 1min);
+  spare->start_daemon();
+  std::ignore = simulation->check_recovery();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation->get_result().violation, ""), "volume=volume0");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, AbandonedMemberTest, ::testing::Values(1));
 
 TEST_P(TakeoverScenarioTest, TwoHostsAreDestroyedWhileADeadMemberIsListed) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
@@ -91,6 +121,14 @@ TEST_P(TakeoverScenarioTest, TwoRolledBackMembersDoNotOutvoteAnAbsentOne) {
   restart_from_snapshot(*second_peer, std::move(second_snapshot));
   ASSERT_TRUE(simulation->run_for(2s));
   EXPECT_FALSE(run_command(Command::kForcedAttach, *spare));
+  check_recovery_after_healing();
+}
+
+// G15. This is why three intact full members wait for a silent spare after a power loss.
+TEST_P(TakeoverScenarioTest, ThreeRestartedMembersDoNotOutvoteAnAbsentSpare) {
+  ASSERT_NO_FATAL_FAILURE(leave_last_write_only_on_absent_spare());
+  ASSERT_TRUE(simulation->run_for(20s));
+  EXPECT_LT(volume->record.opened_epoch(), volume->record.epoch());
   check_recovery_after_healing();
 }
 

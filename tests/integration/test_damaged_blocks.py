@@ -27,11 +27,11 @@ def test_read_combines_members_that_are_damaged_in_different_blocks(cluster):
 
 
 @pytest.mark.sanitized
+@pytest.mark.cluster(nodes=3)  # A spare might still have the block.
 def test_read_of_a_block_fails_if_its_other_copies_are_on_lost_disks(cluster):
     """G26"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
-    guest.volume.wait_for_trimmed_spare()
     remote_hosts = guest.volume.get_remote_hosts()
     cluster.kill(*remote_hosts)
     corrupt_block(guest, "host0", 5)
@@ -44,3 +44,23 @@ def test_read_of_a_block_fails_if_its_other_copies_are_on_lost_disks(cluster):
     guest.write(5 * BLOCK_BYTES)
     guest.volume.wait_until_converged()
     guest.check_content()
+
+
+@pytest.mark.sanitized
+@pytest.mark.cluster(nodes=4, scrub_period=1, capacity="256MiB")
+def test_spare_repairs_its_damaged_block(cluster):
+    """P12"""
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    volume.wait_until_converged()
+    (spare,) = volume.get_hosts_without_copy()
+    absent_host, other_host = volume.get_remote_hosts()
+    cluster.kill(absent_host)
+    guest.write(0)
+    guest.write(BLOCK_BYTES)  # Tells the spare that the first write is committed.
+    cluster.run(f"dev pause host0 {other_host}")
+    corrupt_block(guest, spare, 0)
+    wait_until(lambda: volume.get_member(spare)["damaged_chunk_count"] == 1)
+    cluster.run(f"dev resume host0 {other_host}")
+    wait_until(lambda: volume.get_member(spare),
+               lambda member: member["is_reachable"] and member["damaged_chunk_count"] == 0)

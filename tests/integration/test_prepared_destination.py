@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.cluster import MIB
+from tests.support.cluster import MIB, CommandError
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
 from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import VhostUserClient
@@ -45,3 +45,13 @@ def test_migration_after_an_abandoned_preparation_needs_no_etcd(cluster):
     guest.write()
     cluster.run("dev resume etcd")
     guest.check_content()
+
+
+def test_second_unprepared_migration_needs_no_etcd(cluster):
+    """P5"""
+    volume = create_filled_guest(cluster, MIB).volume
+    first_host, second_host = volume.get_remote_hosts()
+    cluster.run("dev pause etcd")
+    volume.migrate(first_host)
+    with expect_bug("P5", CommandError):
+        volume.migrate(second_host)

@@ -1,6 +1,7 @@
 #include "replication/member/copy_throttle.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -61,6 +62,29 @@ class CopyThrottleTest : public testing::Test {
 
 TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
   EXPECT_NEAR(measure_steady_rate({}), 1000, 10);
+}
+
+// An expected failure: known issue P10.
+TEST_F(CopyThrottleTest, YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) {
+  const double rate = measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rate, 25), "rate");
+}
+
+// An expected failure: known issue P16.
+TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
+  // The device completes 64 MiB/s, and the fills keep 256 slices requested.
+  constexpr Duration kSliceTime = 2ms;
+  Instant queue_end_time = process.get_time();
+  std::function<void()> copy_slice = [&] {
+    throttle.acquire(128 * kKiB, {proto::FILL_PURPOSE_LOCALITY}, [&] {
+      queue_end_time = std::max(queue_end_time, process.get_time()) + kSliceTime;
+      process.start_timer(queue_end_time, throttle.track_store_request(copy_slice));
+    });
+  };
+  for (int index = 0; index < 256; ++index) copy_slice();
+  scheduler.run_for(2s);
+  const int64_t first_write_delay_ms = (queue_end_time - process.get_time()) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(first_write_delay_ms, 25), "first_write_delay_ms");
 }
 
 TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {

@@ -146,7 +146,10 @@ void FillTarget::start_attempt(PassIterator pass) {
   pass->source =
       order_.sources((pass->first_source_index + pass->attempt_count++) % order_.sources_size());
   pass->next_block = get_first_block(pass->claim.chunks.get_begin());
-  pass->source_coverage = SequenceSet(Sequence(1), kMaxSequence);
+  // A spare only replaces its damaged blocks. A trim may drop blocks, so it gains no coverage.
+  pass->is_repair_only = role_ == proto::ROLE_SPARE;
+  pass->source_coverage =
+      pass->is_repair_only ? SequenceSet() : SequenceSet(Sequence(1), kMaxSequence);
   pass->data_chunk_count = 0;
 }
 
@@ -169,8 +172,9 @@ void FillTarget::request_slice(PassIterator pass) {
   skipped_chunks.remove(chunks);
   *request.mutable_skipped_blocks() = encode_intervals(get_blocks(skipped_chunks));
   request.set_chunk_count(replica_.get_info().chunk_count);
-  *request.mutable_known_versions() =
-      encode_intervals(replica_.get_coverage().get_run(chunks.get_begin()).sequences);
+  *request.mutable_known_versions() = encode_intervals(
+      pass->is_repair_only ? SequenceSet(Sequence(1), kMaxSequence)
+                           : replica_.get_coverage().get_run(chunks.get_begin()).sequences);
   *request.mutable_damaged_blocks() = encode_intervals(find_damaged_blocks(*pass));
   host_.share_channel(pass->source, rpc::TrafficClass::kCopy)
       ->call_with_data(

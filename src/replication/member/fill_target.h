@@ -45,6 +45,7 @@ class FillTarget {
     SequenceSet source_coverage;  // What the source covered during every slice.
     uint64_t data_chunk_count = 0;
     std::optional<BlockRun> unreadable_block;  // At the source, in the current slice.
+    bool is_repair_only = false;
     bool needs_checkpoint = false;
   };
   using PassIterator = std::list<Pass>::iterator;

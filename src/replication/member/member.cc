@@ -190,11 +190,8 @@ void Member::handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Respo
   replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));
   // Once promoted, the replica's reports count toward removals, so a delayed trim must not apply.
   if (request.role() != proto::ROLE_SPARE) replica_.mark_promoted();
-  if (replica_.is_promoted()) {
-    fill_target_.set_order(request.fill(), request.role());
-  } else {
-    trim_spare(Sequence(request.trim_through()));
-  }
+  fill_target_.set_order(request.fill(), request.role());
+  if (!replica_.is_promoted()) trim_spare(Sequence(request.trim_through()));
   const Sequence confirm_through(request.confirm_through());
   if (request.confirm_boot_count() == context_.host.boot_count &&
       (replica_.get_coverage().get_complete_through() >= confirm_through ||

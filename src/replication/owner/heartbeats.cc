@@ -91,6 +91,10 @@ proto::HeartbeatRequest Heartbeats::make_request(const MemberLink& link) const {
   }
   if (link.is_spare()) {
     request.set_trim_through(get_complete_through().value());
+    if (link.session.report && link.session.report->is_damaged) {
+      *request.mutable_fill() = make_fill_order(link);
+      request.mutable_fill()->clear_through_sequence();
+    }
   } else if (link.is_streaming()) {
     *request.mutable_fill() = make_fill_order(link);
   }
@@ -140,7 +144,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   session.has_applied_ends = request.opened_epoch() == request.sender_epoch();
   // Only a request with a fill order shows that the member has durably stopped accepting trims.
   session.is_complete =
-      request.has_fill() && !report.is_damaged &&
+      request.has_fill() && request.role() != proto::ROLE_SPARE && !report.is_damaged &&
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
   link.is_nearly_full = report.is_nearly_full;
   session.report = std::move(report);
