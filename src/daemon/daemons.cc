@@ -253,8 +253,8 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   threads->start_threads([&](size_t index) { node->destroy_thread_state(index); });
   using enum Node::StartKind;
   node->start(is_planned_restart ? kPlannedRestart : kBoot, [&](const absl::Status& status) {
-    if (status.ok())
-      exporter.take_suspended();  // Closes the connections of attachments that have ended.
+    // Connections of an unknown volume continue only if a record has named their attachment.
+    if (status.ok()) exporter.close_suspended_connections(VolumeId());
     daemon->finish_start(status);
   });
   auto monitoring_server = start_monitoring(

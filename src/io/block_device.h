@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -55,6 +56,11 @@ struct ExportAddresses {
   std::string vhost_user_socket;
 };
 
+struct SuspendedAttachment {
+  VolumeId volume_id;  // Zero if unknown.
+  std::string state;   // A serialized AttachmentRestartState.
+};
+
 // One attachment's sockets. Destruction closes them and their connections; completions of requests
 // still in flight are then ignored.
 class Export {
@@ -66,6 +72,8 @@ class Export {
   virtual void handle_resize() {}
   // Call it before control returns to the event loop, which starts to serve the export.
   virtual void set_serial(const std::string& /*serial*/) {}
+  // A planned restart passes `attachment` on together with the connections.
+  virtual void set_suspended_attachment(const SuspendedAttachment& /*attachment*/) {}
 };
 
 // Of the libvirt domain for which an attachment's sockets are reserved.
@@ -83,6 +91,11 @@ class Exporter {
                                                                 BlockDevice& device) = 0;
   // The attachment need not have an export.
   virtual DomainState get_domain_state(AttachmentId /*id*/) const { return DomainState::kNone; }
+  // Those whose connections the previous daemon has passed on, and no export has continued yet.
+  virtual std::map<AttachmentId, SuspendedAttachment> list_suspended_attachments() const {
+    return {};
+  }
+  virtual void close_suspended_connections(VolumeId /*volume_id*/) {}
 };
 
 }  // namespace remora

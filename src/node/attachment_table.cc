@@ -12,6 +12,12 @@ namespace {
 
 constexpr Duration kSweepInterval = 5s;
 
+proto::AttachmentRestartState parse_restart_state(const SuspendedAttachment& suspended) {
+  proto::AttachmentRestartState state;
+  if (!state.ParseFromString(suspended.state)) state.Clear();
+  return state;
+}
+
 }  // namespace
 
 AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback<void()> on_loaded)
@@ -21,6 +27,15 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
       events_(host.loop, host.key_values),
       sweep_timer_(host.loop) {
   sweep_entries();
+}
+
+AttachmentTable::~AttachmentTable() {
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.guest_export) continue;
+    entry.guest_export->set_suspended_attachment(
+        {entry.attachment->get_volume_id(),
+         entry.attachment->make_restart_state().SerializeAsString()});
+  }
 }
 
 void AttachmentTable::handle_watch_update(const WatchUpdate& update) {
@@ -71,15 +86,8 @@ void AttachmentTable::load_volume(VolumeId id, ResultCallback<metadata::Versione
 
 void AttachmentTable::reconcile_volume(VolumeId id,
                                        const absl::StatusOr<metadata::VersionedVolume>& volume) {
-  if (volume.ok()) {
-    const proto::VolumeRecord& record = volume->record;
-    for (const proto::Attachment* named : metadata::list_attachments(record)) {
-      if (named->host() != host_.host_name) continue;
-      if (const auto attachment = open_attachment(*named, record); !attachment.ok()) {
-        spdlog::error("volume {}: {}", record.name(), attachment.status().ToString());
-      }
-    }
-  }
+  if (volume.ok()) open_attachments(volume->record);
+  if (absl::IsNotFound(volume.status())) exporter_.close_suspended_connections(id);
   for (auto& [attachment_id, entry] : entries_) {
     if (entry.attachment->get_volume_id() != id) continue;
     if (volume.ok()) {
@@ -88,6 +96,21 @@ void AttachmentTable::reconcile_volume(VolumeId id,
       entry.reporter->handle_record(volume->record);
     }
     if (absl::IsNotFound(volume.status())) entry.attachment->handle_volume_deletion();
+  }
+}
+
+void AttachmentTable::open_attachments(const proto::VolumeRecord& record) {
+  const VolumeId volume_id(record.id());
+  const auto open_if_local = [&](const proto::Attachment& identity) {
+    if (identity.host() != host_.host_name) return;
+    if (const auto attachment = open_attachment(identity, record); !attachment.ok()) {
+      spdlog::error("volume {}: {}", record.name(), attachment.status().ToString());
+      volumes_without_socket_.insert(volume_id);
+    }
+  };
+  for (const proto::Attachment* named : metadata::list_attachments(record)) open_if_local(*named);
+  for (const auto& [id, suspended] : exporter_.list_suspended_attachments()) {
+    if (suspended.volume_id == volume_id) open_if_local(parse_restart_state(suspended).identity());
   }
 }
 
@@ -115,10 +138,13 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
         std::bind_front(&Attachment::has_started, entry.attachment.get()));
     entry.device->set_limits(record.limits());
     entry.meter = std::make_unique<MeteredDevice>(host_.loop, *entry.device);
+    const auto suspended = exporter_.list_suspended_attachments();
     auto guest_export = exporter_.create_export(host_.loop, record.name(), id, *entry.meter);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
     entry.guest_export->set_serial(metadata::get_serial(record));
+    if (suspended.contains(id))
+      entry.attachment->restore_state(parse_restart_state(suspended.at(id)));
   }
   return entries_.emplace(id, std::move(entry)).first->second.attachment.get();
 }
@@ -224,6 +250,7 @@ void AttachmentTable::sweep_entries() {
     if (is_expired && entry.meter) erased_counters_.add_counters(entry.meter->get_counters());
     iterator = is_expired ? entries_.erase(iterator) : std::next(iterator);
   }
+  for (const VolumeId id : std::exchange(volumes_without_socket_, {})) refresh_volume(id);
   sweep_timer_.start(kSweepInterval, [this] { sweep_entries(); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "node/metered_device.h"
 #include "node/ownership_reporter.h"
@@ -16,6 +17,7 @@ class AttachmentTable {
  public:
   // `on_loaded` runs once every attachment that the records named at the start has its socket.
   AttachmentTable(HostContext& host, Exporter& exporter, Callback<void()> on_loaded);
+  ~AttachmentTable();
 
   // `update` has the changes of this host's attachment keys that concern this table's volumes.
   void handle_watch_update(const WatchUpdate& update);
@@ -72,6 +74,8 @@ class AttachmentTable {
   void refresh_volume(VolumeId id);
   void start_refresh(VolumeId id);
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
+  // Opens those that `record` names, and those with connections from the previous daemon.
+  void open_attachments(const proto::VolumeRecord& record);
   static void apply_settings(Entry& entry, const metadata::VersionedVolume& volume);
   void notify_if_loaded();
   void sweep_entries();
@@ -84,6 +88,7 @@ class AttachmentTable {
   GuestCounters erased_counters_;  // Of the entries that no longer exist.
   // Volumes whose record is being read, and whether it must then be read again.
   std::map<VolumeId, bool> refreshes_;
+  std::set<VolumeId> volumes_without_socket_;  // The next sweep refreshes them.
   Timer sweep_timer_;
   Lifetime lifetime_;
 };

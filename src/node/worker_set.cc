@@ -18,6 +18,11 @@ WorkerSet::WorkerSet(const WorkerContext& context, std::span<const NodeThread> t
     });
   };
   run_in_parallel(threads, start_worker, std::move(on_loaded));
+  for (const auto& [id, suspended] : context.exporter.list_suspended_attachments()) {
+    if (suspended.volume_id == VolumeId()) continue;
+    suspended_keys_[suspended.volume_id] =
+        metadata::get_attachment_key(context.control.host_name, suspended.volume_id);
+  }
   attachment_watch_ =
       context.control.key_values.watch(metadata::get_attachment_prefix(context.control.host_name),
                                        std::bind_front(&WorkerSet::handle_attachment_update, this));
@@ -99,6 +104,8 @@ size_t WorkerSet::assign_volume(VolumeId id) {
 
 void WorkerSet::handle_attachment_update(const WatchUpdate& update) {
   std::vector<WatchUpdate> updates(get_count(), {.is_snapshot = update.is_snapshot});
+  for (const auto& [id, key] : std::exchange(suspended_keys_, {}))
+    updates[assign_volume(id)].changes.push_back({.key = key});
   for (const KeyValue& change : update.changes) {
     const auto id = metadata::parse_trailing_id(change.key);
     if (!id) continue;

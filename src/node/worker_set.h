@@ -66,6 +66,8 @@ class WorkerSet {
   const size_t store_worker_count_;  // The first ones.
   HostStores stores_;
   std::map<VolumeId, Assignment> assignments_;
+  // The first snapshot also loads the volumes of the previous daemon's connections.
+  std::map<VolumeId, std::string> suspended_keys_;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> attachment_watch_;
 };

@@ -70,7 +70,8 @@ absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
 }
 
 SuspendedExport SocketExport::suspend_connections() {
-  SuspendedExport suspended{.vhost_connections = vhost_server_.suspend_sessions()};
+  SuspendedExport suspended{.vhost_connections = vhost_server_.suspend_sessions(),
+                            .attachment = attachment_};
   for (const nbd::Session::State& session : nbd_server_.suspend_sessions()) {
     // This class created the stream.
     SocketStream::State stream = static_cast<SocketStream&>(*session.stream).extract_state();

@@ -46,6 +46,9 @@ class SocketExport final : public Export, private vhost::Session::Keeper {
   size_t get_connection_count() const override;
   void handle_resize() override { vhost_server_.announce_size(); }
   void set_serial(const std::string& serial) override { context_.serial = serial; }
+  void set_suspended_attachment(const SuspendedAttachment& attachment) override {
+    attachment_ = attachment;
+  }
 
  private:
   absl::StatusOr<std::unique_ptr<Listener>> create_listener(
@@ -62,6 +65,7 @@ class SocketExport final : public Export, private vhost::Session::Keeper {
   std::atomic<size_t>& total_connection_count_;
   size_t added_connection_count_ = 0;
   Callback<void(SocketExport&)> on_destruction_;
+  SuspendedAttachment attachment_;
   ExportContext context_;
   StreamQuotas nbd_quotas_;
   nbd::Server nbd_server_;

@@ -47,6 +47,19 @@ DomainState SocketExporter::get_domain_state(AttachmentId id) const {
   return has_reserving_process(path) ? DomainState::kRunning : DomainState::kWithoutProcess;
 }
 
+std::map<AttachmentId, SuspendedAttachment> SocketExporter::list_suspended_attachments() const {
+  std::map<AttachmentId, SuspendedAttachment> attachments;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [id, suspended] : suspended_) attachments.emplace(id, suspended.attachment);
+  return attachments;
+}
+
+void SocketExporter::close_suspended_connections(VolumeId volume_id) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(suspended_,
+                [&](const auto& entry) { return entry.second.attachment.volume_id == volume_id; });
+}
+
 void SocketExporter::prepare_restart(Reactor& reactor, Callback<void()> done) {
   keeps_connections_ = true;
   release_page_tables(reactor, reactor.get_time() + kPageTableTimeout, std::move(done));

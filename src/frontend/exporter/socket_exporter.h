@@ -42,11 +42,13 @@ class SocketExporter final : public Exporter {
   }
 
   DomainState get_domain_state(AttachmentId id) const override;
+  std::map<AttachmentId, SuspendedAttachment> list_suspended_attachments() const override;
+  void close_suspended_connections(VolumeId volume_id) override;
 
  private:
   const std::string socket_directory_;
   KeeperChannel keeper_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   SuspendedExports suspended_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<bool> keeps_connections_ = false;

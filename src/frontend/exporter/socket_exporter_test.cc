@@ -157,9 +157,30 @@ TEST_F(SocketExporterTest, RestartDoesNotStartStoppedRings) {
   guest.synchronize();
   EXPECT_EQ(device.request_count, 0);
   EXPECT_THAT(device.guest_events, testing::ElementsAre(GuestEvent::kStarted, GuestEvent::kPaused,
-                                                        GuestEvent::kDisconnected));
+                                                        GuestEvent::kDisconnected,
+                                                        GuestEvent::kStarted, GuestEvent::kPaused));
   guest.start_rings();
   EXPECT_EQ(receive_guest_completion(), 0);
+}
+
+// G32.
+TEST_F(SocketExporterTest, RestartContinuesAPartialMessage) {
+  const auto socket = open_unix_connection(volume->get_addresses().vhost_user_socket).value();
+  const vhost::MessageHeader header{vhost::RequestType::kSetFeatures,
+                                    vhost::kFlagVersion | vhost::kFlagNeedsReply, sizeof(uint64_t)};
+  std::string request;
+  append_bytes(view_struct(header), request);
+  request.append(sizeof(uint64_t), '\0');
+  for (size_t offset = 0; offset < request.size(); ++offset) {
+    ASSERT_TRUE(
+        send_with_descriptors(socket.get(), view_text(request).subspan(offset, 1), {}).ok());
+    ASSERT_TRUE(run_until(*reactor, [&] { return volume->get_connection_count() == 1; }));
+    run_for(*reactor, 1ms);
+    restart_daemon();
+  }
+  vhost::MessageReader reader;
+  EXPECT_TRUE(
+      run_until(*reactor, [&] { return reader.read_message(socket.get()).value().has_value(); }));
 }
 
 TEST_F(SocketExporterTest, ConnectionsNeverPassToAnotherAttachment) {

@@ -72,6 +72,8 @@ absl::StatusOr<vhost::Message> decode_message(const MessageState& state,
 
 absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state,
                            DescriptorList& list) {
+  state.set_volume_id(suspended.attachment.volume_id.value());
+  state.set_attachment_state(suspended.attachment.state);
   for (auto& [features, stream] : suspended.nbd_connections) {
     proto::NbdConnectionState& connection = *state.add_nbd_connections();
     connection.set_socket_index(list.add_descriptor(share_descriptor(std::move(stream.socket))));
@@ -96,6 +98,12 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
     for (const vhost::Message& message : session.configuration) {
       encode_message(message, *connection.add_configuration(), list);
     }
+    connection.set_has_started_guest(session.has_started_guest);
+    if (const auto& [message, received_bytes] = session.partial_message; received_bytes > 0) {
+      encode_message(message, *connection.mutable_partial_message(), list);
+      connection.set_partial_message_received_bytes(received_bytes);
+      connection.set_partial_message_payload_bytes(message.header.payload_bytes);
+    }
     if (session.unanswered_request) {
       encode_message(*session.unanswered_request, *connection.mutable_unanswered_request(), list);
     }
@@ -105,7 +113,7 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
 
 absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
                                               DescriptorList& list) {
-  SuspendedExport suspended;
+  SuspendedExport suspended{.attachment = {VolumeId(state.volume_id()), state.attachment_state()}};
   for (const proto::NbdConnectionState& connection : state.nbd_connections()) {
     REMORA_ASSIGN_OR_RETURN(const auto shared, list.get_descriptor(connection.socket_index()));
     FileDescriptor socket(fcntl(shared->get(), F_DUPFD_CLOEXEC, 0));
@@ -129,6 +137,13 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
     REMORA_ASSIGN_OR_RETURN(session.socket, list.get_descriptor(connection.socket_index()));
     for (const MessageState& message : connection.configuration()) {
       REMORA_ASSIGN_OR_RETURN(session.configuration.emplace_back(), decode_message(message, list));
+    }
+    session.has_started_guest = connection.has_started_guest();
+    if (connection.has_partial_message()) {
+      auto& [message, received_bytes] = session.partial_message;
+      REMORA_ASSIGN_OR_RETURN(message, decode_message(connection.partial_message(), list));
+      message.header.payload_bytes = connection.partial_message_payload_bytes();
+      received_bytes = connection.partial_message_received_bytes();
     }
     if (connection.has_unanswered_request()) {
       REMORA_ASSIGN_OR_RETURN(session.unanswered_request,

@@ -18,6 +18,7 @@ struct SuspendedExport {
 
   std::vector<NbdConnection> nbd_connections;
   std::vector<vhost::Session::State> vhost_connections;
+  SuspendedAttachment attachment{};
 };
 
 using SuspendedExports = std::map<AttachmentId, SuspendedExport>;

@@ -285,6 +285,13 @@ void Backend::update_guest_state() {
   }
 }
 
+void Backend::restore_started_guest() {
+  if (has_started_guest()) return;
+  guest_state_ = GuestState::kRunning;
+  environment_.context.device.handle_guest_event(GuestEvent::kStarted);
+  update_guest_state();
+}
+
 void Backend::resume_queues() {
   const auto first = queues_.upper_bound(first_resumed_index_);
   for (auto entry = first; entry != queues_.end(); ++entry) entry->second.resume_if_blocked();

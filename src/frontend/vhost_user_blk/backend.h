@@ -26,6 +26,8 @@ class Backend {
 
   // Appends the reply's payload and descriptors to `reply`.
   absl::StatusOr<Outcome> handle_message(const Message& message, Message& reply);
+  // Call it after the saved configuration of a guest that had started, and may be paused.
+  void restore_started_guest();
   // Call it in each of the export's updates.
   void resume_queues();
   // Tells the client if the device's size differs from the one that it has read.
@@ -43,6 +45,7 @@ class Backend {
     return guest_state_ == GuestState::kRunning && !environment_.memory.is_logging() &&
            !is_guest_refused_;
   }
+  bool has_started_guest() const { return guest_state_ != GuestState::kNeverStarted; }
   bool has_inflight_region() const { return inflight_region_.has_value(); }
 
  private:

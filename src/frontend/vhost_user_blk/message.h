@@ -47,10 +47,21 @@ absl::Status send_message(int socket, const Message& message);
 // Assembles messages from a socket, without reading past the end of one.
 class MessageReader {
  public:
+  // The first `received_bytes` of `message`, including its header, are valid.
+  struct PartialMessage {
+    Message message;
+    size_t received_bytes = 0;
+  };
+
+  // The reader is not inside a message.
+  void continue_message(PartialMessage partial) {
+    message_ = std::move(partial.message);
+    received_bytes_ = partial.received_bytes;
+  }
+  PartialMessage get_partial_message() const { return {message_, received_bytes_}; }
   // Never blocks. Returns nothing while the message is incomplete, and kUnavailable once the peer
   // has closed the socket.
   absl::StatusOr<std::optional<Message>> read_message(int socket);
-  bool has_partial_message() const { return received_bytes_ > 0; }
 
  private:
   Message message_;

@@ -33,8 +33,9 @@ Session::~Session() {
 }
 
 std::optional<Session::State> Session::get_state() const {
-  if (!is_connected() || reader_.has_partial_message()) return std::nullopt;
-  return State{socket_, configuration_.list_messages(), deferred_message_};
+  if (!is_connected()) return std::nullopt;
+  return State{socket_, configuration_.list_messages(), deferred_message_,
+               reader_.get_partial_message(), backend_->has_started_guest()};
 }
 
 const FileDescriptor* Session::get_request_socket() const {
@@ -47,6 +48,8 @@ absl::Status Session::restore_state(State state) {
     REMORA_RETURN_IF_ERROR(apply_message(message, unsent_reply).status());
     backend_->reset_announced_size();
   }
+  if (state.has_started_guest) backend_->restore_started_guest();
+  reader_.continue_message(std::move(state.partial_message));
   if (!state.unanswered_request) return absl::OkStatus();
   return answer_message(*std::move(state.unanswered_request));
 }

@@ -18,6 +18,8 @@ class Session final : private Reactor::DescriptorHandler {
     SharedDescriptor socket;
     std::vector<Message> configuration;
     std::optional<Message> unanswered_request;
+    MessageReader::PartialMessage partial_message{};
+    bool has_started_guest = false;
   };
 
   // Another process, which continues a connection if this one is killed.
@@ -34,7 +36,7 @@ class Session final : private Reactor::DescriptorHandler {
   Session(Reactor& reactor, ExportContext& context, Keeper* keeper, State state);
   ~Session() override;
 
-  // Returns nothing if the connection is closed, or is inside a message. The session must be
+  // Returns nothing if the connection is closed. The session must be
   // destroyed before the state is used.
   std::optional<State> get_state() const;
 

@@ -79,6 +79,22 @@ void Attachment::check_resumed_guest() {
     facts_.is_return_requested = true;
 }
 
+proto::AttachmentRestartState Attachment::make_restart_state() const {
+  proto::AttachmentRestartState state;
+  *state.mutable_identity() = identity_;
+  if (!is_ended() && facts_.last_handover.attachment().id() == identity_.id())
+    *state.mutable_received_handover() = facts_.last_handover;
+  state.set_was_paused_as_owner(was_paused_as_owner_);
+  state.set_is_return_requested(facts_.is_return_requested);
+  return state;
+}
+
+void Attachment::restore_state(const proto::AttachmentRestartState& state) {
+  facts_.last_handover = state.received_handover();
+  was_paused_as_owner_ = state.was_paused_as_owner();
+  facts_.is_return_requested = state.is_return_requested();
+}
+
 void Attachment::set_state(State state) {
   REMORA_CHECK(is_transition_allowed(facts_.state, state));
   facts_.state = state;

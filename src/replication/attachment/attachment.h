@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "proto/restart.pb.h"
 #include "replication/attachment/attachment_state.h"
 #include "replication/attachment/forwarding_reader.h"
 #include "replication/attachment/guest_queue.h"
@@ -55,6 +56,10 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void await_serving(StatusCallback done);
   // Runs `done` once the record shows a switchover that has begun, or at once if none has.
   void await_switchover(StatusCallback done);
+
+  proto::AttachmentRestartState make_restart_state() const;
+  // Call it after the connections have resumed, and before the first reconcile().
+  void restore_state(const proto::AttachmentRestartState& state);
 
   const proto::Attachment& get_identity() const { return identity_; }
   VolumeId get_volume_id() const { return volume_id_; }

@@ -1,0 +1,13 @@
+# G32: a planned restart drops a connection after DISC, or inside a handshake or message
+
+**Found by** an independent model tester of the frontends.
+
+**Symptom.** Writes that preceded `NBD_CMD_DISC` failed in a reload, as did an NBD handshake and a half-sent vhost-user message.
+
+**Cause.** The restart state could not describe these states.
+
+**Fix.** It has the handshake's flags and the received part of a message. DISC was already in the unread input.
+
+**Cost.** A connection is still closed inside the payload of an invalid NBD write, because the received part has been discarded.
+
+**Tests.** `test_nbd_*` in `tests/integration/test_restart_state.py`, and `SocketExporterTest.RestartContinuesAPartialMessage`.
