@@ -31,6 +31,15 @@ run_pytest() {
   REMORA_BUILD_DIRECTORY="build/$1" /usr/bin/python3 -m pytest -n "$worker_count" "${@:2}"
 }
 
+# build_release COMMIT
+build_release() {
+  local directory="build/releases/$1"
+  mkdir -p "$directory"
+  git archive "$1" | tar --extract --directory "$directory"
+  cmake -S "$directory" --preset release --log-level=WARNING >/dev/null
+  nice -n 19 cmake --build "$directory/build/release" -- --quiet remora
+}
+
 run_lint_stage() {
   list_files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
   list_files '*.sh' .ci/run | xargs shellcheck
@@ -43,7 +52,7 @@ run_unit_stage() {
 }
 
 run_integration_stage() {
-  run_pytest release tests/integration
+  run_pytest release tests/integration --ignore tests/integration/test_upgrade.py
 }
 
 run_package_stage() {
@@ -53,6 +62,16 @@ run_package_stage() {
 run_qemu_stage() {
   scripts/build_guest.sh
   run_pytest release tests/qemu
+}
+
+run_upgrade_stage() {
+  # journal/release-commits.md lists these.
+  local previous_format_commit=0203682 same_format_commit=ee7859a
+  build_release "$previous_format_commit"
+  build_release "$same_format_commit"
+  export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$previous_format_commit/build/release/remora"
+  export REMORA_COMPATIBLE_PROGRAM="$PWD/build/releases/$same_format_commit/build/release/remora"
+  run_pytest release tests/integration/test_upgrade.py
 }
 
 run_simulator_stage() {

@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 # clusters, which leaves the cores to the compilers of the last two.
 readonly lanes=(
   "lint unit integration faults"
-  "package qemu model"
+  "package qemu upgrade model"
   "asan simulator"
   "tsan fuzz tidy"
 )
@@ -21,6 +21,7 @@ declare -rA release_targets=(
   [faults]=remora
   [package]="remora remora-bench"
   [qemu]=remora
+  [upgrade]="remora remora-bench"
   [tidy]=all
   [simulator]=remora-sim
 )

@@ -1,4 +1,4 @@
-"""The switch from a release with another wire format. See "Upgrade test" in CONTRIBUTING.md."""
+"""Upgrades of a loaded cluster from earlier releases. See "Upgrade test" in CONTRIBUTING.md."""
 
 import os
 import shutil
@@ -16,10 +16,9 @@ from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 PREVIOUS_PROGRAM = os.environ.get("REMORA_PREVIOUS_PROGRAM")
+COMPATIBLE_PROGRAM = os.environ.get("REMORA_COMPATIBLE_PROGRAM")
 REFUSAL_MESSAGE = "incompatible version of remora"
 HOSTS = [f"host{index}" for index in range(5)]
-
-pytestmark = pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="REMORA_PREVIOUS_PROGRAM is not set")
 
 
 def install_program(program, directory):
@@ -30,10 +29,11 @@ def install_program(program, directory):
 
 
 @pytest.fixture
-def cluster():
-    """Runs the previous release."""
+def cluster(old_program):
+    if not old_program:
+        pytest.skip("the `upgrade` stage builds the earlier releases")
     with tempfile.TemporaryDirectory(prefix="remora-test-") as directory:
-        install_program(Path(PREVIOUS_PROGRAM), Path(directory))
+        install_program(Path(old_program), Path(directory))
         previous_cluster = Cluster(Path(directory, "cluster"), Path(directory, "remora"))
         previous_cluster.start(f"--nodes {len(HOSTS)} --replacement-delay 3600")
         yield previous_cluster
@@ -88,6 +88,26 @@ def switch_one_host_late(cluster):
     cluster.restart("host0")
 
 
+def switch_one_at_a_time(cluster, names):
+    """After each restart, a volume migrates between the first and the last host in both ways."""
+    guest = create_filled_guest(cluster, name="mobile")
+    for name in names:
+        cluster.restart(name)
+        wait_until(lambda: cluster.run("status"), lambda status: status["health"] == "ok")
+        guest.connect(guest.volume.prepare_migration(HOSTS[-1]))
+        guest.write()
+        guest.connect(guest.volume.migrate(HOSTS[0]))
+        guest.check_content()
+
+
+def switch_hosts_first(cluster):
+    switch_one_at_a_time(cluster, [*HOSTS, "placement"])
+
+
+def switch_placement_first(cluster):
+    switch_one_at_a_time(cluster, ["placement", *reversed(HOSTS)])
+
+
 @contextmanager
 def run_checked_loads(cluster, state_directory):
     """Loads a volume through each frontend on two hosts. No connection may close."""
@@ -110,8 +130,11 @@ def run_checked_loads(cluster, state_directory):
         guest.verify()
 
 
-@pytest.mark.parametrize("switch_daemons", [
-    switch_by_restart, switch_by_reload, switch_one_host_early, switch_one_host_late])
+@pytest.mark.parametrize("old_program, switch_daemons", [
+    *((PREVIOUS_PROGRAM, switch) for switch in (switch_by_restart, switch_by_reload,
+                                                switch_one_host_early, switch_one_host_late)),
+    (COMPATIBLE_PROGRAM, switch_hosts_first), (COMPATIBLE_PROGRAM, switch_placement_first)],
+    ids=lambda value: getattr(value, "__name__", "old"))
 def test_guests_stay_connected_and_no_request_fails(cluster, tmp_path, switch_daemons):
     guest = create_filled_guest(cluster)
     with run_checked_loads(cluster, tmp_path):
