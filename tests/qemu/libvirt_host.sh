@@ -28,6 +28,12 @@ mkdir "$directory"/{bin,drivers,state}
 mount --bind --mkdir "$directory/state" /run/libvirt/qemu
 sed -i "s|libvirt-hook|& --pid-directory $directory/state|" /etc/libvirt/hooks/qemu.d/remora
 ln -s "$remora" "$directory/bin/remora"
+cat >"$directory/bin/virsh" <<END
+#!/bin/sh
+shift # The hook's --connect.
+exec /usr/bin/virsh --connect "qemu+unix:///system?socket=$directory/libvirt-sock" "\$@"
+END
+chmod +x "$directory/bin/virsh"
 
 groupadd --force --system libvirt-qemu
 groupadd --non-unique --gid "$qemu_group_id" test-guest

@@ -15,7 +15,8 @@ bool has_vm(const Entry& entry) {
   return entry.connection_count() > 0 || entry.domain().is_running();
 }
 
-// False if the entry is absent, and true if its host has not answered.
+}  // namespace
+
 bool may_have_vm(const Entry& entry) {
   return has_vm(entry) ||
          (!entry.host().empty() && !(entry.has_connection_count() && entry.has_domain()));
@@ -30,8 +31,6 @@ absl::Status complete_migration(PlacementClient& client, const std::string& volu
   request.set_requires_preparation(true);
   return client.call_idempotent(rpc::kMigrateVolume, request).status();
 }
-
-}  // namespace
 
 absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& client,
                                                           const std::string& volume) {

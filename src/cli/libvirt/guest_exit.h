@@ -16,6 +16,11 @@ namespace remora::cli {
 
 absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& client,
                                                           const std::string& volume);
+// False if the entry is absent, and true if its host has not answered.
+bool may_have_vm(const proto::VolumeAttachments::Entry& entry);
+// Fails unless `destination` is prepared, or is the owner.
+absl::Status complete_migration(PlacementClient& client, const std::string& volume,
+                                const std::string& destination);
 // `domain_uuid` authorizes a detach from another host than this one.
 absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
                               const std::string& host, const std::string& domain_uuid = "");

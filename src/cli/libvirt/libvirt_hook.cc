@@ -7,6 +7,8 @@
 #include <iterator>
 #include <thread>
 
+#include "cli/libvirt/background_process.h"
+#include "cli/libvirt/domain_metadata.h"
 #include "cli/libvirt/domain_release.h"
 #include "cli/libvirt/guest_exit.h"
 #include "cli/libvirt/hook_user.h"
@@ -22,6 +24,9 @@ namespace {
 namespace fs = std::filesystem;
 
 using Deadline = std::chrono::steady_clock::time_point;
+using enum LibvirtLinks::IncomingMark;
+
+constexpr const char* kDefinitionDirectory = "/etc/libvirt/qemu";
 
 absl::StatusOr<std::string> load_host_name(const fs::path& cluster_directory) {
   REMORA_ASSIGN_OR_RETURN(const auto config, load_node_config(cluster_directory / "node.toml"));
@@ -83,16 +88,22 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
 // An offline migration also leaves the mark, but no VM on another host.
 absl::StatusOr<bool> is_migrating_here(const fs::path& cluster_directory, const std::string& host,
                                        const LibvirtDomain& domain) {
-  REMORA_ASSIGN_OR_RETURN(auto client, PlacementClient::create(cluster_directory));
-  REMORA_ASSIGN_OR_RETURN(const auto attachments,
-                          list_attachments(client, *domain.volumes.begin()));
-  return attachments.has_owner() && attachments.owner().host() != host;
+  std::atomic<bool> has_source = false;
+  const auto check_source = [&](PlacementClient& client,
+                                const std::string& volume) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    if (!attachments.has_owner() || attachments.owner().host() == host) return absl::OkStatus();
+    has_source = true;
+    return check_sender_is_owner(domain, volume, attachments);
+  };
+  REMORA_RETURN_IF_ERROR(run_for_each_volume(cluster_directory, domain.volumes, check_source));
+  return has_source.load();
 }
 
 absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
-                            const LibvirtLinks& links, Duration start_timeout) {
+                            const LibvirtLinks& links, bool has_incoming_mark,
+                            Duration start_timeout) {
   REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
-  const bool has_incoming_mark = links.has_recent_incoming_mark();
   const Deadline start_time = Deadline::clock::now();
   for (const std::string& volume : domain.volumes)
     REMORA_RETURN_IF_ERROR(links.claim_volume(volume));
@@ -106,6 +117,7 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   if (is_migration)
     return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration, start_time);
   links.remove_incoming_mark();
+  if (has_incoming_mark) REMORA_RETURN_IF_ERROR(links.mark_incoming(kWithoutSource));
   return link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
                       start_time + start_timeout);
 }
@@ -140,11 +152,17 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
                              });
 }
 
-// Catches a start right after `virsh migrate --offline` of a running domain, which `prepare` cannot
-// tell from a live migration. The new guest's first write would take the running one's disks.
+// Only QEMU's arguments prove whether `prepare` was right to take this for a migration or a start.
 absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLinks& links) {
   const std::vector<Process> processes = find_incoming_qemu_processes(domain.uuid);
-  if (!links.remove_incoming_mark() || !processes.empty()) {
+  const LibvirtLinks::IncomingMark mark = links.remove_incoming_mark();
+  if (mark == kWithoutSource && !processes.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is not attached to the migration's source: that instance of domain "
+                    "{} was fenced; destroy it",
+                    *domain.volumes.begin(), domain.name));
+  }
+  if (mark != kWithSource || !processes.empty()) {
     return watch_guest_start(processes, domain.vhost_user_sockets);
   }
   return absl::FailedPreconditionError(
@@ -163,18 +181,53 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
   return host.status();
 }
 
+// Runs in the background, since libvirt has no hook at the end of a start or incoming migration.
+absl::Status follow_domain_start(const fs::path& cluster_directory,
+                                 const LibvirtHookArguments& arguments, const LibvirtDomain& domain,
+                                 const LibvirtLinks& links, const Process& qemu) {
+  const bool is_incoming =
+      arguments.operation == "started" && !find_incoming_qemu_processes(domain.uuid).empty();
+  REMORA_ASSIGN_OR_RETURN(const bool is_running, wait_for_domain_start(domain, qemu));
+  while (!write_domain_metadata(domain, links).ok()) {
+    if (qemu.wait_for_exit(1s)) return absl::OkStatus();
+  }
+  if (!is_incoming || !is_running || domain.vhost_user_sockets.size() == domain.volumes.size())
+    return absl::OkStatus();
+  // NBD does not show that the guest runs, and the source may die or resume instead of releasing.
+  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
+  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+  return run_for_each_volume(
+      cluster_directory, domain.volumes, [&](PlacementClient& client, const std::string& volume) {
+        return qemu.wait_for_exit(0s) ? absl::OkStatus() : complete_migration(client, volume, host);
+      });
+}
+
 absl::Status run_operation(const fs::path& cluster_directory,
                            const LibvirtHookArguments& arguments) {
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
-  const LibvirtLinks links(arguments.link_directory, domain.uuid,
-                           fmt::format("{}/{}.pid", arguments.pid_directory, domain.name));
+  const std::string pid_path = fmt::format("{}/{}.pid", arguments.pid_directory, domain.name);
+  const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
+  std::error_code ignored;  // The time is then the minimum.
+  const fs::file_time_type definition_time =
+      fs::last_write_time(fs::path(kDefinitionDirectory) / (domain.name + ".xml"), ignored);
+  if (const auto qemu = Process::find(pid_path).value_or(std::nullopt);
+      qemu && !domain.volumes.empty() &&
+      (arguments.operation == "started" || arguments.operation == "record")) {
+    REMORA_RETURN_IF_ERROR(start_background_process([&, &process = *qemu] {
+      follow_domain_start(cluster_directory, arguments, domain, links, process).IgnoreError();
+    }));
+  }
+  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
+
   if (arguments.operation == "release") return release_domain(cluster_directory, domain, links);
   if (domain.volumes.empty()) return absl::OkStatus();
   // libvirt runs no `release` if it fails between `migrate` and `prepare`, so this only marks.
-  if (arguments.operation == "migrate") return links.mark_incoming();
+  if (arguments.operation == "migrate") return links.mark_incoming(kWithSource);
   if (arguments.operation == "prepare") {
-    return prepare_domain(cluster_directory, domain, links, arguments.start_timeout);
+    // An offline migration writes the domain's definition after its `migrate`.
+    return prepare_domain(cluster_directory, domain, links,
+                          links.has_recent_incoming_mark(definition_time), arguments.start_timeout);
   }
   if (arguments.operation == "record") {
     return record_domain(cluster_directory, domain, links, arguments.start_timeout);
@@ -186,7 +239,6 @@ absl::Status run_operation(const fs::path& cluster_directory,
 
 CommandResult run_libvirt_hook(const fs::path& cluster_directory,
                                const LibvirtHookArguments& arguments) {
-  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
   REMORA_RETURN_IF_ERROR(run_operation(cluster_directory, arguments));
   return Output{.json = Json::object()};
 }

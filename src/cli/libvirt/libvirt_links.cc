@@ -131,19 +131,23 @@ fs::path LibvirtLinks::get_release_path(const std::string& volume) const {
   return directory_ / (".release-" + volume);
 }
 
-absl::Status LibvirtLinks::mark_incoming() const {
+absl::Status LibvirtLinks::mark_incoming(IncomingMark mark) const {
   create_searchable_directory(directory_);
   remove_incoming_mark();
-  return create_file(get_mark_path(), "");
+  return create_file(get_mark_path(), mark == IncomingMark::kWithSource ? "" : "no source");
 }
 
-bool LibvirtLinks::has_recent_incoming_mark() const {
-  return fs::exists(get_mark_path()) &&
+bool LibvirtLinks::has_recent_incoming_mark(fs::file_time_type min_time) const {
+  return fs::exists(get_mark_path()) && fs::last_write_time(get_mark_path()) >= min_time &&
          fs::file_time_type::clock::now() - fs::last_write_time(get_mark_path()) <
              kIncomingMarkLifetime;
 }
 
-bool LibvirtLinks::remove_incoming_mark() const { return fs::remove(get_mark_path()); }
+LibvirtLinks::IncomingMark LibvirtLinks::remove_incoming_mark() const {
+  const bool has_source = read_file(get_mark_path()).value_or("").empty();
+  if (!fs::remove(get_mark_path())) return IncomingMark::kAbsent;
+  return has_source ? IncomingMark::kWithSource : IncomingMark::kWithoutSource;
+}
 
 fs::path LibvirtLinks::get_mark_path() const { return directory_ / (".incoming-" + domain_uuid_); }
 

@@ -53,11 +53,11 @@ class LibvirtLinks {
   std::optional<FileDescriptor> lock_pending_release(const std::string& volume) const;
   void remove_pending_release(const std::string& volume) const;
 
-  absl::Status mark_incoming() const;
-  // Ignores a mark that is too old to belong to the current libvirt call.
-  bool has_recent_incoming_mark() const;
-  // Returns true if the mark existed.
-  bool remove_incoming_mark() const;
+  enum class IncomingMark : uint8_t { kAbsent, kWithSource, kWithoutSource };
+  absl::Status mark_incoming(IncomingMark mark) const;
+  // Ignores a mark that is too old to belong to the current libvirt call, or precedes `min_time`.
+  bool has_recent_incoming_mark(std::filesystem::file_time_type min_time) const;
+  IncomingMark remove_incoming_mark() const;
 
  private:
   std::filesystem::path get_mark_path() const;

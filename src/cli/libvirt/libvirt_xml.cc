@@ -62,7 +62,21 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
       domain.vhost_user_sockets.push_back(link_directory / relative_path);
     }
   }
+  const std::string metadata_query =
+      fmt::format("/domain/metadata/*[namespace-uri()='{}']/*", kMetadataNamespace);
+  for (const pugi::xpath_node& entry : document.select_nodes(metadata_query.c_str())) {
+    domain.attachment_ids[entry.node().attribute("volume").value()] =
+        entry.node().attribute("id").as_ullong();
+  }
   return domain;
+}
+
+std::string format_metadata(const AttachmentIds& attachment_ids) {
+  std::string elements;
+  for (const auto& [volume, id] : attachment_ids) {
+    elements += fmt::format("<attachment volume='{}' id='{:#x}'/>", volume, id);
+  }
+  return "<attachments>" + elements + "</attachments>";
 }
 
 }  // namespace remora::cli

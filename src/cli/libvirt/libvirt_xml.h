@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,15 +15,23 @@ namespace remora::cli {
 inline constexpr const char* kNbdLinkName = "nbd";
 inline constexpr const char* kVhostUserLinkName = "vhost-user";
 
+inline constexpr const char* kMetadataNamespace = "urn:remora:attachments";
+
+using AttachmentIds = std::map<std::string, uint64_t>;  // By volume name.
+
 struct LibvirtDomain {
   std::string name;
   std::string uuid;  // Safe as a file name.
   std::set<std::string> volumes;
   std::vector<std::filesystem::path> vhost_user_sockets;
+  AttachmentIds attachment_ids;  // From the metadata, which may be absent.
 };
 
 // Fails if a disk has any other socket inside `link_directory`, or two disks use one volume.
 absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
                                                    const std::filesystem::path& link_directory);
+
+// Returns the element for `virsh metadata`, which adds kMetadataNamespace.
+std::string format_metadata(const AttachmentIds& attachment_ids);
 
 }  // namespace remora::cli

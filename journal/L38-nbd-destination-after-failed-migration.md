@@ -1,0 +1,18 @@
+# L38, W13: an NBD destination that runs without its volume
+
+**Found by** independent model testers of clients and of guests. When the reply to libvirt's last phase is lost, both
+instances run. The source wrote, and the destination's first write then took the volume (L38). If the source's host died
+before its hook, the destination's reads waited without end (W13). If both QEMUs died at once, the volume stayed
+attached (W13).
+
+**Cause.** Only a write or the source's hook switched an NBD volume over. In the last case, each hook passed the volume
+to a host whose VM had exited since it asked.
+
+**Fix.** The destination's background process completes the migration once libvirt says that the domain runs. The hook
+completes only a migration that is still prepared. After it has passed a volume on, it detaches it if that host has
+released the domain meanwhile.
+
+**Remains.** The source of L38 can still write until the next poll, for about 250 ms.
+
+**Tests.** `test_volumes_follow_a_running_destination_without_the_release_of_the_source` and
+`test_volume_returns_to_no_source_that_has_released_its_domain`.

@@ -1,0 +1,62 @@
+#include "cli/libvirt/domain_metadata.h"
+
+#include <absl/strings/match.h>
+#include <fmt/core.h>
+
+#include "cli/libvirt/guest_exit.h"
+#include "os/subprocess.h"
+
+namespace remora::cli {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kVirshTimeout = 60s;
+
+absl::StatusOr<std::string> run_virsh(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {"env", "LC_ALL=C", "virsh", "--connect=qemu:///system"});
+  return run_subprocess(arguments, kVirshTimeout);
+}
+
+}  // namespace
+
+// Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
+absl::StatusOr<bool> wait_for_domain_start(const LibvirtDomain& domain, const Process& qemu) {
+  do {
+    const std::string state = run_virsh({"domstate", "--reason", domain.uuid}).value_or("");
+    const bool is_starting =
+        absl::StrContains(state, "(migrating)") || absl::StrContains(state, "(starting up)");
+    if (!state.empty() && !is_starting && !qemu.wait_for_exit(0s))
+      return state.starts_with("running");
+  } while (!qemu.wait_for_exit(kPollInterval));
+  return absl::AbortedError("the domain's QEMU has exited");
+}
+
+absl::Status write_domain_metadata(const LibvirtDomain& domain, const LibvirtLinks& links) {
+  AttachmentIds ids;
+  for (const std::string& volume : domain.volumes) ids[volume] = links.get_attachment_id(volume);
+  return run_virsh({"metadata", domain.uuid, kMetadataNamespace, "--live", "--key=remora", "--set",
+                    format_metadata(ids)})
+      .status();
+}
+
+absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
+                                   const proto::VolumeAttachments& attachments) {
+  // A host of 0.4.0 answers without a report of the domain, and does not update the metadata.
+  const auto& owner = attachments.owner();
+  if (!domain.attachment_ids.contains(volume) ||
+      (owner.has_connection_count() && !owner.has_domain())) {
+    return absl::OkStatus();
+  }
+  const uint64_t id = domain.attachment_ids.at(volume);
+  // Right after a migration, the metadata still names its source.
+  if (id == owner.attachment_id() ||
+      (id == attachments.source().attachment_id() && !may_have_vm(attachments.source()))) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "volume {} is attached to host {}, and the instance of domain {} with attachment_id={:#x} "
+      "was fenced; destroy it, or run remora-activate if it runs on that host",
+      volume, owner.host(), domain.name, id));
+}
+
+}  // namespace remora::cli

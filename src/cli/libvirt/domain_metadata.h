@@ -1,0 +1,21 @@
+// Two instances of a domain have the same UUID. So each names its attachments in the metadata of
+// its live XML, which libvirt sends to the destination of a migration.
+#pragma once
+
+#include "cli/libvirt/libvirt_links.h"
+#include "cli/libvirt/libvirt_xml.h"
+#include "os/process.h"
+#include "proto/attachments.pb.h"
+
+namespace remora::cli {
+
+// These two run virsh, which needs root, and blocks while libvirt waits for a hook.
+// Waits for the end of the domain's start or incoming migration. Returns whether its CPUs run.
+absl::StatusOr<bool> wait_for_domain_start(const LibvirtDomain& domain, const Process& qemu);
+absl::Status write_domain_metadata(const LibvirtDomain& domain, const LibvirtLinks& links);
+
+// Fails if the metadata shows that the instance which sent `domain` does not own the volume.
+absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
+                                   const proto::VolumeAttachments& attachments);
+
+}  // namespace remora::cli
