@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "metadata/keys.h"
 #include "metadata/report_digest.h"
+#include "proto/attachments.pb.h"
 #include "proto/copy_limits.pb.h"
 #include "simulation/hosts/host_reports.h"
 
@@ -88,6 +89,9 @@ void SimulatedHost::add_handlers() {
       });
   server_.add_handler(rpc::kLimitStoreCopies, [](const auto&, rpc::Responder responder) {
     responder.reply(proto::StoreCopyActivity());
+  });
+  server_.add_handler(rpc::kCountConnections, [](const auto&, rpc::Responder responder) {
+    responder.reply(proto::CountConnectionsResponse());
   });
   server_.add_handler(rpc::kAwaitSwitchover, [this](const auto& request, rpc::Responder responder) {
     SimulatedOwner* owner = find_owner(VolumeId(request.volume_id()));

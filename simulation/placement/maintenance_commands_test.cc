@@ -222,5 +222,53 @@ TEST_F(MaintenanceTest, PlanFollowsASwitchoverThatIsNotRecordedYet) {
   EXPECT_THAT(call(rpc::kPlanMaintenance, request)->batches(0).moves(), IsEmpty());
 }
 
+// W34.
+TEST_F(MaintenanceTest, PlanFollowsADirectHandoverThatIsNotRecordedYet) {
+  start_cluster();
+  get_store().get_options().watch_lag = {1s, 1s};
+  ASSERT_TRUE(call_on_volume(rpc::kMigrateVolume, "db", "host1").ok());
+  proto::PlanMaintenanceRequest request;
+  request.add_hosts("host1");
+  EXPECT_THAT(call(rpc::kPlanMaintenance, request)->batches(0).moves(), SizeIs(1));
+}
+
+// W16.
+TEST_F(MaintenanceTest, MigrationInFlightBlocksAGrantAndARemoval) {
+  start_cluster();
+  hosts.at("host4").process.pause();
+  rpc::Channel channel(client.process, "placement",
+                       [this] { return client.network.connect("placement0:1", "placement"); });
+  proto::MigrateVolumeRequest request;
+  request.set_name("db");
+  request.set_host("host4");
+  channel.call(rpc::kMigrateVolume, request, 50s, [](const auto&) {});
+  scheduler.run_for(100ms);
+  EXPECT_EQ(request_grant("host4"), "a command is moving it to this host");
+  ASSERT_EQ(describe_reply(call_on_host(rpc::kRemoveHost, "host4")),
+            "a command is moving it to this host");
+  EXPECT_FALSE(get_status().hosts(4).is_safe_to_reboot());
+  scheduler.run_for(20s);
+  EXPECT_TRUE(call_on_host(rpc::kRemoveHost, "host4", true)->is_ready());
+}
+
+// W16.
+TEST_F(MaintenanceTest, RetiringHostReceivesNoGuest) {
+  start_cluster();
+  ASSERT_FALSE(call_on_host(rpc::kRemoveHost, "host1")->is_ready());
+  EXPECT_THAT(call_on_volume(rpc::kMigrateVolume, "db", "host1").status().ToString(),
+              HasSubstr("is being removed"));
+}
+
+TEST_F(MaintenanceTest, RepeatedCommandKeepsTheMaxDowntime) {
+  start_cluster();
+  proto::StartMaintenanceRequest request = make_request("host1");
+  request.set_max_downtime_seconds(7200);
+  ASSERT_TRUE(call(rpc::kStartMaintenance, request)->is_ready());
+  ASSERT_EQ(request_grant("host1"), "granted");
+  const auto record =
+      metadata::decode_value<proto::MaintenanceRecord>(etcd.read(metadata::kMaintenanceKey));
+  EXPECT_EQ(record->entries(0).max_downtime_seconds(), 7200);
+}
+
 }  // namespace
 }  // namespace remora::placement

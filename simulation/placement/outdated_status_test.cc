@@ -44,5 +44,21 @@ TEST_F(OutdatedStatusTest, DrainWithOnlyABlockedVolumeHasNoEstimate) {
   EXPECT_FALSE(progress.has_remaining_seconds());
 }
 
+// W15.
+TEST_F(OutdatedStatusTest, GrantIsUnsafeWhileTheOwnerCannotReachTheSpare) {
+  add_hosts(4);
+  add_guest("db", "host0");
+  scheduler.run_for(1s);
+  proto::StartMaintenanceRequest request;
+  request.set_host("host1");
+  ASSERT_TRUE(call(rpc::kStartMaintenance, request)->is_ready());
+  EXPECT_TRUE(get_status().hosts(1).is_safe_to_reboot());
+  isolated_hosts.insert(list_hosts("db", proto::ROLE_SPARE).at(0));
+  scheduler.run_for(3s);
+  EXPECT_FALSE(get_status().hosts(1).is_safe_to_reboot());
+  EXPECT_THAT(get_status().conditions(),
+              Contains(Property(&proto::Condition::code, "maintenance_unsafe")));
+}
+
 }  // namespace
 }  // namespace remora::placement

@@ -50,6 +50,7 @@ class Leader {
   HostTable hosts_;
   HostMonitor monitor_;
   VolumeCatalog catalog_;
+  ArrivalTracker arrivals_;
   Context context_;
   Reconciler reconciler_;
   Balancer balancer_;

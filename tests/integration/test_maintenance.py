@@ -188,3 +188,19 @@ def test_grants_keep_the_quorum_of_etcd_and_a_placement_instance():
             deployment.kill(name)
             wait_until(lambda: message in describe_refusal(cluster, "host0"))
         assert cluster.run("host maintenance host0 --allow-control-plane-outage")["is_ready"]
+
+
+@pytest.mark.parametrize("outcome", ["source_exits", "destination_writes"])
+def test_grant_waits_while_a_source_can_resume(cluster, outcome):
+    """W17, W11."""
+    guest = create_filled_guest(cluster)
+    source_handle = guest.handle
+    guest.connect(guest.volume.migrate(guest.volume.get_remote_hosts()[0]))
+    guest.volume.wait_until_converged()
+    with pytest.raises(CommandError, match="source can still resume"):
+        cluster.run("host maintenance host0 --timeout 3")
+    if outcome == "source_exits":
+        source_handle.shutdown()
+    else:
+        guest.write(0, MIB)
+    assert cluster.run("host maintenance host0")["is_ready"]

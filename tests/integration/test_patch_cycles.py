@@ -186,3 +186,37 @@ def test_resumption_starts_with_the_host_that_has_a_grant(cluster):
     state_path.write_text(state)
     assert cluster.get_host("host2")["maintenance"] == "granted"
     assert run_cycle(cluster, "--resume --timeout 60")["host_count"] == 2
+
+
+def test_second_cycle_waits_for_the_host_of_another(cluster):
+    """W19."""
+    with pytest.raises(CommandError, match="host1 failed"):
+        run_cycle(cluster, "host1", "false")
+    other_state = f"--state {cluster.directory}/other.json"
+    with pytest.raises(CommandError, match="another patch cycle holds it"):
+        run_cycle(cluster, f"host1 {other_state} --timeout 1")
+    assert cluster.get_host("host1")["maintenance"] == "granted"
+    run_cycle(cluster, "--resume")
+    run_cycle(cluster, f"--resume {other_state}")
+    assert cluster.get_host("host1")["maintenance"] is None
+
+
+def test_cycle_keeps_the_grant_and_the_drain_of_an_operator(cluster):
+    """W19."""
+    cluster.run("volume create db --size 4MiB --host host1")
+    cluster.run("volume attach db --host host1")
+    run_cycle(cluster, "host2 --drain", "remora host drain host2")
+    assert cluster.get_host("host2")["is_draining"]
+    run_cycle(cluster, "host1", MIGRATE_SCRIPT + "remora host maintenance host1")
+    host = cluster.get_host("host1")
+    assert (host["maintenance"], host["attached_volumes"]) == ("granted", [])
+
+
+def test_resumes_a_cycle_of_the_previous_release(cluster):
+    cluster.run("host maintenance host1")
+    (cluster.directory / "patch-state.json").write_text(json.dumps({
+        "drains_hosts": False, "max_batch_size": 0, "max_volumes_per_host": 0, "pending_hosts": [],
+        "started_hosts": ["host1"], "rebooted_hosts": [], "finished_host_count": 0,
+        "drained_hosts": [], "return_hosts": {}, "batch_count": 0, "move_count": 0}))
+    assert run_cycle(cluster, "--resume")["host_count"] == 1
+    assert cluster.get_host("host1")["maintenance"] is None

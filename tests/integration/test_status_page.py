@@ -217,3 +217,14 @@ def test_dates_search_and_title_are_not_misleading(cluster, browser):
         Object.defineProperty(document, 'hidden', {value: true});
         document.dispatchEvent(new Event('visibilitychange', {bubbles: true}));""")
     assert browser.title == "remora"
+
+
+@pytest.mark.cluster(replacement_delay=1)
+def test_names_a_dead_owner_after_the_repair(cluster, browser):
+    """W33."""
+    volume = create_filled_guest(cluster).volume
+    cluster.kill("host0")
+    volume.wait_for_status(lambda status: "host0" not in status["replica_hosts"], "the repair")
+    assert "host host0, is down" in cluster.run("status")["volumes_at_risk"][0]["reason"]
+    browser.get(f"{get_http_url(cluster, 'placement')}/#volume=db")
+    wait_for_text(browser, "#volume", "host host0, is down")

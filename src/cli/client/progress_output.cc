@@ -29,6 +29,9 @@ std::string format_volume_reasons(const VolumeReasons& reasons, uint32_t total_c
 }
 
 std::string format_blockers(const proto::HostReadiness& readiness) {
+  if (readiness.is_held_by_other_cycle()) {
+    return "\n  another patch cycle holds it; if that was abandoned, run `host maintenance --end`";
+  }
   const std::string& risk = readiness.control_plane_risk();
   return (risk.empty() ? "" : "\n  " + risk + " (--allow-control-plane-outage overrides this)") +
          format_volume_reasons(readiness.blocking_volumes(), readiness.blocking_volume_count());

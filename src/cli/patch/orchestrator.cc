@@ -162,6 +162,12 @@ void Orchestrator::plan_return_moves() {
           !host_statuses_.contains(host) || host_statuses_.at(host).is_draining()) {
         continue;
       }
+      if (host_statuses_.at(host).maintenance() != proto::MAINTENANCE_STATE_NONE) {
+        environment_.report_progress(
+            fmt::format("{}: someone else keeps it in maintenance, so volume {} stays on {}", host,
+                        volume, source));
+        continue;
+      }
       return_sources_.insert(source);
       moves_[source][volume] = host;
     }
@@ -242,6 +248,7 @@ void Orchestrator::await_grant(const std::string& host, StatusCallback done) {
   for (const std::string& address : client_.get_endpoints()) {
     request.add_placement_endpoints(address);
   }
+  request.set_cycle_id(state_.cycle_id);
   request.set_allows_control_plane_outage(options_.allows_control_plane_outage);
   poll_leader(rpc::kStartMaintenance, request, make_readiness_describer("must not go down yet"),
               start_evacuation_wait(host, std::move(done)));
@@ -261,6 +268,7 @@ void Orchestrator::reboot_host(const std::string& host, StatusCallback done) {
 void Orchestrator::end_maintenance(const std::string& host, StatusCallback done) {
   proto::NamedHostRequest request;
   request.set_host(host);
+  request.set_cycle_id(state_.cycle_id);
   poll_leader(rpc::kEndMaintenance, request,
               make_readiness_describer("not yet up with all its copies complete"),
               start_wait(host, std::move(done)));
@@ -279,6 +287,7 @@ void Orchestrator::set_draining(const std::string& host, bool is_draining, Statu
   proto::SetHostDrainingRequest request;
   request.set_host(host);
   request.set_is_draining(is_draining);
+  request.set_cycle_id(state_.cycle_id);
   client_.call_idempotent(
       rpc::kSetHostDraining, request,
       [done = std::move(done)](const auto& response) mutable { done(response.status()); });
@@ -313,10 +322,14 @@ void Orchestrator::poll_leader(const rpc::Method<Request, Response>& method, con
       environment_.report_progress(wait.host + ": " + *reason);
       wait.next_report_time = now + kReportInterval;
     }
-    if constexpr (requires { request.is_repeated(); }) request.set_is_repeated(true);
+    bool is_recorded = true;
+    if constexpr (requires { request.is_repeated(); }) {
+      is_recorded = !response->is_held_by_other_cycle();
+      request.set_is_repeated(is_recorded);
+    }
     const Instant poll_time = now + get_poll_interval(now - wait.start_time);
     const std::string host = wait.host;
-    const bool checks_guests = now >= wait.next_guest_check_time;
+    const bool checks_guests = is_recorded && now >= wait.next_guest_check_time;
     auto poll_again = [=, this, wait = std::move(wait)](const absl::Status& status = {}) mutable {
       if (!status.ok()) return wait.done(status);
       if (checks_guests) wait.next_guest_check_time = loop_.get_time() + kGuestCheckInterval;

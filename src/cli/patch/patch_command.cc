@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
+#include <random>
+
 #include "cli/client/maintenance_commands.h"
 #include "cli/patch/hook_environment.h"
 #include "network/tls_network.h"
@@ -26,6 +28,8 @@ absl::StatusOr<PatchState> create_state(PlacementClient& client, const HostArgum
       .max_batch_size = arguments.max_batch_size,
       .max_volumes_per_host = arguments.max_volumes_per_host,
       .pending_hosts = {arguments.planned_hosts.begin(), arguments.planned_hosts.end()}};
+  std::random_device device;
+  state.cycle_id = std::uniform_int_distribution<uint64_t>(1)(device);
   if (arguments.patches_all_hosts) {
     REMORA_ASSIGN_OR_RETURN(const auto response, client.list_hosts(""));
     for (const proto::HostStatus& host : response.hosts()) state.pending_hosts.insert(host.name());

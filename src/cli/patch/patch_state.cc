@@ -13,7 +13,7 @@ namespace remora::cli {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchState, drains_hosts, max_batch_size, max_volumes_per_host,
                                    pending_hosts, started_hosts, rebooted_hosts,
                                    finished_host_count, drained_hosts, return_hosts, batch_count,
-                                   move_count)
+                                   move_count, cycle_id)
 
 HostSet PatchState::list_unfinished_hosts() const {
   HostSet hosts = pending_hosts;
@@ -33,7 +33,9 @@ absl::Status PatchState::skip_host(const std::string& host) {
 absl::StatusOr<PatchState> load_patch_state(const std::filesystem::path& path) {
   REMORA_ASSIGN_OR_RETURN(const std::string content, read_file(path));
   try {
-    return nlohmann::json::parse(content).get<PatchState>();
+    nlohmann::json json = nlohmann::json::parse(content);
+    json.emplace("cycle_id", 0);
+    return json.get<PatchState>();
   } catch (const nlohmann::json::exception& error) {
     return absl::InvalidArgumentError(
         fmt::format("state file {} is malformed: {}", path.string(), error.what()));

@@ -30,6 +30,9 @@ struct PatchState {
   Destinations return_hosts{};
   size_t batch_count = 0;
   size_t move_count = 0;
+  // Identifies the cycle as the holder of its grants and drains. It is zero in a state file of
+  // version 0.4.0, whose grants and drains are recorded as an operator's.
+  uint64_t cycle_id = 0;
 
   HostSet list_unfinished_hosts() const;
   // Omits `host` from the rest of the cycle. Fails unless it is unfinished.

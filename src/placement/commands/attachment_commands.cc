@@ -64,6 +64,7 @@ void AttachmentCommands::attach_on_host(const VersionedVolume& volume,
   attach.set_transfer_id(request.transfer_id());
   attach.set_is_forced(request.is_forced());
   if (request.has_vm()) *attach.mutable_vm() = request.vm();
+  done = context_.arrivals.track_until_done(host.name, request.name(), deadline, std::move(done));
   done = reread_before(context_, id, reconciler_.suspend_until_done(id, std::move(done)));
   end_internal_attachment(context_, volume.record,
                           [this, attach, deadline, host = request.host(), record = volume.record,

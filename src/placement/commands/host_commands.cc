@@ -2,7 +2,9 @@
 
 #include "metadata/keys.h"
 #include "placement/commands/ownership_table.h"
+#include "placement/commands/resumable_guests.h"
 #include "placement/health/cluster_status.h"
+#include "placement/health/maintenance_check.h"
 #include "placement/health/volume_reasons.h"
 #include "placement/state/continuation.h"
 
@@ -31,65 +33,118 @@ proto::HostReadiness make_ready_result() {
 }  // namespace
 
 void HostCommands::set_draining(const proto::SetHostDrainingRequest& request,
-                                ResultCallback<proto::Empty> done) {
-  auto write = [this, is_draining = request.is_draining()](const HostView* host,
-                                                           ResultCallback<proto::Empty> done) {
-    write_policy(host->name, make_policy(is_draining, is_draining && host->is_retiring),
-                 [done = std::move(done)](const absl::Status& status) mutable {
-                   status.ok() ? done(proto::Empty()) : done(status);
-                 });
+                                const CommandLimits& limits, ResultCallback<proto::Empty> done) {
+  const auto change = [request](proto::HostPolicy& policy) {
+    if (request.cycle_id() != 0 && policy.is_draining() && policy.cycle_id() != request.cycle_id())
+      return;
+    policy = make_policy(request.is_draining(), request.is_draining() && policy.is_retiring());
+    if (request.is_draining()) policy.set_cycle_id(request.cycle_id());
+  };
+  auto write = [this, change, deadline = limits.deadline](const HostView* host, auto done) {
+    change_policy(host->name, deadline, change, std::move(done));
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), write));
 }
 
-void HostCommands::write_policy(const std::string& host, const proto::HostPolicy& policy,
-                                StatusCallback done) {
-  auto merge_policy = [this, host, policy](const TransactionResult& result, StatusCallback done) {
-    context_.monitor.merge_policy(host, {policy, result.revision});
-    done(absl::OkStatus());
+void HostCommands::change_policy(const std::string& host, CommandDeadline deadline,
+                                 const std::function<void(proto::HostPolicy&)>& change,
+                                 ResultCallback<proto::Empty> done) {
+  auto swap_policy = [=, this](VersionedPolicy policy, ResultCallback<proto::Empty> done) {
+    change(policy.record);
+    auto merge_policy = [this, host, policy](Revision revision, ResultCallback<proto::Empty> done) {
+      context_.monitor.merge_policy(host, {policy.record, revision});
+      done(proto::Empty());
+    };
+    execute_if_unchanged(
+        host, policy.revision, deadline,
+        {.puts = {{metadata::get_host_policy_key(host), metadata::encode_value(policy.record)}}},
+        on_success(std::move(done), merge_policy));
   };
-  context_.store.execute(
-      {.puts = {{metadata::get_host_policy_key(host), metadata::encode_value(policy)}}},
-      lifetime_.guard(on_success(std::move(done), merge_policy)));
+  read_policy(host, on_success(std::move(done), swap_policy));
 }
 
-void HostCommands::remove_host(const proto::NamedHostRequest& request, ReadinessReply done) {
-  context_.monitor.refresh_host(request.host(), [this, request, done = std::move(done)](
+void HostCommands::read_policy(const std::string& host, ResultCallback<VersionedPolicy> done) {
+  const auto decode_policy = [](const KeyValue& value, ResultCallback<VersionedPolicy> done) {
+    done(VersionedPolicy{
+        metadata::decode_value<proto::HostPolicy>(value).value_or(proto::HostPolicy()),
+        value.revision});
+  };
+  context_.store.read(metadata::get_host_policy_key(host),
+                      lifetime_.guard(on_success(std::move(done), decode_policy)));
+}
+
+void HostCommands::execute_if_unchanged(const std::string& host, Revision revision,
+                                        CommandDeadline deadline, Transaction transaction,
+                                        ResultCallback<Revision> done) {
+  if (absl::Status status = deadline.check(); !status.ok()) return done(status);
+  transaction.conditions.push_back({metadata::get_host_policy_key(host), revision});
+  const auto check_result = [host](const TransactionResult& result, ResultCallback<Revision> done) {
+    if (result.is_applied) return done(result.revision);
+    done(absl::UnavailableError(fmt::format("another command has changed host '{}'", host)));
+  };
+  context_.store.execute(std::move(transaction),
+                         lifetime_.guard(on_success(std::move(done), check_result)));
+}
+
+void HostCommands::remove_host(const proto::NamedHostRequest& request, const CommandLimits& limits,
+                               ReadinessReply done) {
+  context_.monitor.refresh_host(request.host(), [this, request, deadline = limits.deadline,
+                                                 done = std::move(done)](
                                                     absl::StatusOr<const HostView*> found) mutable {
     const HostView& host = context_.hosts.get_host(request.host());
     if (absl::IsNotFound(found.status()) && host.is_retiring) return done(make_ready_result());
     if (!found.ok()) return done(found.status());
-    if (request.is_repeated()) {
-      if (host.is_retiring) return unregister_if_empty(host, std::move(done));
-      return done(absl::AbortedError(fmt::format("host '{}' was undrained", host.name)));
-    }
-    write_policy(host.name, make_policy(true, true),
-                 [this, &host, done = std::move(done)](const absl::Status& status) mutable {
-                   status.ok() ? unregister_if_empty(host, std::move(done)) : done(status);
-                 });
+    const auto unregister_host = [this, &host, deadline](const VersionedPolicy& policy,
+                                                         ReadinessReply done) {
+      if (!policy.record.is_retiring()) {
+        return done(absl::AbortedError(fmt::format("host '{}' was undrained", host.name)));
+      }
+      unregister_if_empty(host, policy.revision, deadline, std::move(done));
+    };
+    const auto check_policy = [this, &host, unregister_host](const proto::Empty&,
+                                                             ReadinessReply done) {
+      read_policy(host.name, on_success(std::move(done), unregister_host));
+    };
+    if (request.is_repeated()) return check_policy({}, std::move(done));
+    change_policy(
+        host.name, deadline, [](proto::HostPolicy& policy) { policy = make_policy(true, true); },
+        on_success(std::move(done), check_policy));
   });
 }
 
-// The policy and the tombstones stay. If the host's daemon ever starts again, it therefore deletes
-// its old replicas and receives no new one.
-void HostCommands::unregister_if_empty(const HostView& host, ReadinessReply done) {
+proto::HostReadiness HostCommands::check_removal(const HostView& host) const {
   proto::HostReadiness readiness;
+  readiness.set_is_ready(progress_.is_drained(host));
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     const std::string reason = progress_.get_drain_wait_reason(*record, host);
     add_blocking_volume(readiness, record->name(),
                         reason.empty() ? "its replica is being replaced" : reason);
   }
-  if (readiness.blocking_volume_count() != 0 || progress_.count_replicas(host) != 0) {
-    return done(readiness);
-  }
-  maintenance_.erase_entry(
-      host.name, [this, &host, done = std::move(done)](const absl::Status& status) mutable {
-        if (!status.ok()) return done(status);
-        context_.store.execute(
-            {.deletes = {metadata::get_host_key(host.name)}},
-            lifetime_.guard(on_success(std::move(done), [](const auto& /*result*/, auto done) {
-              done(make_ready_result());
-            })));
+  add_arriving_volumes(context_, host, readiness);
+  return readiness;
+}
+
+// The policy and the tombstones stay. If the host's daemon ever starts again, it therefore deletes
+// its old replicas and receives no new one.
+void HostCommands::unregister_if_empty(const HostView& host, Revision policy_revision,
+                                       CommandDeadline deadline, ReadinessReply done) {
+  if (const auto readiness = check_removal(host); !readiness.is_ready()) return done(readiness);
+  const auto delete_record = [=, this, &host](ReadinessReply done, const absl::Status& status) {
+    if (!status.ok()) return done(status);
+    // An abort may have returned a volume meanwhile.
+    if (const auto readiness = check_removal(host); !readiness.is_ready()) return done(readiness);
+    execute_if_unchanged(
+        host.name, policy_revision, deadline, {.deletes = {metadata::get_host_key(host.name)}},
+        on_success(std::move(done), [](Revision, auto done) { done(make_ready_result()); }));
+  };
+  check_resumable_guests(
+      context_, host, [=, this, &host, done = std::move(done)](const auto& readiness) mutable {
+        if (!readiness.is_ready()) return done(readiness);
+        maintenance_.release_entry(
+            host.name, /*cycle_id=*/0, deadline,
+            [delete_record, done = std::move(done)](const absl::Status& status) mutable {
+              delete_record(std::move(done), status);
+            });
       });
 }
 

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "placement/commands/command_limits.h"
 #include "placement/commands/volume_ranking.h"
 #include "placement/control/context.h"
 #include "placement/control/maintenance_registry.h"
@@ -23,9 +24,9 @@ class HostCommands {
         progress_(context, reconciler),
         etcd_probe_(context.loop, context.store) {}
 
-  void set_draining(const proto::SetHostDrainingRequest& request,
+  void set_draining(const proto::SetHostDrainingRequest& request, const CommandLimits& limits,
                     ResultCallback<proto::Empty> done);
-  void remove_host(const proto::NamedHostRequest& request,
+  void remove_host(const proto::NamedHostRequest& request, const CommandLimits& limits,
                    ResultCallback<proto::HostReadiness> done);
   void discard_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
     forward_request(rpc::kDiscardStore, request, std::move(done));
@@ -43,6 +44,8 @@ class HostCommands {
                           ResultCallback<proto::ClusterStatus> done);
 
  private:
+  using VersionedPolicy = metadata::Versioned<proto::HostPolicy>;
+
   static constexpr Duration kStoreCommandTimeout = 60s;
 
   void forward_request(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
@@ -53,8 +56,19 @@ class HostCommands {
     };
     context_.monitor.refresh_host(request.host(), on_success(std::move(done), call_host));
   }
-  void write_policy(const std::string& host, const proto::HostPolicy& policy, StatusCallback done);
-  void unregister_if_empty(const HostView& host, ResultCallback<proto::HostReadiness> done);
+  // Also writes an unchanged policy, so that no delayed swap of an earlier command can be applied
+  // afterwards.
+  void change_policy(const std::string& host, CommandDeadline deadline,
+                     const std::function<void(proto::HostPolicy&)>& change,
+                     ResultCallback<proto::Empty> done);
+  // Passes a default policy with revision zero if the host has none.
+  void read_policy(const std::string& host, ResultCallback<VersionedPolicy> done);
+  // Fails with kUnavailable after `deadline`, or if the host's policy no longer has `revision`.
+  void execute_if_unchanged(const std::string& host, Revision revision, CommandDeadline deadline,
+                            Transaction transaction, ResultCallback<Revision> done);
+  proto::HostReadiness check_removal(const HostView& host) const;
+  void unregister_if_empty(const HostView& host, Revision policy_revision, CommandDeadline deadline,
+                           ResultCallback<proto::HostReadiness> done);
   void describe_hosts(std::vector<std::string> names, bool awaits_reports,
                       ResultCallback<proto::ListHostsResponse> done);
   void describe_cluster(const absl::Status& etcd_status, ResultCallback<proto::ClusterStatus> done);

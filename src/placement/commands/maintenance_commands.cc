@@ -1,6 +1,7 @@
 #include "placement/commands/maintenance_commands.h"
 
 #include "placement/commands/attachment_commands.h"
+#include "placement/commands/resumable_guests.h"
 #include "placement/health/maintenance_check.h"
 #include "placement/planning/maintenance_planner.h"
 #include "placement/state/continuation.h"
@@ -13,6 +14,36 @@ constexpr size_t kHostsPerSlice = 8;
 
 absl::Status make_ended_error(const std::string& host) {
   return absl::AbortedError(fmt::format("the maintenance of host '{}' was ended", host));
+}
+
+// A `cycle_id` of zero stands for the operators.
+bool is_held_by(const MaintenanceRegistry::Entry& entry, uint64_t cycle_id) {
+  return entry && (cycle_id == 0 ? !entry->ends_with_cycle() : entry->cycle_id() == cycle_id);
+}
+
+// Fails with kAlreadyExists if `request` is from a patch cycle, and another one holds `entry`.
+absl::Status add_holder(const proto::StartMaintenanceRequest& request,
+                        MaintenanceRegistry::Entry& entry) {
+  const uint64_t cycle_id = request.cycle_id();
+  if (request.is_repeated()) {
+    return is_held_by(entry, cycle_id) ? absl::OkStatus() : make_ended_error(request.host());
+  }
+  if (!entry) {
+    entry.emplace().set_state(proto::MAINTENANCE_STATE_REQUESTED);
+    entry->set_max_downtime_seconds(kDefaultMaxDowntimeSeconds);
+    entry->set_ends_with_cycle(true);
+  }
+  if (cycle_id == 0) {
+    entry->set_ends_with_cycle(false);
+  } else if (entry->cycle_id() == 0 || entry->cycle_id() == cycle_id) {
+    entry->set_cycle_id(cycle_id);
+  } else {
+    return absl::AlreadyExistsError("another patch cycle holds the maintenance");
+  }
+  if (request.max_downtime_seconds() != 0) {
+    entry->set_max_downtime_seconds(request.max_downtime_seconds());
+  }
+  return absl::OkStatus();
 }
 
 // Returns `host` and the hosts that share a volume with it.
@@ -28,23 +59,21 @@ std::vector<std::string> list_related_hosts(Context context, const std::string& 
 }  // namespace
 
 void MaintenanceCommands::start_maintenance(const proto::StartMaintenanceRequest& request,
-                                            ReadinessReply done) {
+                                            const CommandLimits& limits, ReadinessReply done) {
   if (request.is_repeated() &&
-      context_.hosts.get_host(request.host()).maintenance != proto::MAINTENANCE_STATE_NONE) {
+      is_held_by(registry_.find_entry(request.host()), request.cycle_id())) {
     return check_request(request, std::move(done));
   }
-  auto change = [request](MaintenanceRegistry::Entry& entry) {
-    if (!entry && request.is_repeated()) return make_ended_error(request.host());
-    if (!entry) entry.emplace().set_state(proto::MAINTENANCE_STATE_REQUESTED);
-    const uint32_t seconds = request.max_downtime_seconds();
-    entry->set_max_downtime_seconds(seconds != 0 ? seconds : kDefaultMaxDowntimeSeconds);
-    return absl::OkStatus();
-  };
-  auto record_request = [this, request, change](const HostView* host, ReadinessReply done) {
-    registry_.change_entry(
-        host->name, change,
+  auto record_request = [this, request, deadline = limits.deadline](const HostView* host,
+                                                                    ReadinessReply done) {
+    registry_.run_command(
+        host->name, deadline, std::bind_front(add_holder, request),
         [this, request, done = std::move(done)](const absl::Status& status) mutable {
-          status.ok() ? check_request(request, std::move(done)) : done(status);
+          if (status.ok()) return check_request(request, std::move(done));
+          if (!absl::IsAlreadyExists(status)) return done(status);
+          proto::HostReadiness readiness;
+          readiness.set_is_held_by_other_cycle(true);
+          done(readiness);
         });
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), record_request));
@@ -58,16 +87,22 @@ void MaintenanceCommands::check_request(const proto::StartMaintenanceRequest& re
       check_downtime(context_, host, request.allows_attached_volumes());
   if (!readiness.is_ready()) return done(readiness);
   // A probe can take seconds, so the reports and records are read afterwards.
-  control_plane_.probe_services(
-      request, [this, &host, request, done = std::move(done)](const auto& liveness) mutable {
-        auto grant = [=, this, done = std::move(done)](const absl::Status& status) mutable {
-          status.ok() ? grant_request(request, liveness, std::move(done)) : done(status);
-        };
-        context_.monitor.await_reports(list_related_hosts(context_, host.name),
-                                       [this, &host, grant = std::move(grant)]() mutable {
-                                         read_volumes(host, std::move(grant));
-                                       });
-      });
+  control_plane_.probe_services(request, [this, &host, request,
+                                          done = std::move(done)](const auto& liveness) mutable {
+    auto grant = [=, this, &host, done = std::move(done)](const absl::Status& status) mutable {
+      if (!status.ok()) return done(status);
+      if (request.allows_attached_volumes())
+        return grant_request(request, liveness, std::move(done));
+      check_resumable_guests(
+          context_, host, [=, this, done = std::move(done)](const auto& result) mutable {
+            result.is_ready() ? grant_request(request, liveness, std::move(done)) : done(result);
+          });
+    };
+    context_.monitor.await_reports(list_related_hosts(context_, host.name),
+                                   [this, &host, grant = std::move(grant)]() mutable {
+                                     read_volumes(host, std::move(grant));
+                                   });
+  });
 }
 
 void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& request,
@@ -75,7 +110,7 @@ void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& re
                                         ReadinessReply done) {
   const auto readiness = std::make_shared<proto::HostReadiness>();
   auto change = [this, request, liveness, readiness](MaintenanceRegistry::Entry& entry) {
-    if (!entry) return make_ended_error(request.host());
+    if (!is_held_by(entry, request.cycle_id())) return make_ended_error(request.host());
     *readiness = check_downtime(context_, context_.hosts.get_host(request.host()),
                                 request.allows_attached_volumes());
     readiness->set_control_plane_risk(control_plane_.describe_risk(request.host(), liveness));
@@ -116,13 +151,15 @@ void MaintenanceCommands::read_volumes(const HostView& host, StatusCallback done
 }
 
 void MaintenanceCommands::end_maintenance(const proto::NamedHostRequest& request,
-                                          ReadinessReply done) {
-  auto end = [this, request](const HostView* host, ReadinessReply done) {
+                                          const CommandLimits& limits, ReadinessReply done) {
+  auto end = [this, request, deadline = limits.deadline](const HostView* host,
+                                                         ReadinessReply done) {
     if (request.is_repeated()) return done(check_catch_up(context_, *host));
-    registry_.erase_entry(host->name,
-                          [this, host, done = std::move(done)](const absl::Status& status) mutable {
-                            status.ok() ? done(check_catch_up(context_, *host)) : done(status);
-                          });
+    registry_.release_entry(
+        host->name, request.cycle_id(), deadline,
+        [this, host, done = std::move(done)](const absl::Status& status) mutable {
+          status.ok() ? done(check_catch_up(context_, *host)) : done(status);
+        });
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), end));
 }
@@ -132,7 +169,7 @@ void MaintenanceCommands::await_switchovers(Callback<void()> done) {
   const auto names = std::make_shared<std::set<std::string>>();
   const auto add_prepared_volumes = [this, names](const std::string& host) {
     for (const auto& [volume, record] : context_.catalog.get_volumes_on(host)) {
-      if (record->has_successor()) names->insert(record->name());
+      if (!context_.catalog.get_destination(*record).empty()) names->insert(record->name());
     }
   };
   const auto read_volume = [this](const std::string& name, const auto& finish) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "placement/commands/command_limits.h"
 #include "placement/commands/control_plane_guard.h"
 #include "placement/control/context.h"
 #include "placement/control/maintenance_registry.h"
@@ -20,8 +21,10 @@ class MaintenanceCommands {
         control_plane_(control_plane) {}
 
   // A grant rests on host reports and volume records that are newer than the call.
-  void start_maintenance(const proto::StartMaintenanceRequest& request, ReadinessReply done);
-  void end_maintenance(const proto::NamedHostRequest& request, ReadinessReply done);
+  void start_maintenance(const proto::StartMaintenanceRequest& request, const CommandLimits& limits,
+                         ReadinessReply done);
+  void end_maintenance(const proto::NamedHostRequest& request, const CommandLimits& limits,
+                       ReadinessReply done);
   void plan_maintenance(const proto::PlanMaintenanceRequest& request,
                         ResultCallback<proto::MaintenancePlan> done);
 

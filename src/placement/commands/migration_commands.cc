@@ -126,6 +126,7 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
   if (absl::Status status = check_maintenance(view, record, is_abort); !status.ok()) {
     return done(status);
   }
+  done = context_.arrivals.track_until_done(host, record.name(), deadline, std::move(done));
   proto::HostMigrationRequest request;
   *request.mutable_source_deadline() =
       context_.monitor.convert_deadline(record.attachment().host(), deadline);

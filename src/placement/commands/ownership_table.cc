@@ -155,6 +155,10 @@ absl::Status check_switchover(const proto::MigrateVolumeRequest& request,
 // still complete a migration, or take back an aborted one.
 absl::Status check_maintenance(const HostView& host, const proto::VolumeRecord& record,
                                bool is_abort) {
+  if (host.is_retiring && !is_abort && !has_guest_on(record, host.name)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "host '{0}' is being removed; cancel that with `remora host undrain {0}`", host.name));
+  }
   if (host.maintenance == proto::MAINTENANCE_STATE_NONE || has_guest_on(record, host.name) ||
       (is_abort && !host.has_grant())) {
     return absl::OkStatus();

@@ -231,7 +231,11 @@ void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
 
 void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, StatusReply done) {
   auto add_wait_reason = [this](proto::VolumeStatus status, StatusReply done) {
-    const std::string reason = reconciler_.get_wait_reason(VolumeId(status.volume_id()));
+    const VolumeId id(status.volume_id());
+    std::string reason = reconciler_.get_wait_reason(id);
+    if (const VersionedVolume* volume = context_.catalog.find_volume(id)) {
+      reason = add_down_owner(context_, volume->record, reason);
+    }
     const char* separator = status.wait_reason().empty() || reason.empty() ? "" : "; ";
     status.set_wait_reason(status.wait_reason() + separator + reason);
     done(std::move(status));

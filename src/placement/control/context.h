@@ -6,6 +6,7 @@
 #include "io/key_value_store.h"
 #include "metadata/event_recorder.h"
 #include "placement/planning/volume_layout.h"
+#include "placement/state/arrival_tracker.h"
 #include "placement/state/host_monitor.h"
 #include "placement/state/host_table.h"
 #include "placement/state/volume_catalog.h"
@@ -21,6 +22,7 @@ struct Context {
   HostMonitor& monitor;
   VolumeCatalog& catalog;
   metadata::EventRecorder& events;
+  ArrivalTracker& arrivals;
 
   // Returns null if the volume is detached, or its owner's last report lacks it.
   const proto::OwnedVolumeReport* find_owner_report(const proto::VolumeRecord& record) const {

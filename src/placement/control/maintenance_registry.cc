@@ -48,16 +48,38 @@ void MaintenanceRegistry::apply_record(const proto::MaintenanceRecord& record) {
 
 void MaintenanceRegistry::change_entry(const std::string& host, Change change,
                                        StatusCallback done) {
-  operations_.push_back({host, std::move(change), std::move(done)});
-  if (operations_.size() == 1) read_record();
+  add_operation({host, std::move(change), std::move(done)});
 }
 
-void MaintenanceRegistry::erase_entry(const std::string& host, StatusCallback done) {
-  const auto erase = [](Entry& entry) {
-    entry.reset();
+void MaintenanceRegistry::run_command(const std::string& host, CommandDeadline deadline,
+                                      Change change, StatusCallback done) {
+  add_operation({host, std::move(change), std::move(done), deadline});
+}
+
+void MaintenanceRegistry::release_entry(const std::string& host, uint64_t cycle_id,
+                                        CommandDeadline deadline, StatusCallback done) {
+  const auto release = [cycle_id](Entry& entry) {
+    const bool is_held_by_cycle = entry && entry->cycle_id() == cycle_id;
+    if (cycle_id == 0 || (is_held_by_cycle && entry->ends_with_cycle())) {
+      entry.reset();
+    } else if (is_held_by_cycle) {
+      entry->clear_cycle_id();
+    }
     return absl::OkStatus();
   };
-  change_entry(host, erase, std::move(done));
+  run_command(host, deadline, release, std::move(done));
+}
+
+MaintenanceRegistry::Entry MaintenanceRegistry::find_entry(const std::string& host) const {
+  const auto* cached = cache_.find(metadata::kMaintenanceKey);
+  if (cached == nullptr) return std::nullopt;
+  const auto position = std::ranges::find(cached->record.entries(), host, &RecordEntry::host);
+  return position == cached->record.entries().end() ? Entry() : *position;
+}
+
+void MaintenanceRegistry::add_operation(Operation operation) {
+  operations_.push_back(std::move(operation));
+  if (operations_.size() == 1) read_record();
 }
 
 void MaintenanceRegistry::read_record() {
@@ -72,6 +94,9 @@ void MaintenanceRegistry::swap_record() {
   const auto current =
       cached != nullptr ? *cached : metadata::Versioned<proto::MaintenanceRecord>();
   Operation& operation = operations_.front();
+  if (operation.deadline && !operation.deadline->check().ok()) {
+    return finish_operation(operation.deadline->check());
+  }
   proto::MaintenanceRecord next = current.record;
   auto& entries = *next.mutable_entries();
   auto position = std::ranges::find(entries, operation.host, &RecordEntry::host);
@@ -83,7 +108,7 @@ void MaintenanceRegistry::swap_record() {
   } else if (position != entries.end()) {
     entries.erase(position);
   }
-  if (next.SerializeAsString() == current.record.SerializeAsString()) {
+  if (!operation.deadline && next.SerializeAsString() == current.record.SerializeAsString()) {
     return finish_operation(absl::OkStatus());
   }
   context_.store.execute(

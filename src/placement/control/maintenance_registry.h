@@ -25,16 +25,26 @@ class MaintenanceRegistry {
   // conditional on. So its result is applied only if no leader has changed any entry meanwhile;
   // otherwise it runs again. After kUnavailable the change may still be applied.
   void change_entry(const std::string& host, Change change, StatusCallback done);
-  void erase_entry(const std::string& host, StatusCallback done);
+  // The same for the first step of a command, which fails after `deadline`. It also writes an
+  // unchanged record, so that no delayed swap of an earlier command can be applied afterwards.
+  void run_command(const std::string& host, CommandDeadline deadline, Change change,
+                   StatusCallback done);
+  // With a nonzero `cycle_id`, removes only that holder.
+  void release_entry(const std::string& host, uint64_t cycle_id, CommandDeadline deadline,
+                     StatusCallback done);
+  // From the cache.
+  Entry find_entry(const std::string& host) const;
 
  private:
   struct Operation {
     std::string host;
     Change change;
     StatusCallback done;
+    std::optional<CommandDeadline> deadline = {};  // Set by run_command().
   };
 
   void apply_record(const proto::MaintenanceRecord& record);
+  void add_operation(Operation operation);
   void read_record();
   void swap_record();
   void finish_operation(const absl::Status& status);

@@ -35,6 +35,10 @@ bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
          (record.opened_epoch() != 0 && member.host->is_replica_missing(*member.entry));
 }
 
+bool accepts_writes(const VolumeLayout& layout, const MemberView& member) {
+  return member.is_reachable && (!layout.get_record().has_attachment() || member.is_accepting);
+}
+
 VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
   const proto::VolumeRecord& record = layout.get_record();
   const bool has_report = context.find_owner_report(record) != nullptr;
@@ -60,10 +64,15 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
     return !has_offline_auxiliary && member.host->has_grant() && member.is_live_full() &&
            !is_current(member);
   });
-  const int granted_count = layout.count_hosts(
-      [&](const MemberView& member) { return member.host->has_grant() && is_current(member); });
-  const int remaining_member_count = layout.count_hosts(
-      [](const MemberView& member) { return member.is_reachable && !member.host->has_grant(); });
+  // No host reports a volume for a moment during each migration.
+  const bool is_report_pending = !has_report && layout.count_hosts(is_unverified) == 0;
+  const auto stays_online = [&](const MemberView& member) {
+    return !member.host->has_grant() &&
+           (is_report_pending ? member.is_reachable : accepts_writes(layout, member));
+  };
+  const int lost_copy_count = layout.count_hosts(
+      [&](const MemberView& member) { return is_current(member) && !stays_online(member); });
+  const int remaining_member_count = layout.count_hosts(stays_online);
 
   const auto select_type = [&]() -> const ConditionType* {
     if (record.has_missing_proof()) return &kVolumeStalled;
@@ -87,12 +96,20 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
               layout.get_members(),
               [&](const MemberView& member) { return member.is_local && is_current(member); }),
           .has_guest = has_guest(record),
-          .tolerates_grants = online_count - granted_count >= kCopyCount - 1 &&
+          .tolerates_grants = online_count - lost_copy_count >= kCopyCount - 1 &&
                               remaining_member_count >= kCopyCount};
 }
 
 std::string describe_down_owner(const std::string& host) {
   return fmt::format("the owner, host {}, is down", host);
+}
+
+std::string add_down_owner(Context context, const proto::VolumeRecord& record,
+                           const std::string& wait_reason) {
+  const HostView* host = find_down_guest_host(context, record);
+  if (host == nullptr) return wait_reason;
+  const std::string cause = describe_down_owner(host->name);
+  return wait_reason.empty() || wait_reason == cause ? cause : cause + "; " + wait_reason;
 }
 
 std::string describe_condition(Context context, const VolumeLayout& layout,
@@ -101,9 +118,10 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
   if (const absl::Status status = metadata::check_record_is_proven(record); !status.ok()) {
     return std::string(status.message());
   }
-  const HostView* down_host = find_down_guest_host(context, record);
-  if (down_host != nullptr && wait_reason.empty()) return describe_down_owner(down_host->name);
-  if (condition.is_stalled()) return wait_reason;  // It names the same hosts.
+  // `wait_reason` then names the same hosts as the causes below.
+  if (condition.is_stalled() || find_down_guest_host(context, record) != nullptr) {
+    return add_down_owner(context, record, wait_reason);
+  }
   const bool has_report = context.find_owner_report(record) != nullptr;
   std::vector<std::string> causes;
   if (condition.type == &kVolumeStateUnknown) {

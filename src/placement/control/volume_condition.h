@@ -23,6 +23,12 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout);
 // has received the volume but has not recorded the handover.
 const HostView* find_down_guest_host(Context context, const proto::VolumeRecord& record);
 std::string describe_down_owner(const std::string& host);
+// Prefixes `wait_reason` with the guest's host if that is down. A deputy's reasons do not name it.
+std::string add_down_owner(Context context, const proto::VolumeRecord& record,
+                           const std::string& wait_reason);
+
+// True if `member` is reachable, and the volume is detached or its owner can write to `member`.
+bool accepts_writes(const VolumeLayout& layout, const MemberView& member);
 
 // True if the member's own host reports its replica as unconfirmed, damaged or missing.
 bool is_replica_suspect(Context context, const proto::VolumeRecord& record,

@@ -12,8 +12,8 @@ constexpr size_t kMinOnlineCopies = 2;
 
 // Returns why `member` would accept no writes, or null.
 const char* describe_outage(const VolumeLayout& layout, const MemberView& member) {
+  if (accepts_writes(layout, member)) return nullptr;
   if (!member.is_reachable) return member.describe_outage();
-  if (!layout.get_record().has_attachment() || member.is_accepting) return nullptr;
   return "is not known to accept the owner's writes";
 }
 
@@ -82,11 +82,22 @@ proto::HostReadiness check_volumes(Context context, const HostView& host, Functi
 
 proto::HostReadiness check_downtime(Context context, const HostView& host,
                                     bool allows_attached_volumes) {
-  return check_volumes(context, host, [&](const proto::VolumeRecord& record) {
-    const std::string reason =
-        allows_attached_volumes ? "" : describe_guest_on_host(context.catalog, record, host.name);
-    return reason.empty() ? describe_downtime_risk(context, record, host) : reason;
-  });
+  proto::HostReadiness readiness =
+      check_volumes(context, host, [&](const proto::VolumeRecord& record) {
+        const std::string reason = allows_attached_volumes
+                                       ? ""
+                                       : describe_guest_on_host(context.catalog, record, host.name);
+        return reason.empty() ? describe_downtime_risk(context, record, host) : reason;
+      });
+  if (!allows_attached_volumes) add_arriving_volumes(context, host, readiness);
+  return readiness;
+}
+
+void add_arriving_volumes(Context context, const HostView& host, proto::HostReadiness& readiness) {
+  for (const std::string& volume : context.arrivals.list_volumes(host.name)) {
+    add_blocking_volume(readiness, volume, "a command is moving it to this host");
+    readiness.set_is_ready(false);
+  }
 }
 
 proto::HostReadiness check_catch_up(Context context, const HostView& host) {

@@ -10,6 +10,9 @@ namespace remora::placement {
 proto::HostReadiness check_downtime(Context context, const HostView& host,
                                     bool allows_attached_volumes);
 
+// Adds the volumes that a command may be moving to `host`. If there is one, the host is not ready.
+void add_arriving_volumes(Context context, const HostView& host, proto::HostReadiness& readiness);
+
 // Lists the volumes whose full member on `host` lacks writes. A host that is down is not ready.
 proto::HostReadiness check_catch_up(Context context, const HostView& host);
 

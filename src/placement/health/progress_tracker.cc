@@ -57,7 +57,8 @@ proto::DrainStatus ProgressTracker::describe_sampled_drain(const HostView& host)
 // The catalog can lag, so the host's own report counts too.
 bool ProgressTracker::is_drained(const HostView& host) const {
   return context_.catalog.get_volumes_on(host.name).empty() && count_replicas(host) == 0 &&
-         !context_.monitor.get_reported_state(host.name).has_owned_volume();
+         !context_.monitor.get_reported_state(host.name).has_owned_volume() &&
+         context_.arrivals.list_volumes(host.name).empty();
 }
 
 bool ProgressTracker::is_copy_finished(VolumeId volume, const RemainingCopy& copy) const {

@@ -25,6 +25,7 @@ class ProgressTracker {
   std::string get_drain_wait_reason(const proto::VolumeRecord& record, const HostView& host) const;
   // Counts the members that records list on `host`, and the replicas that it has yet to delete.
   size_t count_replicas(const HostView& host) const;
+  bool is_drained(const HostView& host) const;
   // Adds one entry for each purpose to `status.copies`.
   void describe_copies(proto::ClusterStatus& status) const;
 
@@ -41,7 +42,6 @@ class ProgressTracker {
   template <class Value>
   using ByPurpose = std::array<Value, proto::CopyPurpose_ARRAYSIZE>;
 
-  bool is_drained(const HostView& host) const;
   bool is_copy_finished(VolumeId volume, const RemainingCopy& copy) const;
   void take_samples();
   void sample_next_drain();

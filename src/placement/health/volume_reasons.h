@@ -35,6 +35,9 @@ inline std::string describe_guest_on_host(const VolumeCatalog& catalog,
   if (catalog.get_destination(record) == host) {
     return "a migration to this host is prepared; abort it";
   }
+  if (std::ranges::count(record.unfenced_hosts(), host) != 0) {
+    return "a guest on this host may use it until another host has taken it over";
+  }
   return "";
 }
 

@@ -132,6 +132,9 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   for (const std::string& host : collect_hosts(volume.record)) {
     volumes_by_host_[host][id] = &volume.record;
   }
+  if (volume.record.has_predecessor()) {
+    volumes_by_source_[volume.record.predecessor().attachment().host()][id] = &volume.record;
+  }
   hosts_.count_members(volume.record, 1);
 }
 
@@ -141,6 +144,7 @@ void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   const auto name = volume_by_name_.find(record.name());
   if (name != volume_by_name_.end() && name->second == id) volume_by_name_.erase(name);
   for (const std::string& host : collect_hosts(record)) volumes_by_host_[host].erase(id);
+  volumes_by_source_[record.predecessor().attachment().host()].erase(id);
   hosts_.count_members(record, -1);
 }
 

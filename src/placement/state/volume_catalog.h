@@ -27,12 +27,16 @@ class VolumeCatalog {
 
   bool is_loaded() const { return records_.is_loaded(); }
 
-  // These five use only the cache. Results are valid until control returns to the event loop.
+  // These six use only the cache. Results are valid until control returns to the event loop.
   const VersionedVolume* find_volume(VolumeId volume) const;
   const VersionedVolume* find_volume(const std::string& name) const;
   const std::map<std::string, VolumeId>& get_volumes_by_name() const { return volume_by_name_; }
   // Returns the volumes that have a member, or one of their attachments on `host`.
   const VolumeIndex& get_volumes_on(const std::string& host) const;
+  // Returns the volumes whose predecessor is on `host`.
+  const VolumeIndex& get_volumes_migrated_from(const std::string& host) {
+    return volumes_by_source_[host];
+  }
   // Returns the hosts that hold a copy of another volume of the same VM.
   std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
 
@@ -63,9 +67,10 @@ class VolumeCatalog {
   HostTable& hosts_;
   Callback<void(VolumeId)> on_change_;
   std::map<std::string, VolumeId> volume_by_name_;
-  // These two are never iterated.
+  // These three are never iterated.
   absl::flat_hash_map<VolumeId, const VersionedVolume*> volume_by_id_;
   absl::node_hash_map<std::string, VolumeIndex> volumes_by_host_;
+  absl::node_hash_map<std::string, VolumeIndex> volumes_by_source_;
   std::map<VolumeId, DirectDestination> direct_destinations_;  // Until a later epoch is recorded.
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
