@@ -36,7 +36,8 @@ class LogStore final : public Store {
             .live_bytes = parts_->segments.get_live_blocks() * kBlockBytes,
             .available_bytes = is_full ? 0 : parts_->segments.get_available_blocks() * kBlockBytes,
             .is_file_system_full = is_full,
-            .has_space_for_catch_up = !is_full && parts_->segments.has_space_for_catch_up()};
+            .has_space_for_catch_up = !is_full && parts_->segments.has_space_for_catch_up(),
+            .append_window_bytes = parts_->mutations.get_append_window_bytes()};
   }
 
   StoreActivity get_activity() const override {
@@ -81,7 +82,9 @@ class LogStore final : public Store {
     REMORA_CHECK(!replicas_.contains(info.id));
     ReplicaState& state = parts_->replicas.add_replica(parts_->replicas.get_last_key() + 1, info);
     parts_->mutations.record(state, CreateEntry{info, promised_epoch});
-    return publish_replica(state);
+    Replica& replica = publish_replica(state);
+    parts_->pool.schedule_maintenance();
+    return replica;
   }
 
   void delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) override {
@@ -90,6 +93,7 @@ class LogStore final : public Store {
       parts_->mutations.record(state, DeleteEntry{revision});
       parts_->log.mark_deleted(state.get_key());
       parts_->extent_writer.close_segment(state.get_key());
+      parts_->segments.set_replica_count(replicas_.size());
     }
     parts_->log.wait_until_durable(parts_->log.get_end_position(), 0, std::move(done));
   }
@@ -102,6 +106,7 @@ class LogStore final : public Store {
   uint64_t draw_id() { return std::max<uint64_t>(loop_.draw_random(), 1); }
 
   Replica& publish_replica(ReplicaState& state) {
+    parts_->segments.set_replica_count(replicas_.size() + 1);
     return *(replicas_[state.get_info().id] = std::make_unique<LogReplica>(
                  state, parts_->mutations, parts_->reader, parts_->lister));
   }

@@ -84,11 +84,11 @@ class SegmentPoolTest : public StoreFixture {
     return block;
   }
 
-  void expect_paused_store() {
+  void expect_paused_store(IoError append_result = IoError::kNoSpace) {
     EXPECT_EQ(store->get_health(), absl::OkStatus());
     EXPECT_TRUE(store->get_usage().is_file_system_full);
     EXPECT_TRUE(store->get_usage().is_nearly_full());
-    EXPECT_EQ(write(0, 1), IoError::kNoSpace);
+    EXPECT_EQ(write(0, 1), append_result);
     EXPECT_EQ(fill(get_replica(), {BlockIndex(0), 1, Sequence(1), false}), IoError::kNoSpace);
     expect_all_blocks_readable();
     EXPECT_EQ(write(0, 1, RecordKind::kZero), IoError::kNone);
@@ -171,6 +171,45 @@ TEST_F(SegmentPoolTest, DiscardFreesSpaceInAFullFileSystem) {
   expect_resumed_store();
 }
 
+// G1
+TEST_F(SegmentPoolTest, FullFileSystemAcceptsTheAppendWindow) {
+  file.free_block_count = 4000;
+  scheduler.run_for(3s);
+  const uint64_t window_blocks = store->get_usage().append_window_bytes / kBlockBytes;
+  ASSERT_GT(window_blocks, kMaxTransferBlocks);
+  uint64_t block = 0;
+  for (; !store->get_usage().is_nearly_full(); block += 8)
+    ASSERT_EQ(write(block, 8), IoError::kNone);
+  for (const uint64_t end_block = block + window_blocks; block < end_block; block += 8)
+    ASSERT_EQ(write(block, 8), IoError::kNone);
+  while (write(block, 8) == IoError::kNone) block += 8;
+  EXPECT_EQ(store->get_usage().append_window_bytes, 0);
+}
+
+// G9
+TEST_F(SegmentPoolTest, FullFileSystemIsCleaned) {
+  file.free_block_count = 6000;
+  const uint64_t block_count = write_until_refused();
+  for (uint64_t block = 0; block < block_count; block += 48)
+    ASSERT_EQ(write(block, 16, RecordKind::kZero), IoError::kNone);
+  scheduler.run_for(20s);
+  expect_resumed_store();
+}
+
+// G24
+TEST_F(SegmentPoolTest, FullMapLeavesSegmentsToTheLog) {
+  ASSERT_EQ(write(0, 8), IoError::kNone);
+  scheduler.run_for(5s);
+  map_state.is_full = true;
+  wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); });
+  scheduler.run_for(60s);
+  expect_paused_store();
+  file.unwritten_batch_count = 0;
+  for (uint64_t count = 0; count < 3 * kMinSegmentBytes / kBlockBytes; ++count)
+    ASSERT_EQ(write(0, 1, RecordKind::kZero), IoError::kNone);
+  EXPECT_EQ(file.unwritten_batch_count, 0);
+}
+
 TEST_F(SegmentPoolTest, BatchThatFindsNoSpaceIsRepeated) {
   file.reserves_space = false;
   file.free_block_count = 0;
@@ -195,7 +234,7 @@ TEST_F(SegmentPoolTest, FullMapPausesWritesAndGetsThePoolsSpace) {
   EXPECT_EQ(wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); }),
             absl::ErrnoToStatus(ENOSPC, "cannot write the map database"));
   scheduler.run_for(1s);
-  expect_paused_store();
+  expect_paused_store(/*append_result=*/IoError::kNone);
   EXPECT_GT(file.free_block_count, 0);
   map_state.is_full = false;
   expect_resumed_store();

@@ -40,6 +40,7 @@ double Cleaner::get_pressure() const {
   const double space_pressure =
       segments_.get_position_between(SpaceLevel::kBackgroundCleaning, SpaceLevel::kUrgentCleaning);
   if (!geometry_.is_thin) return space_pressure;
+  if (segments_.is_file_system_full()) return std::max(space_pressure, 1.0);
   const auto live_blocks = static_cast<double>(segments_.get_live_blocks());
   const double start_blocks = (live_blocks * 3 / 4) + (2.0 * geometry_.segment_blocks);
   const double range_blocks = (live_blocks / 4) + geometry_.checkpoint_interval_blocks;
@@ -50,9 +51,10 @@ double Cleaner::get_pressure() const {
 // the reserve makes appends fail, so it is used only if nothing else is about to free a segment.
 bool Cleaner::has_space_for_relocator() const {
   const bool is_only_source = busy_count_ == 0 && !segments_.has_cleaned_segments();
+  const uint64_t free_count =
+      segments_.is_growth_blocked() ? segments_.get_reserved_count() : segments_.get_free_count();
   return segments_.has_space_for_cleaning() &&
-         (is_only_source ||
-          segments_.get_free_count() > kDataReserveSegments + (2 * (busy_count_ + 1)));
+         (is_only_source || free_count > kDataReserveSegments + (2 * (busy_count_ + 1)));
 }
 
 LiveBlockScan::Pace Cleaner::choose_pace() const {

@@ -165,6 +165,9 @@ struct StoreUsage {
   // A replica that has been complete mostly lacks overwrites, and its catch-up frees the spares'
   // space. So its fills continue in a nearly full store, until this is false.
   bool has_space_for_catch_up = false;
+  // The uncommitted data that each replica's owner may have. The store still accepts that much for
+  // every replica once it is nearly full, because a refused record blocks all later ones.
+  uint64_t append_window_bytes = UINT64_MAX;
 
   // Appends with data will soon be refused. Owners stop sequencing them, and copies stop.
   bool is_nearly_full() const { return available_bytes == 0; }

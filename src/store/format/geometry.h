@@ -18,6 +18,8 @@ using ReplicaKey = uint32_t;
 inline constexpr uint64_t kLogReserveSegments = 2;
 // New data leaves this many free segments to cleaning and to log records without data.
 inline constexpr uint64_t kDataReserveSegments = 6;
+// If a thin store's file cannot grow, an append with data requires this many reserved segments.
+inline constexpr uint64_t kMinReservedSegments = kLogReserveSegments + 1;
 
 struct Geometry {
   uint64_t segment_blocks = 0;

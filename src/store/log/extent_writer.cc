@@ -65,14 +65,15 @@ void ExtentWriter::close_segments_if_space_is_low() {
 }
 
 bool ExtentWriter::is_space_low() const {
-  return segments_.is_free_space_below(SpaceLevel::kSharedExtentSegment);
+  return segments_.is_growth_blocked() ||
+         segments_.is_free_space_below(SpaceLevel::kSharedExtentSegment);
 }
 
 ExtentWriter::Extent ExtentWriter::allocate_extent(ReplicaKey stream, uint64_t max_block_count) {
   Extent& remainder = open_extents_[stream];
   if (remainder.block_count == 0) {
     // These writes are not synced, so a hole serves as well, and is not written twice.
-    const SegmentIndex segment = segments_.allocate(geometry_.get_pool_segments()).value_or(0);
+    const SegmentIndex segment = segments_.allocate(segments_.get_reservation_target()).value_or(0);
     REMORA_CHECK(segment != 0);
     remainder = {geometry_.get_address(segment), geometry_.segment_blocks};
   }

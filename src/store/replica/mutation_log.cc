@@ -86,7 +86,8 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
   const bool can_catch_up = state.get_coverage().get_complete_through() != Sequence() &&
                             segments_.has_space_for_catch_up();
   const bool is_space_low = (segments_.is_nearly_full() && !can_catch_up) ||
-                            segments_.is_free_space_below(SpaceLevel::kNoFills);
+                            segments_.is_free_space_below(SpaceLevel::kNoFills) ||
+                            is_file_system_full();
   const IoError error =
       !data.empty() && is_space_low ? IoError::kNoSpace : admit_record(checksums, data);
   if (error != IoError::kNone || data.empty()) {
@@ -121,7 +122,9 @@ void MutationLog::write_damaged_block(ReplicaState& state, BlockIndex block, Seq
   const Buffer zeros(kBlockBytes);
   std::ranges::fill(zeros.bytes(), std::byte{});
   const uint32_t checksum = compute_checksum(zeros.bytes());
-  if (const IoError error = admit_record(std::span(&checksum, 1), zeros.bytes());
+  if (const IoError error = is_file_system_full()
+                                ? IoError::kNoSpace
+                                : admit_record(std::span(&checksum, 1), zeros.bytes());
       error != IoError::kNone) {
     return device_.defer([error, done = std::move(done)]() mutable { done(error); });
   }
@@ -172,11 +175,21 @@ void MutationLog::add_coverage(ReplicaState& state, ChunkIndex begin_chunk, Chun
   }
 }
 
+bool MutationLog::has_space_for_data(uint64_t min_reserved_count) const {
+  return segments_.has_space_for_data() &&
+         (!is_file_system_full() || segments_.get_reserved_count() >= min_reserved_count);
+}
+
+uint64_t MutationLog::get_append_window_bytes() const {
+  const bool is_margin_used = (segments_.is_nearly_full() || is_file_system_full()) &&
+                              !has_space_for_data(kMinReservedSegments + 1);
+  return is_margin_used ? 0 : segments_.get_append_window_blocks() * kBlockBytes;
+}
+
 IoError MutationLog::admit_record(std::span<const uint32_t> checksums, Bytes data) const {
   REMORA_CHECK_LE(checksums.size(), kMaxTransferBlocks);
   REMORA_CHECK_EQ(data.size(), checksums.size() * kBlockBytes);
-  if (!data.empty() && (!segments_.has_space_for_data() || is_file_system_full()))
-    return IoError::kNoSpace;
+  if (!data.empty() && !has_space_for_data(kMinReservedSegments)) return IoError::kNoSpace;
   if (!log_.can_accept_records()) return IoError::kQueueFull;
   // Recovery would take a wrong checksum for a torn write, and drop acknowledged records.
   return verify_blocks(checksums, data) ? IoError::kNone : IoError::kDamaged;

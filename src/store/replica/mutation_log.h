@@ -34,6 +34,7 @@ class MutationLog {
   bool is_file_system_full() const {
     return device_.is_waiting_for_space() || segments_.is_file_system_full();
   }
+  uint64_t get_append_window_bytes() const;  // See StoreUsage.
   // Called when a checkpoint has begun.
   void resume_throttled_replicas();
 
@@ -43,6 +44,8 @@ class MutationLog {
   // Returns null unless the replica's completions must wait for the next checkpoint to begin.
   Completions* find_throttled_completions(const ReplicaState& state);
   void finish_fill(ReplicaKey key, Replica::Completion done);
+  // On a full file system, a thin store must have `min_reserved_count` reserved segments.
+  bool has_space_for_data(uint64_t min_reserved_count) const;
   IoError admit_record(std::span<const uint32_t> checksums, Bytes data) const;
   void log_pending_commit(ReplicaState& state);
   void apply_record(ReplicaState& state, const LogRecord& record);

@@ -144,6 +144,7 @@ void ReplicaState::append(const RecordHeader& header, std::span<const uint32_t> 
   std::ranges::copy(checksums, record.checksums.begin());
   if (header.kind == RecordKind::kData) {
     context_.segments.hold(context_.geometry.get_segment(address));
+    context_.segments.add_tail_blocks(header.block_count);
   } else if (header.kind == RecordKind::kRelease) {
     merge_release({header.epoch, header.sequence, header.successor_id});
   }
@@ -292,6 +293,7 @@ std::vector<EpochTail> ReplicaState::get_tails() const {
 ReplicaState::Tail::iterator ReplicaState::erase_tail_record(Tail::iterator record) {
   if (record->second.header.kind == RecordKind::kData) {
     context_.segments.release(context_.geometry.get_segment(record->second.address));
+    context_.segments.remove_tail_blocks(record->second.header.block_count);
   }
   return tail_.erase(record);
 }

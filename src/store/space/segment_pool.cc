@@ -83,13 +83,12 @@ bool SegmentPool::can_take_segment() const {
 void SegmentPool::reserve_segment() {
   if (is_reserving_ || retry_timer_.is_running() || device_.is_map_full()) return;
   const uint64_t target_count =
-      geometry_.get_pool_segments() +
+      segments_.get_reservation_target() +
       std::min(count_recent_allocations() / 2, geometry_.get_checkpoint_interval_segments());
+  if (free_.count_reserved() + prewriting_count_ >= target_count) return;
   static constexpr std::array kPreference{Backing::kUnknown, Backing::kHole};
   const std::optional<SegmentIndex> segment =
-      can_take_segment() && free_.count_reserved() + prewriting_count_ < target_count
-          ? free_.take_lowest(kPreference)
-          : std::nullopt;
+      can_take_segment() ? free_.take_lowest(kPreference) : std::nullopt;
   if (!segment) return segments_.set_growth_blocked(false);
   is_reserving_ = true;
   reserve_range(*segment, take_adjacent_holes(*segment));
@@ -131,16 +130,17 @@ void SegmentPool::finish_reservation(SegmentIndex begin, SegmentIndex end, Backi
 
 void SegmentPool::run_maintenance() {
   // Checkpoints free segments in bursts, which a busy log consumes before the next one.
-  const uint64_t retained_count = std::exchange(needs_space_for_map_, false)
-                                      ? 0
-                                      : geometry_.get_pool_segments() + count_recent_allocations();
+  const uint64_t retained_count =
+      std::exchange(needs_space_for_map_, false)
+          ? kLogReserveSegments
+          : segments_.get_reservation_target() + count_recent_allocations();
   const bool has_unwritten = free_.count_backed(Backing::kAllocated) > 0;
   if (can_take_segment()) {
     if (free_.count_reserved() > retained_count) {
       return deallocate_slices(
           free_.take_highest(has_unwritten ? Backing::kAllocated : Backing::kWritten), 0);
     }
-    if (has_unwritten && free_.count_backed(Backing::kWritten) < geometry_.get_pool_segments())
+    if (has_unwritten && free_.count_backed(Backing::kWritten) < segments_.get_reservation_target())
       return prewrite_segment();
     if (free_.count_backed(Backing::kUnknown) > 0 && !is_reserving_)
       return deallocate_slices(free_.take_highest(Backing::kUnknown), 0);

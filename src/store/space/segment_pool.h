@@ -17,7 +17,7 @@ class SegmentPool {
   void handle_allocation();
   // Starts whatever the free segments now require.
   void schedule_maintenance();
-  // Returns one reserved segment, because only a checkpoint can free more.
+  // Returns one reserved segment, because only a checkpoint can free more, but not the log's last.
   void free_space_for_map();
 
  private:

@@ -19,10 +19,25 @@ uint64_t compute_max_live_blocks(const Geometry& geometry) {
   return usable_segments * geometry.segment_blocks * 15 / 16;
 }
 
-uint64_t compute_nearly_full_blocks(const Geometry& geometry) {
+// The capacity that remains for appends in flight when the store becomes nearly full.
+uint64_t compute_capacity_margin_blocks(const Geometry& geometry, uint64_t replica_count) {
   const uint64_t block_count = geometry.get_block_count();
-  const uint64_t margin_blocks = std::max(24 * kMiB / kBlockBytes, block_count / 200);
-  return compute_max_live_blocks(geometry) - std::min(margin_blocks, block_count / 8);
+  return std::min(std::max({24 * kMiB / kBlockBytes, block_count / 200,
+                            replica_count * 2 * kMaxTransferBlocks}),
+                  block_count / 8);
+}
+
+// The reserved segments that remain for them when a thin store's file system becomes full.
+uint64_t compute_reserved_margin_segments(const Geometry& geometry, uint64_t replica_count) {
+  constexpr uint64_t kBlocksPerReplica = 1536 * kKiB / kBlockBytes;
+  const uint64_t segment_count = std::min(
+      replica_count * kBlocksPerReplica / geometry.segment_blocks, geometry.segment_count / 16);
+  return std::max({segment_count, geometry.get_pool_segments(), uint64_t{2}});
+}
+
+uint64_t compute_nearly_full_blocks(const Geometry& geometry, uint64_t replica_count) {
+  return compute_max_live_blocks(geometry) -
+         compute_capacity_margin_blocks(geometry, replica_count);
 }
 
 }  // namespace
@@ -30,7 +45,7 @@ uint64_t compute_nearly_full_blocks(const Geometry& geometry) {
 SegmentTable::SegmentTable(const Geometry& geometry, Callback<void()> on_allocation)
     : geometry_(geometry),
       on_allocation_(std::move(on_allocation)),
-      nearly_full_blocks_(compute_nearly_full_blocks(geometry)),
+      nearly_full_blocks_(compute_nearly_full_blocks(geometry, replica_count_)),
       segments_(1),
       free_(0, 0) {}
 
@@ -93,6 +108,30 @@ void SegmentTable::unpin(SegmentIndex index) {
   }
 }
 
+void SegmentTable::set_replica_count(uint64_t replica_count) {
+  replica_count_ = replica_count;
+  nearly_full_blocks_ = compute_nearly_full_blocks(geometry_, replica_count);
+}
+
+uint64_t SegmentTable::get_reservation_target() const {
+  if (replica_count_ == 0) return geometry_.get_pool_segments();
+  return kMinReservedSegments + compute_reserved_margin_segments(geometry_, replica_count_);
+}
+
+uint64_t SegmentTable::get_append_window_blocks() const {
+  // More than a store receives between two heartbeats, which update an owner's window.
+  constexpr uint64_t kUnreportedBlocks = 4 * kGiB / kBlockBytes;
+  uint64_t block_count = compute_capacity_margin_blocks(geometry_, replica_count_) +
+                         (std::max(get_available_blocks(), kUnreportedBlocks) - kUnreportedBlocks);
+  if (geometry_.is_thin) {
+    block_count =
+        std::min(block_count, compute_reserved_margin_segments(geometry_, replica_count_) *
+                                  geometry_.segment_blocks);
+  }
+  // The rest is for batch headers, the ends of segments and the record that exceeds each window.
+  return std::max<uint64_t>(block_count * 2 / 3 / std::max<uint64_t>(replica_count_, 1), 1);
+}
+
 void SegmentTable::begin_checkpoint() {
   ++generation_;
   round_segment_count_ = 0;
@@ -130,7 +169,7 @@ void SegmentTable::finish_checkpoint() {
 
 bool SegmentTable::needs_checkpoint() const {
   return round_segment_count_ >= geometry_.get_cleaning_round_segments() ||
-         get_free_count() <= get_level_segments(SpaceLevel::kBackpressure);
+         get_free_count() <= get_level_segments(SpaceLevel::kBackpressure) || is_file_system_full();
 }
 
 uint64_t SegmentTable::get_usable_count() const {

@@ -49,6 +49,11 @@ class SegmentTable {
 
   // Counts blocks as live until a checkpoint has merged them.
   void add_unmerged_blocks(uint64_t block_count) { unmerged_blocks_ += block_count; }
+  // Tail records are not live yet, but reduce the available blocks.
+  void add_tail_blocks(uint64_t block_count) { tail_blocks_ += block_count; }
+  void remove_tail_blocks(uint64_t block_count) { tail_blocks_ -= block_count; }
+  // The margins for appends in flight grow with `replica_count`.
+  void set_replica_count(uint64_t replica_count);
   // A checkpoint calls these four in order.
   void begin_checkpoint();
   void set_live_blocks(SegmentIndex index, uint32_t live_blocks);
@@ -59,6 +64,10 @@ class SegmentTable {
 
   FreeSegments& get_free_segments() { return free_; }
   uint64_t get_free_count() const { return free_.count_all(); }
+  // The free segments whose writes need no space from the file system.
+  uint64_t get_reserved_count() const {
+    return geometry_.is_thin ? free_.count_reserved() : free_.count_all();
+  }
   uint64_t get_round_segment_count() const { return round_segment_count_; }
   bool has_cleaned_segments() const { return cleaned_count_ > 0; }
   bool is_free_space_below(SpaceLevel level) const;
@@ -72,18 +81,22 @@ class SegmentTable {
   // Whether the pool's last attempt to reserve a segment found the file system full.
   void set_growth_blocked(bool is_blocked) { is_growth_blocked_ = is_blocked; }
   bool is_growth_blocked() const { return is_growth_blocked_; }
-  // The remaining reserved segments are left to cleaning and to log records without data.
+  // How many free segments a thin store keeps reserved in its file system, even while it is idle.
+  uint64_t get_reservation_target() const;
+  // The remaining reserved segments are left to appends in flight, to cleaning and to log records
+  // without data.
   bool is_file_system_full() const {
-    return is_growth_blocked_ && free_.count_reserved() < geometry_.get_pool_segments();
+    return is_growth_blocked_ && free_.count_reserved() < get_reservation_target();
   }
+  uint64_t get_append_window_blocks() const;  // See StoreUsage.
   bool has_space_for_cleaning() const {
     return get_free_count() > kLogReserveSegments &&
-           (!is_file_system_full() || free_.count_reserved() >= kLogReserveSegments);
+           (!is_file_system_full() || free_.count_reserved() > 0);
   }
   bool has_live_blocks(SegmentIndex index) const;
   uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
   uint64_t get_available_blocks() const {
-    return nearly_full_blocks_ - std::min(get_live_blocks(), nearly_full_blocks_);
+    return nearly_full_blocks_ - std::min(get_live_blocks() + tail_blocks_, nearly_full_blocks_);
   }
   bool is_nearly_full() const { return get_available_blocks() == 0; }
   bool has_space_for_catch_up() const;  // See StoreUsage.
@@ -112,6 +125,7 @@ class SegmentTable {
 
   Geometry geometry_;
   Callback<void()> on_allocation_;
+  uint64_t replica_count_ = 0;
   uint64_t nearly_full_blocks_;
   std::deque<Segment> segments_;  // Grows to the highest segment ever used.
   FreeSegments free_;
@@ -126,6 +140,7 @@ class SegmentTable {
   uint64_t live_blocks_ = 0;
   uint64_t merging_blocks_ = 0;
   uint64_t unmerged_blocks_ = 0;
+  uint64_t tail_blocks_ = 0;
   uint64_t garbage_blocks_ = 0;
 };
 
