@@ -126,7 +126,7 @@ StoreUsage TrackedStore::get_usage() const {
   StoreUsage usage = store_.get_usage();
   if (is_full_) {
     usage.live_bytes = usage.capacity_bytes;
-    usage.available_bytes = 0;
+    usage.available_bytes = usage.append_window_bytes = 0;
     usage.has_space_for_catch_up = false;
   }
   return usage;

@@ -69,7 +69,7 @@ void WritePath::handle_progress(Sequence commit_point) {
 
 void WritePath::fail_requests() {
   requeue_parts();
-  for (RingBuffer<Part>* queue : {&waiting_zeros_, &waiting_data_}) {
+  for (RingBuffer<Part>* queue : get_queues()) {
     // A completion may submit another write, which must wait for the next call.
     for (size_t count = queue->size(); count > 0; --count) {
       requests_.finish_part(queue->pop_front().request, IoError::kNotOwner);
@@ -78,8 +78,8 @@ void WritePath::fail_requests() {
 }
 
 void WritePath::enqueue_part(Part part) {
-  (part.get_kind() == RecordKind::kZero ? waiting_zeros_ : waiting_data_)
-      .push_back(std::move(part));
+  RingBuffer<Part>& zero_queue = part.is_partial() ? waiting_partial_zeros_ : waiting_zeros_;
+  (part.is_zero() ? zero_queue : waiting_data_).push_back(std::move(part));
 }
 
 void WritePath::requeue_parts() {
@@ -87,11 +87,20 @@ void WritePath::requeue_parts() {
   for (Merge& merge : std::exchange(merges_, {})) enqueue_part(std::move(merge.part));
 }
 
+// Zeroing a part of a block adds no live data, so nearly full members accept it within the window.
+bool WritePath::can_append(const Part& part) {
+  if (part.is_partial() && merges_.size() >= kMaxMergeCount) return false;
+  const bool needs_space = !part.is_zero() || part.is_partial();
+  const uint64_t uncommitted_bytes =
+      owner_->get_stream().get_uncommitted_bytes() + (merges_.size() * kBlockBytes);
+  return (!needs_space || owner_->get_links().is_within_append_window(uncommitted_bytes)) &&
+         owner_->can_append(part.is_zero() ? RecordKind::kZero : RecordKind::kData);
+}
+
 void WritePath::append_waiting_parts() {
   if (owner_ == nullptr) return;
-  for (RingBuffer<Part>* queue : {&waiting_zeros_, &waiting_data_}) {
-    while (!queue->empty() && owner_->can_append(queue->front().get_kind()) &&
-           (!queue->front().is_partial() || merges_.size() < kMaxMergeCount)) {
+  for (RingBuffer<Part>* queue : get_queues()) {
+    while (!queue->empty() && can_append(queue->front())) {
       Part part = queue->pop_front();
       if (part.is_partial()) {
         start_merge(std::move(part));
@@ -128,12 +137,16 @@ void WritePath::append_merged_block(Part part, Bytes content) {
   copy_or_zero(content, block.bytes());
   copy_or_zero(part.data.bytes(),
                block.bytes().subspan(part.offset_bytes % kBlockBytes, part.size_bytes));
-  append_record(std::move(part), 1, block);
+  const bool is_hole = part.is_zero() && std::ranges::all_of(block.bytes(), [](std::byte value) {
+                         return value == std::byte{};
+                       });
+  append_record(std::move(part), 1, is_hole ? Buffer() : block);
 }
 
 void WritePath::append_record(Part part, uint32_t block_count, const Buffer& data) {
-  const RecordHeader header{
-      .first_block = part.get_first_block(), .block_count = block_count, .kind = part.get_kind()};
+  const RecordHeader header{.first_block = part.get_first_block(),
+                            .block_count = block_count,
+                            .kind = data.size() == 0 ? RecordKind::kZero : RecordKind::kData};
   for (Merge& merge : merges_) {
     if (auto content = find_block(header, data, merge.part.get_first_block())) {
       merge.newer_content = std::move(content);

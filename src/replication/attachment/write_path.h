@@ -25,7 +25,9 @@ class WritePath {
   // The last owner's records end at `end`. Completes the writes up to it, and queues the others
   // again. There must be no owner.
   void end_epoch(Sequence end);
-  bool has_waiting_writes() const { return !waiting_zeros_.empty() || !waiting_data_.empty(); }
+  bool has_waiting_writes() const {
+    return !waiting_zeros_.empty() || !waiting_partial_zeros_.empty() || !waiting_data_.empty();
+  }
   // Completes the writes up to `commit_point`, and appends those that wait.
   void handle_progress(Sequence commit_point);
   // Fails every request with kNotOwner. There must be no owner.
@@ -41,9 +43,7 @@ class WritePath {
 
     BlockIndex get_first_block() const { return BlockIndex(offset_bytes / kBlockBytes); }
     bool is_partial() const { return size_bytes < kBlockBytes; }
-    RecordKind get_kind() const {
-      return data.size() == 0 && !is_partial() ? RecordKind::kZero : RecordKind::kData;
-    }
+    bool is_zero() const { return data.size() == 0; }
   };
   struct SequencedPart {
     Sequence sequence;
@@ -57,6 +57,10 @@ class WritePath {
   };
 
   void enqueue_part(Part part);
+  std::array<RingBuffer<Part>*, 3> get_queues() {
+    return {&waiting_zeros_, &waiting_partial_zeros_, &waiting_data_};
+  }
+  bool can_append(const Part& part);
   void append_waiting_parts();
   void start_merge(Part part);
   void append_merged_block(Part part, Bytes content);
@@ -65,8 +69,9 @@ class WritePath {
 
   Owner* owner_ = nullptr;
   GuestRequests requests_;
-  // Discards have their own queue, since they may proceed while the members are full.
+  // Discards have their own queues, since they may proceed while the members are full.
   RingBuffer<Part> waiting_zeros_;
+  RingBuffer<Part> waiting_partial_zeros_;
   RingBuffer<Part> waiting_data_;
   std::list<Merge> merges_;
   RingBuffer<SequencedPart> sequenced_;

@@ -258,7 +258,8 @@ ReplicaReport Member::make_report() const {
           .is_nearly_full = lacks_space(),
           .needs_hot_chunks = fill_target_.needs_hot_chunks(),
           .boot_count = context_.host.boot_count,
-          .direct_successor = direct_successor_};
+          .direct_successor = direct_successor_,
+          .append_window_bytes = context_.store.get_usage().append_window_bytes};
 }
 
 template <class Message>

@@ -60,6 +60,15 @@ MemberLink* MemberLinks::find_link(ReplicaId id) const {
   return entry == links_.end() ? nullptr : entry->get();
 }
 
+bool MemberLinks::is_within_append_window(uint64_t uncommitted_bytes) const {
+  const bool has_writable_quorum = has_quorum(std::mem_fn(&MemberLink::is_accepting_writes));
+  return has_quorum([&](const MemberLink& link) {
+    const bool is_usable =
+        has_writable_quorum ? link.is_accepting_writes() : link.state != MemberLink::State::kFailed;
+    return is_usable && uncommitted_bytes < link.append_window_bytes;
+  });
+}
+
 bool MemberLinks::has_quorum(MemberMask mask) const {
   if (std::popcount(mask) < kCopyCount) return false;
   int host_count = 0;

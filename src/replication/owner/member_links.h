@@ -61,6 +61,8 @@ struct MemberLink {
   // Of the record that added the member, or ended its exclusion. Zero once it is announced.
   Revision listing_revision = 0;
   bool is_nearly_full = false;
+  // See StoreUsage. The initial value applies between a handover and the first report.
+  uint64_t append_window_bytes = 256 * kKiB;
   bool is_reported_lost = false;  // Its host has answered that it has lost the store.
   State state = State::kNew;
   Instant failure_time{};                // When the state last became kFailed.
@@ -84,6 +86,9 @@ class MemberLinks {
   // that is rebuilt from the replicas could omit them, so no commit may depend on them.
   MemberMask get_unannounced_members() const { return unannounced_members_; }
   MemberLink* find_link(ReplicaId id) const;
+  // Returns whether three hosts keep space for more than `uncommitted_bytes`. Nearly full members
+  // count only if the others are no quorum.
+  bool is_within_append_window(uint64_t uncommitted_bytes) const;
 
   auto begin() const { return links_.begin(); }
   auto end() const { return links_.end(); }

@@ -37,6 +37,7 @@ class WriteStream {
   Epoch get_epoch() const { return epoch_; }
   Sequence get_commit_point() const { return commit_point_; }
   Sequence get_last_sequence() const { return first_sequence_ + entries_.size() - 1; }
+  uint64_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
   RequestHeader make_header(const MemberLink& link) const;
 
   // False while the uncommitted records are at their limit. Call it only while a write waits.

@@ -21,7 +21,8 @@ struct ReplicaReport {
   bool is_nearly_full = false;
   bool needs_hot_chunks = false;
   uint64_t boot_count = 0;
-  proto::Successor direct_successor{};  // Has no reserved epoch if there is none.
+  proto::Successor direct_successor{};        // Has no reserved epoch if there is none.
+  uint64_t append_window_bytes = UINT64_MAX;  // See StoreUsage.
 
   static absl::StatusOr<ReplicaReport> decode(const proto::ReplicaReport& message);
   proto::ReplicaReport encode() const;

@@ -1,0 +1,23 @@
+# G1: a refused write blocked its volume
+
+**Found by** independent model testers of the store and of the protocol. After a guest filled a thin store's file system,
+or many guests filled small stores at once, discards and `volume detach` waited, and after a crash of the owner reads too.
+
+**Cause.** The store refused a record that already had a sequence, and records commit in order. A full file system had
+no margin between the report and the refusal. The margin of the capacity ignored tails, and was 24 MiB however many
+volumes had 8 MiB in flight.
+
+**Fix.** Tails count as used. A thin store accepts appends into its reserved segments after it has reported the full
+file system. Members divide the margin among their replicas and report the share, and owners stay within it:
+see [Appends in flight](../docs/store.md#appends-in-flight).
+
+**Cost.** A thin store with a replica reserves three more segments. A volume may have less than 8 MiB in flight on a thin
+store with more than two replicas, or on a store with about 4 GiB or less available, and 256 KiB for one round trip after a
+handover. The effect on throughput was not measured.
+
+**Not fixed.** The window is a share, not a reservation. A volume that commits on other hosts keeps sending to a nearly full
+member and can use up its margin, as can the map. An idle owner learns of that only with its next heartbeat.
+
+**Rejected.** Ending the epoch before the refused record: a takeover cannot prove that a record was never committed.
+
+**Tests.** `test_full_cluster.py`, and `SegmentPoolTest.FullFileSystemAcceptsTheAppendWindow`.
