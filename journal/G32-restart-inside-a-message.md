@@ -8,6 +8,6 @@
 
 **Fix.** It has the handshake's flags and the received part of a message. DISC was already in the unread input.
 
-**Cost.** A connection is still closed inside the payload of an invalid NBD write, because the received part has been discarded.
+**Cost.** A partly received NBD write beyond the end of the volume fails with `EINVAL` instead of `ENOSPC`.
 
 **Tests.** `test_nbd_*` in `tests/integration/test_restart_state.py`, and `SocketExporterTest.RestartContinuesAPartialMessage`.

@@ -174,21 +174,23 @@ void run_until_stop_or_reload(Daemon& daemon, DeviceProbe& probe, const NodeConf
 
 // A termination signal cannot be refused, so the guests are served until the process can exit.
 void postpone_stop(Daemon& daemon, DeviceProbe& probe, const SocketExporter& exporter) {
-  if (!exporter.has_connections()) return;
-  probe.start_probe();
-  bool is_logged = false;
+  const auto may_postpone = [&] { return exporter.has_connections() && !daemon.is_stop_forced(); };
   Instant next_extension_time = daemon.get_reactor().get_time() + kStopExtensionInterval;
-  daemon.poll_until([&] {
-    if (daemon.get_reactor().get_time() >= next_extension_time) {
-      next_extension_time += kStopExtensionInterval;
-      extend_supervisor_timeout(kStopTimeout).IgnoreError();
-    }
-    if (const absl::Status status = probe.check_stores_respond();
-        !status.ok() && !std::exchange(is_logged, true)) {
-      spdlog::error("postponing the stop: {}", std::string(status.message()));
-    }
-    return probe.check_answers().ok() || !exporter.has_connections() || daemon.is_stop_forced();
-  });
+  // Another device may begin to hang during the wait for the first.
+  for (bool has_hung_store = true; std::exchange(has_hung_store, false) && may_postpone();) {
+    probe.start_probe();
+    daemon.poll_until([&] {
+      if (daemon.get_reactor().get_time() >= next_extension_time) {
+        next_extension_time += kStopExtensionInterval;
+        extend_supervisor_timeout(kStopTimeout).IgnoreError();
+      }
+      if (const absl::Status status = probe.check_stores_respond();
+          !status.ok() && !std::exchange(has_hung_store, true)) {
+        spdlog::error("postponing the stop: {}", std::string(status.message()));
+      }
+      return probe.check_answers().ok() || !may_postpone();
+    });
+  }
 }
 
 // A failure costs only the connections, like a crash.

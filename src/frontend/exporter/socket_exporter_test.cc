@@ -164,6 +164,21 @@ TEST_F(SocketExporterTest, RestartDoesNotStartStoppedRings) {
 }
 
 // G32.
+TEST_F(SocketExporterTest, RestartDiscardsTheRestOfAnInvalidNbdWrite) {
+  connect_nbd();
+  send_nbd_request(nbd::Command::kWrite, 0, 612, std::string(100, 'a'));
+  run_for(*reactor, 5ms);
+  restart_daemon();
+  ASSERT_EQ(volume->get_connection_count(), 1);
+  const std::string rest(512, 'b');
+  send_nbd(view_text(rest));
+  EXPECT_EQ(receive_nbd(16).at(7), EINVAL);
+  EXPECT_EQ(device.request_count, 0);
+  send_nbd_request(nbd::Command::kRead, 0, 512);
+  EXPECT_EQ(receive_nbd_reply(512), std::string(512, '\0'));
+}
+
+// G32.
 TEST_F(SocketExporterTest, RestartContinuesAPartialMessage) {
   const auto socket = open_unix_connection(volume->get_addresses().vhost_user_socket).value();
   const vhost::MessageHeader header{vhost::RequestType::kSetFeatures,

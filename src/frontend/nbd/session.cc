@@ -32,8 +32,7 @@ Session::Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<S
 }
 
 std::optional<Session::State> Session::extract_state() {
-  const bool has_partial_write = phase_ == Phase::kPayload;
-  if (!is_connected() || (has_partial_write && incoming_error_)) return std::nullopt;
+  if (!is_connected()) return std::nullopt;
   // NBD_CMD_DISC and a partial option remain in the stream's input.
   State state{.stream = std::move(stream_),
               .features = handshake_ ? handshake_->get_features() : features_};
@@ -45,7 +44,15 @@ std::optional<Session::State> Session::extract_state() {
                  state.unanswered_input);
   };
   for (const auto slot : requests_.list_slots()) append_request(requests_[slot], 0);
-  if (has_partial_write) append_request(incoming_, missing_payload_bytes_);
+  if (phase_ != Phase::kPayload) return state;
+  if (incoming_error_) {
+    // The received payload was discarded. Invalid flags make the next session discard the rest.
+    incoming_.header.flags = UINT16_MAX;
+    incoming_.header.length_bytes = static_cast<uint32_t>(missing_payload_bytes_);
+    append_bytes(view_struct(incoming_.header), state.unanswered_input);
+  } else {
+    append_request(incoming_, missing_payload_bytes_);
+  }
   return state;
 }
 

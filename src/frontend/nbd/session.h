@@ -31,8 +31,7 @@ class Session final : private StreamHandler {
   Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
           std::optional<Features> features);
 
-  // Returns nothing if the connection is closed, or is inside the payload of an invalid write. Only
-  // destruction may follow.
+  // Returns nothing if the connection is closed. Only destruction may follow.
   std::optional<State> extract_state();
 
   // Presents paused input again; the session pauses again if it still cannot proceed.
