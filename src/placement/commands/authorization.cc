@@ -8,6 +8,8 @@
 namespace remora::placement {
 namespace {
 
+constexpr Duration kConnectionCountTimeout = 1s;
+
 // Returns an empty string for a certificate that belongs to no host.
 std::string get_hypervisor_host(const std::string& certificate_name) {
   if (!certificate_name.ends_with(metadata::kHypervisorSuffix)) return "";
@@ -98,11 +100,17 @@ absl::Status HypervisorPolicy::check_deletion(const proto::NamedVolumeRequest& r
 }
 
 absl::Status HypervisorPolicy::check_abort(const proto::VolumeRecord& record) const {
-  if (is_owner(record) || acts_for(record.successor().attachment().host()) ||
-      acts_for(record.predecessor().attachment().host())) {
-    return absl::OkStatus();
+  if (is_owner(record) || acts_for(record.successor().attachment().host())) return absl::OkStatus();
+  if (!is_former_owner(record)) {
+    return make_foreign_volume_denial(record, "the migration's hosts can abort it");
   }
-  return make_foreign_volume_denial(record, "the migration's hosts can abort it");
+  // The destination's libvirt hook aborts the failed migration of a domain.
+  return record.attachment().has_vm() ? check_fencing(record) : absl::OkStatus();
+}
+
+bool HypervisorPolicy::is_former_owner(const proto::VolumeRecord& record) const {
+  return !is_owner(record) && !record.has_successor() &&
+         acts_for(record.predecessor().attachment().host());
 }
 
 absl::Status HypervisorPolicy::make_denial(const std::string& action) const {
@@ -136,11 +144,30 @@ absl::Status HypervisorPolicy::make_foreign_volume_denial(const proto::VolumeRec
                                  record.name(), host_, remedy));
 }
 
+void authorize_return_to_source(Context context, const HypervisorPolicy& policy,
+                                const proto::VolumeRecord& record, StatusCallback done) {
+  proto::CountConnectionsRequest request;
+  request.set_volume_id(record.id());
+  request.set_attachment_id(record.attachment().id());
+  context.monitor.call_host(
+      record.attachment().host(), rpc::kCountConnections, request, kConnectionCountTimeout,
+      [policy, record, done = std::move(done)](const auto& response) mutable {
+        if (!response.ok()) return done(policy.check_fencing(record));
+        if (response->connection_count() == 0) return done(absl::OkStatus());
+        done(policy.make_denial(fmt::format(
+            "take volume '{}' back from host '{}' while a client is connected there; quit that "
+            "client, or abort the migration on that host or as an administrator",
+            record.name(), record.attachment().host())));
+      });
+}
+
 void redact_volume(const PeerIdentity& caller, proto::VolumeStatus& volume) {
   const std::string host = get_hypervisor_host(caller.name);
-  if (volume.has_vm() && !host.empty() && host != volume.owner()) {
-    volume.mutable_vm()->clear_uuid();
-  }
+  // The placement service calls on behalf of HTTP clients, which are not authenticated.
+  const bool may_use_volume =
+      (caller.role == PeerRole::kAdministrator && caller.name != metadata::kPlacementName) ||
+      (caller.role == PeerRole::kHypervisor && (host.empty() || host == volume.owner()));
+  if (volume.has_vm() && !may_use_volume) volume.mutable_vm()->clear_uuid();
 }
 
 }  // namespace remora::placement

@@ -38,15 +38,17 @@ class HypervisorPolicy {
   absl::Status check_deletion(const proto::NamedVolumeRequest& request,
                               const proto::VolumeRecord& record) const;
   absl::Status check_abort(const proto::VolumeRecord& record) const;
+  absl::Status check_fencing(const proto::VolumeRecord& record) const;
   absl::Status make_denial(const std::string& action) const;
 
   // True also for a certificate that belongs to no host, as that of a cluster manager.
   bool acts_for(const std::string& host) const { return host_.empty() || host == host_; }
+  // Whether the host is the source of a finished switchover, and no further one is prepared.
+  bool is_former_owner(const proto::VolumeRecord& record) const;
 
  private:
   bool is_owner(const proto::VolumeRecord& record) const;
   bool has_copy(const proto::VolumeRecord& record) const;
-  absl::Status check_fencing(const proto::VolumeRecord& record) const;
   absl::Status make_foreign_volume_denial(const proto::VolumeRecord& record,
                                           const char* remedy) const;
 
@@ -64,6 +66,11 @@ absl::Status apply_policy(const HypervisorPolicy& policy, uint16_t method_id, Re
   }
   return policy.restrict_request(request, record);
 }
+
+// A record keeps its predecessor for as long as the attachment lasts, so a former owner's abort
+// also needs the owner's report that no client is connected, or the permission to fence it.
+void authorize_return_to_source(Context context, const HypervisorPolicy& policy,
+                                const proto::VolumeRecord& record, StatusCallback done);
 
 // Passes the request that `caller` may run to `done`, possibly inside the call. A switchover that
 // the cached record permits costs no request, because a guest's pause includes it.
@@ -88,7 +95,14 @@ void authorize_command(Context context, const PeerIdentity& caller, const rpc::R
                      done = std::move(done)](const absl::StatusOr<const HostView*>& owner) mutable {
         absl::Status status = owner.status();
         status.Update(apply_policy(policy, method.id, request, volume.record));
-        status.ok() ? done(std::move(request)) : done(status);
+        auto finish = [request, done = std::move(done)](const absl::Status& result) mutable {
+          result.ok() ? done(std::move(request)) : done(result);
+        };
+        if (status.ok() && method.id == rpc::kAbortMigration.id &&
+            policy.is_former_owner(volume.record)) {
+          return authorize_return_to_source(context, policy, volume.record, std::move(finish));
+        }
+        finish(status);
       };
       // A host also seems down until its first poll, as after a change of leader.
       const HostView& owner = context.hosts.get_host(volume.record.attachment().host());
@@ -113,7 +127,7 @@ CommandLimits make_command_limits(Context context, const PeerIdentity& caller, u
           }};
 }
 
-// Removes the UUID of a VM that `caller` does not run.
+// Removes the VM's UUID, unless `caller` may use the volume without it.
 void redact_volume(const PeerIdentity& caller, proto::VolumeStatus& volume);
 
 }  // namespace remora::placement
