@@ -14,6 +14,27 @@ absl::StatusOr<int> parse_positive_count(const std::string& text) {
   return absl::InvalidArgumentError("expected at least 1, found '" + text + "'");
 }
 
+// For a command that the client composes of calls which lower roles may make too.
+absl::Status check_administrator_role(const PlacementClient& client, const char* command) {
+  REMORA_ASSIGN_OR_RETURN(const PeerIdentity identity,
+                          read_certificate_identity(client.get_config().tls.certificate_path));
+  if (identity.role == PeerRole::kAdministrator) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      fmt::format(R"(certificate "{}" has role {}, but "{}" needs role administrator)",
+                  identity.name, get_role_name(identity.role), command));
+}
+
+CommandResult fence_as_administrator(PlacementClient& client, const HostArguments& host) {
+  REMORA_RETURN_IF_ERROR(check_administrator_role(client, "host fence"));
+  return fence_host(client, host);
+}
+
+CommandResult patch_as_administrator(PlacementClient& client, const HostArguments& host,
+                                     const std::filesystem::path& cluster_directory) {
+  if (!host.is_dry_run) REMORA_RETURN_IF_ERROR(check_administrator_role(client, "host patch"));
+  return patch_hosts(client, host, cluster_directory);
+}
+
 // The host keeps its credentials until its replicas are replaced, since they may be needed for
 // that.
 CommandResult remove_and_revoke_host(const CommonArguments& common, const HostArguments& host) {
@@ -30,6 +51,7 @@ CommandResult remove_and_revoke_host(const CommonArguments& common, const HostAr
                           revoke_certificates(directory, {.names = {host.name}}));
   output.json.update(revocation.json);
   output.text += revocation.text;
+  output.status = revocation.status;
   return output;
 }
 
@@ -52,10 +74,11 @@ std::vector<CLI::Option*> add_plan_options(CLI::App& command, HostArguments& hos
 }
 
 void add_patch_command(CLI::App& group, CommonArguments& common, HostArguments& host) {
-  CLI::App& patch = add_command(
-      group, common, "patch", "Move VMs and reboot hosts in batches, through a hook", [&] {
-        return run_client_command(patch_hosts, common, host, common.get_directory_or_default());
-      });
+  CLI::App& patch = add_command(group, common, "patch",
+                                "Move VMs and reboot hosts in batches, through a hook", [&] {
+                                  return run_client_command(patch_as_administrator, common, host,
+                                                            common.get_directory_or_default());
+                                });
   const std::vector<CLI::Option*> plan_options =
       add_plan_options(patch, host, "The hosts to patch");
   CLI::Option* resume =
@@ -164,7 +187,7 @@ void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& ho
   add_timeout_option(remove);
 
   auto& fence = add_host_command(
-      "fence", fence_host,
+      "fence", fence_as_administrator,
       "Detach all volumes of a host that is down, so that their VMs can start elsewhere");
   add_name_option(fence, "The host")->required();
   fence.add_flag("--force", host.fences_running_host,

@@ -8,7 +8,8 @@ namespace remora::cli {
 
 // libvirt runs hooks as root, who can read the keys of etcd and the placement service. This gives
 // `link_directory` to the owner of the host's key, and continues as that user, with CAP_KILL for
-// the start watcher. Does nothing for another user, or on a machine that has not joined a cluster.
+// the start watcher. Without that key, it continues as the owner of `link_directory`, or as
+// `nobody`. Does nothing for another user than root.
 absl::Status change_to_daemon_user(const std::filesystem::path& cluster_directory,
                                    const std::filesystem::path& link_directory);
 

@@ -218,6 +218,8 @@ absl::Status run_operation(const fs::path& cluster_directory,
       follow_domain_start(cluster_directory, arguments, domain, links, process).IgnoreError();
     }));
   }
+  // Without that directory, there is no claim to release.
+  if (domain.volumes.empty() && !fs::exists(arguments.link_directory)) return absl::OkStatus();
   REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
 
   if (arguments.operation == "release") return release_domain(cluster_directory, domain, links);
