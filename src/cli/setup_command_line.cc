@@ -135,14 +135,19 @@ void add_certificate_commands(CLI::App& group, CommonArguments& common) {
   revoke.add_option("NAME", arguments->names, "Certificates (default with --superseded: all)")
       ->type_name("");
   revoke.add_flag("--superseded", arguments->keeps_newest, "Keep each name's newest certificate");
-  revoke.add_flag("--force", arguments->is_forced, "Even if a daemon still uses a superseded one");
+  revoke.add_flag("--force", arguments->is_forced,
+                  "Even if a daemon may still use a superseded one, or etcd accept a revoked one");
   CLI::App& rotate = *group.add_subcommand("rotate-authority",
                                            "Replace the certificate authority, in three steps");
   add_cluster_command(rotate, "prepare", prepare_rotation,
                       "Create a new authority, and trust both");
-  add_cluster_command(rotate, "switch", switch_authority,
-                      "Renew every certificate under the new authority");
-  add_cluster_command(rotate, "finish", finish_rotation, "Stop trusting the previous authority");
+  auto& switch_step = add_cluster_command(rotate, "switch", switch_authority,
+                                          "Renew every certificate under the new authority");
+  auto& finish_step = add_cluster_command(rotate, "finish", finish_rotation,
+                                          "Stop trusting the previous authority");
+  for (CLI::App* step : {&switch_step, &finish_step}) {
+    step->add_flag("--force", arguments->is_forced, "Even if a daemon that may run is unreachable");
+  }
 }
 
 void add_cluster_commands(CLI::App& app, CommonArguments& common) {

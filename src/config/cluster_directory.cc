@@ -9,6 +9,7 @@
 #include "os/durable_file.h"
 #include "os/files.h"
 #include "os/system_error.h"
+#include "tls/revocation_list.h"
 
 namespace remora {
 namespace {
@@ -102,6 +103,8 @@ absl::Status ClusterDirectory::copy_credentials(const ClusterDirectory& source,
         copy_file(source.get_crl_path().string(), get_crl_path().string(), kCertificateMode));
   }
   REMORA_RETURN_IF_ERROR(copy_file(original.ca_path, copy.ca_path, kCertificateMode));
+  REMORA_ASSIGN_OR_RETURN(const auto revoked_key_ids, read_revoked_keys(original.ca_path));
+  REMORA_RETURN_IF_ERROR(add_revoked_keys(copy.ca_path, revoked_key_ids));
   // Both are staged, so that a daemon finds a mismatched pair only between two renames.
   const std::string certificate_path = copy.certificate_path + ".staged";
   const std::string key_path = copy.key_path + ".staged";

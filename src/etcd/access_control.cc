@@ -268,20 +268,4 @@ absl::Status revoke_etcd_access(const std::vector<std::string>& endpoints,
                      });
 }
 
-absl::Status check_etcd_connection(const std::string& endpoint, const TlsFiles& files) {
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
-  EtcdClient client(*reactor, {endpoint}, files);
-  api::RangeRequest request;
-  request.set_key(metadata::kClusterNameKey);
-  request.set_serializable(true);
-  absl::Status status;
-  client.call(&api::KV::Stub::PrepareAsyncRange, request,
-              [&](const absl::StatusOr<api::RangeResponse>& response) {
-                if (!absl::IsPermissionDenied(response.status())) status = response.status();
-                reactor->stop();
-              });
-  reactor->run();
-  return status;
-}
-
 }  // namespace remora

@@ -34,7 +34,4 @@ absl::Status revoke_etcd_access(const std::vector<std::string>& endpoints,
                                 const std::vector<std::string>& key_ids,
                                 const std::vector<std::string>& host_names);
 
-// Succeeds if the member at `endpoint` answers a client with `files`, whatever its permissions.
-absl::Status check_etcd_connection(const std::string& endpoint, const TlsFiles& files);
-
 }  // namespace remora

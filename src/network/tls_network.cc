@@ -57,6 +57,11 @@ absl::StatusOr<std::unique_ptr<Network>> create_network(
     Reactor& reactor, const TlsFiles& files, std::shared_ptr<RevocationList> revocations) {
   absl::StatusOr<TlsContext> context = TlsContext::load(files);
   if (!context.ok()) return context.status();
+  if (revocations == nullptr) {
+    auto stored_revocations = load_revocation_list(files.ca_path);
+    if (!stored_revocations.ok()) return stored_revocations.status();
+    revocations = *std::move(stored_revocations);
+  }
   absl::StatusOr<std::unique_ptr<Reactor>> handshake_reactor =
       Reactor::create({.poll_duration = Duration::zero()});
   if (!handshake_reactor.ok()) return handshake_reactor.status();

@@ -12,6 +12,7 @@ namespace remora {
 
 // Fails if `files` are unusable, and follows their changes: see tls/tls_context.h.
 // Handshakes run on a thread that the network owns, so they never delay `reactor`.
+// Without `revocations`, it refuses the keys of load_revocation_list().
 absl::StatusOr<std::unique_ptr<Network>> create_network(
     Reactor& reactor, const TlsFiles& files, std::shared_ptr<RevocationList> revocations = nullptr);
 

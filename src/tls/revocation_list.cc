@@ -1,8 +1,23 @@
 #include "tls/revocation_list.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "os/files.h"
+#include "tls/certificates.h"
+
 namespace remora {
+namespace {
+
+std::filesystem::path get_revoked_keys_path(const std::string& ca_path) {
+  return std::filesystem::path(ca_path).replace_filename("revoked-keys");
+}
+
+}  // namespace
 
 void RevocationList::revoke_key(const std::string& key_id) {
   const std::scoped_lock lock(mutex_);
@@ -28,6 +43,30 @@ absl::StatusOr<RevocationList::Registration> RevocationList::register_socket(
     const std::scoped_lock erasure_lock(self->mutex_);
     self->sockets_by_key_id_.erase(entry);
   });
+}
+
+absl::StatusOr<std::set<std::string>> read_revoked_keys(const std::string& ca_path) {
+  const absl::StatusOr<std::string> text = read_file(get_revoked_keys_path(ca_path));
+  if (absl::IsNotFound(text.status())) return std::set<std::string>();
+  REMORA_RETURN_IF_ERROR(text.status());
+  std::set<std::string> key_ids = absl::StrSplit(*text, '\n', absl::SkipEmpty());
+  return key_ids;
+}
+
+absl::Status add_revoked_keys(const std::string& ca_path, const std::set<std::string>& key_ids) {
+  REMORA_ASSIGN_OR_RETURN(std::set<std::string> stored_ids, read_revoked_keys(ca_path));
+  if (std::ranges::includes(stored_ids, key_ids)) return absl::OkStatus();
+  stored_ids.insert(key_ids.begin(), key_ids.end());
+  return replace_file(get_revoked_keys_path(ca_path), absl::StrJoin(stored_ids, "\n") + "\n",
+                      kCertificateMode);
+}
+
+absl::StatusOr<std::shared_ptr<RevocationList>> load_revocation_list(const std::string& ca_path) {
+  REMORA_ASSIGN_OR_RETURN(const std::set<std::string> key_ids, read_revoked_keys(ca_path));
+  auto revocations = std::make_shared<RevocationList>();
+  for (const std::string& key_id : key_ids) revocations->revoke_key(key_id);
+  revocations->mark_loaded();
+  return revocations;
 }
 
 }  // namespace remora

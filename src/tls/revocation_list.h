@@ -36,4 +36,12 @@ class RevocationList : public std::enable_shared_from_this<RevocationList> {
   std::atomic<bool> is_loaded_ = false;
 };
 
+// Commands cannot read etcd, so they refuse the key ids in a file beside the authority's
+// certificate `ca_path`. A missing file is an empty set.
+absl::StatusOr<std::set<std::string>> read_revoked_keys(const std::string& ca_path);
+// Never removes a key id, and writes nothing if the file has all of `key_ids`.
+absl::Status add_revoked_keys(const std::string& ca_path, const std::set<std::string>& key_ids);
+// Returns a loaded list of the keys in that file.
+absl::StatusOr<std::shared_ptr<RevocationList>> load_revocation_list(const std::string& ca_path);
+
 }  // namespace remora

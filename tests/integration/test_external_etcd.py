@@ -32,7 +32,7 @@ class ExternalEtcd:
                           self.certificates / "ca.key", *options)
         return f"--etcd-certificate {path}.crt --etcd-key {path}.key"
 
-    def start(self, *trusted_paths):
+    def start(self, *trusted_paths, options=()):
         trusted_path = self.certificates / "trusted.pem"
         trusted_path.write_text("".join(
             path.read_text() for path in (self.certificates / "ca.crt", *trusted_paths)))
@@ -42,7 +42,7 @@ class ExternalEtcd:
             f"--listen-client-urls=https://{self.address}", f"--listen-peer-urls={peer_url}",
             f"--advertise-client-urls=https://{self.address}", f"--trusted-ca-file={trusted_path}",
             f"--cert-file={self.certificates}/server.crt", "--enable-grpc-gateway=false",
-            f"--key-file={self.certificates}/server.key"])
+            f"--key-file={self.certificates}/server.key", *options])
         wait_until(lambda: self.run("tenant", "put /tenant/key value").returncode == 0)
 
     def enable_authentication(self):
@@ -134,3 +134,51 @@ def test_daemon_verifies_etcd_and_follows_a_change_of_its_own_certificate(etcd):
     result = subprocess.run([BUILD_DIRECTORY / "remora", "cluster", "grant-etcd-access",
                              "--cluster", deployment.administrator.directory], capture_output=True)
     assert result.returncode == 1 and b"Hostname Verification" in result.stderr
+
+
+def test_rotation_waits_until_etcd_trusts_the_new_authority(etcd):
+    """G17."""
+    administrator = etcd.deployment.administrator
+    authority_path = administrator.directory / "certificates/ca.crt"
+    address = etcd.initialize(administrator, etcd.issue("root"))
+    etcd.start(authority_path)
+    etcd.deployment.add_placement("placement", address)
+    etcd.deployment.add_host("host0")
+    administrator.run("cluster rotate-authority prepare")
+    etcd.deployment.install_credentials("placement", "host0")
+    with pytest.raises(CommandError, match="does not trust the new authority"):
+        administrator.run("cluster rotate-authority switch")
+    etcd.deployment.kill("etcd")
+    etcd.start(authority_path)
+    administrator.run("cluster rotate-authority switch")
+    etcd.deployment.install_credentials("placement", "host0")
+    etcd.deployment.reload_host("host0")
+    administrator.run("cluster rotate-authority finish")
+
+
+def test_revocation_is_complete_once_etcd_has_the_crl(etcd):
+    """A7."""
+    administrator = etcd.deployment.administrator
+    certificates = administrator.directory / "certificates"
+    etcd.initialize(administrator)
+    etcd.start(certificates / "ca.crt")
+    etcd.deployment.issue("host host0")
+    with pytest.raises(CommandError, match="incomplete.*--client-crl-file"):
+        administrator.run("cluster revoke host0")
+    etcd.deployment.kill("etcd")
+    etcd.start(certificates / "ca.crt", options=[f"--client-crl-file={certificates}/etcd.crl"])
+    assert administrator.run("cluster revoke host0")["is_refused_by_etcd"]
+
+
+def test_etcd_with_its_own_certificates_permits_rotation_but_confirms_no_revocation(etcd):
+    """G17, A7."""
+    administrator = etcd.deployment.administrator
+    address = etcd.initialize(administrator, etcd.issue("root"))
+    etcd.start()
+    etcd.deployment.add_placement("placement", address, etcd.issue("placement"))
+    etcd.deployment.add_host("host0", etcd.issue("host0"))
+    for step in ("prepare", "switch", "finish"):
+        administrator.run(f"cluster rotate-authority {step}")
+        etcd.deployment.install_credentials("placement", "host0")
+    with pytest.raises(CommandError, match="incomplete.*another authority"):
+        administrator.run("cluster revoke host0")

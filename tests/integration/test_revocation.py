@@ -1,6 +1,8 @@
 """The revocation of certificates, and the rotation of the authority."""
 
+import http.client
 import shutil
+import ssl
 import tomllib
 
 import pytest
@@ -8,7 +10,8 @@ import pytest
 from tests.support.cluster import MIB, Cluster, CommandError
 from tests.support.deployment import create_deployment, start_cluster
 from tests.support.etcd import run_etcdctl
-from tests.support.guest import create_filled_guest, run_load
+from tests.support.guest import create_filled_guest, run_load, run_tool
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -51,7 +54,8 @@ def test_removed_host_loses_its_open_connections_and_its_etcd_user(deployment):
     with pytest.raises(CommandError, match="cannot revoke.*--keep-credentials"):
         Cluster(deployment.issue("client alice --role administrator")).run("host remove host3")
 
-    administrator.run("host remove host3")
+    with pytest.raises(CommandError, match="the revocation is incomplete"):
+        administrator.run("host remove host3")
     assert "permission denied" in read_from_etcd(deployment, host, "host3").stderr
     wait_until_refused(host)
     assert not [entry for entry in administrator.run("cluster renew")["certificates"]
@@ -59,13 +63,15 @@ def test_removed_host_loses_its_open_connections_and_its_etcd_user(deployment):
     with pytest.raises(CommandError, match="is revoked"):
         administrator.run("cluster renew host3")
     assert "host3" not in administrator.run("cluster grant-etcd-access")["hosts"]
+    deployment.install_credentials("etcd0")
+    assert administrator.run("host remove host3")["is_refused_by_etcd"]
     guest.write()
     guest.check_content()
 
 
 def test_name_of_a_revoked_host_is_reused_only_once_etcd_has_the_crl(deployment):
     previous = Cluster(deployment.issue("host host3"))
-    deployment.administrator.run("cluster revoke host3")
+    assert not deployment.administrator.run("cluster revoke host3 --force")["is_refused_by_etcd"]
     with pytest.raises(CommandError, match="still accepts the revoked certificate"):
         deployment.issue("host host3")
     deployment.install_credentials("etcd0")
@@ -106,8 +112,11 @@ def test_superseded_certificates_of_all_daemons_are_revoked_under_load(deploymen
             administrator.run("cluster revoke --superseded")
         deployment.install_credentials()
         client.run("host list")
-        administrator.run("cluster revoke --superseded")
+        with pytest.raises(CommandError, match="the revocation is incomplete"):
+            administrator.run("cluster revoke --superseded")
         wait_until_refused(client)
+        deployment.install_credentials("etcd0")
+        administrator.run("cluster revoke --superseded")
         client.run(f"cluster install {deployment.export('alice')}")
         client.run("host list")
         load.migrate(volume, "host1")
@@ -147,3 +156,94 @@ def test_authority_is_rotated_under_load(deployment):
     wait_until_refused(client, "unknown ca")
     client.run(f"cluster install {deployment.export('alice')} --force")
     client.run("host list")
+
+
+def test_revocation_fails_until_every_etcd_member_refuses_the_certificate():
+    """A7: a member that is silent or stopped proves nothing."""
+    with create_deployment() as deployment:
+        start_cluster(deployment, etcd_count=3)
+        administrator = deployment.administrator
+        deployment.issue("host host3")
+        for name in ("etcd0", "etcd1"):
+            with pytest.raises(CommandError, match="incomplete: etcd at .* still accepts"):
+                administrator.run("cluster revoke host3")
+            deployment.install_credentials(name)
+        for inject_fault, cause in [(deployment.pause, "did not answer"),
+                                    (deployment.kill, "cannot connect")]:
+            inject_fault("etcd2")
+            with pytest.raises(CommandError, match=f"incomplete: .*{cause}"):
+                administrator.run("cluster revoke host3")
+        deployment.install_credentials("etcd2")
+        deployment.start("etcd2")
+        wait_until(lambda: administrator.run("cluster revoke host3 --force")["is_refused_by_etcd"])
+        administrator.run("cluster revoke host3")
+
+
+def test_completed_revocation_has_closed_the_open_connections_to_etcd(deployment):
+    """A7: etcd reads its CRL only for a new connection."""
+    certificates = deployment.issue("host host3") / "certificates"
+    context = ssl.create_default_context(cafile=certificates / "ca.crt")
+    context.load_cert_chain(certificates / "host3.crt", certificates / "host3.key")
+    config = tomllib.loads((deployment.administrator.directory / "cluster.toml").read_text())
+    connection = http.client.HTTPSConnection(config["etcd_endpoints"][0], context=context)
+
+    def is_connection_served():
+        try:
+            connection.request("GET", "/version")
+            return bool(connection.getresponse().read())
+        except OSError:
+            return False
+
+    assert is_connection_served()
+    deployment.administrator.run("cluster revoke host3 --force")
+    deployment.install_credentials("etcd0")
+    deployment.administrator.run("cluster revoke host3")
+    with expect_bug("A7"):
+        assert not is_connection_served()
+
+
+def revoke_running_placement_service(deployment):
+    deployment.administrator.run("cluster renew placement")
+    deployment.administrator.run("cluster revoke placement --superseded --force")
+
+
+def test_commands_refuse_a_revoked_server_certificate(deployment):
+    """N47: also after the installation of an export that precedes the revocation."""
+    client = Cluster(deployment.issue("client alice --role read-only"))
+    earlier_export = deployment.export("alice")
+    revoke_running_placement_service(deployment)
+    for directory in (deployment.export("alice"), earlier_export):
+        client.run(f"cluster install {directory}")
+    for caller in (deployment.administrator, client,
+                   Cluster(deployment.issue("client bob --role read-only"))):
+        with pytest.raises(CommandError, match="the peer's certificate.* revoked"):
+            caller.run("volume list")
+
+
+def test_client_without_an_update_refuses_a_revoked_server_certificate(deployment):
+    """N47: a client learns of revocations only from `cluster install`."""
+    client = Cluster(deployment.issue("client alice --role read-only"))
+    revoke_running_placement_service(deployment)
+    with expect_bug("N47", pytest.fail.Exception), pytest.raises(CommandError, match="revoked"):
+        client.run("volume list")
+
+
+def test_unreachable_running_host_prevents_revocation_and_rotation(network_namespace, deployment):
+    """G18: only a host that the placement service cannot reach either is skipped."""
+    administrator = deployment.administrator
+    administrator.run("cluster renew host0")
+    administrator.run("cluster rotate-authority prepare")
+    deployment.install_credentials("etcd0", "placement0", "host1", "host2")
+    restart_etcd(deployment)
+    deployment.wait_until_up("host0")
+    config = tomllib.loads((deployment.get_machine("host0").directory / "node.toml").read_text())
+    port = config["listen_address"].split(":")[1]
+    # The daemons keep their established connections.
+    run_tool("nft", "add table inet probe; "
+             "add chain inet probe input { type filter hook input priority 0; }; "
+             f"add rule inet probe input tcp dport {port} tcp flags == syn drop")
+    for command in ("revoke --superseded", "rotate-authority switch"):
+        with pytest.raises(CommandError, match="cannot reach 1 daemon that may be running: host0"):
+            administrator.run(f"cluster {command}")
+    deployment.kill("host0")
+    administrator.run("cluster rotate-authority switch")

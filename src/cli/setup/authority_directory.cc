@@ -10,6 +10,7 @@
 #include "etcd/access_control.h"
 #include "os/files.h"
 #include "tls/authority.h"
+#include "tls/revocation_list.h"
 
 namespace remora::cli {
 
@@ -44,12 +45,9 @@ absl::StatusOr<AuthorityDirectory> AuthorityDirectory::open(const fs::path& path
   } else {
     REMORA_ASSIGN_OR_RETURN(directory.config_, load_cluster_config(path / kClusterConfigName));
   }
+  // Release 0.4.0 did not write that file, and a revocation may have been interrupted.
+  REMORA_RETURN_IF_ERROR(directory.update_revoked_keys());
   return directory;
-}
-
-std::vector<std::string> AuthorityDirectory::list_joined_etcd_members() const {
-  if (is_dev_cluster_ || config_.has_external_etcd()) return {};
-  return config_.etcd_endpoints;
 }
 
 absl::StatusOr<std::vector<std::string>> AuthorityDirectory::select_certificates(
@@ -89,6 +87,13 @@ absl::Status AuthorityDirectory::grant_etcd_access(
   REMORA_ASSIGN_OR_RETURN(const std::string cluster_name, read_cluster_name());
   return grant_external_etcd_access(config_.etcd_endpoints, get_etcd_administrator(), cluster_name,
                                     host_names);
+}
+
+absl::Status AuthorityDirectory::update_revoked_keys() const {
+  REMORA_ASSIGN_OR_RETURN(const auto certificates, list_archive(get_revoked_directory()));
+  std::set<std::string> key_ids;
+  for (const auto& [path, info] : certificates) key_ids.insert(info.key_id);
+  return add_revoked_keys(get_authority_files().certificate_path, key_ids);
 }
 
 absl::Status AuthorityDirectory::update_crl() const {

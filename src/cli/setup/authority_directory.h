@@ -33,8 +33,7 @@ class AuthorityDirectory : public ClusterDirectory {
 
   const ClusterConfig& get_config() const { return config_; }
   TlsFiles get_etcd_administrator() const;
-  // The members that `join etcd` has set up. An existing etcd and a dev cluster have none.
-  std::vector<std::string> list_joined_etcd_members() const;
+  bool is_dev_cluster() const { return is_dev_cluster_; }
   // Returns `names`, each host's with that of its hypervisor. No names select all that are not
   // revoked. Fails with kNotFound for a name without a certificate.
   absl::StatusOr<std::vector<std::string>> select_certificates(
@@ -45,7 +44,9 @@ class AuthorityDirectory : public ClusterDirectory {
 
   // Gives the placement service and `host_names` their etcd users.
   absl::Status grant_etcd_access(const std::vector<std::string>& host_names) const;
-  // These make the CRL, and the revoked keys and the users in etcd, match the revoked directory.
+  // These make the commands' revoked keys, the CRL, and the revoked keys and the users in etcd,
+  // match the revoked directory.
+  absl::Status update_revoked_keys() const;
   absl::Status update_crl() const;
   absl::Status publish_revocations() const;
   // Grants access to every daemon, and publishes the revocations. Returns the hosts that have

@@ -1,12 +1,15 @@
 #include "cli/setup/daemon_probe.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "base/status_macros.h"
+#include "cli/client/placement_client.h"
 #include "etcd/etcd_store.h"
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
@@ -53,10 +56,46 @@ bool is_certificate_error(const absl::Status& status) {
          absl::StrContains(status.message(), "unknown ca");
 }
 
+struct FailedProbe {
+  std::string address;
+  std::string name;
+  absl::Status status;
+};
+
+// A host is stopped if the placement service cannot reach it either. A placement instance is
+// stopped if its port is closed while another instance leads.
+absl::Status check_daemons_are_stopped(const AuthorityDirectory& authority,
+                                       const std::vector<FailedProbe>& probes) {
+  if (probes.empty()) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(auto client, PlacementClient::create(authority.get_directory()));
+  proto::ListHostsRequest request;
+  request.set_awaits_reports(true);
+  const auto listing = client.call_idempotent(rpc::kListHosts, request, kProbeTimeout);
+  std::set<std::string> down_hosts;
+  if (listing.ok()) {
+    for (const proto::HostStatus& host : listing->hosts()) {
+      if (!host.is_up() && !host.is_incompatible()) down_hosts.insert(host.name());
+    }
+  }
+  std::vector<std::string> descriptions;
+  for (const auto& [address, name, status] : probes) {
+    const bool is_stopped =
+        name == kPlacementName
+            ? listing.ok() && absl::StrContains(status.message(), "Connection refused")
+            : down_hosts.contains(name);
+    if (!is_stopped) descriptions.push_back(fmt::format("{} at {}", name, address));
+  }
+  if (descriptions.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("this machine cannot reach {} that may be running: {}",
+                  format_count(descriptions.size(), "daemon"), absl::StrJoin(descriptions, ", ")));
+}
+
 }  // namespace
 
 absl::Status check_daemon_certificates(const AuthorityDirectory& authority, const TlsFiles& client,
-                                       const std::vector<std::string>& refused_key_ids) {
+                                       const std::vector<std::string>& refused_key_ids,
+                                       bool ignores_unreachable) {
   REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
   REMORA_ASSIGN_OR_RETURN(const NamesByAddress daemons, list_daemons(*reactor, authority));
   const auto revocations = std::make_shared<RevocationList>();
@@ -64,6 +103,7 @@ absl::Status check_daemon_certificates(const AuthorityDirectory& authority, cons
   REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, client, revocations));
 
   std::vector<std::string> errors;
+  std::vector<FailedProbe> unreachable_daemons;
   for (auto daemon = daemons.begin(); daemon != daemons.end();) {
     std::list<rpc::Channel> channels;
     size_t result_count = 0;
@@ -71,16 +111,20 @@ absl::Status check_daemon_certificates(const AuthorityDirectory& authority, cons
       channels.emplace_back(*reactor, daemon->second, [&network, daemon] {
         return network->connect(daemon->first, daemon->second);
       });
-      channels.back().call_raw({.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
-                               [&](const absl::Status& status, rpc::Payload) {
-                                 if (is_certificate_error(status))
-                                   errors.emplace_back(status.message());
-                                 if (++result_count == channels.size()) reactor->stop();
-                               });
+      channels.back().call_raw(
+          {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
+          [&, daemon](const absl::Status& status, rpc::Payload) {
+            if (is_certificate_error(status)) {
+              errors.emplace_back(status.message());
+            } else if (!status.ok() && !ignores_unreachable) {
+              unreachable_daemons.push_back({daemon->first, daemon->second, status});
+            }
+            if (++result_count == channels.size()) reactor->stop();
+          });
     }
     reactor->run();
   }
-  if (errors.empty()) return absl::OkStatus();
+  if (errors.empty()) return check_daemons_are_stopped(authority, unreachable_daemons);
   return absl::FailedPreconditionError(fmt::format(
       "it would cut off {}, as in: {}", format_count(errors.size(), "daemon"), errors.front()));
 }

@@ -8,9 +8,10 @@
 namespace remora::cli {
 
 // Connects to the placement service and to every registered host as `client`, refusing
-// `refused_key_ids`. Fails if a handshake fails on either side's certificate. Ignores a daemon that
-// is unreachable.
+// `refused_key_ids`. Fails if a handshake fails on either side's certificate. Unless
+// `ignores_unreachable`, it also fails for an unreachable daemon that may be running.
 absl::Status check_daemon_certificates(const AuthorityDirectory& authority, const TlsFiles& client,
-                                       const std::vector<std::string>& refused_key_ids);
+                                       const std::vector<std::string>& refused_key_ids,
+                                       bool ignores_unreachable);
 
 }  // namespace remora::cli

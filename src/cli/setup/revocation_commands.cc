@@ -6,17 +6,13 @@
 
 #include "base/status_macros.h"
 #include "cli/setup/daemon_probe.h"
-#include "etcd/access_control.h"
+#include "cli/setup/etcd_certificate_probe.h"
 #include "os/durable_file.h"
 
 namespace remora::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* kCrlRemedy =
-    "run `remora cluster export etcd`, then `remora cluster install` on each machine of etcd, and "
-    "restart its members one at a time";
 
 absl::Status check_is_revocable(const std::string& name, bool keeps_newest) {
   if (name == kAuthorityName) {
@@ -45,7 +41,8 @@ absl::Status revoke_superseded(const AuthorityDirectory& authority,
   }
   if (checks_daemons) {
     const absl::Status status =
-        check_daemon_certificates(authority, authority.get_tls_files(kAdministratorName), key_ids);
+        check_daemon_certificates(authority, authority.get_tls_files(kAdministratorName), key_ids,
+                                  /*ignores_unreachable=*/false);
     if (!status.ok()) {
       return {status.code(),
               "install the newest credentials on every machine first, or pass --force: " +
@@ -58,6 +55,17 @@ absl::Status revoke_superseded(const AuthorityDirectory& authority,
                                           authority.get_revoked_directory() / key_id));
   }
   return absl::OkStatus();
+}
+
+absl::Status check_etcd_access_has_ended(const AuthorityDirectory& authority,
+                                         const std::vector<std::string>& names) {
+  REMORA_RETURN_IF_ERROR(check_etcd_refuses_revoked(authority, names));
+  if (!authority.get_config().has_external_etcd()) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const auto hosts, authority.list_certificates_with_role(PeerRole::kHost));
+  const bool has_revoked_host = std::ranges::any_of(names, [&](const std::string& name) {
+    return std::ranges::binary_search(hosts, name) && authority.is_revoked(name);
+  });
+  return has_revoked_host ? check_etcd_trusts_authority(authority) : absl::OkStatus();
 }
 
 }  // namespace
@@ -73,37 +81,37 @@ CommandResult revoke_certificates(const fs::path& path, const ClusterArguments& 
   REMORA_ASSIGN_OR_RETURN(const auto names, authority.select_certificates(arguments.names));
   REMORA_RETURN_IF_ERROR(
       revoke_superseded(authority, names, arguments.keeps_newest && !arguments.is_forced));
-  bool affects_etcd = false;
   for (const std::string& name : names) {
-    REMORA_ASSIGN_OR_RETURN(const uint64_t serial_number,
-                            read_serial_number(authority.get_tls_files(name).certificate_path));
-    affects_etcd |= serial_number != kClientSerialNumber;
     if (arguments.keeps_newest) continue;
     REMORA_RETURN_IF_ERROR(authority.archive_certificate(name, authority.get_revoked_directory()));
   }
+  REMORA_RETURN_IF_ERROR(authority.update_revoked_keys());
+  REMORA_RETURN_IF_ERROR(authority.update_crl());
   if (const absl::Status status = authority.publish_revocations(); !status.ok()) {
     return absl::Status(status.code(), "the revocation is not in effect; repeat the command: " +
                                            std::string(status.message()));
   }
   REMORA_ASSIGN_OR_RETURN(Output output, describe_certificates(authority, names));
-  if (affects_etcd && !authority.list_joined_etcd_members().empty()) {
-    output.text += fmt::format("To make etcd refuse their connections too, {}.\n", kCrlRemedy);
+  const absl::Status etcd_status = check_etcd_access_has_ended(authority, names);
+  output.json["is_refused_by_etcd"] = etcd_status.ok();
+  if (etcd_status.ok()) return output;
+  const std::string message =
+      fmt::format("the daemons refuse the certificates, but the revocation is incomplete: {}",
+                  std::string(etcd_status.message()));
+  // Each process of a dev cluster can read the administrator's key.
+  if (arguments.is_forced || authority.is_dev_cluster()) {
+    output.text += fmt::format("Warning: {}.\n", message);
+  } else {
+    output.status =
+        absl::Status(etcd_status.code(), message + "; then repeat `remora cluster revoke`");
   }
   return output;
 }
 
 absl::Status check_host_name_is_reusable(const AuthorityDirectory& authority,
                                          const std::string& host) {
-  if (!authority.is_revoked(host)) return absl::OkStatus();
-  for (const std::string& member : authority.list_joined_etcd_members()) {
-    // A refusal counts only from a member that answers others.
-    REMORA_RETURN_IF_ERROR(
-        check_etcd_connection(member, authority.get_tls_files(kAdministratorName)));
-    if (!check_etcd_connection(member, authority.get_tls_files(host)).ok()) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "etcd at {} still accepts the revoked certificate of '{}'; {}", member, host, kCrlRemedy));
-  }
-  return absl::OkStatus();
+  if (!authority.is_revoked(host) || authority.is_dev_cluster()) return absl::OkStatus();
+  return check_etcd_refuses_revoked(authority, {host});
 }
 
 }  // namespace remora::cli

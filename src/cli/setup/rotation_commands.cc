@@ -8,7 +8,7 @@
 #include "base/status_macros.h"
 #include "cli/setup/authority_directory.h"
 #include "cli/setup/daemon_probe.h"
-#include "etcd/access_control.h"
+#include "cli/setup/etcd_certificate_probe.h"
 #include "os/durable_file.h"
 #include "tls/authority.h"
 
@@ -33,28 +33,21 @@ absl::Status check_rotation_state(const AuthorityDirectory& authority, bool expe
 }
 
 absl::Status check_machines(const AuthorityDirectory& authority, const TlsFiles& client,
-                            const char* previous_step) {
-  absl::Status status = check_daemon_certificates(authority, client, {});
-  for (const std::string& member : authority.list_joined_etcd_members()) {
-    if (status.ok()) status = check_etcd_connection(member, client);
-  }
+                            const char* previous_step, bool is_forced) {
+  absl::Status status = check_daemon_certificates(authority, client, {}, is_forced);
+  if (status.ok()) status = check_etcd_accepts_client(authority, client);
   if (status.ok()) return status;
   return absl::FailedPreconditionError(fmt::format(
       "install the credentials of the step `{}` on every machine, and restart etcd's members: {}",
       previous_step, std::string(status.message())));
 }
 
-absl::Status check_next_authority_is_trusted(const AuthorityDirectory& authority) {
-  const fs::path directory = authority.get_directory() / "probe";
-  fs::remove_all(directory);
-  fs::create_directory(directory);
-  const absl::Cleanup remove_directory = [&] { fs::remove_all(directory); };
+absl::Status check_next_authority_is_trusted(const AuthorityDirectory& authority, bool is_forced) {
+  const ProbeCertificate probe(authority);
   const AuthorityFiles next{authority.get_authority_files().certificate_path,
                             get_next_key_path(authority)};
-  REMORA_ASSIGN_OR_RETURN(const TlsFiles probe,
-                          issue_certificate(next, {.name = "remora probe", .validity = 1h},
-                                            directory / "crt", directory / "key"));
-  return check_machines(authority, probe, "prepare");
+  REMORA_ASSIGN_OR_RETURN(const TlsFiles client, probe.issue_files(next));
+  return check_machines(authority, client, "prepare", is_forced);
 }
 
 CommandResult describe_step(const AuthorityDirectory& authority, const char* continuation) {
@@ -76,12 +69,12 @@ CommandResult prepare_rotation(const fs::path& path, const ClusterArguments& /*a
   return describe_step(authority, "Then run `remora cluster rotate-authority switch`.");
 }
 
-CommandResult switch_authority(const fs::path& path, const ClusterArguments& /*arguments*/) {
+CommandResult switch_authority(const fs::path& path, const ClusterArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const auto authority, AuthorityDirectory::open(path));
   REMORA_RETURN_IF_ERROR(check_rotation_state(authority, /*expects_rotation=*/true));
   // Without that key, this repeats an interrupted command.
   if (fs::exists(get_next_key_path(authority))) {
-    REMORA_RETURN_IF_ERROR(check_next_authority_is_trusted(authority));
+    REMORA_RETURN_IF_ERROR(check_next_authority_is_trusted(authority, arguments.is_forced));
     REMORA_RETURN_IF_ERROR(
         rename_durably(get_next_key_path(authority), authority.get_authority_files().key_path));
   }
@@ -92,7 +85,7 @@ CommandResult switch_authority(const fs::path& path, const ClusterArguments& /*a
   return describe_step(authority, "Then run `remora cluster rotate-authority finish`.");
 }
 
-CommandResult finish_rotation(const fs::path& path, const ClusterArguments& /*arguments*/) {
+CommandResult finish_rotation(const fs::path& path, const ClusterArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const auto authority, AuthorityDirectory::open(path));
   REMORA_RETURN_IF_ERROR(check_rotation_state(authority, /*expects_rotation=*/true));
   TlsFiles client = authority.get_tls_files(kAdministratorName);
@@ -108,7 +101,7 @@ CommandResult finish_rotation(const fs::path& path, const ClusterArguments& /*ar
   if (!is_switched || fs::exists(get_next_key_path(authority))) {
     return absl::FailedPreconditionError("run `cluster rotate-authority switch` first");
   }
-  REMORA_RETURN_IF_ERROR(check_machines(authority, client, "switch"));
+  REMORA_RETURN_IF_ERROR(check_machines(authority, client, "switch", arguments.is_forced));
   REMORA_RETURN_IF_ERROR(
       rename_durably(client.ca_path, authority.get_authority_files().certificate_path));
   return describe_step(authority, "Then run `remora cluster revoke --superseded`.");

@@ -1,0 +1,16 @@
+# A7: a revoked host kept its access to etcd
+
+- **Found by:** the developers, from etcd's source.
+- **Symptom:** `cluster revoke` and `host remove` succeeded while the host could still change any key.
+- **Cause:** etcd 3.4.23 checks no permission in a nested transaction, so only its CRL keeps a certificate
+  out, and the operator installs that.
+- **Fix:** Both commands fail until every member refuses a certificate with the revoked serial number, and
+  answers the administrator. The CRL is also written for an existing etcd. The previous probe, which guarded
+  the reuse of a name, took a timeout for a refusal; it was replaced.
+- **Cost:** The first `cluster revoke` of a daemon, and the first `host remove`, exit with 1. So does any
+  revocation while a member is down.
+- **Test:** `test_revocation_fails_until_every_etcd_member_refuses_the_certificate`, and two in
+  `test_external_etcd.py`.
+- **Open:** No remora process runs on etcd's machines, so the CRL is still installed by hand. A member that
+  has it but was not restarted keeps its open connections, and the command succeeds
+  (`test_completed_revocation_has_closed_the_open_connections_to_etcd`).

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "tls/certificates.h"
+
+namespace remora {
+
+// Whether the HTTPS server at `endpoint` answers a client with `files`. False if it closes the
+// connection instead. A failed TCP connection or a timeout is an error, and not a refusal. Blocks.
+absl::StatusOr<bool> is_client_accepted(const std::string& endpoint, const TlsFiles& files);
+
+}  // namespace remora
