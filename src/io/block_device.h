@@ -49,6 +49,8 @@ class BlockDevice {
   virtual void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) = 0;
   // Lets the volume follow the guest: see Attachment.
   virtual void handle_guest_event(GuestEvent event) = 0;
+  // The guest is stopped until the requests in flight complete, so no I/O limit may delay them.
+  virtual void expedite_requests() {}
 };
 
 struct ExportAddresses {

@@ -31,6 +31,7 @@ class MeteredDevice final : public BlockDevice {
     device_.get_extents(offset_bytes, size_bytes, std::move(done));
   }
   void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
+  void expedite_requests() override { device_.expedite_requests(); }
 
  private:
   struct Sampler {

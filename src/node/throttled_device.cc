@@ -48,6 +48,14 @@ void ThrottledDevice::start_waiting_requests() {
   }
 }
 
+void ThrottledDevice::expedite_requests() {
+  for (Request& request : std::exchange(waiting_requests_, {})) {
+    operations_.charge(1, loop_.get_time());
+    bytes_.charge(request.cost_bytes, loop_.get_time());
+    request.start();
+  }
+}
+
 void ThrottledDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {
   const uint64_t size_bytes = destination.size();
   submit_request(size_bytes, [this, offset_bytes, destination = std::move(destination),

@@ -31,6 +31,8 @@ class ThrottledDevice final : public BlockDevice {
     device_.get_extents(offset_bytes, size_bytes, std::move(done));
   }
   void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
+  // The waiting requests are still charged, which delays later ones.
+  void expedite_requests() override;
 
  private:
   // A token bucket, as the time until which the admitted requests have used up the rate. A request

@@ -57,6 +57,19 @@ TEST_F(ThrottledDeviceTest, PassesRequestsAtOnceWithoutLimits) {
   EXPECT_EQ(count_started(), 10000);
 }
 
+// P1
+TEST_F(ThrottledDeviceTest, ExpeditedRequestsPassAtOnceAndDelayLaterOnes) {
+  set_limits(100, 0);
+  submit_requests(200, kSectorBytes);
+  throttled.expedite_requests();
+  EXPECT_EQ(count_started(), 200);
+  submit_requests(1, kSectorBytes);
+  scheduler.run_for(1500ms);
+  EXPECT_EQ(count_started(), 200);
+  scheduler.run_for(1s);
+  EXPECT_EQ(count_started(), 201);
+}
+
 TEST_F(ThrottledDeviceTest, KeepsTheRateAndTheOrderAndSavesOnlyOneBurst) {
   set_limits(1000, 0);
   scheduler.run_for(1h);

@@ -5,7 +5,7 @@ import pytest
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.disks import read_block, write_block
 from tests.qemu.keeper import kill_daemon_and_keeper
-from tests.qemu.test_dirty_log import INITIAL_LINE, Migration
+from tests.qemu.test_dirty_log import Migration
 from tests.support.cluster import MIB
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -16,11 +16,8 @@ def test_memory_is_correct_if_the_guest_unloads_its_drivers_after_the_crash(clus
     migration = Migration(cluster, machines)
     with migration.run_with_unread_log():
         cluster.kill("host0")
-        for volume in migration.volumes:
-            migration.source.run_command(f"basename $(readlink /sys/block/{volume.name}/device)"
-                                         " >/sys/bus/virtio/drivers/virtio_blk/unbind")
-    assert int(migration.destination.run_command(
-        f"grep -a -c {INITIAL_LINE} /tmp/buffer || true")) == 0
+        migration.unload_drivers()
+    assert migration.count_stale_lines() == 0
 
 
 @pytest.mark.parametrize("restart_count", [0, 2])

@@ -55,6 +55,14 @@ class Migration:
                 while data := stream.recv(MIB):
                     output.sendall(data)
 
+    def unload_drivers(self):
+        for volume in self.volumes:
+            self.source.run_command(f"basename $(readlink /sys/block/{volume.name}/device)"
+                                    " >/sys/bus/virtio/drivers/virtio_blk/unbind")
+
+    def count_stale_lines(self):
+        return int(self.destination.run_command(f"grep -a -c {INITIAL_LINE} /tmp/buffer || true"))
+
     def assert_guest_is_intact(self, machine):
         digest = machine.run_command(f"head -c {BUFFER_BYTES} /tmp/buffer | md5sum").split()[0]
         assert digest == hashlib.md5(self._data).hexdigest()

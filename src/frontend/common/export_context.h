@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 
 #include "frontend/common/guest_start.h"
 #include "io/block_device.h"
@@ -25,6 +26,13 @@ struct ExportContext {
   // that yet. A session calls it between receiving a request and executing it. If it is true, the
   // request may be newer than the close or belong to that connection, and waits for an update.
   Callback<bool()> has_unhandled_close = [] { return false; };
+
+  // A barrier delays new requests, and counts as one orphaned mutation. The caller keeps `is_set`.
+  void update_barrier(bool& is_set, bool should_be_set) {
+    if (std::exchange(is_set, should_be_set) == should_be_set) return;
+    is_set ? ++orphaned_mutation_count : --orphaned_mutation_count;
+    schedule_update();
+  }
 };
 
 }  // namespace remora

@@ -32,9 +32,9 @@ std::string format_uri(std::string_view export_name, std::string_view socket_pat
 }
 
 void Server::accept(std::unique_ptr<Stream> stream) {
-  if (sessions_.size() >= kMaxConnectionCount) {
+  if (get_connection_count() >= kMaxConnectionCount) {
     spdlog::warn("refusing an NBD connection of volume {}: connection_count={} is the limit",
-                 context_.name, sessions_.size());
+                 context_.name, kMaxConnectionCount);
     return;
   }
   sessions_.emplace_back(context_, budget_, std::move(stream), std::nullopt);
@@ -54,6 +54,8 @@ void Server::resume_session(std::unique_ptr<Stream> stream, Features features) {
 
 void Server::update_sessions() {
   sessions_.remove_if(std::mem_fn(&Session::is_finished));
+  context_.update_barrier(has_barrier_,
+                          sessions_.size() - get_connection_count() >= kMaxConnectionCount);
   for (Session& session : sessions_) session.resume_input();
 }
 

@@ -15,8 +15,8 @@ std::string format_uri(std::string_view export_name, std::string_view socket_pat
 // The NBD connections of one export. Must not be destroyed inside one of its calls to the device.
 class Server {
  public:
-  // Further connections are closed at once. A closed connection counts until the device has
-  // completed its requests.
+  // Further connections are closed at once. While as many closed ones have requests in flight,
+  // new requests wait.
   static constexpr size_t kMaxConnectionCount = 64;
 
   explicit Server(ExportContext& context) : context_(context), budget_(context) {}
@@ -35,6 +35,7 @@ class Server {
   ExportContext& context_;
   VolumeBudget budget_;
   std::list<Session> sessions_;
+  bool has_barrier_ = false;
 };
 
 }  // namespace remora::nbd

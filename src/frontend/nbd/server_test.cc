@@ -28,5 +28,23 @@ TEST(NbdServerTest, LimitsConnectionCount) {
             ErrorCode::kNone);
 }
 
+// G34
+TEST(NbdServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
+  TestExport server;
+  server.device.is_paused = true;
+  for (size_t count = 0; count < Server::kMaxConnectionCount; ++count) {
+    TestClient closed_client(server, TestClient::ReplyMode::kSimple);
+    closed_client.send_request(Command::kRead, 0, 512);
+    server.scheduler.run_until_idle();
+  }
+  server.scheduler.run_until_idle();
+  TestClient client(server, TestClient::ReplyMode::kSimple);
+  client.send_request(Command::kRead, 0, 512);
+  server.scheduler.run_until_idle();
+  EXPECT_EQ(server.device.get_pending_count(), Server::kMaxConnectionCount);
+  server.device.resume();
+  EXPECT_EQ(client.receive_reply().error, ErrorCode::kNone);
+}
+
 }  // namespace
 }  // namespace remora::nbd

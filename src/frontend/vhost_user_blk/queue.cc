@@ -76,6 +76,7 @@ std::optional<uint16_t> Queue::try_stop() {
   const bool executes_requests = environment_.context.executes_requests;
   const bool has_recovered_requests = executes_requests && ring_->has_recovered_chains();
   if (has_recovered_requests) start_polling();
+  if (request_count_ > 0) environment_.context.device.expedite_requests();
   if (has_recovered_requests || request_count_ > 0) return std::nullopt;
   publish_completions();
   set_state(State::kWaiting);
@@ -148,6 +149,7 @@ bool Queue::poll() {
     }
   }
   if (request_count > 0) {
+    if (is_stopping_) environment_.context.device.expedite_requests();
     empty_poll_count_ = 0;
   } else if (state_ == State::kPolling && ++empty_poll_count_ >= kMaxEmptyPollCount) {
     try_stop_polling();

@@ -7,9 +7,9 @@
 namespace remora::vhost {
 
 void Server::accept(FileDescriptor socket) {
-  if (sessions_.size() >= kMaxConnectionCount) {
+  if (get_connection_count() >= kMaxConnectionCount) {
     spdlog::warn("refusing a vhost-user connection of volume {}: connection_count={} is the limit",
-                 context_.name, sessions_.size());
+                 context_.name, kMaxConnectionCount);
     return;
   }
   resume_session({.socket = share_descriptor(std::move(socket))});
@@ -29,6 +29,8 @@ void Server::resume_session(Session::State state) {
 
 void Server::update_sessions() {
   sessions_.remove_if(std::mem_fn(&Session::is_finished));
+  context_.update_barrier(has_barrier_,
+                          sessions_.size() - get_connection_count() >= kMaxConnectionCount);
   for (Session& session : sessions_) session.update();
 }
 

@@ -11,8 +11,8 @@ namespace remora::vhost {
 // device.
 class Server {
  public:
-  // Further connections are closed at once. A closed connection counts until the device has
-  // completed its requests.
+  // Further connections are closed at once. While as many closed ones have requests in flight,
+  // new requests wait.
   static constexpr size_t kMaxConnectionCount = 4;
 
   Server(Reactor& reactor, ExportContext& context, Session::Keeper* keeper = nullptr)
@@ -35,6 +35,7 @@ class Server {
   ExportContext& context_;
   Session::Keeper* const keeper_;
   std::list<Session> sessions_;
+  bool has_barrier_ = false;
 };
 
 }  // namespace remora::vhost

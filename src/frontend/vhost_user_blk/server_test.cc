@@ -223,6 +223,20 @@ TEST_F(VhostLargeRequestTest, BoundsWorkAndMemoryAndFinishesBeforeAStop) {
   EXPECT_EQ(device.request_count, 37);
 }
 
+// P1
+TEST_F(VhostLargeRequestTest, OnlyAStopExpeditesRequestsAndTheirLaterParts) {
+  device.is_paused = true;
+  submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
+  server.run_iterations();
+  EXPECT_EQ(device.expedited_count, 0);
+  client.request_stop(0);
+  server.run_iterations();
+  EXPECT_EQ(device.expedited_count, 32);
+  device.complete_request(0);
+  server.run_iterations();
+  EXPECT_EQ(device.expedited_count, 33);
+}
+
 TEST_F(VhostLargeRequestTest, FailedPartEndsTheRequestAfterThePartsInFlight) {
   device.is_paused = true;
   submit_request(0, Command::kRead, 0, {{kDataAddress, kLengthBytes}});
@@ -325,6 +339,24 @@ TEST_F(VhostServerTest, ReconnectionRepeatsExactlyTheUnfinishedRequestsAfterItsO
   EXPECT_EQ(device.request_count, 6);
   EXPECT_THAT(device.guest_events,
               ElementsAre(GuestEvent::kStarted, GuestEvent::kDisconnected, GuestEvent::kStarted));
+}
+
+// G34
+TEST_F(VhostServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
+  device.is_paused = true;
+  submit_request(0, Command::kRead, 0, {{kDataAddress, 512}});
+  for (size_t count = 0; count < 2 * Server::kMaxConnectionCount; ++count) {
+    server.run_iterations();
+    client.disconnect();
+    server.run_iterations();
+    FileDescriptor socket = server.connect();
+    ASSERT_EQ(server.server->get_connection_count(), 1);
+    client.connect(std::move(socket));
+    client.start_rings();
+  }
+  EXPECT_EQ(device.get_pending_count(), Server::kMaxConnectionCount);
+  device.resume();
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0));
 }
 
 TEST_F(VhostServerTest, LogsEveryChangedPage) {

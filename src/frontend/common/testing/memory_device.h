@@ -44,6 +44,8 @@ class MemoryDevice final : public BlockDevice {
 
   void handle_guest_event(GuestEvent event) override { guest_events.push_back(event); }
 
+  void expedite_requests() override { expedited_count = request_count; }
+
   size_t get_pending_count() const { return pending_.size(); }
   void complete_request(size_t index) {
     Callback<void()> request = std::move(pending_.at(index));
@@ -60,6 +62,7 @@ class MemoryDevice final : public BlockDevice {
   IoError error = IoError::kNone;
   bool is_paused = false;
   size_t request_count = 0;
+  size_t expedited_count = 0;
   std::vector<GuestEvent> guest_events;
 
  private:

@@ -1,0 +1,14 @@
+# P1: an I/O limit added seconds to the migration's pause
+
+**Found by** an independent model tester of guests: 3.3 s at 10 MiB/s and a queue depth of 128.
+
+**Cause.** A ring's stop waits for every request that was taken, and those waited for the limit.
+
+**Fix.** While a ring stops, the waiting requests pass at once. They are still charged, so a guest that resumes on the same
+host waits for them afterwards.
+
+**Cost.** A migration can exceed the limit by one queue of requests.
+
+**Remains.** NBD does not say that a guest is stopping, so QEMU's 16 requests still wait for the limit.
+
+**Tests.** Those marked P1 in `server_test.cc` and `throttled_device_test.cc`.

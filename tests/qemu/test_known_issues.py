@@ -1,0 +1,82 @@
+"""Expected failures with real guests."""
+
+import pytest
+
+from tests.qemu import test_libvirt
+from tests.qemu.cluster_guest import ClusterGuest
+from tests.qemu.disks import write_block
+from tests.qemu.keeper import kill_daemon_and_keeper
+from tests.qemu.test_dirty_log import Migration
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import connect_nbd
+from tests.support.known_bugs import expect_bug
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+site, error_policy = test_libvirt.site, test_libvirt.error_policy
+needs_libvirt = test_libvirt.pytestmark
+WRITE_COMMAND = "yes | dd of=/dev/vdb bs=4096 count=1 iflag=fullblock oflag=direct"
+
+
+def test_guest_without_a_driver_has_correct_memory_after_a_disconnection(cluster, machines):
+    migration = Migration(cluster, machines)
+    with migration.run_with_unread_log():
+        kill_daemon_and_keeper(cluster, "host0")
+        migration.unload_drivers()
+    stale_line_count = migration.count_stale_lines()
+    with expect_bug("L13"):
+        assert stale_line_count == 0
+
+
+def test_guest_sees_a_resize_when_it_resumes_in_another_process(cluster, machines):
+    volume = Volume(cluster, "vdb", MIB)
+    guest = ClusterGuest(machines, [volume], "vhost-user", "host0")
+    write_block(guest.machine, "vdb", "source")
+    guest.machine.monitor.call("stop")
+    volume.run("resize", "--size 2MiB")
+    destination = guest.start_destination("host1")
+    guest.machine.send_state(destination)
+    destination.monitor.call("cont")
+    write_block(destination, "vdb", "destination")
+    with expect_bug("W30", TimeoutError):
+        wait_until(lambda: int(destination.run_command("cat /sys/block/vdb/size")) * 512,
+                   lambda size_bytes: size_bytes == 2 * MIB, "the new size", timeout_s=3)
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend", ["vhost-user"])
+def test_domain_that_was_suspended_during_an_outage_can_be_restored(site):
+    write_block(site.source, "vdb", "initial")
+    site.deployment.kill("host0")
+    site.source.start_command(WRITE_COMMAND)
+    wait_until(lambda: site.source.run_command("cat /sys/block/vdb/inflight").split(),
+               lambda counts: counts == ["0", "1"], "the write to be in flight")
+    site.source.run_domain_command("suspend")
+    site.deployment.start("host0")
+    site.deployment.wait_until_up("host0")
+    handle = connect_nbd(site.volumes[0].attach("host0"))
+    wait_until(lambda: handle.pread(512, 0) == b"y\n" * 256, description="QEMU to reconnect")
+    handle.shutdown()
+    site.source.run_domain_command("managedsave")
+    with expect_bug("G16", CommandError):
+        site.source.run_domain_command("start")
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend", ["nbd"])
+def test_nbd_request_of_a_domain_waits_for_a_crashed_daemon(site):
+    site.deployment.kill("host0")
+    site.source.start_command("sleep 1; " + WRITE_COMMAND)
+    with expect_bug("G16", pytest.fail.Exception), pytest.raises(TimeoutError):
+        wait_until(lambda: not site.source.is_running(), description="a pause on an I/O error")
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend", ["nbd"])
+def test_fenced_domain_is_not_restored_over_newer_data(site):
+    site.volumes[0].run("detach", "--force")
+    connect_nbd(site.volumes[0].attach("host1")).pwrite(b"n" * 4096, 0)
+    site.volumes[0].run("detach")
+    site.source.run_domain_command("managedsave")
+    with expect_bug("L37", pytest.fail.Exception), pytest.raises(CommandError):
+        site.source.run_domain_command("start")
