@@ -1,12 +1,17 @@
 #include "disk/file_disk.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <blkid.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/buffer.h"
@@ -122,6 +127,34 @@ absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t 
   // Also makes a killed predecessor's unsynced writes durable, before recovery relies on them.
   REMORA_RETURN_IF_ERROR(sync_file_and_directory(file, path));
   return file;
+}
+
+// Asks for no timestamp, which would make the next write update it.
+bool is_file_deleted(int descriptor) {
+  struct statx attributes{};
+  return statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_NLINK,
+               &attributes) == 0 &&
+         S_ISREG(attributes.stx_mode) && (attributes.stx_mask & STATX_NLINK) != 0 &&
+         attributes.stx_nlink == 0;
+}
+
+// An unknown option counts as absent.
+bool are_timestamps_journaled(const FileDescriptor& file) {
+  struct statfs file_system{};
+  struct stat attributes{};
+  if (fstatfs(file.get(), &file_system) != 0 || fstat(file.get(), &attributes) != 0) return true;
+  if (file_system.f_type != EXT4_SUPER_MAGIC) return false;
+  const std::string device =
+      fmt::format("{}:{}", major(attributes.st_dev), minor(attributes.st_dev));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    // The last field has the options of the superblock; see proc_pid_mountinfo(5).
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() > 2 && fields[2] == device) {
+      return (fields.back() + ",").find(",lazytime,") == std::string::npos;
+    }
+  }
+  return true;
 }
 
 absl::Status check_disk_size(const std::string& path, uint64_t size_bytes) {

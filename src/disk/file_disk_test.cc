@@ -73,6 +73,14 @@ class FileDiskTest : public testing::TestWithParam<std::string> {
   int pending_count = 0;
 };
 
+// L32.
+TEST_P(FileDiskTest, NothingBecomesDurableInADeletedFile) {
+  ASSERT_EQ(unlink(path.c_str()), 0);
+  disk->write(0, make_block(1), Disk::Durability::kSynced, expect_result(IoError::kDeviceFailed));
+  disk->sync(expect_result(IoError::kDeviceFailed));
+  wait_for_results();
+}
+
 TEST_P(FileDiskTest, CreatesSparsePrivateFileOfZeros) {
   EXPECT_EQ(get_attributes().st_mode & ALLPERMS, 0600);
   EXPECT_EQ(get_attributes().st_blocks, 0);

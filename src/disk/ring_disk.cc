@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "base/pending_syncs.h"
 #include "base/types.h"
+#include "disk/file_disk.h"
 #include "os/durable_file.h"
 
 namespace remora {
@@ -54,6 +55,7 @@ RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint
       size_bytes_(size_bytes),
       is_in_memory_(is_tmpfs_file(file_)),
       is_block_device_(S_ISBLK(read_attributes(file_).st_mode)),
+      are_timestamps_journaled_(are_timestamps_journaled(file_)),
       pending_sync_count_(get_pending_sync_count(read_attributes(file_).st_dev)),
       ring_(ring),
       slots_(kMaxOperationsInFlight),
@@ -159,7 +161,7 @@ bool RingDisk::may_block_reactor(OperationType type, Instant now) {
   const bool is_write = type == OperationType::kWrite || type == OperationType::kSyncedWrite;
   const ProgressTracker& progress = get_progress(type);
   if (!is_write || is_block_device_) return progress.is_stalled(now);
-  return !progress.has_steady_progress(now) || pending_sync_count_ > 0;
+  return are_timestamps_journaled_ || !progress.has_steady_progress(now) || pending_sync_count_ > 0;
 }
 
 void RingDisk::offload_request(uint32_t slot_index) {
@@ -275,6 +277,10 @@ void RingDisk::handle_result(uint32_t slot_index, int result) {
   if (result == 0 && operation.buffer.size() > 0) result = -ENODATA;
   // A block device has nothing to reserve, and some file systems cannot reserve.
   if (result == -EOPNOTSUPP && operation.type == OperationType::kAllocate) result = 0;
+  // Nothing in a deleted file is durable.
+  const bool is_sync =
+      operation.type == OperationType::kSyncedWrite || operation.type == OperationType::kSync;
+  if (result >= 0 && is_sync && !is_block_device_ && is_file_deleted(file_.get())) result = -ENOENT;
   const IoError error = result < 0 ? report_failure(operation, -result) : IoError::kNone;
   Operation finished = std::move(operation);
   free_slot_indexes_.push_back(slot_index);

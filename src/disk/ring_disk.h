@@ -19,8 +19,9 @@ namespace remora {
 // Reads and writes of a tmpfs file bypass the ring, which would wake a worker thread for each copy.
 //
 // On ext4, io_uring_submit() blocks while the journal is being written, because a write updates the
-// modification time. So a write uses the ring only while the device completes writes and no map
-// syncs the file system, and a worker thread otherwise. See journal/hung-devices.md.
+// modification time. So without `lazytime`, every write uses a worker thread. Other files' writes
+// use the ring while the device completes writes and no map syncs the file system. See
+// journal/hung-devices.md.
 class RingDisk final : public Disk, private Reactor::DescriptorHandler {
  public:
   // Further operations wait in order of arrival, so neither queue of the ring can overflow.
@@ -77,6 +78,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   uint64_t size_bytes_;
   bool is_in_memory_;
   bool is_block_device_;
+  bool are_timestamps_journaled_;
   const std::atomic<int>& pending_sync_count_;
   io_uring ring_;
   std::vector<Operation> slots_;  // A request's user data is its index here.
