@@ -344,7 +344,7 @@ TEST_P(BootScenarioTest, StoreNoticesARollbackOfEtcdFromItsRecords) {
   restart_cluster();
   ASSERT_TRUE(wait_for_write(20s));
   StorageSnapshot snapshot = peers[0]->get_device().take_snapshot();
-  snapshot.watermark_revision = 0;
+  snapshot.label.watermark_revision = 0;
   expect_rollback_is_noticed(*peers[0], backup, std::move(snapshot));
 }
 
@@ -354,7 +354,7 @@ TEST_P(BootScenarioTest, StoreWithoutReplicasNoticesARollbackOfEtcdFromItsDeleti
   const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
   ASSERT_NO_FATAL_FAILURE(drain_host(host));
   StorageSnapshot snapshot = host.get_device().take_snapshot();
-  snapshot.watermark_revision = 0;  // As after a crash that follows the deletion at once.
+  snapshot.label.watermark_revision = 0;  // As after a crash that follows the deletion at once.
   expect_rollback_is_noticed(host, backup, std::move(snapshot));
 }
 

@@ -26,13 +26,13 @@ void Device::inspect(ResultCallback<State> done) {
     done(State{.mount_point = path_,
                .is_empty = !has_log && !has_map,
                .is_incomplete = has_log != has_map,
-               .watermark_revision = watermark_revision_});
+               .label = label_});
   });
 }
 
-void Device::write_watermark_revision(Revision revision, StatusCallback done) {
-  process_.defer([this, revision, done = std::move(done)]() mutable {
-    watermark_revision_ = revision;
+void Device::write_label(DirectoryLabel label, StatusCallback done) {
+  process_.defer([this, label, done = std::move(done)]() mutable {
+    label_ = label;
     done(absl::OkStatus());
   });
 }
@@ -114,14 +114,12 @@ bool Device::corrupt_map_page() {
   return !pages.empty();
 }
 
-StorageSnapshot Device::take_snapshot() {
-  return {disk_.get_image(), map_state_.rows, watermark_revision_};
-}
+StorageSnapshot Device::take_snapshot() { return {disk_.get_image(), map_state_.rows, label_}; }
 
 void Device::restore_snapshot(StorageSnapshot snapshot) {
   disk_.get_image() = std::move(snapshot.image);
   map_state_.rows = std::move(snapshot.map_rows);
-  watermark_revision_ = snapshot.watermark_revision;
+  label_ = snapshot.label;
 }
 
 }  // namespace remora::sim

@@ -14,7 +14,7 @@ namespace remora::sim {
 struct StorageSnapshot {
   DiskImage image;
   decltype(SimulatedMapState::rows) map_rows;
-  Revision watermark_revision = 0;
+  DirectoryLabel label;
 };
 
 // One device of a host, on which the production store runs.
@@ -27,7 +27,7 @@ class Device final : public DataDirectory {
   const std::string& get_path() const override { return path_; }
   void inspect(ResultCallback<State> done) override;
   void open_store(OpenMode mode, ResultCallback<Store*> done) override;
-  void write_watermark_revision(Revision revision, StatusCallback done) override;
+  void write_label(DirectoryLabel label, StatusCallback done) override;
   // Called when the process crashes.
   void close_store();
 
@@ -76,7 +76,7 @@ class Device final : public DataDirectory {
   std::string path_;
   SimulatedDisk disk_;
   SimulatedMapState map_state_;
-  Revision watermark_revision_ = 0;
+  DirectoryLabel label_;
   bool is_full_ = false;
   bool is_mounted_ = true;
   bool is_configured_ = true;

@@ -85,13 +85,13 @@ void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
   for (const auto& host : cluster_.hosts) {
     const auto report = host->find_store_failure("etcd may not list its volumes");
     if (!report) continue;
-    const bool is_damaged = report->failure().starts_with("the store is damaged");
+    const bool is_damaged = report->failure().find("readmit-store") == std::string::npos;
     ++environment_.counters[is_damaged ? "host: unseen store discarded"
                                        : "host: store readmitted after a recovery"];
     has_readmitted_store_ |= !is_damaged;
     return administrator.send_store_command(is_damaged ? rpc::kDiscardStore : rpc::kReadmitStore,
                                             host->get_name(), report->path(),
-                                            /*is_forced=*/is_damaged);
+                                            /*is_forced=*/true);
   }
   if (std::exchange(has_readmitted_store_, false)) return start_recovery();
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {

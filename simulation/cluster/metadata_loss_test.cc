@@ -337,8 +337,10 @@ TEST_P(MetadataLossTest, StoreThatTheRecoveryDidNotSeeIsNotErased) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
-TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryIsReadmitted) {
+// G21.
+TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryRejoins) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  const StoreId store_id = first_peer->get_device().get_store()->get_watermark().store_id;
   restore_backup({});
   first_peer->get_device().get_disk().get_options().read_failure_probability = 1;
   restart_from_snapshot(*first_peer, first_peer->get_device().take_snapshot());
@@ -349,7 +351,8 @@ TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryIsReadmitted) {
   first_peer->get_process().crash();
   first_peer->get_device().get_disk().get_options() = {};
   check_recovery_after_healing();
-  EXPECT_EQ(cluster->environment.counters["host: store readmitted after a recovery"], 1);
+  EXPECT_EQ(cluster->environment.counters["host: store readmitted after a recovery"], 0);
+  EXPECT_EQ(first_peer->get_device().get_store()->get_watermark().store_id, store_id);
 }
 
 // L28: the other members have stored the claim.

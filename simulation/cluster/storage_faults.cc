@@ -91,7 +91,7 @@ bool StorageFaults::destroy_copies(Fault fault, Host& host, Device& device) {
     const uint64_t wiped_parts = random_.draw_element({1, 2, 3, 3});
     if ((wiped_parts & 1U) != 0) snapshot.image = {};
     if ((wiped_parts & 2U) != 0) snapshot.map_rows.clear();
-    if (wiped_parts == 3) snapshot.watermark_revision = 0;
+    if (wiped_parts == 3) snapshot.label = {};
     device.restore_snapshot(std::move(snapshot));
   } else if (fault == Fault::kRollback) {
     if (std::exchange(has_rollback_, true)) return false;

@@ -1,8 +1,8 @@
 #include "daemon/file_data_directory.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 
+#include <sstream>
 #include <thread>
 
 #include "base/status_macros.h"
@@ -24,8 +24,10 @@ uint64_t get_log_bytes(const DeviceConfig& device) {
   return device.capacity_bytes / kBlockBytes * kBlockBytes;
 }
 
-// Returns nothing if the data file has no intact superblock.
-absl::StatusOr<std::optional<proto::Superblock>> read_superblock(const std::string& log_path) {
+// Returns nothing if the data file has no intact superblock. Otherwise sets `are_all_slots_intact`,
+// unless that is null.
+absl::StatusOr<std::optional<proto::Superblock>> read_superblock(
+    const std::string& log_path, bool* are_all_slots_intact = nullptr) {
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor log, open_file(log_path, O_RDONLY));
   std::vector<std::byte> slots(store::kSuperblockSlotCount * kBlockBytes);
   if (pread(log.get(), slots.data(), slots.size(), 0) < 0) {
@@ -36,7 +38,26 @@ absl::StatusOr<std::optional<proto::Superblock>> read_superblock(const std::stri
   absl::StatusOr<proto::Superblock> superblock = store::decode_superblock(slots);
   if (absl::IsDataLoss(superblock.status())) return std::nullopt;
   REMORA_RETURN_IF_ERROR(superblock.status());
+  if (are_all_slots_intact != nullptr) {
+    *are_all_slots_intact = store::decode_superblock(Bytes(slots).first(kBlockBytes)).ok() &&
+                            store::decode_superblock(Bytes(slots).last(kBlockBytes)).ok();
+  }
   return *std::move(superblock);
+}
+
+std::string encode_label(const DirectoryLabel& label) {
+  return fmt::format("{} {:016x} {:016x} {:016x}\n", label.watermark_revision, label.generation_id,
+                     label.cluster_id, label.store_id);
+}
+
+// The fields from the first absent or malformed one on are unknown.
+DirectoryLabel parse_label(const std::string& text) {
+  DirectoryLabel label;
+  uint64_t store_id = 0;
+  std::istringstream(text) >> label.watermark_revision >> std::hex >> label.generation_id >>
+      label.cluster_id >> store_id;
+  label.store_id = StoreId(store_id);
+  return label;
 }
 
 class FileDataDirectory final : public DataDirectory {
@@ -78,12 +99,16 @@ class FileDataDirectory final : public DataDirectory {
     store_ ? store_->close(std::move(defer_reopen)) : defer_reopen();
   }
 
-  void write_watermark_revision(Revision revision, StatusCallback done) override {
-    const auto write_file = [this, revision](const std::stop_token&) {
-      return replace_file(revision_path_, fmt::format("{}\n", revision), S_IRUSR | S_IWUSR);
+  void write_label(DirectoryLabel label, StatusCallback done) override {
+    const auto write_file = [this, label](const std::stop_token&) {
+      // As under the mount point of a file system that was unmounted.
+      if (!has_log() && !has_map()) return absl::NotFoundError(path_ + " holds no store");
+      return replace_file(revision_path_, encode_label(label), S_IRUSR | S_IWUSR);
     };
     run_on_thread<absl::Status>(write_file, std::move(done));
   }
+
+  bool is_log_deleted() const override { return disk_ && is_file_deleted(log_descriptor_); }
 
  private:
   struct Files {
@@ -131,20 +156,22 @@ class FileDataDirectory final : public DataDirectory {
       }
       state.is_empty = !state.is_incomplete;
     }
-    if (!absl::SimpleAtoi(read_file(revision_path_).value_or(""), &state.watermark_revision)) {
-      state.watermark_revision = 0;
-    }
+    state.label = parse_label(read_file(revision_path_).value_or(""));
     return state;
   }
 
   // Creates nothing, so that an absent part can be moved back.
   absl::Status check_files(OpenMode mode) const {
     if (has_log()) {
-      REMORA_ASSIGN_OR_RETURN(const auto superblock, read_superblock(log_path_));
+      bool are_all_slots_intact = false;
+      REMORA_ASSIGN_OR_RETURN(const auto superblock,
+                              read_superblock(log_path_, &are_all_slots_intact));
       if (superblock) {
         REMORA_RETURN_IF_ERROR(
             store::check_host_name("data file", superblock->host_name(), options_.host_name));
-      } else if (fs::is_symlink(log_path_) || fs::is_block_file(log_path_)) {
+      }
+      // Another program's header may have replaced only one slot.
+      if (!are_all_slots_intact && (fs::is_symlink(log_path_) || fs::is_block_file(log_path_))) {
         REMORA_RETURN_IF_ERROR(check_no_foreign_signature(log_path_));
       }
     }
@@ -155,6 +182,7 @@ class FileDataDirectory final : public DataDirectory {
   }
 
   absl::StatusOr<Files> open_files(OpenMode mode, const std::stop_token& stop) const {
+    REMORA_RETURN_IF_ERROR(read_state().status());  // The mount may be absent by now.
     fs::create_directories(path_);
     // Without the lock, the partial file could be one that another process still writes.
     REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(path_));
@@ -174,6 +202,7 @@ class FileDataDirectory final : public DataDirectory {
   }
 
   void recover_store(OpenMode mode, Files files, ResultCallback<Store*> done) {
+    log_descriptor_ = files.log.get();
     auto disk = RingDisk::create(reactor_, std::move(files.log), log_path_, size_bytes_);
     if (!disk.ok()) return done(disk.status());
     disk_ = *std::move(disk);
@@ -195,6 +224,7 @@ class FileDataDirectory final : public DataDirectory {
   const uint64_t size_bytes_;
   const StoreOptions options_;
   std::unique_ptr<Disk> disk_;
+  int log_descriptor_ = -1;  // Belongs to `disk_`.
   std::unique_ptr<Store> store_;
   Lifetime lifetime_;
   std::jthread thread_;

@@ -34,6 +34,7 @@ class GenerationGuard final : public KeyValueStore {
   const absl::Status& get_status() const { return status_; }
   // The last open generation that a request has found.
   uint64_t get_generation() const { return generation_.record.number(); }
+  uint64_t get_generation_id() const { return generation_.record.id(); }
   uint64_t get_required_generation() const { return required_generation_; }
   // From now on a lower generation counts as a loss of data, also for requests in flight.
   void require_generation(uint64_t generation);

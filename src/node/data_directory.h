@@ -7,6 +7,18 @@
 
 namespace remora {
 
+// What a directory records beside its store, to be known even if the store does not open. It
+// survives a format. Each field is zero if it is unknown; releases before 0.4.1 wrote only the
+// first.
+struct DirectoryLabel {
+  Revision watermark_revision = 0;
+  uint64_t generation_id = 0;  // Of `watermark_revision`.
+  uint64_t cluster_id = 0;
+  StoreId store_id;  // Of the store that last served from the directory.
+
+  bool operator==(const DirectoryLabel&) const = default;
+};
+
 // Where one device's store is kept. The daemon and the simulator implement it. Calls take effect in
 // order, and none blocks the event loop. None is made while open_store() is pending. Thread
 // ownership: get_loop().
@@ -17,7 +29,7 @@ class DataDirectory {
     bool is_empty = false;       // Opening would format a new store.
     bool is_incomplete = false;  // It has only one of a store's data file and map.
     uint64_t file_bytes = 0;     // The size of both.
-    Revision watermark_revision = 0;  // Zero if none was written.
+    DirectoryLabel label;
   };
   enum class OpenMode : uint8_t { kRecover, kFormat };
 
@@ -31,8 +43,10 @@ class DataDirectory {
   virtual void inspect(ResultCallback<State> done) = 0;
   // The store is valid until the next call of this method. See open_store() in store/log_store.h.
   virtual void open_store(OpenMode mode, ResultCallback<Store*> done) = 0;
-  // Durably replaces State::watermark_revision, which is outside the store and survives a format.
-  virtual void write_watermark_revision(Revision revision, StatusCallback done) = 0;
+  // Durably replaces State::label.
+  virtual void write_label(DirectoryLabel label, StatusCallback done) = 0;
+  // True if the data file of the open store has no name any more, so that its next sync fails.
+  virtual bool is_log_deleted() const { return false; }
 };
 
 }  // namespace remora

@@ -26,6 +26,7 @@ constexpr auto kTransitions = std::to_array<DirectoryTransition>({
     // It has no id to record, and a recovery waits for its directory, so it must not wait for etcd.
     {kDamaged,    kDiscarded,     kFormatting, kFormatStore},
     {kOutdated,   kReadmitted,    kOpening,    kReadmitStore},
+    {kOutdated,   kOpenFailed,    kUnusable,   kReportFailure},  // Its original has opened.
     {kOutdated,   kDiscarded,     kDiscarding, kNone},
     {kOpen,       kDiscarded,     kDiscarding, kNone},
     {kDiscarding, kLossRecorded,  kFormatting, kFormatStore},

@@ -11,7 +11,7 @@ enum class DirectoryState : uint8_t {
   kUnmounted,   // Its file system or device is absent, or full. Opening is repeated.
   kUnusable,    // An I/O error or a refusal, which lasts until the daemon restarts.
   kDamaged,     // Its store does not open, and reveals neither its id nor its replicas.
-  kOutdated,    // Its store opens, but is lost or was rolled back.
+  kOutdated,    // Its store opens, but is lost, rolled back or unverified.
   kOpen,        // The only state in which its store serves.
   kDiscarding,  // Its store's loss is being written to etcd.
   kFormatting,  // The only state in which data is erased.

@@ -43,7 +43,8 @@ TEST(DirectoryStateTest, DefectiveStoreServesOnlyAfterAnotherOpening) {
   EXPECT_THAT(list_successors(kDamaged),
               ElementsAre(Pair(kFilesRestored, kOpening), Pair(kDiscarded, kFormatting)));
   EXPECT_THAT(list_successors(kOutdated),
-              ElementsAre(Pair(kDiscarded, kDiscarding), Pair(kReadmitted, kOpening)));
+              ElementsAre(Pair(kOpenFailed, kUnusable), Pair(kDiscarded, kDiscarding),
+                          Pair(kReadmitted, kOpening)));
 }
 
 TEST(DirectoryStateTest, OnlyAPassedCheckLetsAStoreServe) {

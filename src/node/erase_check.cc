@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "replication/protocol/replica_report.h"
 
@@ -14,13 +15,15 @@ constexpr Duration kInspectionTimeout = 2s;
 class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
  public:
   EraseCheck(KeyValueStore& key_values, std::string host_name, std::vector<ReplicaInfo> replicas,
-             Redundancy required, CopyProbe probe, StatusCallback done)
+             std::map<ReplicaId, Sequence> commit_points, Redundancy required, CopyProbe probe,
+             StatusCallback done)
       : key_values_(key_values),
         host_name_(std::move(host_name)),
         required_(required),
         probe_(std::move(probe)),
         done_(std::move(done)),
-        replicas_(std::move(replicas)) {}
+        replicas_(std::move(replicas)),
+        commit_points_(std::move(commit_points)) {}
 
   void check_next_replica() {
     if (replicas_.empty()) return done_(absl::OkStatus());
@@ -30,6 +33,10 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
         key_values_, replica.volume_id, [self = shared_from_this(), id = replica.id](auto volume) {
           if (!volume.ok() && !absl::IsNotFound(volume.status()))
             return self->done_(volume.status());
+          if (volume.ok() && volume->record.has_missing_proof()) {
+            return self->done_(absl::FailedPreconditionError(
+                metadata::check_record_is_proven(volume->record).message()));
+          }
           if (!volume.ok() || metadata::find_member(volume->record, id) == nullptr) {
             return self->check_next_replica();
           }
@@ -43,6 +50,9 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
           self->copy_hosts_.clear();
           self->answering_ids_.clear();
           self->complete_through_ = Sequence();
+          self->nonempty_copies_.clear();
+          self->committed_ = std::max({self->commit_points_[id], Sequence(self->record_.last_end()),
+                                       Sequence(self->record_.committed_sequence())});
           self->count_other_copies(0);
         });
   }
@@ -59,10 +69,26 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
     return hosts.size();
   }
 
+  // The number of answers proves nothing if an answering member has itself lost writes, as in a
+  // rollback that was not detected or that an operator has accepted.
+  bool lacks_committed_write() const {
+    if (complete_through_ >= committed_) return false;
+    if (nonempty_copies_.size() == 1 && nonempty_copies_[0].last_applied > complete_through_) {
+      return true;  // No other member can hold what it has missed.
+    }
+    return std::ranges::none_of(
+        nonempty_copies_, [this](const CopyState& copy) { return copy.last_stored >= committed_; });
+  }
+
   void count_other_copies(int member_index) {
-    if (std::ssize(copy_hosts_) >= required_.full_copy_count &&
-        count_unverified_hosts() < kCopyCount) {
-      return check_next_replica();
+    const bool has_enough_answers = std::ssize(copy_hosts_) >= required_.full_copy_count &&
+                                    count_unverified_hosts() < kCopyCount;
+    if (has_enough_answers && !lacks_committed_write()) return check_next_replica();
+    if (has_enough_answers && member_index == record_.members_size()) {
+      return done_(absl::FailedPreconditionError(
+          fmt::format("it may hold the last copy of writes to volume {} (sequence {} is committed, "
+                      "but the members that answer are complete only through {})",
+                      record_.name(), committed_, complete_through_)));
     }
     if (member_index == record_.members_size()) {
       return done_(absl::FailedPreconditionError(
@@ -74,10 +100,11 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
     const proto::Member& member = record_.members(member_index);
     if (member.host() == host_name_) return count_other_copies(member_index + 1);
     probe_(VolumeId(record_.id()), member,
-           [self = shared_from_this(), member_index, &member](std::optional<Sequence> through) {
-             if (through) {
+           [self = shared_from_this(), member_index, &member](std::optional<CopyState> copy) {
+             if (copy) {
+               if (copy->last_stored > Sequence()) self->nonempty_copies_.push_back(*copy);
                self->answering_ids_.insert(member.replica_id());
-               self->complete_through_ = std::max(self->complete_through_, *through);
+               self->complete_through_ = std::max(self->complete_through_, copy->complete_through);
                if (member.role() == proto::ROLE_FULL) self->copy_hosts_.insert(member.host());
              }
              self->count_other_copies(member_index + 1);
@@ -90,11 +117,23 @@ class EraseCheck : public std::enable_shared_from_this<EraseCheck> {
   CopyProbe probe_;
   StatusCallback done_;
   std::vector<ReplicaInfo> replicas_;
+  std::map<ReplicaId, Sequence> commit_points_;
   proto::VolumeRecord record_;
+  Sequence committed_;  // The highest sequence that is known to be.
+  std::vector<CopyState> nonempty_copies_;
   std::set<std::string> copy_hosts_;  // With a full member that passed the probe.
   std::set<uint64_t> answering_ids_;
   Sequence complete_through_;
 };
+
+CopyState summarize_report(const ReplicaReport& report) {
+  CopyState copy{report.get_complete_through(), report.highest_sequence, report.highest_sequence};
+  for (const EpochTail& tail : report.tails) {
+    if (!tail.sequences.empty())
+      copy.last_stored = std::max(copy.last_stored, tail.sequences.get_end() - 1);
+  }
+  return copy;
+}
 
 }  // namespace
 
@@ -108,17 +147,36 @@ CopyProbe make_inspection_probe(rpc::HostChannels& channels) {
                 if (!response.ok()) return done(std::nullopt);
                 const auto report = ReplicaReport::decode(response->report());
                 if (!report.ok() || report->is_damaged) return done(std::nullopt);
-                done(report->get_complete_through());
+                done(summarize_report(*report));
               });
   };
 }
 
 void check_replicas_are_redundant(KeyValueStore& key_values, std::string host_name,
-                                  std::vector<ReplicaInfo> replicas, Redundancy required,
+                                  std::vector<ReplicaInfo> replicas,
+                                  std::map<ReplicaId, Sequence> commit_points, Redundancy required,
                                   CopyProbe probe, StatusCallback done) {
-  std::make_shared<EraseCheck>(key_values, std::move(host_name), std::move(replicas), required,
-                               std::move(probe), std::move(done))
+  std::make_shared<EraseCheck>(key_values, std::move(host_name), std::move(replicas),
+                               std::move(commit_points), required, std::move(probe),
+                               std::move(done))
       ->check_next_replica();
+}
+
+void find_listed_replica(KeyValueStore& key_values, std::vector<ReplicaInfo> replicas,
+                         ResultCallback<bool> done) {
+  if (replicas.empty()) return done(false);
+  const ReplicaInfo replica = replicas.back();
+  replicas.pop_back();
+  auto check_record =
+      [&key_values, replica, replicas = std::move(replicas),
+       done = std::move(done)](const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
+        if (!volume.ok() && !absl::IsNotFound(volume.status())) return done(volume.status());
+        if (volume.ok() && metadata::find_member(volume->record, replica.id) != nullptr) {
+          return done(true);
+        }
+        find_listed_replica(key_values, std::move(replicas), std::move(done));
+      };
+  metadata::read_volume(key_values, replica.volume_id, std::move(check_record));
 }
 
 }  // namespace remora

@@ -39,10 +39,11 @@ class EraseCheckTest : public testing::Test {
                                    Sequence complete_through = {}) {
     absl::Status result = absl::UnknownError("the check did not finish");
     check_replicas_are_redundant(
-        store, "host0", {{.id = ReplicaId(1), .volume_id = kVolumeId}}, {.full_copy_count = 1},
+        store, "host0", {{.id = ReplicaId(1), .volume_id = kVolumeId}}, {}, {.full_copy_count = 1},
         [&](VolumeId, const proto::Member& member, auto done) {
-          done(answering_ids.contains(member.replica_id()) ? std::optional(complete_through)
-                                                           : std::nullopt);
+          done(answering_ids.contains(member.replica_id())
+                   ? std::optional(CopyState{complete_through, complete_through, Sequence(10)})
+                   : std::nullopt);
         },
         [&](absl::Status status) { result = std::move(status); });
     scheduler.run_for(1s);

@@ -37,6 +37,14 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
                     guard.report_loss(metadata::get_volume_key(volume), revision, cause);
                   });
                 },
+            .renew_store_label =
+                [this](StoreId id, StatusCallback done) {
+                  host_.control_loop.post(
+                      [id, &control = context_.control,
+                       done = bind_to_loop(host_.loop, std::move(done))]() mutable {
+                        control.renew_store_label(id, std::move(done));
+                      });
+                },
             .record_commit = std::bind_front(&IoWorker::record_commit, this)},
       attachments_(host_, context.exporter, std::move(events.on_attachments_loaded)),
       commands_(host_, attachments_, volume_server_) {

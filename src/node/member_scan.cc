@@ -22,6 +22,9 @@ void scan_page(const std::shared_ptr<Scan>& scan, const std::string& first_key) 
       if (entry.value.find(scan->host_name) == std::string::npos) continue;  // Saves the decoding.
       const auto record = metadata::decode_value<proto::VolumeRecord>(entry);
       if (!record.ok()) return scan->done(record.status());
+      if (std::ranges::count(record->missing_proof().awaited_hosts(), scan->host_name) != 0) {
+        scan->members.push_back({StoreId(), {.volume_id = VolumeId(record->id())}});
+      }
       for (const proto::Member& member : record->members()) {
         if (member.host() != scan->host_name) continue;
         scan->members.push_back(

@@ -12,6 +12,7 @@ namespace remora {
 // Bounds the memory of a scan, and its work in one iteration of the event loop.
 inline constexpr size_t kScanPageRecordCount = 128;
 
+// Has only a volume id if a recovery could not rule out a member in any store of the host.
 struct ListedMember {
   StoreId store_id;
   ReplicaInfo replica;  // Without its chunk count.

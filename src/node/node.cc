@@ -50,6 +50,7 @@ struct Node::Services {
         tombstones(host, workers,
                    [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
         reporter(host, node.stores_, workers, server) {
+    host.renew_store_label = std::bind_front(&StoreSet::renew_label, &node.stores_);
     workers.update_stores(node.stores_.get_stores());
     node.recovery_.add_handler(server);
   }
@@ -84,6 +85,13 @@ Node::~Node() = default;
 
 void Node::start(StartKind kind, StatusCallback done) {
   on_ready_ = std::move(done);
+  if (kind == StartKind::kPlannedRestart) return open_stores(kind);
+  duplicate_check_.start([this, kind](const absl::Status& status) {
+    if (!is_stopping_) status.ok() ? open_stores(kind) : finish_start(status);
+  });
+}
+
+void Node::open_stores(StartKind kind) {
   stores_.start(
       /*has_guests=*/kind == StartKind::kPlannedRestart, [this, kind](const absl::Status& status) {
         if (!status.ok()) return finish_start(status);

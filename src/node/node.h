@@ -6,6 +6,7 @@
 #include "io/block_device.h"
 #include "io/key_value_store.h"
 #include "metadata/batching_store.h"
+#include "node/duplicate_host_check.h"
 #include "node/node_threads.h"
 #include "node/recovery_service.h"
 #include "proto/statistics.pb.h"
@@ -59,6 +60,7 @@ class Node {
  private:
   struct Services;
 
+  void open_stores(StartKind kind);
   void handle_store_change();
   void start_services();
   absl::Status start_listener();
@@ -83,6 +85,8 @@ class Node {
   metadata::HostDirectory hosts_;
   StatusCallback on_ready_;
   Callback<void()> on_stopped_;
+  DuplicateHostCheck duplicate_check_{loop_, network_, batching_store_, options_.host_name,
+                                      options_.listen_address};
   StoreSet stores_;
   RecoveryService recovery_;
   std::unique_ptr<Services> services_;

@@ -34,7 +34,7 @@ class NewDirectory final : public DataDirectory {
   void inspect(ResultCallback<State> done) override {
     process_.defer([done = std::move(done)]() mutable { done(State{.is_empty = true}); });
   }
-  void write_watermark_revision(Revision /*revision*/, StatusCallback done) override {
+  void write_label(DirectoryLabel /*label*/, StatusCallback done) override {
     done(absl::OkStatus());
   }
   void open_store(OpenMode /*mode*/, ResultCallback<Store*> done) override {

@@ -27,6 +27,18 @@ proto::Inventory::Replica describe_replica(const Replica& replica) {
   return state;
 }
 
+void add_identity(const StoreHandle& handle, proto::Inventory& inventory) {
+  proto::Inventory::Store& store = *inventory.add_stores();
+  store.set_id(handle.get_summary().watermark.store_id.value());
+  store.set_cluster_id(handle.get_label().cluster_id);
+  store.set_path(handle.get_path());
+  for (const auto& replica : handle.get_summary().replicas) {
+    store.add_volume_ids(replica.info.volume_id.value());
+  }
+  inventory.set_generation(std::max(
+      inventory.generation(), metadata::get_generation(handle.get_label().watermark_revision)));
+}
+
 // Runs on the store's thread. A replica that fails the flush serves nothing until a boot raises its
 // promise again.
 void seal_store(Store& store, Epoch promised_epoch, proto::Inventory& inventory,
@@ -86,7 +98,8 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
         [epoch, part](Store& store, StatusCallback done) {
           seal_store(store, epoch, *part, std::move(done));
         },
-        [inventory, part, finish](const absl::Status&) {
+        [inventory, part, handle, finish](const absl::Status&) {
+          add_identity(*handle, *inventory);
           inventory->MergeFrom(*part);
           finish();
         });

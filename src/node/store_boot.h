@@ -13,6 +13,8 @@
 
 namespace remora {
 
+class StoreBoot;
+
 // What the boots of a host's stores share. It outlives them.
 struct BootContext {
   EventLoop& loop;
@@ -20,20 +22,29 @@ struct BootContext {
   std::string host_name;
   metadata::Versioned<proto::HostWatermark> previous;  // As the previous boot left it in etcd.
   std::set<StoreId> lost_ids;                          // Declared lost in this boot.
+  std::vector<StoreBoot*> boots;                       // One for each directory.
 };
 
 // Opens the store of one data directory and decides whether it can be trusted. Erases data only in
 // format_store().
 //
 // A store records (boot count, log position) on its device and afterwards in the host's watermark
-// in etcd. One that is behind etcd's copy was rolled back, and one that etcd does not list has been
-// declared lost. Conversely, the directory records the watermark's revision, which reveals a
-// rollback of etcd even if the store is damaged or has been formatted.
+// in etcd. One that is behind etcd's copy was rolled back, also if it has been declared lost.
+// Conversely, the directory's label has the watermark's revision, which reveals a rollback of etcd
+// even if the store is damaged or has been formatted. A store that no watermark lists belongs to
+// this cluster only if its label or a volume's record says so.
 class StoreBoot {
  public:
   // Receives the result of each of the next four methods, and kFilesRestored. `failure` is for the
   // operator.
   using EventCallback = Callback<void(DirectoryEvent event, absl::Status failure)>;
+
+  // Why a store that opens does not serve.
+  enum class Outdated : uint8_t {
+    kLost,        // It has reached its last watermark.
+    kRolledBack,  // It may lack writes that it has acknowledged.
+    kUnverified,  // etcd has no watermark to compare it with.
+  };
 
   // `context` and `directory` outlive this object.
   StoreBoot(const BootContext& context, DataDirectory& directory, EventCallback on_event)
@@ -51,46 +62,74 @@ class StoreBoot {
   // Continues after kFoundOutdated, as if the store matched its watermark.
   void readmit_store() { count_boot(); }
   // Reports kFoundOutdated for the open store.
-  void report_outdated_store(bool is_rolled_back);
+  void report_outdated_store(Outdated cause);
+  // Precedes a format. Until the next event, no other directory takes the store for its copy.
+  void release_store_id() { opened_watermark_ = {}; }
+  // Fails if the path no longer leads to the directory that was opened, as after an unmount.
+  void check_directory(StatusCallback done);
 
-  // Records the revision, unless the store has the same replicas as at the last call.
-  void save_watermark_revision(Revision revision);
+  // True if the store's replicas, the generation or `cluster_id` are new since the last
+  // save_label().
+  bool is_label_outdated(uint64_t cluster_id) const;
+  // Writes the label if it is outdated, or if the last attempt has failed.
+  void save_label(Revision watermark_revision, uint64_t cluster_id);
+  // Writes the label. A full file system is no error, and the next save_label() tries again.
+  void renew_label(Revision watermark_revision, uint64_t cluster_id, StatusCallback done);
 
   // Null unless the store is open. It may not have passed its check.
   StoreHandle* get_store() const { return store_; }
   const std::string& get_mount_point() const { return state_.mount_point; }
-  bool has_served() const { return state_.watermark_revision != 0; }
-  // After kFoundOutdated: true if the store may lack writes that it has acknowledged.
-  bool is_rolled_back() const { return is_rolled_back_; }
-  // After kFoundDamaged or kFoundOutdated: fails if etcd may not list all of the store's volumes.
+  const DirectoryLabel& get_label() const { return directory_.get_label(); }
+  // False if the directory's store, or else its label, has another id.
+  bool may_hold_store(StoreId id) const;
+  // Set from kFoundOutdated until the store is readmitted or formatted.
+  std::optional<Outdated> get_outdated_cause() const { return outdated_cause_; }
+  // The store is open or damaged. Fails if etcd may not list all of its volumes.
   absl::Status check_volumes_are_listed() const;
 
  private:
+  // The generation, the cluster's id, and the numbers of replicas and deleted ones.
+  using LabelInputs = std::array<uint64_t, 4>;
+
   absl::Status check_mount_point() const;
+  const proto::StoreWatermark* find_last_watermark(StoreId id) const;
+  void check_cluster_id(Callback<void()> on_passed);
   void start_opening(DataDirectory::OpenMode mode);
+  void check_copies(DataDirectory::OpenMode mode);
+  bool may_open_original(const StoreBoot& other) const;
+  void refuse_copy(const StoreBoot& original);
   void report_damage(const absl::Status& cause);
   void poll_absent_files();
+  bool is_from_other_generation() const;
   bool is_watermark_outdated() const;
   void require_recovery(StatusCallback done);
   bool has_missed_recovery() const;
   void check_metadata();
   void check_deletion(const DeletedReplica& marker, StatusCallback done);
   void check_watermark();
+  void check_unlisted_store();
+  bool is_discarded() const;
   void count_boot();
   void raise_promise(const ReplicaInfo& replica);
   void finish_boot();
   void fail_boot(const absl::Status& failure);
+  LabelInputs get_label_inputs(uint64_t cluster_id) const;
 
   const BootContext& context_;
   StoreHandle directory_;
   EventCallback on_event_;
   DataDirectory::State state_;
+  std::string used_mount_point_;  // Of the store that format_store() has replaced.
   StoreHandle* store_ = nullptr;
-  bool is_rolled_back_ = false;
+  bool is_opening_ = true;           // The directory may hold a store whose id is not known yet.
+  StoreWatermark opened_watermark_;  // Until the store is refused or discarded.
+  bool has_counted_boot_ = false;
+  std::optional<Outdated> outdated_cause_;
+  bool has_cluster_id_ = false;      // etcd has the label's.
   bool was_frozen_ = false;          // The metadata was, so the previous watermark may be outdated.
   bool has_saved_revision_ = false;  // In this boot.
-  // The generation, and the numbers of replicas and deleted ones, at the last saved revision.
-  std::optional<std::array<uint64_t, 3>> saved_counts_;
+  bool needs_another_save_ = false;
+  std::optional<LabelInputs> saved_inputs_;
   std::set<ReplicaId> checked_replicas_;  // A repeated check_metadata() skips these.
   size_t unchecked_count_ = 0;
   absl::Status check_status_;

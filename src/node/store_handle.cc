@@ -13,8 +13,8 @@ StoreSummary summarize_store(Store& store) {
                        .is_unresponsive = store.get_activity().is_unresponsive,
                        .deleted_count = markers.size()};
   for (const Replica* replica : store.get_replicas()) {
-    summary.replicas.push_back(
-        {replica->get_info(), replica->get_promised_epoch(), replica->get_label()});
+    summary.replicas.push_back({replica->get_info(), replica->get_promised_epoch(),
+                                replica->get_commit_point(), replica->get_label()});
   }
   if (!markers.empty())
     summary.newest_deletion = std::ranges::max(markers, {}, &DeletedReplica::revision);
@@ -30,10 +30,24 @@ void StoreHandle::inspect(ResultCallback<DataDirectory::State> done) {
       });
 }
 
-void StoreHandle::write_watermark_revision(Revision revision, StatusCallback done) {
+void StoreHandle::write_label(DirectoryLabel label, StatusCallback done) {
+  label_ = label;
+  label_waiters_.push_back(std::move(done));
+  if (!is_writing_label_) start_label_write();
+}
+
+void StoreHandle::start_label_write() {
+  is_writing_label_ = !label_waiters_.empty();
+  if (!is_writing_label_) return;
+  auto finish = [this,
+                 waiters = std::exchange(label_waiters_, {})](const absl::Status& status) mutable {
+    for (StatusCallback& done : waiters) done(status);
+    start_label_write();
+  };
   get_store_loop().post(
-      [&directory = directory_, revision, done = bind_to_loop(loop_, std::move(done))]() mutable {
-        directory.write_watermark_revision(revision, std::move(done));
+      [&directory = directory_, label = label_,
+       done = bind_to_loop(loop_, label_lifetime_.guard(std::move(finish)))]() mutable {
+        directory.write_label(label, std::move(done));
       });
 }
 
@@ -72,10 +86,19 @@ void StoreHandle::run_task(Task task, StatusCallback done) {
       });
 }
 
-void StoreHandle::refresh_summary() {
+void StoreHandle::refresh_summary(Callback<void()> done) {
   if (store_ == nullptr || std::exchange(is_refreshing_, true)) return;
-  run_task([](Store&, StatusCallback finish) { finish(absl::OkStatus()); },
-           [this](const absl::Status&) { is_refreshing_ = false; });
+  const auto check_log = [&directory = directory_](Store& store, StatusCallback finish) {
+    // An idle store makes no sync by itself.
+    if (store.get_health().ok() && directory.is_log_deleted()) {
+      return store.write_checkpoint(std::move(finish));
+    }
+    finish(absl::OkStatus());
+  };
+  run_task(check_log, [this, done = std::move(done)](const absl::Status&) mutable {
+    is_refreshing_ = false;
+    done();
+  });
 }
 
 void StoreHandle::close_store(Callback<void()> done) {

@@ -12,6 +12,7 @@ struct StoreSummary {
   struct ReplicaEntry {
     ReplicaInfo info;
     Epoch promised_epoch;
+    Sequence commit_point;
     std::string label;
   };
 
@@ -25,8 +26,8 @@ struct StoreSummary {
 };
 
 // The control thread's access to a data directory and its store, which belong to an I/O thread.
-// Calls take effect in order, also with other callbacks that are posted to that thread. Nothing
-// waits for it, so a device that hangs delays only its own completions.
+// Calls other than write_label() take effect in order, also with other callbacks that are posted to
+// that thread. Nothing waits for it, so a device that hangs delays only its own completions.
 class StoreHandle {
  public:
   // Runs on the store's thread, where it calls `finish` once.
@@ -40,22 +41,32 @@ class StoreHandle {
   const std::string& get_path() const { return directory_.get_path(); }
   void inspect(ResultCallback<DataDirectory::State> done);
   void open_store(DataDirectory::OpenMode mode, StatusCallback done);
-  void write_watermark_revision(Revision revision, StatusCallback done);
+  void write_label(DirectoryLabel label, StatusCallback done);
 
+  // What the directory has recorded, or is about to.
+  const DirectoryLabel& get_label() const { return label_; }
+  void set_label(const DirectoryLabel& label) { label_ = label; }
   // As of the last open_store() or task that has completed.
   const StoreSummary& get_summary() const { return summary_; }
   // Does nothing unless the last open_store() has succeeded.
   void run_task(Task task, StatusCallback done = [](const absl::Status&) {});
-  void refresh_summary();
+  // Does nothing while an earlier refresh is pending.
+  void refresh_summary(Callback<void()> done = [] {});
   // The store is open. No task runs afterwards.
   void close_store(Callback<void()> done);
 
  private:
+  void start_label_write();
+
   EventLoop& loop_;
   DataDirectory& directory_;
   Store* store_ = nullptr;  // Only its own thread may use it.
+  DirectoryLabel label_;
+  bool is_writing_label_ = false;
+  std::vector<StatusCallback> label_waiters_;  // For the next write, which they share.
   StoreSummary summary_;
   bool is_refreshing_ = false;
+  Lifetime label_lifetime_;
   Lifetime lifetime_;  // Reset when the store is replaced.
 };
 

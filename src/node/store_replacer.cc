@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "base/status_macros.h"
+#include "replication/protocol/command_deadline.h"
 
 namespace remora {
 namespace {
@@ -24,7 +25,8 @@ std::optional<Redundancy> find_required_redundancy(DefectiveStore::Kind kind) {
     case kMissing:  // It may return intact.
       return Redundancy{.must_be_unlisted = true};
     case kCorrupt:  // A restart makes most of it readable.
-    case kLost:     // It may be intact.
+    case kLost:
+    case kUnverified:  // These may be intact.
       return Redundancy{.full_copy_count = kCopyCount - 1};
     case kDamaged:
     case kRolledBack:  // These cannot serve, and two of them must not wait for each other.
@@ -40,7 +42,7 @@ std::optional<Redundancy> find_required_redundancy(DefectiveStore::Kind kind) {
 StoreReplacer::StoreReplacer(HostContext& host, StoreSet& stores, rpc::Server& server)
     : host_(host), stores_(stores), start_time_(host.loop.get_time()), timer_(host.loop) {
   server.add_handler(rpc::kDiscardStore, [this](const auto& request, rpc::Responder responder) {
-    auto found = find_stores(request.store());
+    auto found = find_stores(request);
     if (!found.ok()) return responder.fail(found.status());
     discard_stores(*std::move(found), request.is_forced(),
                    [responder = std::move(responder)](const absl::Status& status) mutable {
@@ -65,15 +67,31 @@ void StoreReplacer::discard_if_redundant(const DefectiveStore& store, Callback<v
   if (!required || (store.kind == kMissing && host_.loop.get_time() < start_time_ + timeout)) {
     return done();
   }
-  check_redundancy(store, *required,
-                   [this, store, done = std::move(done)](const absl::Status& status) mutable {
-                     if (status.ok()) {
-                       stores_.discard_store(store, [](const absl::Status&) {});
-                     } else if (store.kind != kMissing) {
-                       stores_.set_retention_reason(store.path, std::string(status.message()));
-                     }
-                     done();
-                   });
+  auto finish = [this, store, done = std::move(done)](const absl::Status& status) mutable {
+    if (status.ok()) {
+      discard_if_present(store);
+    } else if (store.kind != kMissing) {
+      stores_.set_retention_reason(store.path, std::string(status.message()));
+    }
+    done();
+  };
+  check_redundancy(store, *required, std::move(finish));
+}
+
+// An intact store whose file system was unmounted looks corrupt. The device may hang, so the other
+// stores do not wait for this check.
+void StoreReplacer::discard_if_present(const DefectiveStore& store) {
+  if (store.kind == kMissing) return stores_.discard_store(store, [](const absl::Status&) {});
+  if (!inspected_paths_.insert(store.path).second) return;
+  const Instant deadline = host_.loop.get_time() + kCheckInterval;
+  stores_.check_directory(store.path, lifetime_.guard([=, this](const absl::Status& status) {
+    inspected_paths_.erase(store.path);
+    if (!status.ok()) {
+      stores_.set_retention_reason(store.path, std::string(status.message()));
+    } else if (host_.loop.get_time() < deadline) {  // Otherwise the redundancy is checked again.
+      stores_.discard_store(store, [](const absl::Status&) {});
+    }
+  }));
 }
 
 // Only the records reveal the replicas of a missing or damaged store. A scan reads all of them, so
@@ -99,17 +117,20 @@ void StoreReplacer::check_replicas(const DefectiveStore& store, Redundancy requi
   for (const auto& [id, replica] : scanned_members_) {
     const bool is_open =
         stores_.get_stores().contains(id) && stores_.get_stores().at(id) != nullptr;
-    if ((store.kind == kMissing && id == store.id) || (store.kind == kDamaged && !is_open)) {
+    if ((store.kind == kMissing && (id == store.id || id == StoreId())) ||
+        (store.kind == kDamaged && !is_open)) {
       replicas.push_back(replica);
     }
   }
-  check_replicas_are_redundant(host_.key_values, host_.host_name, std::move(replicas), required,
-                               lifetime_.guard(make_inspection_probe(host_.channels)),
-                               lifetime_.guard(std::move(done)));
+  check_replicas_are_redundant(
+      host_.key_values, host_.host_name, std::move(replicas), store.commit_points, required,
+      lifetime_.guard(make_inspection_probe(host_.channels)), lifetime_.guard(std::move(done)));
 }
 
 absl::StatusOr<std::vector<DefectiveStore>> StoreReplacer::find_stores(
-    const std::string& path_or_id) const {
+    const proto::StoreRequest& request) const {
+  if (host_.loop.get_time() >= get_deadline(host_, request)) return make_expired_error();
+  const std::string& path_or_id = request.store();
   std::vector<DefectiveStore> stores = stores_.list_defective_stores();
   std::erase_if(stores, [&](const DefectiveStore& store) {
     return path_or_id != store.path &&
@@ -147,13 +168,13 @@ void StoreReplacer::discard_stores(std::vector<DefectiveStore> stores, bool is_f
 }
 
 absl::Status StoreReplacer::readmit_store(const proto::StoreRequest& request) {
-  REMORA_ASSIGN_OR_RETURN(const std::vector<DefectiveStore> stores, find_stores(request.store()));
+  REMORA_ASSIGN_OR_RETURN(const std::vector<DefectiveStore> stores, find_stores(request));
   const DefectiveStore& store = stores.front();
-  if (store.kind != kLost && store.kind != kRolledBack) {
+  if (store.kind != kLost && store.kind != kRolledBack && store.kind != kUnverified) {
     return absl::FailedPreconditionError(
         fmt::format("{} holds no lost or rolled-back store that opens", store.path));
   }
-  if (store.kind == kRolledBack && !request.is_forced()) {
+  if (store.kind != kLost && !request.is_forced()) {
     return absl::FailedPreconditionError(
         fmt::format("the store in {} may lack writes that it has acknowledged. --force readmits it",
                     store.path));

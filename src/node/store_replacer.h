@@ -20,9 +20,10 @@ class StoreReplacer {
  private:
   void check_stores();
   void discard_if_redundant(const DefectiveStore& store, Callback<void()> done);
+  void discard_if_present(const DefectiveStore& store);
   void check_redundancy(const DefectiveStore& store, Redundancy required, StatusCallback done);
   void check_replicas(const DefectiveStore& store, Redundancy required, StatusCallback done);
-  absl::StatusOr<std::vector<DefectiveStore>> find_stores(const std::string& path_or_id) const;
+  absl::StatusOr<std::vector<DefectiveStore>> find_stores(const proto::StoreRequest& request) const;
   void discard_stores(std::vector<DefectiveStore> stores, bool is_forced, StatusCallback done);
   absl::Status readmit_store(const proto::StoreRequest& request);
 
@@ -30,6 +31,7 @@ class StoreReplacer {
   StoreSet& stores_;
   const Instant start_time_;
   std::vector<ListedMember> scanned_members_;  // This host's, at the last scan.
+  std::set<std::string> inspected_paths_;      // Those with a pending check_directory().
   Timer timer_;
   Lifetime lifetime_;
 };

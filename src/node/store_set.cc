@@ -55,7 +55,8 @@ StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::
       on_change_(std::move(on_change)),
       writer_(loop, key_values, context_.host_name,
               std::bind_front(&StoreSet::make_watermark, this),
-              std::bind_front(&StoreSet::save_watermark_revision, this)) {
+              std::bind_front(&StoreSet::save_labels, this)),
+      cluster_(loop, key_values, [this] { update_labels(); }) {
   Listener& listener = *this;
   for (DataDirectory* directory : directories) slots_.emplace_back(context_, *directory, listener);
 }
@@ -87,6 +88,7 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
   if (on_started_ && has_slot_in_transition()) return;
   if (on_started_ && std::ranges::any_of(slots_, &StoreSlot::is_waiting_for_space)) return;
   if (on_started_ && !check_configuration().ok()) return on_started_(check_configuration());
+  if (on_started_) record_unopened_stores();
   publish_stores([this] {
     if (on_started_) std::exchange(on_started_, {})(absl::OkStatus());
   });
@@ -94,13 +96,7 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
 
 void StoreSet::record_store(const StoreSlot& slot) {
   const StoreWatermark stored = slot.get_watermark();
-  const uint64_t id = stored.store_id.value();
-  const bool is_new = metadata::find_store(watermark_, id) == nullptr;
-  auto& stores = *watermark_.mutable_stores();
-  proto::StoreWatermark& entry =
-      is_new ? *stores.Add() : *std::ranges::find(stores, id, &proto::StoreWatermark::store_id);
-  entry.set_store_id(id);
-  entry.set_path(slot.get_path());
+  metadata::insert_store(watermark_, stored.store_id.value()).set_path(slot.get_path());
   watermark_.set_boot_count(std::max(watermark_.boot_count(), stored.boot_count));
 
   erase_messages(*watermark_.mutable_directories(),
@@ -110,21 +106,51 @@ void StoreSet::record_store(const StoreSlot& slot) {
   directory.set_mount_point(slot.get_mount_point());
 }
 
+// Without an entry in the first watermark, a store that has not opened would count as lost.
+void StoreSet::record_unopened_stores() {
+  for (const StoreSlot& slot : slots_) {
+    const uint64_t id = slot.get_label().store_id.value();
+    if (slot.get_store() == nullptr && id != 0 && metadata::find_store(watermark_, id) == nullptr) {
+      metadata::insert_store(watermark_, id).set_path(slot.get_path());
+    }
+  }
+}
+
+bool StoreSet::is_omitted(const proto::HostWatermark::Directory& directory) const {
+  return find_slot(slots_, directory.path()) == nullptr;
+}
+
+// Discarding an old copy would declare the id of its original lost.
+absl::Status StoreSet::check_is_only_instance(const StoreSlot& slot) const {
+  const StoreId id = slot.get_watermark().store_id;
+  if (metadata::find_store(watermark_, id.value()) == nullptr) return absl::OkStatus();
+  const auto make_error = [](const std::string& path) {
+    return absl::FailedPreconditionError(
+        fmt::format("it may be an old copy of a store in {}, which is out of service", path));
+  };
+  for (const StoreSlot& other : slots_) {
+    if (&other != &slot && other.may_hold_store(id)) return make_error(other.get_path());
+  }
+  for (const proto::HostWatermark::Directory& directory : watermark_.directories()) {
+    if (is_omitted(directory)) return make_error(directory.path());
+  }
+  return absl::OkStatus();
+}
+
 // A directory that the configuration omits may hold any store too.
 void StoreSet::remove_lost_stores() {
   if (std::ranges::any_of(slots_, &StoreSlot::may_hold_missing_store)) return;
-  const auto is_omitted = [this](const proto::HostWatermark::Directory& directory) {
-    return find_slot(slots_, directory.path()) == nullptr;
-  };
+  const auto is_omitted = std::bind_front(&StoreSet::is_omitted, this);
   const auto is_missing = [this](const proto::StoreWatermark& store) {
     return find_open_slot(StoreId(store.store_id())) == nullptr;
   };
   const bool has_omitted_directory = std::ranges::any_of(watermark_.directories(), is_omitted);
   if (has_omitted_directory && std::ranges::any_of(watermark_.stores(), is_missing)) return;
-  for (const proto::StoreWatermark& store : watermark_.stores()) {
-    if (is_missing(store)) spdlog::warn("store {:016x} is lost", store.store_id());
+  for (const auto stores = watermark_.stores(); const proto::StoreWatermark& store : stores) {
+    if (!is_missing(store)) continue;
+    spdlog::warn("store {:016x} is lost", store.store_id());
+    metadata::record_store_loss(watermark_, store.store_id());
   }
-  erase_messages(*watermark_.mutable_stores(), is_missing);
   erase_messages(*watermark_.mutable_directories(), is_omitted);
   if (!has_slot(kFormatting)) watermark_.clear_discarded_store_ids();
 }
@@ -156,30 +182,81 @@ void StoreSet::refresh_summaries() const {
 
 void StoreSet::schedule_refresh() {
   refresh_timer_.start(kRefreshInterval, [this] {
-    refresh_summaries();
+    for (const auto& [id, store] : stores_) {
+      if (store != nullptr) store->refresh_summary([this] { update_labels(); });
+    }
     schedule_refresh();
   });
 }
 
-void StoreSet::save_watermark_revision(Revision revision) {
-  for (StoreSlot& slot : slots_) slot.save_watermark_revision(revision);
+// A label follows a watermark, which need not wait for its interval.
+void StoreSet::update_labels() {
+  if (on_started_ || is_updating_labels_) return;
+  for (const StoreSlot& slot : slots_) {
+    if (!slot.is_open() || slot.get_store()->get_summary().replicas.empty()) continue;
+    cluster_.create_id_if_absent(slot.get_label().cluster_id, [](const absl::Status&) {});
+    break;
+  }
+  is_updating_labels_ = std::ranges::any_of(
+      slots_, [this](const StoreSlot& slot) { return slot.is_label_outdated(cluster_.get_id()); });
+  if (is_updating_labels_) writer_.write_watermark([this] { is_updating_labels_ = false; });
+}
+
+void StoreSet::renew_label(StoreId id, StatusCallback done) {
+  const StoreSlot* open_slot = find_open_slot(id);
+  if (open_slot == nullptr) return done(absl::UnavailableError("the store is not open"));
+  StoreSlot* slot = find_slot(slots_, open_slot->get_path());
+  // The caller's record is obsolete after a recovery.
+  auto finish = [&guard = context_.key_values, generation = context_.key_values.get_generation(),
+                 done = std::move(done)](const absl::Status& status) mutable {
+    done(guard.get_required_generation() == generation
+             ? status
+             : absl::UnavailableError("the metadata was recovered meanwhile"));
+  };
+  auto write_watermark = [this, slot,
+                          done = std::move(finish)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    writer_.write_watermark([this, slot, done = std::move(done)]() mutable {
+      slot->renew_label(writer_.get_revision(), cluster_.get_id(), std::move(done));
+    });
+  };
+  cluster_.create_id_if_absent(slot->get_label().cluster_id, std::move(write_watermark));
+}
+
+void StoreSet::save_labels(Revision revision) {
+  for (StoreSlot& slot : slots_) slot.save_label(revision, cluster_.get_id());
 }
 
 std::vector<DefectiveStore> StoreSet::list_defective_stores() const {
   std::vector<DefectiveStore> stores;
   if (has_slot(kClosed)) return stores;
   for (const StoreSlot& slot : slots_) {
-    if (auto defect = slot.find_defect()) stores.push_back(*std::move(defect));
+    std::optional<DefectiveStore> defect = slot.find_defect();
+    if (!defect) continue;
+    if (slot.get_state() == kOutdated) defect->listing_status.Update(check_is_only_instance(slot));
+    stores.push_back(*std::move(defect));
   }
   for (const proto::StoreWatermark& store : watermark_.stores()) {
     const StoreId id(store.store_id());
     if (find_open_slot(id) != nullptr) continue;
     stores.push_back({.kind = Kind::kMissing, .id = id, .path = store.path()});
+    if (store.boot_count() != 0) continue;
+    stores.back().listing_status =
+        absl::FailedPreconditionError("it has not opened since the last `remora metadata recover`");
   }
   return stores;
 }
 
+void StoreSet::check_directory(const std::string& path, StatusCallback done) {
+  find_slot(slots_, path)->check_directory(std::move(done));
+}
+
 void StoreSet::discard_store(const DefectiveStore& store, StatusCallback done) {
+  // Discarding the store that was found in its directory has had that effect.
+  if (store.kind == Kind::kMissing && !has_slot(kClosed) &&
+      metadata::find_store(watermark_, store.id.value()) == nullptr) {
+    return publish_stores([done = std::move(done)]() mutable { done(absl::OkStatus()); });
+  }
   if (std::ranges::none_of(list_defective_stores(), [&](const DefectiveStore& current) {
         return current.kind == store.kind && current.id == store.id && current.path == store.path;
       })) {
@@ -187,17 +264,18 @@ void StoreSet::discard_store(const DefectiveStore& store, StatusCallback done) {
         absl::AbortedError(fmt::format("the store of {} has changed its state", store.path)));
   }
   StoreSlot* slot = store.kind == Kind::kMissing ? nullptr : find_slot(slots_, store.path);
+  watermark_ = make_watermark();
+  // Its watermark would not show the next boot that it is defective.
+  if (slot != nullptr && slot->is_open()) watermark_.add_discarded_store_ids(store.id.value());
   if (slot != nullptr) slot->apply_event(kDiscarded);
   if (store.kind == Kind::kDamaged) return done(absl::OkStatus());
   spdlog::warn("store {:016x} is lost", store.id);
   context_.lost_ids.insert(store.id);
-  erase_messages(*watermark_.mutable_stores(),
-                 [&](const auto& entry) { return entry.store_id() == store.id.value(); });
-  if (slot != nullptr) watermark_.add_discarded_store_ids(store.id.value());
+  metadata::record_store_loss(watermark_, store.id.value());
   publish_stores([this, slot, deadline = context_.loop.get_time() + kDiscardTimeout,
-                  is_intact = store.kind == Kind::kLost, done = std::move(done)]() mutable {
+                  done = std::move(done)]() mutable {
     if (slot != nullptr && context_.loop.get_time() > deadline) {
-      slot->cancel_format(is_intact);
+      slot->cancel_format();
       return done(absl::AbortedError("the store is lost, but etcd answered too late to format it"));
     }
     if (slot != nullptr) slot->apply_event(kLossRecorded);
@@ -271,6 +349,9 @@ std::vector<proto::StoreReport> StoreSet::make_reports() const {
             ? make_open_report(store->get_summary())
             : make_missing_report(is_awaited ? slot->describe_failure()
                                              : "no directory in data_directory has the store"));
+    if (store != nullptr && is_awaited && !reports.back().failure().empty()) {
+      reports.back().mutable_failure()->append(slot->describe_retention());
+    }
     reports.back().set_id(id.value());
     reports.back().set_path(path);
   }
@@ -292,6 +373,9 @@ proto::HostWatermark StoreSet::make_watermark() const {
       const StoreWatermark stored = slot->get_watermark();
       store.set_boot_count(stored.boot_count);
       store.set_log_position(stored.log_position);
+      if (slot->are_volumes_listed()) {
+        store.set_listed_generation(context_.key_values.get_generation());
+      }
     }
   }
   return watermark;

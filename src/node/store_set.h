@@ -3,6 +3,7 @@
 #include <deque>
 #include <span>
 
+#include "node/cluster_id_watcher.h"
 #include "node/store_slot.h"
 #include "node/watermark_writer.h"
 #include "proto/host_control.pb.h"
@@ -33,8 +34,15 @@ class StoreSet final : private StoreSlot::Listener {
   // has recorded the loss. Fails with kAborted if the store has changed its state, or if etcd
   // took so long that the caller must decide again; the store is not formatted then.
   void discard_store(const DefectiveStore& store, StatusCallback done);
-  // Returns a lost or rolled-back store of the current list_defective_stores() to service.
+  // Fails if `path` no longer leads to the directory that was opened, as after an unmount.
+  void check_directory(const std::string& path, StatusCallback done);
+  // Returns a lost, unverified or rolled-back store of the current list_defective_stores() to
+  // service.
   void readmit_store(const DefectiveStore& store);
+  // `done` runs when the store's label has the cluster's id and a revision from after this call,
+  // unless its file system is full. An etcd that lacks an earlier record is then noticed, even if
+  // the store no longer opens.
+  void renew_label(StoreId id, StatusCallback done);
   // Adds to the reports why the store in `path` is not formatted.
   void set_retention_reason(const std::string& path, std::string reason);
   // Takes every store out of service for the rest of this boot, and closes those that were in it.
@@ -60,15 +68,19 @@ class StoreSet final : private StoreSlot::Listener {
 
  private:
   void open_stores(metadata::Versioned<proto::HostWatermark> previous);
-  const StoreSlot* find_open_slot(StoreId id) const override;
+  const StoreSlot* find_open_slot(StoreId id) const;
   Revision get_watermark_revision() const override { return writer_.get_revision(); }
   void handle_slot_change(const StoreSlot& slot) override;
   void record_store(const StoreSlot& slot);
+  void record_unopened_stores();
+  bool is_omitted(const proto::HostWatermark::Directory& directory) const;
+  absl::Status check_is_only_instance(const StoreSlot& slot) const;
   void remove_lost_stores();
   void schedule_refresh();
   // Writes the watermark, and then makes get_stores() equal to it.
   void publish_stores(Callback<void()> done);
-  void save_watermark_revision(Revision revision);
+  void update_labels();
+  void save_labels(Revision revision);
   proto::HostWatermark make_watermark() const;
   bool has_slot(DirectoryState state) const;
   bool has_slot_in_transition() const;
@@ -81,8 +93,10 @@ class StoreSet final : private StoreSlot::Listener {
   HostStores stores_;
   int unpublished_count_ = 0;
   bool has_guests_ = false;
+  bool is_updating_labels_ = false;
   Timer refresh_timer_{context_.loop};
   WatermarkWriter writer_;
+  ClusterIdWatcher cluster_;
 };
 
 }  // namespace remora

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "metadata/keys.h"
 #include "simulation/io/simulated_key_value_store.h"
 #include "store/test_store.h"
 
@@ -21,11 +22,12 @@ class TestDirectory final : public DataDirectory {
   void inspect(ResultCallback<State> done) override {
     process_.defer([this, done = std::move(done)]() mutable {
       if (!inspection_status.ok()) return done(inspection_status);
-      done(State{.mount_point = "/", .is_empty = map_state_.rows.empty()});
+      done(State{.mount_point = "/", .is_empty = map_state_.rows.empty(), .label = label});
     });
   }
   void open_store(OpenMode mode, ResultCallback<Store*> done) override {
     store.reset();
+    if (!open_status.ok()) return done(open_status);
     if (is_damaged && mode == OpenMode::kRecover) return done(absl::DataLossError("damaged"));
     if (mode == OpenMode::kFormat && is_format_blocked) return;
     if (mode == OpenMode::kFormat) map_state_.rows.clear();
@@ -38,11 +40,21 @@ class TestDirectory final : public DataDirectory {
           done(store.get());
         });
   }
-  void write_watermark_revision(Revision /*revision*/, StatusCallback done) override {
+  void write_label(DirectoryLabel new_label, StatusCallback done) override {
+    label = new_label;
     done(absl::OkStatus());
   }
 
+  // The host is down.
+  void copy_store(TestDirectory& source) {
+    disk_.get_image() = source.disk_.get_image();
+    map_state_.rows = source.map_state_.rows;
+    label = source.label;
+  }
+
   std::string path;
+  absl::Status open_status;
+  DirectoryLabel label;
   absl::Status inspection_status;
   bool is_damaged = false;
   bool is_format_blocked = false;
@@ -77,6 +89,15 @@ class StoreSetTest : public testing::Test {
     stores->start(/*has_guests=*/false,
                   [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
     scheduler.run_for(2s);
+  }
+  void recover_metadata_without_host(uint64_t generation_number) {
+    crash_host();
+    proto::Generation generation;
+    generation.set_number(generation_number);
+    ASSERT_TRUE(
+        etcd.execute({.puts = {{metadata::kGenerationKey, metadata::encode_value(generation)}},
+                      .deletes = {metadata::get_watermark_key("host")}})
+            .ok());
   }
   std::vector<DefectiveStore::Kind> list_defects() {
     scheduler.run_for(2s);
@@ -196,6 +217,48 @@ TEST_F(StoreSetTest, FormatLosesNoStoreThatAnAbsentMountMayHold) {
   restart_host({&first, &second});
   ASSERT_EQ(discard_store(stores->list_defective_stores().at(0)), absl::OkStatus());
   EXPECT_THAT(list_defects(), ElementsAre(kMissing, kMissing));
+}
+
+// L30.
+TEST_F(StoreSetTest, RefusedCopyIsLaterFoundRolledBack) {
+  crash_host();
+  replacement.path = "/copy";
+  replacement.copy_store(second);
+  restart_host({&first, &second, &replacement});
+  const bool is_original_open = stores->get_stores().at(second_id)->get_path() == second.path;
+  restart_host({&first, is_original_open ? &replacement : &second});
+  EXPECT_THAT(list_defects(), ElementsAre(kRolledBack, kMissing));
+}
+
+// L18.
+TEST_F(StoreSetTest, LaterInstanceOfAStoreServesWithOrWithoutAWatermark) {
+  crash_host();
+  replacement.path = "/copy";
+  replacement.copy_store(second);
+  restart_host({&first, &second});
+  for (uint64_t generation = 0; generation < 8; ++generation) {
+    if (generation > 0) recover_metadata_without_host(generation);
+    restart_host({&replacement, &first, &second});
+    EXPECT_THAT(list_defects(), ElementsAre());
+    EXPECT_EQ(stores->get_stores().at(second_id)->get_path(), second.path);
+  }
+}
+
+// G21.
+TEST_F(StoreSetTest, FirstWatermarkListsAStoreThatDoesNotOpen) {
+  uint64_t generation = 0;
+  for (const auto& failure :
+       {absl::ResourceExhaustedError("full"), absl::UnavailableError("EIO")}) {
+    recover_metadata_without_host(++generation);
+    second.open_status = failure;
+    restart_host({&first, &second});
+    EXPECT_FALSE(is_lost(first.id));
+    EXPECT_THAT(list_defects(), ElementsAre(kMissing));
+    second.open_status = absl::OkStatus();
+    restart_host({&first, &second});
+    EXPECT_THAT(list_defects(), ElementsAre());
+    EXPECT_FALSE(is_lost(second_id));
+  }
 }
 
 TEST_F(StoreSetTest, MountAfterTheCloseOpensNoStore) {

@@ -11,23 +11,18 @@ using enum DirectoryAction;
 using enum DirectoryEvent;
 using enum DirectoryState;
 using Kind = DefectiveStore::Kind;
+using Outdated = StoreBoot::Outdated;
 
 constexpr Duration kMountPollInterval = 1s;
 
 }  // namespace
 
-StoreSlot::StoreSlot(const BootContext& context, DataDirectory& directory, Listener& listener)
+StoreSlot::StoreSlot(BootContext& context, DataDirectory& directory, Listener& listener)
     : listener_(listener),
       path_(directory.get_path()),
-      boot_(context, directory, std::bind_front(&StoreSlot::handle_boot_event, this)),
-      retry_timer_(context.loop) {}
-
-void StoreSlot::handle_boot_event(DirectoryEvent event, absl::Status failure) {
-  const StoreSlot* original =
-      event == kCheckPassed ? listener_.find_open_slot(get_watermark().store_id) : nullptr;
-  if (original == nullptr) return apply_event(event, std::move(failure));
-  apply_event(kOpenFailed,
-              absl::FailedPreconditionError("it is a copy of the store in " + original->path_));
+      boot_(context, directory, std::bind_front(&StoreSlot::apply_event, this)),
+      retry_timer_(context.loop) {
+  context.boots.push_back(&boot_);
 }
 
 void StoreSlot::apply_event(DirectoryEvent event, absl::Status failure) {
@@ -39,6 +34,7 @@ void StoreSlot::apply_event(DirectoryEvent event, absl::Status failure) {
       state_ == kClosed ? absl::UnavailableError("the host is stopping") : std::move(failure);
   retention_reason_.clear();
   retry_timer_.cancel();
+  if (state_ == kDiscarding) boot_.release_store_id();
   switch (transition->action) {
     case kNone:
       return;
@@ -66,8 +62,18 @@ void StoreSlot::report_failure() {
   listener_.handle_slot_change(*this);
 }
 
-void StoreSlot::save_watermark_revision(Revision revision) {
-  if (is_open()) boot_.save_watermark_revision(revision);
+// A store that was in service has failed, and may lack writes.
+void StoreSlot::cancel_format() {
+  boot_.report_outdated_store(boot_.get_outdated_cause().value_or(Outdated::kRolledBack));
+}
+
+void StoreSlot::save_label(Revision watermark_revision, uint64_t cluster_id) {
+  if (is_open()) boot_.save_label(watermark_revision, cluster_id);
+}
+
+void StoreSlot::renew_label(Revision watermark_revision, uint64_t cluster_id, StatusCallback done) {
+  if (!is_open()) return done(absl::UnavailableError("the store is not open"));
+  boot_.renew_label(watermark_revision, cluster_id, std::move(done));
 }
 
 bool StoreSlot::is_in_transition() const {
@@ -81,8 +87,11 @@ bool StoreSlot::may_hold_missing_store() const { return !is_open() && state_ != 
 std::string StoreSlot::describe_failure() const {
   if (state_ == kDiscarding || state_ == kFormatting) return "the store is being formatted";
   if (failure_.ok()) return "the store is being opened";
-  return std::string(failure_.message()) +
-         (retention_reason_.empty() ? "" : ". It is kept because " + retention_reason_);
+  return std::string(failure_.message()) + describe_retention();
+}
+
+std::string StoreSlot::describe_retention() const {
+  return retention_reason_.empty() ? "" : ". It is kept because " + retention_reason_;
 }
 
 std::optional<DefectiveStore> StoreSlot::find_defect() const {
@@ -90,16 +99,22 @@ std::optional<DefectiveStore> StoreSlot::find_defect() const {
   if (state_ == kDamaged || state_ == kOutdated) {
     defect.listing_status = boot_.check_volumes_are_listed();
     if (state_ == kDamaged) return defect;
-    defect.kind = boot_.is_rolled_back() ? Kind::kRolledBack : Kind::kLost;
+    defect.kind = Kind::kUnverified;
+    if (boot_.get_outdated_cause() == Outdated::kLost) defect.kind = Kind::kLost;
+    if (boot_.get_outdated_cause() == Outdated::kRolledBack) defect.kind = Kind::kRolledBack;
   } else if (is_open() && !get_store()->get_summary().health.ok()) {
     defect.kind =
         absl::IsDataLoss(get_store()->get_summary().health) ? Kind::kCorrupt : Kind::kFailed;
+    defect.listing_status = boot_.check_volumes_are_listed();
   } else {
     return std::nullopt;
   }
   defect.id = get_watermark().store_id;
   std::vector<ReplicaInfo>& replicas = defect.replicas.emplace();
-  for (const auto& replica : get_store()->get_summary().replicas) replicas.push_back(replica.info);
+  for (const auto& replica : get_store()->get_summary().replicas) {
+    replicas.push_back(replica.info);
+    defect.commit_points[replica.info.id] = replica.commit_point;
+  }
   return defect;
 }
 

@@ -5,6 +5,7 @@
 
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
+#include "recovery/cluster_identity.h"
 
 namespace remora::recovery {
 namespace {
@@ -90,9 +91,16 @@ void MetadataRecovery::finish_round() {
   }
   rebuilt_ =
       rebuild_metadata(etcd_, options_.backup, inventories_, generation_, options_.declarations);
+  const auto identity = find_cluster_identity(etcd_, options_.backup, inventories_);
   if (const std::string missing = describe_missing_hosts(); !missing.empty()) {
     return retry_round(absl::FailedPreconditionError(
-        "start these hosts, or pass --lost HOST for each that will not return:" + missing));
+        "start these hosts, or pass --lost HOST for each that will not return:" + missing +
+        (identity.ok() ? "" : "\nSo far, " + std::string(identity.status().message()))));
+  }
+  if (!identity.ok()) return finish(identity.status());
+  if (!identity->ids().empty()) {
+    rebuilt_.values[metadata::kClusterIdKey] = metadata::encode_value(*identity);
+    rebuilt_.obsolete_keys.erase(metadata::kClusterIdKey);
   }
   if (options_.is_dry_run) return finish(rebuilt_.report);
   if (!rebuilt_.report.unrecoverable_volumes().empty() && !options_.skips_unrecoverable) {
@@ -178,6 +186,7 @@ void MetadataRecovery::write_next_transaction() {
 void MetadataRecovery::open_generation() {
   proto::Generation generation;
   generation.set_number(generation_);
+  generation.set_id(std::max<uint64_t>(loop_.draw_random(), 1));
   const std::string value = metadata::encode_value(generation);
   execute_with_retries({.conditions = {{metadata::kGenerationKey, lock_revision_}},
                         .puts = {{metadata::kGenerationKey, value}}},

@@ -130,17 +130,32 @@ void MemberService::handle_heartbeat(const proto::HeartbeatRequest& request,
   metadata::read_volume(
       host_.key_values, address.volume_id,
       creation.lifetime.guard([this, address](absl::StatusOr<metadata::VersionedVolume> volume) {
-        std::vector<WaitingHeartbeat> heartbeats =
-            std::move(creations_.at(address.replica_id).heartbeats);
-        creations_.erase(address.replica_id);
-        const absl::Status status = volume.ok() ? create_member(address, *volume) : volume.status();
-        for (WaitingHeartbeat& heartbeat : heartbeats) {
-          status.ok() ? handle_heartbeat(heartbeat.request, std::move(heartbeat.responder))
-                      : heartbeat.responder.fail(absl::IsFailedPrecondition(status)
-                                                     ? status
-                                                     : absl::UnavailableError(status.message()));
+        if (!volume.ok() || volume->record.opened_epoch() != 0) {
+          return finish_creation(address, volume);
         }
+        // No store would show that etcd has lost this volume, or to which cluster it belongs.
+        host_.renew_store_label(
+            store_id_, creations_.at(address.replica_id)
+                           .lifetime.guard([this, address, volume](const absl::Status& status) {
+                             finish_creation(
+                                 address,
+                                 status.ok() ? volume : absl::UnavailableError(status.message()));
+                           }));
       }));
+}
+
+void MemberService::finish_creation(const ReplicaAddress& address,
+                                    const absl::StatusOr<metadata::VersionedVolume>& volume) {
+  std::vector<WaitingHeartbeat> heartbeats =
+      std::move(creations_.at(address.replica_id).heartbeats);
+  creations_.erase(address.replica_id);
+  const absl::Status status = volume.ok() ? create_member(address, *volume) : volume.status();
+  for (WaitingHeartbeat& heartbeat : heartbeats) {
+    status.ok() ? handle_heartbeat(heartbeat.request, std::move(heartbeat.responder))
+                : heartbeat.responder.fail(absl::IsFailedPrecondition(status)
+                                               ? status
+                                               : absl::UnavailableError(status.message()));
+  }
 }
 
 absl::Status MemberService::create_member(const ReplicaAddress& address,

@@ -47,6 +47,8 @@ class MemberService {
   Member* admit_guest_request(const absl::StatusOr<RequestHeader>& header,
                               rpc::Responder& responder);
   void handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder);
+  void finish_creation(const ReplicaAddress& address,
+                       const absl::StatusOr<metadata::VersionedVolume>& volume);
   absl::Status create_member(const ReplicaAddress& address,
                              const metadata::VersionedVolume& volume);
 

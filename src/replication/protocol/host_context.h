@@ -59,6 +59,8 @@ struct HostContext {
   // Freezes the metadata, because the record that has `revision` is outdated.
   Callback<void(VolumeId volume, Revision revision, const std::string& cause)>
       report_metadata_loss{};
+  // See StoreSet::renew_label().
+  mutable Callback<void(StoreId, StatusCallback done)> renew_store_label{};
   // Owners call this when a guest's record that was issued at the given time has been committed.
   Callback<void(Instant)> record_commit = [](Instant) {};
 };

@@ -1,0 +1,45 @@
+#include "node/cluster_id_watcher.h"
+
+#include <algorithm>
+
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
+#include "proto/records.pb.h"
+
+namespace remora {
+
+ClusterIdWatcher::ClusterIdWatcher(EventLoop& loop, KeyValueStore& key_values,
+                                   Callback<void()> on_change)
+    : loop_(loop),
+      key_values_(key_values),
+      on_change_(std::move(on_change)),
+      watch_(key_values.watch(metadata::kClusterIdKey,
+                              [this](const WatchUpdate& update) { handle_update(update); })) {}
+
+void ClusterIdWatcher::handle_update(const WatchUpdate& update) {
+  if (update.is_snapshot) id_ = 0;
+  for (const KeyValue& entry : update.changes) set_id(entry);
+  on_change_();
+}
+
+void ClusterIdWatcher::set_id(const KeyValue& entry) {
+  const auto identity = metadata::decode_value<proto::ClusterIdentity>(entry);
+  id_ = identity.ok() && !identity->ids().empty() ? identity->ids(0) : 0;
+}
+
+void ClusterIdWatcher::create_id_if_absent(uint64_t recorded_id, StatusCallback done) {
+  if (id_ != 0) return done(absl::OkStatus());
+  const uint64_t id = recorded_id != 0 ? recorded_id : std::max<uint64_t>(loop_.draw_random(), 1);
+  proto::ClusterIdentity identity;
+  identity.add_ids(id);
+  key_values_.execute({.conditions = {{metadata::kClusterIdKey, 0}},
+                       .puts = {{metadata::kClusterIdKey, metadata::encode_value(identity)}}},
+                      lifetime_.guard([this, id, done = std::move(done)](
+                                          const absl::StatusOr<TransactionResult>& result) mutable {
+                        if (result.ok() && result->is_applied) id_ = id;
+                        if (result.ok() && !result->is_applied) set_id(result->current.at(0));
+                        done(result.status());
+                      }));
+}
+
+}  // namespace remora

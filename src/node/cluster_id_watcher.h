@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "io/key_value_store.h"
+
+namespace remora {
+
+// Follows the cluster's id in etcd, which the host's directories record.
+//
+// The id is created only with the first replica. Otherwise one host with empty directories
+// would turn an etcd that has lost its data into a new cluster, which refuses all other stores.
+class ClusterIdWatcher {
+ public:
+  // `on_change` runs when get_id() may have changed. The arguments outlive this object.
+  ClusterIdWatcher(EventLoop& loop, KeyValueStore& key_values, Callback<void()> on_change);
+
+  // Zero until etcd has shown one.
+  uint64_t get_id() const { return id_; }
+  // Makes one attempt. `recorded_id` is that of one of the host's stores, or zero.
+  void create_id_if_absent(uint64_t recorded_id, StatusCallback done);
+
+ private:
+  void handle_update(const WatchUpdate& update);
+  void set_id(const KeyValue& entry);
+
+  EventLoop& loop_;
+  KeyValueStore& key_values_;
+  Callback<void()> on_change_;
+  uint64_t id_ = 0;
+  Lifetime lifetime_;
+  std::unique_ptr<KeyValueStore::Watch> watch_;
+};
+
+}  // namespace remora

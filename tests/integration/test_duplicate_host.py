@@ -1,0 +1,56 @@
+"""A second daemon with host0's name and certificate, but its own address and directories."""
+
+import re
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import BUILD_DIRECTORY, MIB, READY_MESSAGE
+from tests.support.guest import create_filled_guest
+from tests.support.known_bugs import expect_bug
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.cluster(nodes=3)
+
+
+@contextmanager
+def run_duplicate_daemon(cluster):
+    """Yields its output, once it is ready or has exited."""
+    config_path = Path(cluster.get_processes()["host0"]["config_path"])
+    config = re.sub("(data|sockets)/host0", r"\1/duplicate", config_path.read_text())
+    config_path = config_path.with_name("duplicate.conf")
+    config_path.write_text(re.sub(r'(listen_address = "[^:]+):\d+', r"\1:17500", config))
+    log_path = cluster.directory / "duplicate.log"
+    with log_path.open("w") as log, subprocess.Popen(
+            [BUILD_DIRECTORY / "remora", "node", "--config", config_path],
+            stdout=log, stderr=log) as daemon:
+        try:
+            wait_until(lambda: daemon.poll() is not None or READY_MESSAGE in log_path.read_text())
+            yield log_path.read_text()
+        finally:
+            daemon.kill()
+
+
+def test_duplicate_of_a_running_host_is_refused(cluster):
+    """G19."""
+    guest = create_filled_guest(cluster, MIB)
+    with run_duplicate_daemon(cluster) as output:
+        assert "is already running at" in output
+    guest.write(0, MIB)
+    guest.volume.wait_until_converged()
+
+
+def test_dead_host_is_replaced_at_another_address(cluster):
+    cluster.kill("host0")
+    with run_duplicate_daemon(cluster) as output:
+        assert READY_MESSAGE in output
+
+
+def test_duplicate_of_a_paused_host_is_refused(cluster):
+    cluster.run("dev pause host0")
+    with run_duplicate_daemon(cluster) as output:
+        cluster.run("dev resume host0")
+        with expect_bug("G19"):
+            assert READY_MESSAGE not in output
