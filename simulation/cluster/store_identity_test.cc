@@ -44,6 +44,18 @@ TEST_P(StoreIdentityTest, LostStoreThatWasRolledBackIsReadmittedOnlyWithForce) {
   EXPECT_TRUE(absl::IsFailedPrecondition(run_store_command(rpc::kReadmitStore, false)));
 }
 
+// L29.
+TEST_P(StoreIdentityTest, DiscardThatHasFailedDoesNotRunLater) {
+  crash_hosts();
+  boot_from_snapshot(*peer, boot_from_snapshot(*peer, {}));
+  ASSERT_TRUE(peer->find_store_failure("last copy"));
+  peer->get_process().pause();
+  ASSERT_FALSE(run_store_command(rpc::kDiscardStore, /*is_forced=*/true).ok());
+  peer->get_process().resume();
+  ASSERT_TRUE(simulation->run_for(15s));
+  EXPECT_TRUE(peer->find_store_failure("last copy"));
+}
+
 // N15.
 TEST_P(StoreIdentityTest, StoreIsKeptIfTheOnlyOtherCopyIsOlder) {
   Host& other_peer = *list_hosts(proto::ROLE_FULL).at(1);

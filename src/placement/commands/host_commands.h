@@ -50,8 +50,11 @@ class HostCommands {
 
   void forward_request(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
                        const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
-    auto call_host = [this, method, request](const HostView* host, auto done) {
-      context_.monitor.call_host(host->name, method, request, kStoreCommandTimeout,
+    auto call_host = [this, method, request, deadline = CommandDeadline(context_.loop)](
+                         const HostView* host, auto done) {
+      proto::StoreRequest forwarded = request;
+      *forwarded.mutable_deadline() = context_.monitor.convert_deadline(host->name, deadline);
+      context_.monitor.call_host(host->name, method, forwarded, kStoreCommandTimeout,
                                  std::move(done));
     };
     context_.monitor.refresh_host(request.host(), on_success(std::move(done), call_host));
