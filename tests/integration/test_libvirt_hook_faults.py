@@ -170,3 +170,17 @@ def test_fenced_domain_leaves_a_later_attachment_on_its_host(deployment, volumes
     handle = connect_nbd(volumes[0].attach("host0"))
     domain.stop()
     handle.pwrite(BLOCK, 0)
+
+
+def test_commands_keep_the_preparation_of_a_migrating_domain(deployment, volumes):
+    """W39"""
+    source = Domain(deployment, "host0").start()
+    for operation in ("migrate", "prepare"):
+        Domain(deployment, "host1").run_hook(operation, "--pid-directory", deployment.directory)
+    with lock_pid_file(deployment):
+        for verb, options in [("prepare-migration", "--to host2"), ("abort-migration", "")]:
+            with pytest.raises(CommandError, match="virsh domjobabort"):
+                volumes[0].run(verb, options)
+        assert get_hosts(volumes) == {("host0", "host1")}
+    volumes[0].run("abort-migration")
+    source.write_all()

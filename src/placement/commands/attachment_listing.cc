@@ -58,4 +58,25 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
                   [result, done = std::move(done)]() mutable { done(*result); });
 }
 
+void check_destination_has_no_domain(Context context, const proto::VolumeRecord& record,
+                                     StatusCallback done) {
+  const proto::Attachment& destination = record.successor().attachment();
+  if (!destination.has_vm() || record.successor().is_abort() ||
+      !context.monitor.is_registered(destination.host())) {
+    return done(absl::OkStatus());
+  }
+  proto::CountConnectionsRequest request;
+  request.set_volume_id(record.id());
+  request.set_attachment_id(destination.id());
+  const absl::Status refusal = absl::FailedPreconditionError(
+      fmt::format("volume '{}' is migrating to host '{}' with the libvirt domain '{}'; wait for "
+                  "that, or cancel it with `virsh domjobabort`",
+                  record.name(), destination.host(), destination.vm().name()));
+  context.monitor.call_host(
+      destination.host(), rpc::kInspectDomain, request, kCountTimeout,
+      [refusal, done = std::move(done)](const auto& report) mutable {
+        done(report.ok() && report->is_running() ? refusal : absl::OkStatus());
+      });
+}
+
 }  // namespace remora::placement

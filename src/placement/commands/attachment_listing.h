@@ -10,4 +10,9 @@ namespace remora::placement {
 void describe_attachments(Context context, const proto::VolumeRecord& record,
                           ResultCallback<proto::VolumeAttachments> done);
 
+// Fails if the prepared destination reports that its libvirt domain runs. `done` may run inside
+// the call.
+void check_destination_has_no_domain(Context context, const proto::VolumeRecord& record,
+                                     StatusCallback done);
+
 }  // namespace remora::placement

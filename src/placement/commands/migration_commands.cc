@@ -1,5 +1,6 @@
 #include "placement/commands/migration_commands.h"
 
+#include "placement/commands/attachment_listing.h"
 #include "placement/planning/planner.h"
 #include "placement/state/continuation.h"
 
@@ -115,7 +116,13 @@ void MigrationCommands::migrate_with_record(OwnershipCommand command,
   } else if (request.has_vm()) {
     *record.mutable_attachment()->mutable_vm() = request.vm();
   }
-  call_destination(*action, record, request.host(), limits.deadline, std::move(done));
+  auto call = [this, action = *action, record, host = request.host(), deadline = limits.deadline,
+               done = std::move(done)](const absl::Status& status) mutable {
+    status.ok() ? call_destination(action, record, host, deadline, std::move(done)) : done(status);
+  };
+  if (*action != kPrepareDestination || has_guest_on(record, request.host()))
+    return call(absl::OkStatus());
+  check_destination_has_no_domain(context_, record, std::move(call));
 }
 
 void MigrationCommands::call_destination(OwnershipAction action, const proto::VolumeRecord& record,
@@ -158,8 +165,14 @@ void MigrationCommands::abort_migration(const proto::NamedVolumeRequest& request
                                         const CommandLimits& limits, EmptyCallback done) {
   auto abort = [this, deadline = limits.deadline](const VersionedVolume& volume,
                                                   EmptyCallback done) {
-    run_abort_action(choose_action(OwnershipCommand::kAbort, volume.record), volume.record,
-                     deadline, std::move(done));
+    check_destination_has_no_domain(context_, volume.record,
+                                    [this, record = volume.record, deadline,
+                                     done = std::move(done)](const absl::Status& status) mutable {
+                                      if (!status.ok()) return done(status);
+                                      run_abort_action(
+                                          choose_action(OwnershipCommand::kAbort, record), record,
+                                          deadline, std::move(done));
+                                    });
   };
   read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), abort));
 }
