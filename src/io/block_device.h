@@ -74,6 +74,8 @@ class Export {
   virtual void handle_resize() {}
   // Call it before control returns to the event loop, which starts to serve the export.
   virtual void set_serial(const std::string& /*serial*/) {}
+  // Closes the export to all guests but the libvirt domain that reserves it. Idempotent.
+  virtual void restrict_to_domain() {}
   // A planned restart passes `attachment` on together with the connections.
   virtual void set_suspended_attachment(const SuspendedAttachment& /*attachment*/) {}
 };

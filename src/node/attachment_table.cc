@@ -118,6 +118,11 @@ void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolu
   if (!entry.guest_export || volume.revision <= entry.settings_revision) return;
   entry.settings_revision = volume.revision;
   entry.device->set_limits(volume.record.limits());
+  for (const proto::Attachment* named : metadata::list_attachments(volume.record)) {
+    if (named->id() == entry.attachment->get_identity().id() && named->has_vm()) {
+      entry.guest_export->restrict_to_domain();
+    }
+  }
   if (volume.record.size_bytes() <= entry.attachment->get_size_bytes()) return;
   entry.attachment->set_size_bytes(volume.record.size_bytes());
   entry.guest_export->handle_resize();
@@ -143,6 +148,7 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
     entry.guest_export->set_serial(metadata::get_serial(record));
+    if (identity.has_vm()) entry.guest_export->restrict_to_domain();
     if (suspended.contains(id))
       entry.attachment->restore_state(parse_restart_state(suspended.at(id)));
   }

@@ -24,6 +24,35 @@ absl::StatusOr<struct flock> query_write_lock(const std::string& path) {
   return make_errno_status("cannot query the lock of {}", path);
 }
 
+absl::StatusOr<ucred> get_peer(int connection) {
+  ucred peer{};
+  socklen_t size_bytes = sizeof peer;
+  if (getsockopt(connection, SOL_SOCKET, SO_PEERCRED, &peer, &size_bytes) == 0) return peer;
+  return make_errno_status("cannot identify the peer");
+}
+
+// The kernel's unique id of a socket. Zero if `descriptor` is not an open socket.
+uint64_t get_socket_cookie(int descriptor) {
+  uint64_t cookie = 0;
+  socklen_t size_bytes = sizeof cookie;
+  return getsockopt(descriptor, SOL_SOCKET, SO_COOKIE, &cookie, &size_bytes) == 0 ? cookie : 0;
+}
+
+bool has_privileged_peer(int connection) {
+  const absl::StatusOr<ucred> peer = get_peer(connection);
+  return peer.ok() && (peer->uid == 0 || peer->uid == geteuid());
+}
+
+absl::Status check_peer_holds_lock(const std::string& socket_path, int connection) {
+  REMORA_ASSIGN_OR_RETURN(const ucred peer, get_peer(connection));
+  const std::string link_path = get_link_path(socket_path);
+  REMORA_ASSIGN_OR_RETURN(const struct flock lock, query_write_lock(link_path));
+  // Both pids are zero for processes outside the daemon's PID namespace.
+  if (lock.l_type == F_WRLCK && lock.l_pid == peer.pid && peer.pid > 0) return absl::OkStatus();
+  return absl::UnauthenticatedError(fmt::format("pid={} with uid={} does not hold the lock of {}",
+                                                peer.pid, peer.uid, link_path));
+}
+
 }  // namespace
 
 absl::Status reserve_socket(const std::string& socket_path, const std::string& pid_path) {
@@ -55,23 +84,41 @@ bool has_reserving_process(const std::string& socket_path) {
   return lock.ok() ? lock->l_type == F_WRLCK : !absl::IsNotFound(lock.status());
 }
 
-absl::Status check_socket_peer(const std::string& socket_path, const FileDescriptor& connection) {
-  ucred peer{};
-  socklen_t size_bytes = sizeof peer;
-  if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size_bytes) != 0) {
-    return make_errno_status("cannot identify the peer");
-  }
-  if (peer.uid == 0 || peer.uid == geteuid()) return absl::OkStatus();
+absl::Status SocketAccess::admit_connection(const std::string& socket_path,
+                                            const FileDescriptor& connection) {
+  if (has_privileged_peer(connection.get())) return absl::OkStatus();
   struct stat attributes{};
-  if (stat(socket_path.c_str(), &attributes) == 0 && (attributes.st_mode & S_IWOTH) == 0) {
-    return absl::OkStatus();  // The kernel has checked the peer's group.
+  if (is_restricted_ || stat(socket_path.c_str(), &attributes) != 0 ||
+      (attributes.st_mode & S_IWOTH) != 0) {
+    return check_peer_holds_lock(socket_path, connection.get());
   }
-  const std::string link_path = get_link_path(socket_path);
-  REMORA_ASSIGN_OR_RETURN(const struct flock lock, query_write_lock(link_path));
-  // Both pids are zero for processes outside the daemon's PID namespace.
-  if (lock.l_type == F_WRLCK && lock.l_pid == peer.pid && peer.pid > 0) return absl::OkStatus();
-  return absl::PermissionDeniedError(fmt::format("pid={} with uid={} does not hold the lock of {}",
-                                                 peer.pid, peer.uid, link_path));
+  add_connection(socket_path, connection);  // The kernel has checked the peer's group.
+  return absl::OkStatus();
+}
+
+void SocketAccess::add_connection(const std::string& socket_path,
+                                  const FileDescriptor& connection) {
+  if (has_privileged_peer(connection.get())) return;
+  std::erase_if(group_connections_, [](const GroupConnection& entry) {
+    return get_socket_cookie(entry.descriptor) != entry.cookie;
+  });
+  group_connections_.push_back(
+      {socket_path, connection.get(), get_socket_cookie(connection.get())});
+}
+
+bool SocketAccess::close_excluded_connections() {
+  if (!is_restricted_) return true;
+  std::erase_if(group_connections_, [](const GroupConnection& entry) {
+    if (entry.cookie == 0 || get_socket_cookie(entry.descriptor) != entry.cookie) return true;
+    // Until then, the peer may be the QEMU of a domain that is recorded while it runs.
+    if (!is_socket_reserved(entry.socket_path)) return false;
+    const absl::Status status = check_peer_holds_lock(entry.socket_path, entry.descriptor);
+    // Another error, such as EMFILE, proves nothing about the peer.
+    if (!absl::IsUnauthenticated(status) && !absl::IsNotFound(status)) return status.ok();
+    shutdown(entry.descriptor, SHUT_RDWR);
+    return true;
+  });
+  return group_connections_.empty();
 }
 
 }  // namespace remora

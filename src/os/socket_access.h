@@ -9,6 +9,7 @@
 #include <absl/status/status.h>
 
 #include <string>
+#include <vector>
 
 #include "os/file_descriptor.h"
 
@@ -25,7 +26,29 @@ bool is_socket_reserved(const std::string& socket_path);
 // False only if the socket has no pid file, or that file is known to be unlocked.
 bool has_reserving_process(const std::string& socket_path);
 
-// Fails if the process that opened `connection` may not use the socket.
-absl::Status check_socket_peer(const std::string& socket_path, const FileDescriptor& connection);
+// Decides who may use the sockets of one attachment. Thread ownership: the one that closes their
+// connections.
+class SocketAccess {
+ public:
+  // From now on, the sockets' group admits no new connection, even before the reservation.
+  void restrict_to_domain() { is_restricted_ = true; }
+  // Fails if the process that opened `connection` may not use the socket.
+  absl::Status admit_connection(const std::string& socket_path, const FileDescriptor& connection);
+  // For a connection that was admitted earlier, as by the previous daemon.
+  void add_connection(const std::string& socket_path, const FileDescriptor& connection);
+  // After restrict_to_domain(), shuts down the connections that a reservation excludes. Returns
+  // false if it must be repeated, because a socket with a connection is not reserved yet.
+  bool close_excluded_connections();
+
+ private:
+  struct GroupConnection {
+    std::string socket_path;
+    int descriptor = -1;
+    uint64_t cookie = 0;  // Differs once the descriptor is closed or reused.
+  };
+
+  std::vector<GroupConnection> group_connections_;
+  bool is_restricted_ = false;
+};
 
 }  // namespace remora

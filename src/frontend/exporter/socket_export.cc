@@ -59,14 +59,28 @@ absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
     const std::string& path, SocketListener::AcceptCallback on_accept) {
   REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, open_unix_listener(path));
   REMORA_RETURN_IF_ERROR(restore_socket_reservation(path));
-  auto accept_if_permitted = [path,
+  auto accept_if_permitted = [this, path,
                               on_accept = std::move(on_accept)](Connection connection) mutable {
-    const absl::Status status = check_socket_peer(path, connection.socket);
+    close_excluded_connections();
+    const absl::Status status = access_.admit_connection(path, connection.socket);
     if (status.ok()) return on_accept(std::move(connection));
     spdlog::warn("refused a connection to {}: {}", path, std::string(status.message()));
   };
   return std::make_unique<SocketListener>(reactor_, std::move(socket), path, /*handshakes=*/nullptr,
                                           std::move(accept_if_permitted));
+}
+
+void SocketExport::restrict_to_domain() {
+  access_.restrict_to_domain();
+  close_excluded_connections();
+}
+
+// The libvirt hook reserves the sockets after the domain is recorded, and does not notify the
+// daemon.
+void SocketExport::close_excluded_connections() {
+  constexpr Duration kReservationPollInterval = 20ms;
+  if (access_.close_excluded_connections()) return;
+  reservation_timer_.start(kReservationPollInterval, [this] { close_excluded_connections(); });
 }
 
 SuspendedExport SocketExport::suspend_connections() {
@@ -83,10 +97,14 @@ SuspendedExport SocketExport::suspend_connections() {
 
 void SocketExport::resume_connections(SuspendedExport suspended) {
   for (auto& [features, stream] : suspended.nbd_connections) {
+    access_.add_connection(nbd_listener_->get_address(), stream.socket);
     nbd_server_.resume_session(
         std::make_unique<SocketStream>(reactor_, std::move(stream), &nbd_quotas_), features);
   }
-  for (auto& state : suspended.vhost_connections) vhost_server_.resume_session(std::move(state));
+  for (auto& state : suspended.vhost_connections) {
+    access_.add_connection(vhost_listener_->get_address(), *state.socket);
+    vhost_server_.resume_session(std::move(state));
+  }
   update_connection_count();
 }
 

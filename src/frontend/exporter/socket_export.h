@@ -12,6 +12,7 @@
 #include "frontend/vhost_user_blk/server.h"
 #include "network/socket_listener.h"
 #include "network/transfer_quota.h"
+#include "os/socket_access.h"
 
 namespace remora {
 
@@ -46,6 +47,7 @@ class SocketExport final : public Export, private vhost::Session::Keeper {
   size_t get_connection_count() const override;
   void handle_resize() override { vhost_server_.announce_size(); }
   void set_serial(const std::string& serial) override { context_.serial = serial; }
+  void restrict_to_domain() override;
   void set_suspended_attachment(const SuspendedAttachment& attachment) override {
     attachment_ = attachment;
   }
@@ -55,6 +57,7 @@ class SocketExport final : public Export, private vhost::Session::Keeper {
       const std::string& path, SocketListener::AcceptCallback on_accept);
   absl::StatusOr<SharedDescriptor> save_state(vhost::Session::State state) override;
   absl::Status resume_state(const FileDescriptor& saved_state) override;
+  void close_excluded_connections();
   void schedule_update();
   void update_connection_count();
   bool has_unhandled_close();
@@ -73,6 +76,8 @@ class SocketExport final : public Export, private vhost::Session::Keeper {
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> vhost_listener_;
   std::vector<pollfd> polled_sockets_;  // Keeps its capacity between calls.
+  SocketAccess access_;
+  Timer reservation_timer_{reactor_};
   bool is_update_scheduled_ = false;
   Lifetime lifetime_;
 };
