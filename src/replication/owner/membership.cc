@@ -91,7 +91,8 @@ void Membership::advance_removal() {
         return absl::OkStatus();
       },
       [this](const absl::Status& status) {
-        if (!status.ok() || links_.find_link(removal_->id) == nullptr)
+        if (!status.ok() ||
+            metadata::find_member(writer_.get_volume().record, removal_->id) == nullptr)
           return finish_removal(status);
         removal_->is_swap_submitted = false;
         finish_removal(
