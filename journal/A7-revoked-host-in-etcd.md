@@ -2,6 +2,7 @@
 
 - **Found by:** the developers, from etcd's source.
 - **Symptom:** `cluster revoke` and `host remove` succeeded while the host could still change any key.
+  A test's own etcd 3.4.23 confirmed it: the write applied before the CRL was installed, and not afterwards.
 - **Cause:** etcd 3.4.23 checks no permission in a nested transaction, so only its CRL keeps a certificate
   out, and the operator installs that.
 - **Fix:** Both commands fail until every member refuses a certificate with the revoked serial number, and
