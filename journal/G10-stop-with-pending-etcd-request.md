@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_stop_with_a_pending_etcd_request_exits_with_zero`, also under ASan.
+**Test.** `test_stop_with_a_pending_etcd_request_exits_with_zero`, in which `MALLOC_PERTURB_` makes the use after free crash.

@@ -3,9 +3,10 @@
 #include <fcntl.h>
 
 #include <sstream>
-#include <thread>
+#include <stop_token>
 
 #include "base/status_macros.h"
+#include "base/worker_pool.h"
 #include "disk/faulty_disk.h"
 #include "disk/file_disk.h"
 #include "disk/ring_disk.h"
@@ -71,6 +72,7 @@ class FileDataDirectory final : public DataDirectory {
         fault_path_(device.fault_path),
         size_bytes_(get_log_bytes(device)),
         options_(std::move(options)) {}
+  ~FileDataDirectory() override { stop_source_.request_stop(); }
 
   EventLoop& get_loop() const override { return reactor_; }
   const std::string& get_path() const override { return path_; }
@@ -118,20 +120,17 @@ class FileDataDirectory final : public DataDirectory {
 
   template <class Result, class Function>
   void run_on_thread(Function function, Callback<void(Result)> done) {
-    thread_ = std::jthread(
-        [this, function, previous = std::move(thread_),
-         done = lifetime_.guard(std::move(done))](const std::stop_token& stop) mutable {
-          if (previous.joinable()) previous.join();
-          Result result;
-          try {
-            result = function(stop);
-          } catch (const fs::filesystem_error& error) {
-            result = absl::UnavailableError(error.what());
-          }
-          reactor_.post([done = std::move(done), result = std::move(result)]() mutable {
-            done(std::move(result));
-          });
-        });
+    worker_.submit_task([this, function, done = lifetime_.guard(std::move(done))]() mutable {
+      Result result;
+      try {
+        result = function(stop_source_.get_token());
+      } catch (const fs::filesystem_error& error) {
+        result = absl::UnavailableError(error.what());
+      }
+      reactor_.post([done = std::move(done), result = std::move(result)]() mutable {
+        done(std::move(result));
+      });
+    });
   }
 
   bool has_log() const { return fs::exists(fs::symlink_status(log_path_)); }
@@ -227,7 +226,8 @@ class FileDataDirectory final : public DataDirectory {
   int log_descriptor_ = -1;  // Belongs to `disk_`.
   std::unique_ptr<Store> store_;
   Lifetime lifetime_;
-  std::jthread thread_;
+  std::stop_source stop_source_;
+  WorkerPool worker_{"data-directory", 1};
 };
 
 }  // namespace
