@@ -41,6 +41,26 @@ TEST_F(BitRotTest, ScrubMarksBlockWithinOnePeriod) {
   expect_only_rotten_block_damaged();
 }
 
+// P13. The parameter is the time between two crashes; a segment's share of the period is 56 s.
+class CrashLoopTest : public BitRotTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(CrashLoopTest, ScrubMarksBlock) {
+  // Moves the scrub's position past the segment while the block is intact.
+  const uint64_t offset = find_copies(kRottenBlock + 1).at(0) - kBlockBytes + 1000;
+  disk.get_image().flip_bit(offset);
+  scheduler.run_for(10min);
+  ASSERT_EQ(wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); }),
+            absl::OkStatus());
+  disk.get_image().flip_bit(offset);
+  for (Duration elapsed{}; elapsed < 90min; elapsed += GetParam()) {
+    restart();
+    scheduler.run_for(GetParam());
+  }
+  expect_only_rotten_block_damaged();
+}
+
+INSTANTIATE_TEST_SUITE_P(Interval, CrashLoopTest, testing::Values<Duration>(20s, 5min));
+
 TEST_F(BitRotTest, CleanerMovesBlockWithoutHidingDamage) {
   const uint64_t old_offset = find_copies(kRottenBlock + 1).at(0);
   // Much garbage, in segments that all have more live blocks than the rotten block's.

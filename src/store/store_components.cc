@@ -38,7 +38,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                      cleaner.schedule_cleaning();
                    }),
       cleaner({device, geometry, replicas, checkpointer}, segments, trigger, extent_writer),
-      scrubber(device, geometry, segments, replicas, checkpointer, options.scrub_period) {
+      scrubber(device, geometry, segments, replicas, checkpointer, trigger, options.scrub_period) {
   device.set_full_map_listener([this] {
     pool.free_space_for_map();
     checkpointer.fail_waiters(absl::ErrnoToStatus(ENOSPC, "cannot write the map database"));

@@ -10,39 +10,52 @@ constexpr Duration kPause = 1ms;
 }  // namespace
 
 Scrubber::Scrubber(Device& device, const Geometry& geometry, SegmentTable& segments,
-                   ReplicaTable& replicas, Checkpointer& checkpointer, Duration period)
+                   ReplicaTable& replicas, Checkpointer& checkpointer, CheckpointTrigger& trigger,
+                   Duration period)
     : device_(device),
       geometry_(geometry),
       segments_(segments),
       checkpointer_(checkpointer),
+      trigger_(trigger),
       segment_period_(period / geometry.segment_count),
       scan_({device, geometry, replicas, checkpointer}),
       timer_(device.get_loop()) {}
 
+// With a random phase, runs that are shorter than `segment_period_` keep the mean speed. The
+// phase is the previous run's nonce, which is zero in a new store.
 void Scrubber::start() {
-  timer_.start(segment_period_, [this] { scrub_next_segment(); });
+  const uint64_t nonce = checkpointer_.get_durable_checkpoint().log_nonce();
+  schedule_next_segment(segment_period_ - Duration(nonce % (segment_period_.count() + 1)));
+}
+
+void Scrubber::schedule_next_segment(Duration delay) {
+  timer_.start(delay, [this] { scrub_next_segment(); });
 }
 
 void Scrubber::scrub_next_segment() {
   if (device_.is_failed()) return;
   deadline_ = device_.get_loop().get_time() + segment_period_;
-  proto::StoreCheckpoint& checkpoint = checkpointer_.get_next_checkpoint();
-  const SegmentIndex segment = (checkpoint.scrub_segment() + 1) % geometry_.segment_count;
-  checkpoint.set_scrub_segment(segment);
-  if (!segments_.has_live_blocks(segment)) {
-    start();
-    return;
-  }
+  const SegmentIndex segment =
+      (checkpointer_.get_next_checkpoint().scrub_segment() + 1) % geometry_.segment_count;
+  if (!segments_.has_live_blocks(segment)) return finish_segment(segment);
   segments_.pin(segment);
   scan_.start(
       segment, {kPause}, [this](auto /*blocks*/) { scan_.scan_next_section(); },
-      [this, segment] { finish_segment(segment); });
+      [this, segment] {
+        segments_.unpin(segment);
+        finish_segment(segment);
+      });
 }
 
 void Scrubber::finish_segment(SegmentIndex segment) {
-  segments_.unpin(segment);
-  timer_.start(std::max(deadline_ - device_.get_loop().get_time(), Duration::zero()),
-               [this] { scrub_next_segment(); });
+  checkpointer_.get_next_checkpoint().set_scrub_segment(segment);
+  // An idle store has no other checkpoints. These become rarer, and a crash loses at most a fifth
+  // of this run's progress.
+  if (++step_count_ > saved_step_count_ + (saved_step_count_ / 4)) {
+    saved_step_count_ = step_count_;
+    trigger_.request_checkpoint();
+  }
+  schedule_next_segment(std::max(deadline_ - device_.get_loop().get_time(), Duration::zero()));
 }
 
 }  // namespace remora::store

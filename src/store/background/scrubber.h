@@ -10,11 +10,12 @@ namespace remora::store {
 class Scrubber {
  public:
   Scrubber(Device& device, const Geometry& geometry, SegmentTable& segments, ReplicaTable& replicas,
-           Checkpointer& checkpointer, Duration period);
+           Checkpointer& checkpointer, CheckpointTrigger& trigger, Duration period);
 
   void start();
 
  private:
+  void schedule_next_segment(Duration delay);
   void scrub_next_segment();
   void finish_segment(SegmentIndex segment);
 
@@ -22,9 +23,12 @@ class Scrubber {
   Geometry geometry_;
   SegmentTable& segments_;
   Checkpointer& checkpointer_;
+  CheckpointTrigger& trigger_;
   Duration segment_period_;
   LiveBlockScan scan_;
   Timer timer_;
+  uint64_t step_count_ = 0;  // Since start().
+  uint64_t saved_step_count_ = 0;
   Instant deadline_;  // For the next segment.
 };
 
