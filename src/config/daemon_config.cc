@@ -143,17 +143,26 @@ absl::Status validate_capacity(uint64_t capacity_bytes) {
 
 // The capacity cannot change later, and a map that runs out of space fails its store.
 absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t capacity_bytes) {
-  constexpr uint64_t kMaxCapacityPercent = 97;
   const std::filesystem::path log_path = directory / kStoreLogName;
   const std::filesystem::file_status log = symlink_status(log_path);
   // The daemon creates an empty file again.
   if (exists(log) && (!is_regular_file(log) || file_size(log_path) != 0)) return absl::OkStatus();
+  constexpr uint64_t kMaxCapacityPercent = 97;
   const uint64_t available_bytes = space(directory).available;
-  if (capacity_bytes <= available_bytes / 100 * kMaxCapacityPercent) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "a capacity of {} exceeds {}% of the {} that are free in {}; the block map needs the rest",
-      format_exact_size(capacity_bytes), kMaxCapacityPercent, format_size(available_bytes),
-      directory.string()));
+  if (capacity_bytes > available_bytes / 100 * kMaxCapacityPercent) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a capacity of {} exceeds {}% of the {} that are free in {}; the block map needs the rest",
+        format_exact_size(capacity_bytes), kMaxCapacityPercent, format_size(available_bytes),
+        directory.string()));
+  }
+  // One volume can fill a small store with isolated blocks, whose map needs 6% during a compaction.
+  // The constant is for RocksDB's manifest and the map's reserve.
+  const uint64_t map_bytes = std::min((capacity_bytes / 100 * 6) + (18 * kMiB), kGiB);
+  if (capacity_bytes + map_bytes <= available_bytes) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("a capacity of {} and {} for its block map exceed the {} that are free in {}",
+                  format_exact_size(capacity_bytes), format_size(map_bytes),
+                  format_size(available_bytes), directory.string()));
 }
 
 absl::Status check_host_is_stopped(const NodeConfig& config) {

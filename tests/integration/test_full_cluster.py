@@ -1,13 +1,16 @@
 """Requests that must complete while a cluster's writes wait for space."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.integration.test_devices import requires_root
-from tests.integration.test_space import mount_small_file_systems, write_until_stalled
-from tests.support.cluster import KIB, MIB
+from tests.integration.test_devices import requires_root, run_or_skip
+from tests.integration.test_space import (fill_file_systems, mount_small_file_systems,
+                                          write_until_stalled)
+from tests.support.cluster import KIB, MIB, Cluster, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, is_command_complete
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -79,3 +82,78 @@ def test_unaligned_discard_continues_in_a_full_cluster(cluster):
     for discard_offset in (0, offset + 2 * MIB):
         discard_range(guest, discard_offset + 63 * 512, 12 * KIB)
         check_range(guest, discard_offset, MIB)
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_stores_open_without_a_free_inode(cluster):
+    """G25: the map's reserve held only bytes."""
+    hosts = cluster.get_host_names()
+    with mount_small_file_systems(cluster) as filler_paths:
+        guest = create_filled_guest(cluster, 4 * MIB)
+        for restart_index in range(3):
+            cluster.kill(*hosts)
+            for path in filler_paths:
+                run_or_skip("mount", "--options=remount,nr_inodes=200", path.parent)
+                with pytest.raises(OSError, match="No space left"):
+                    for index in itertools.count():
+                        path.with_suffix(f".{restart_index}-{index}").touch()
+            cluster.restart(*hosts)
+            guest.volume.wait_for_status(lambda status: status["min_durable_copies"] == 3,
+                                         "three copies")
+            guest.connect(guest.uri)
+            discard_range(guest, restart_index * MIB, MIB)
+            guest.check_content()
+
+
+@requires_root
+def test_small_store_must_leave_space_for_a_sparse_map(tmp_path):
+    """G8: 3% of 512 MiB did not hold the map of isolated blocks."""
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.run("dev init --nodes 3 --preallocate --capacity 120MiB")
+    directory = cluster.get_data_directory("host0")
+    directory.mkdir(parents=True, exist_ok=True)
+    run_or_skip("mount", "--types=tmpfs", "--options=size=128m", "tmpfs", directory)
+    try:
+        with pytest.raises(CommandError, match="for its block map exceed"):
+            cluster.run("dev up")
+    finally:
+        cluster.run("dev down")
+        run_or_skip("umount", "--lazy", directory)
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate="")
+def test_discard_resumes_a_preallocated_store_whose_map_is_full(cluster):
+    with mount_small_file_systems(cluster) as filler_paths:
+        volume = Volume(cluster, "db", 2**16 * CHUNK_BYTES)
+        handle = connect_nbd(volume.attach("host0"))
+        fill_file_systems(filler_paths)  # Stands for a map that has reached its share.
+
+        def write_until_map_is_full():
+            for index in itertools.count():
+                cookie = handle.aio_pwrite(b"x" * BLOCK_BYTES, index % 2**15 * CHUNK_BYTES)
+                while not handle.aio_command_completed(cookie):
+                    if not handle.poll(1000) and "the store pauses" in "".join(
+                            map(cluster.read_log, cluster.get_host_names())):
+                        return cookie
+
+        write_cookie = write_until_map_is_full()
+        for offset in range(0, volume.size_bytes, 1024 * MIB):
+            handle.aio_trim(1024 * MIB, offset)
+        with expect_bug("G8", TimeoutError, is_deterministic=False):
+            wait_until(lambda: is_command_complete(handle, write_cookie), timeout_s=10)
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="4GiB")
+def test_store_without_its_reserve_opens_on_a_full_file_system(cluster):
+    with mount_small_file_systems(cluster) as filler_paths:
+        guest = create_filled_guest(cluster, 4 * MIB)
+        cluster.kill("host1")
+        (cluster.get_data_directory("host1") / "map/reserve").unlink()
+        fill_file_systems(filler_paths[1:2])
+        cluster.restart("host1")
+        cookie = guest.handle.aio_trim(MIB, 0)
+        with expect_bug("N24", TimeoutError):
+            wait_until(lambda: is_command_complete(guest.handle, cookie), timeout_s=10)

@@ -25,6 +25,11 @@ dev_t find_file_system_id(const std::filesystem::path& directory) {
   return attributes.st_dev;
 }
 
+// Call it before errno changes.
+bool is_out_of_space(const rocksdb::IOStatus& status) {
+  return status.IsNoSpace() || (status.IsIOError() && errno == EDQUOT);
+}
+
 }  // namespace
 
 class RocksDbEnvironment::File final : public rocksdb::FSWritableFileOwnerWrapper {
@@ -93,6 +98,9 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
     rocksdb::FileOptions strict_options = options;
     strict_options.strict_bytes_per_sync = true;  // RangeSync() waits for the previous one.
     const auto open_file = [&] {
+      rocksdb::IOStatus status = target()->NewWritableFile(path, strict_options, file, context);
+      if (!is_out_of_space(status)) return status;
+      environment_.reserve_.take_spare_file(path);
       return target()->NewWritableFile(path, strict_options, file, context);
     };
     rocksdb::IOStatus status =
@@ -122,6 +130,14 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
                                rocksdb::IODebugContext* context) override {
     return environment_.retry_while_full(
         [&] { return target()->RenameFile(source, destination, options, context); });
+  }
+
+  // Another writer would take the space and the inode that the reserve has lent.
+  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->DeleteFile(path, options, context);
+    if (status.ok()) environment_.reserve_.replenish_space();
+    return status;
   }
 
  private:
@@ -165,14 +181,15 @@ rocksdb::IOStatus RocksDbEnvironment::retry_while_full(
   const auto must_wait = [&] {
     do {
       status = operation();
-      if (!status.IsNoSpace() && (!status.IsIOError() || errno != EDQUOT)) return false;
+      if (!is_out_of_space(status)) return false;
     } while (reserve_.release_space());
     return waits_for_space_.load();
   };
   if (!must_wait()) return status;
   ++waiting_count_;
   do {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    reserve_.absorb_free_space();
   } while (must_wait());
   --waiting_count_;
   return status;
