@@ -51,6 +51,9 @@ class BlockDevice {
   virtual void handle_guest_event(GuestEvent event) = 0;
   // The guest is stopped until the requests in flight complete, so no I/O limit may delay them.
   virtual void expedite_requests() {}
+  // The client of the write in flight with `data` has disconnected. Instead of waiting for space,
+  // the write may now fail with kNoSpace, and have a partial effect. Completes nothing at once.
+  virtual void abandon_write(const Buffer& /*data*/) {}
 };
 
 struct ExportAddresses {

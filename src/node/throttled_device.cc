@@ -46,6 +46,7 @@ void ThrottledDevice::start_waiting_requests() {
     waiting_requests_.front().start();
     waiting_requests_.pop_front();
   }
+  forward_abandoned_writes();
 }
 
 void ThrottledDevice::expedite_requests() {
@@ -54,6 +55,18 @@ void ThrottledDevice::expedite_requests() {
     bytes_.charge(request.cost_bytes, loop_.get_time());
     request.start();
   }
+  forward_abandoned_writes();
+}
+
+void ThrottledDevice::abandon_write(const Buffer& data) {
+  abandoned_writes_.push_back(data);
+  forward_abandoned_writes();
+}
+
+// `device_` must have received the writes. Frontends submit nothing until those have completed.
+void ThrottledDevice::forward_abandoned_writes() {
+  if (!waiting_requests_.empty()) return;
+  for (const Buffer& data : std::exchange(abandoned_writes_, {})) device_.abandon_write(data);
 }
 
 void ThrottledDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {

@@ -8,8 +8,9 @@ import pytest
 from tests.integration.test_devices import requires_root, run_or_skip
 from tests.integration.test_space import (fill_file_systems, mount_small_file_systems,
                                           write_until_stalled)
-from tests.support.cluster import KIB, MIB, Cluster, CommandError
-from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, is_command_complete
+from tests.support.cluster import CHUNK_BYTES, KIB, MIB, Cluster, CommandError
+from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
+                                 is_command_complete)
 from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -157,3 +158,17 @@ def test_store_without_its_reserve_opens_on_a_full_file_system(cluster):
         cookie = guest.handle.aio_trim(MIB, 0)
         with expect_bug("N24", TimeoutError):
             wait_until(lambda: is_command_complete(guest.handle, cookie), timeout_s=10)
+
+
+@pytest.mark.sanitized
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_new_connection_reads_and_discards_in_a_full_cluster(cluster):
+    """G22: it waited for the closed connection's writes, which waited for space."""
+    guest = Guest(Volume(cluster, "db", 128 * MIB))
+    offset, _ = write_until_stalled(guest)
+    guest.handle = None
+    guest.connect(guest.uri)
+    check_range(guest, 0, MIB)
+    discard_range(guest, MIB, offset)
+    guest.write(0, MIB)
+    guest.check_content()  # The cancelled write must not follow the discard.

@@ -62,6 +62,8 @@ RequestError describe_device_error(IoError error) {
       // ESHUTDOWN would oblige the client to disconnect, and ENOSPC would make QEMU pause the VM.
       return {ErrorCode::kNotPermitted,
               "this attachment has ended: the volume was migrated, detached or taken over"};
+    case IoError::kNoSpace:
+      return {ErrorCode::kNoSpace, "the client disconnected while the write waited for space"};
     case IoError::kDamaged:
       return {ErrorCode::kIo, "the stored data does not match its checksum"};
     default:

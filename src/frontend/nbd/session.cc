@@ -263,6 +263,10 @@ void Session::stop_reading() {
   if (std::exchange(phase_, Phase::kDisconnected) == Phase::kDisconnected) return;
   incoming_ = {};
   context_.orphaned_mutation_count += mutations_in_flight_;
+  for (const auto slot : requests_.list_slots()) {
+    const Request& request = requests_[slot];
+    if (request.header.command == Command::kWrite) context_.device.abandon_write(request.data);
+  }
 }
 
 void Session::close_if_drained() {

@@ -110,6 +110,7 @@ void RequestExecutor::submit_part(Part part, Buffer write_data) {
   const uint64_t offset_bytes = block.offset_bytes + part.offset_bytes;
   if (block.has_payload()) bytes_in_flight_ += part.length_bytes;
   if (block.is_mutation()) ++mutations_in_flight_;
+  part.write_data = write_data;
   const auto slot = parts_.insert(std::move(part));
   auto done =
       lifetime_.guard([this, slot](IoError error) { handle_device_completion(slot, error); });
@@ -159,7 +160,11 @@ void RequestExecutor::complete_bytes(RequestSlot slot, uint64_t length_bytes) {
 }
 
 void RequestExecutor::abandon_requests() {
-  if (!std::exchange(is_abandoned_, true)) context_.orphaned_mutation_count += mutations_in_flight_;
+  if (std::exchange(is_abandoned_, true)) return;
+  context_.orphaned_mutation_count += mutations_in_flight_;
+  for (const auto slot : parts_.list_slots()) {
+    if (parts_[slot].write_data.size() > 0) context_.device.abandon_write(parts_[slot].write_data);
+  }
 }
 
 void RequestExecutor::log_rejection(const absl::Status& cause) {

@@ -64,6 +64,7 @@ class RequestExecutor {
     uint64_t offset_bytes;  // Within the request.
     uint64_t length_bytes;
     Buffer read_data;
+    Buffer write_data{};
   };
 
   void submit_part(Part part, Buffer write_data);

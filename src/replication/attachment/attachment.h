@@ -33,6 +33,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // the owner and resumes after the switchover aborts the migration; its requests wait for the
   // result.
   void handle_guest_event(GuestEvent event) override;
+  void abandon_write(const Buffer& data) override { queue_.abandon_write(data); }
 
   // These two start a new or ended attachment. A nonzero `store_id` receives a local replica.
   void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,

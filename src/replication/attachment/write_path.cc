@@ -45,6 +45,37 @@ void WritePath::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& 
   append_waiting_parts();
 }
 
+void WritePath::abandon_write(const Buffer& data) {
+  const auto mark_part = [&](Part& part) {
+    part.is_abandoned |= std::less_equal()(data.data(), part.data.data()) &&
+                         std::less()(part.data.data(), data.data() + data.size());
+  };
+  for (size_t index = 0; index < waiting_data_.size(); ++index) mark_part(waiting_data_[index]);
+  // The end of the epoch may queue these again.
+  for (size_t index = 0; index < sequenced_.size(); ++index) mark_part(sequenced_[index].part);
+  for (Merge& merge : merges_) mark_part(merge.part);
+}
+
+// All connections wait for these parts, so none could free the space that they wait for.
+void WritePath::fail_abandoned_parts() {
+  if (owner_ == nullptr || waiting_data_.empty()) return;
+  const MemberLinks& links = owner_->get_links();
+  if (links.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)) ||
+      links.select(std::mem_fn(&MemberLink::is_nearly_full)) == 0) {
+    return;
+  }
+  std::vector<GuestRequests::Id> failed_requests;
+  for (size_t count = waiting_data_.size(); count > 0; --count) {
+    Part part = waiting_data_.pop_front();
+    if (part.is_abandoned) {
+      failed_requests.push_back(part.request);
+    } else {
+      waiting_data_.push_back(std::move(part));
+    }
+  }
+  for (const GuestRequests::Id id : failed_requests) requests_.finish_part(id, IoError::kNoSpace);
+}
+
 void WritePath::set_owner(Owner* owner) {
   owner_lifetime_.reset();
   owner_ = nullptr;
@@ -64,6 +95,7 @@ void WritePath::handle_progress(Sequence commit_point) {
   while (!sequenced_.empty() && sequenced_.front().sequence <= commit_point) {
     requests_.finish_part(sequenced_.pop_front().part.request, IoError::kNone);
   }
+  fail_abandoned_parts();
   append_waiting_parts();
 }
 

@@ -18,6 +18,8 @@ class WritePath {
   // An empty `data` writes zeros.
   void write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
              BlockDevice::Completion done);
+  // See BlockDevice.
+  void abandon_write(const Buffer& data);
 
   // `owner` is null or has just started to serve. Without one, new writes wait. If another
   // attachment may have appended to the stream since the last owner, end_epoch() must come first.
@@ -40,6 +42,7 @@ class WritePath {
     uint64_t size_bytes = 0;
     Buffer data;
     GuestRequests::Id request = 0;
+    bool is_abandoned = false;
 
     BlockIndex get_first_block() const { return BlockIndex(offset_bytes / kBlockBytes); }
     bool is_partial() const { return size_bytes < kBlockBytes; }
@@ -66,6 +69,7 @@ class WritePath {
   void append_merged_block(Part part, Bytes content);
   void append_record(Part part, uint32_t block_count, const Buffer& data);
   void requeue_parts();
+  void fail_abandoned_parts();
 
   Owner* owner_ = nullptr;
   GuestRequests requests_;
