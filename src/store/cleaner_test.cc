@@ -338,6 +338,40 @@ TEST_F(LargeStoreCleanerTest, CleaningAddsFewCheckpointsWhileWritesExceedItsRate
   EXPECT_LE(disk.get_counters().sync_count - initial_sync_count, 135);
 }
 
+class SmallStoreCleanerTest : public CleanerTest {
+ protected:
+  SmallStoreCleanerTest() : CleanerTest(256 * kMiB / kMinSegmentBytes) {
+    options.is_thin = false;
+    options.segment_bytes = 0;
+  }
+};
+
+// Recorded bug 30: an owner's window exceeded the free space in which backpressure acts.
+TEST_F(SmallStoreCleanerTest, AcceptsOverwritesWithinTheAppendWindow) {
+  constexpr uint64_t kExtentCount = 200 * kMiB / kBlockBytes / 8;
+  for (uint64_t index = 0; index < kExtentCount; ++index) write_with_retries(index * 8, 8);
+  Sequence durable_sequence = last_sequence;
+  uint64_t refusal_count = 0;
+  for (int step = 0; step < 3000; ++step) {
+    const StoreUsage usage = store->get_usage();
+    const uint64_t window_bytes =
+        usage.is_nearly_full() ? 0 : std::min(usage.append_window_bytes, 8 * kMiB);
+    while ((last_sequence - durable_sequence) * 8 * kBlockBytes < window_bytes) {
+      const IoError error = append_record(
+          get_replica(), make_header(draw_block(kExtentCount) * 8, 8, RecordKind::kData),
+          [&](IoError) { get_replica().commit(kEpoch, ++durable_sequence); });
+      if (error != IoError::kNone) {
+        ++refusal_count;
+        break;
+      }
+      ++last_sequence;
+    }
+    scheduler.run_for(1ms);
+  }
+  EXPECT_EQ(refusal_count, 0);
+  EXPECT_GT(store->get_activity().cleaned_bytes, 256 * kMiB);
+}
+
 // The event loop of a saturated thread: a timer expires at the end of a long iteration.
 class SlowEventLoop final : public EventLoop {
  public:

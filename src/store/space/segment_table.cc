@@ -128,6 +128,9 @@ uint64_t SegmentTable::get_append_window_blocks() const {
         std::min(block_count, compute_reserved_margin_segments(geometry_, replica_count_) *
                                   geometry_.segment_blocks);
   }
+  // Backpressure acts within two checkpoint intervals, each 1/64 of a small store.
+  if (is_free_space_below(SpaceLevel::kSharedExtentSegment))
+    block_count = std::min(block_count, geometry_.get_block_count() / 64);
   // The rest is for batch headers, the ends of segments and the record that exceeds each window.
   return std::max<uint64_t>(block_count * 2 / 3 / std::max<uint64_t>(replica_count_, 1), 1);
 }
