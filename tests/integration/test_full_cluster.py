@@ -172,3 +172,18 @@ def test_new_connection_reads_and_discards_in_a_full_cluster(cluster):
     discard_range(guest, MIB, offset)
     guest.write(0, MIB)
     guest.check_content()  # The cancelled write must not follow the discard.
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_read_passes_a_write_that_is_repeated_in_a_full_cluster(cluster):
+    guest = Guest(Volume(cluster, "db", 128 * MIB))
+    offset, _ = write_until_stalled(guest)
+    cluster.kill(*cluster.get_host_names())
+    cluster.restart("host0")
+    guest.connect(guest.uri)
+    guest.start_write(offset, BLOCK_BYTES)  # It arrives before the takeover can finish.
+    cluster.restart("host1", "host2")
+    discard_range(guest, offset + MIB, BLOCK_BYTES)
+    cookie = guest.handle.aio_pread(bytearray(BLOCK_BYTES), 0)
+    with expect_bug("G1", TimeoutError, is_deterministic=False):
+        wait_until(lambda: is_command_complete(guest.handle, cookie), timeout_s=5)
