@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/parallel.h"
 #include "metadata/keys.h"
 #include "replication/protocol/replica_report.h"
@@ -37,6 +39,16 @@ void add_identity(const StoreHandle& handle, proto::Inventory& inventory) {
   }
   inventory.set_generation(std::max(
       inventory.generation(), metadata::get_generation(handle.get_label().watermark_revision)));
+}
+
+// Gives the survey's flush something to write. A hung or full device then fails the survey, and
+// not the seal, at which all guests already wait.
+void rewrite_one_label(Store& store) {
+  for (Replica* replica : store.get_replicas()) {
+    if (const std::string label = replica->get_label(); !label.empty()) {
+      return replica->set_label(label);
+    }
+  }
 }
 
 // Runs on the store's thread. A replica that fails the flush serves nothing until a boot raises its
@@ -94,8 +106,12 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
   const Epoch epoch = is_seal ? metadata::get_first_epoch(request.next_generation()) : Epoch();
   const auto add_store = [&](StoreHandle* handle, const auto& finish) {
     const auto part = std::make_shared<proto::Inventory>();
+    // A write could lift a store that has not passed its boot check over its watermark.
+    const bool is_probed =
+        !is_seal && std::ranges::count(std::views::values(stores_.get_stores()), handle) != 0;
     handle->run_task(
-        [epoch, part](Store& store, StatusCallback done) {
+        [epoch, part, is_probed](Store& store, StatusCallback done) {
+          if (is_probed) rewrite_one_label(store);
           seal_store(store, epoch, *part, std::move(done));
         },
         [inventory, part, handle, finish](const absl::Status&) {

@@ -5,6 +5,7 @@ import nbd
 import pytest
 
 from tests.support.cluster import MIB, CommandError
+from tests.support.disk_faults import enable_disk_faults, inject_disk_fault
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import (BLOCK_BYTES, Guest, assert_fenced, create_filled_guest,
                                  is_command_complete, run_load, run_tool)
@@ -274,3 +275,18 @@ def test_backup_of_an_older_etcd_does_not_replace_a_newer_one(cluster, tmp_path)
     with pytest.raises(CommandError, match="is newer than etcd's records"):
         cluster.run(f"metadata backup {backup} --overwrite")
     assert backup.read_bytes() == content
+
+
+def test_device_that_cannot_be_sealed_fails_the_recovery_before_the_seal(cluster):
+    """G20."""
+    enable_disk_faults(cluster)
+    guest = create_filled_guest(cluster, 4 * MIB)
+    host = guest.volume.get_hosts_without_copy()[0]
+    other = Guest(Volume(cluster, "other", MIB, host), host)
+    other.fill()
+    other.volume.run("detach")
+    with inject_disk_fault(cluster, host, "hung"):
+        with pytest.raises(CommandError, match=f"\n  {host}:") as failure:
+            cluster.run("metadata recover")
+        assert "sealing" not in str(failure.value)
+        guest.write()
