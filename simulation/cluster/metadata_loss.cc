@@ -60,7 +60,7 @@ void MetadataLoss::restore_backup(const KeyValueService::Backup& backup) {
 void MetadataLoss::start_recovery(bool is_killed) {
   is_pending_ = true;
   recovery::RecoveryOptions options;
-  options.declarations = {.lost_hosts = absent_hosts_, .accepted_volumes = accepted_volumes_};
+  options.declarations.accepted_volumes = accepted_volumes_;
   for (const auto& host : cluster_.hosts) {
     if (host->is_lost()) options.declarations.lost_hosts.insert(host->get_name());
     // The backup has only the hosts' names, so that the recovery waits for all of them.
@@ -109,7 +109,7 @@ bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& repor
     const bool is_data_current = entry.missing_proof().is_data_current();
     ++environment_.counters[is_data_current ? "record: unproven attachment" : "record: unproven"];
     const MonitoredVolume& volume = cluster_.monitor.get_volume(entry.name());
-    if (absent_hosts_.empty() && is_data_current &&
+    if (is_data_current &&
         !volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
       accepted_volumes_.insert(entry.name());
     }

@@ -22,8 +22,7 @@ class MetadataLoss {
   void restore_backup(const KeyValueService::Backup& backup);
   // Repeats the recovery until it succeeds. With `is_killed`, the first run is killed midway.
   void start_recovery(bool is_killed = false);
-  // Later recoveries declare these hosts lost, whether they run or not, and accept no volume.
-  void set_absent_hosts(std::set<std::string> hosts) { absent_hosts_ = std::move(hosts); }
+  void kill_recovery() { recovery_.reset(); }
   void accept_volume(const std::string& name) { accepted_volumes_.insert(name); }
   // Follows docs/recovery.md for stores that the recovery has not seen, and for their volumes.
   void resolve_unseen_stores(Operator& administrator);
@@ -43,7 +42,6 @@ class MetadataLoss {
   SimulatedKeyValueStore key_values_;
   uint64_t observer_id_;
   KeyValueService::Backup backup_;
-  std::set<std::string> absent_hosts_;
   std::set<std::string> accepted_volumes_;
   bool is_pending_ = false;
   bool has_readmitted_store_ = false;

@@ -1,5 +1,6 @@
 // Scripted losses of etcd's data. Random seeds cover them too, with other faults.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
@@ -297,6 +298,21 @@ TEST_P(MetadataLossTest, OwnerThatMissesTheNewGenerationCommitsNothing) {
   if (do_writes_progress()) cluster->environment.report_violation("write committed after the seal");
   get_owner().get_key_values().set_reachable(true);
   EXPECT_TRUE(simulation->check_recovery());
+}
+
+// Known issue N7.
+TEST_P(MetadataLossTest, GuestResumesAfterARecoveryIsKilledPastItsSeal) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_metadata_loss().start_recovery();
+  ASSERT_TRUE(cluster->run_until([&] { return is_frozen(); }, 10s));
+  spare->get_process().pause();
+  ASSERT_TRUE(simulation->run_for(100ms));
+  simulation->get_metadata_loss().kill_recovery();
+  spare->get_process().resume();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 60s)),
+                          "run_request");
+  recover_metadata();
+  EXPECT_TRUE(wait_for_write(10s));
 }
 
 TEST_P(MetadataLossTest, RecoveryWaitsForAnAbsentMount) {

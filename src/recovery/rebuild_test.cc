@@ -1,6 +1,7 @@
 #include "recovery/rebuild.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/generation.h"
@@ -274,6 +275,16 @@ TEST_F(PartialRebuildTest, AbsentHostsCannotBeCountedWithoutAListOfHosts) {
   open_generation();
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+}
+
+// Known issue L7: host4 has joined after every list of hosts, and the operator does not name it.
+TEST_F(PartialRebuildTest, HostThatNobodyNamesMayHoldANewerRecord) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  add_replica(4, make_record(1, 20, {0, 1, 2, 3, 4}));
+  inventories.erase("host4");
+  lose_hosts({0, 1});
+  rebuild();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(metadata::is_data_proven(get_record(1))), "is_data_proven");
 }
 
 TEST_F(PartialRebuildTest, AcceptanceAbandonsMembersOnAtMostTwoHosts) {
