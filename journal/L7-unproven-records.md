@@ -21,6 +21,11 @@ declaration. Writes wait while the owner reaches no earlier member.
 
 **Tests.** `test_partial_recovery.py`, `PartialRebuildTest`, and `NewMembersCountOnlyOnceAnEarlierMemberKnowsOfThem`.
 
+**What seeds with absent hosts found in the first version.** A claimant whose swap had timed out recognized its token
+in the rebuilt record, and served it; the rebuild now clears the token. `detach` succeeded on an unproven record without
+an attachment, and the next recovery found one. An absent host kept a restored snapshot's watermark, so its newer store
+counted as lost.
+
 **Rejected.** Letting the takeover wait for the absent members: its heartbeats create replicas and close epochs from
 the outdated record, and within one epoch no member refuses it.
 

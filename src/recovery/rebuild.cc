@@ -58,7 +58,9 @@ class Rebuild {
     add_snapshot(backup);
     for (const auto& [host, inventory] : inventories) add_inventory(host, inventory);
     add_absent_hosts(backup);
-    end_temporary_policies();
+    const bool has_loss = is_data_lost(etcd, backup_revision_);
+    if (has_loss) forget_stores_of_lost_hosts();
+    end_temporary_policies(has_loss);
   }
 
   RebuiltMetadata finish(uint64_t generation) && {
@@ -98,10 +100,21 @@ class Rebuild {
     }
   }
 
+  // A restored etcd may lack their newer stores, which would then count as lost.
+  void forget_stores_of_lost_hosts() {
+    for (const std::string& host : declarations_.lost_hosts) {
+      result_.obsolete_keys.insert(metadata::get_watermark_key(host));
+      const KeyValue entry = find_entry(etcd_, metadata::get_host_key(host));
+      if (entry.revision == 0) continue;
+      edit_value<proto::HostRecord>(result_.values[entry.key] = entry.value,
+                                    [](auto& record) { record.set_boot_count(0); });
+    }
+  }
+
   // The operator may have ended these since the snapshot. A removal lets takeovers abandon members,
   // and a grant permits a reboot, so only a new command may start them.
-  void end_temporary_policies() {
-    if (is_data_lost(etcd_, backup_revision_)) {
+  void end_temporary_policies(bool includes_etcd) {
+    if (includes_etcd) {
       result_.obsolete_keys.insert(metadata::kMaintenanceKey);
       for (const auto& [key, entry] : etcd_) {
         if (is_policy_key(key)) result_.values.try_emplace(key, entry.value);
@@ -307,6 +320,8 @@ class Rebuild {
   void add_keys(proto::VolumeRecord& record) {
     // A host that has booted without its current watermark may repeat a boot count.
     for (proto::Member& member : *record.mutable_members()) member.set_boot_count(0);
+    // A claimant whose swap timed out would take this record for its own, and skip claim_epoch().
+    record.clear_swap_token();
     result_.report.set_volume_count(result_.report.volume_count() + 1);
     for (Transaction::Put& put : metadata::make_volume_transaction({}, &record).puts) {
       result_.values[put.key] = std::move(put.value);

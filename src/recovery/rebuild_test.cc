@@ -302,6 +302,27 @@ TEST_F(PartialRebuildTest, AcceptanceAbandonsMembersOnAtMostTwoHosts) {
   EXPECT_EQ(get_record(1).members_size(), 4);
 }
 
+// L7: the claimant would skip the check of `missing_proof`.
+TEST_F(PartialRebuildTest, RecordDoesNotPassForTheResultOfAnEarlierSwap) {
+  proto::VersionedRecord copy = make_record(1, 10);
+  copy.mutable_record()->set_swap_token(42);
+  add_replicas(copy);
+  rebuild();
+  EXPECT_NE(get_record(1).swap_token(), 42);
+}
+
+TEST_F(PartialRebuildTest, AbsentHostKeepsItsWatermarkOnlyIfEtcdWasIntact) {
+  lose_hosts({4});
+  rebuild();
+  EXPECT_FALSE(result.obsolete_keys.contains(metadata::get_watermark_key("host4")));
+  proto::Generation generation;
+  generation.set_is_frozen(true);
+  etcd[metadata::kGenerationKey] = {metadata::kGenerationKey, metadata::encode_value(generation),
+                                    5};
+  rebuild();
+  EXPECT_TRUE(result.obsolete_keys.contains(metadata::get_watermark_key("host4")));
+}
+
 // L28.
 TEST_F(PartialRebuildTest, AttachmentIsUnprovenIfTheAbsentMembersSufficeForATakeover) {
   add_replicas(make_record(1, 10, {0, 1, 2, 3}));

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/status_macros.h"
+#include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "placement/planning/volume_layout.h"
 
@@ -73,6 +74,8 @@ absl::StatusOr<OwnershipAction> choose_action(OwnershipCommand command,
 absl::StatusOr<OwnershipAction> choose_detach_action(const proto::DetachVolumeRequest& request,
                                                      const proto::VolumeRecord& record,
                                                      const std::string& destination) {
+  // The next recovery may find an attachment that the record lacks.
+  REMORA_RETURN_IF_ERROR(metadata::check_record_is_claimable(record, request.is_forced()));
   const proto::Attachment& attachment = record.attachment();
   if (request.transfer_id() != 0 && request.transfer_id() != attachment.transfer_id()) return kNone;
   if (!request.host().empty() && request.host() != attachment.host()) {

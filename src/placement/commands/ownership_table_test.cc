@@ -104,5 +104,12 @@ TEST(OwnershipTableTest, AttachRefusesANamesakeAndAnUnfinishedImport) {
   EXPECT_TRUE(check_request("transfer_id: 7 volume_id: 1").ok());
 }
 
+// L7.
+TEST(UnprovenRecordTest, DetachDoesNotSucceedForLackOfAnAttachment) {
+  proto::VolumeRecord record;
+  record.mutable_missing_proof()->add_awaited_hosts("host0");
+  EXPECT_TRUE(absl::IsFailedPrecondition(choose_detach_action({}, record, "").status()));
+}
+
 }  // namespace
 }  // namespace remora::placement
