@@ -24,7 +24,8 @@ declaration. Writes wait while the owner reaches no earlier member.
 **What seeds with absent hosts found in the first version.** A claimant whose swap had timed out recognized its token
 in the rebuilt record, and served it; the rebuild now clears the token. `detach` succeeded on an unproven record without
 an attachment, and the next recovery found one. An absent host kept a restored snapshot's watermark, so its newer store
-counted as lost.
+counted as lost. A guest failed because a recovery had omitted its volume. After an unfinished recovery, the record
+that it wrote for an absent host hid that host's address from every later one.
 
 **Rejected.** Letting the takeover wait for the absent members: its heartbeats create replicas and close epochs from
 the outdated record, and within one epoch no member refuses it.

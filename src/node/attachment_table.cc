@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 #include "metadata/serials.h"
 #include "node/statistics.h"
 
@@ -79,8 +80,29 @@ void AttachmentTable::load_volume(VolumeId id, ResultCallback<metadata::Versione
       host_.key_values, id,
       lifetime_.guard([this, id, done = std::move(done)](
                           absl::StatusOr<metadata::VersionedVolume> volume) mutable {
+        if (absl::IsNotFound(volume.status())) {
+          return confirm_deletion(id, volume.status(), std::move(done));
+        }
         reconcile_volume(id, volume);
         done(std::move(volume));
+      }));
+}
+
+// If no volume was deleted since the last recovery, that has omitted this one. Its guest then waits
+// for a recovery with the volume's hosts.
+void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_found,
+                                       ResultCallback<metadata::VersionedVolume> done) {
+  host_.key_values.execute(
+      metadata::make_read_transaction({metadata::kLastDeletionKey, metadata::kGenerationKey}),
+      lifetime_.guard([=, this, done = std::move(done)](const auto& result) mutable {
+        if (!result.ok()) return done(result.status());
+        const bool has_guest = std::ranges::any_of(entries_, [id](const auto& entry) {
+          return entry.second.guest_export && entry.second.attachment->get_volume_id() == id;
+        });
+        if (!has_guest || result->current.at(0).revision >= result->current.at(1).revision) {
+          reconcile_volume(id, not_found);
+        }
+        done(not_found);
       }));
 }
 

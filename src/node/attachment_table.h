@@ -73,6 +73,8 @@ class AttachmentTable {
                                              GuestCounters::Buckets buckets) const;
   void refresh_volume(VolumeId id);
   void start_refresh(VolumeId id);
+  void confirm_deletion(VolumeId id, const absl::Status& not_found,
+                        ResultCallback<metadata::VersionedVolume> done);
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
   // Opens those that `record` names, and those with connections from the previous daemon.
   void open_attachments(const proto::VolumeRecord& record);

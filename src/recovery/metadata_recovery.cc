@@ -28,7 +28,10 @@ void add_addresses(const Snapshot& snapshot, std::map<std::string, std::string>&
   for (const auto& [key, entry] : snapshot) {
     if (!key.starts_with(metadata::kHostPrefix) && !metadata::is_address_key(key)) continue;
     const auto host = metadata::decode_value<proto::HostRecord>(entry);
-    if (!host.ok() || entry.revision < revisions[host->name()]) continue;
+    if (!host.ok()) continue;
+    addresses.try_emplace(host->name());
+    // An earlier recovery has written a record without an address for a host that was absent.
+    if (host->address().empty() || entry.revision < revisions[host->name()]) continue;
     revisions[host->name()] = entry.revision;
     addresses[host->name()] = host->address();
   }

@@ -201,3 +201,17 @@ def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachmen
     assert guest.volume.attach("host0", is_forced=True) == guest.uri
     guest.write()
     guest.check_content()
+
+
+def test_guest_survives_a_recovery_that_omits_its_volume(cluster):
+    """N6."""
+    guest = create_filled_guest(cluster, 4 * MIB)
+    absent_hosts = list_member_hosts(guest.volume)
+    replace_etcd(cluster)
+    report = recover_metadata(cluster, absent_hosts)
+    assert (report["volume_count"], report["unsurveyed_hosts"]) == (0, absent_hosts)
+    wait_until(lambda: cluster.run("host list")["hosts"],
+               lambda hosts: sum(host["is_up"] for host in hosts) == 5, "all hosts to be up")
+    guest.write()
+    assert recover_metadata(cluster)["volume_count"] == 1
+    guest.check_content()
