@@ -22,6 +22,13 @@ full for one second. A simulator scenario showed that. The rule now waits while 
 A temporary planner that proposed every incomplete member exercised the owner's rule in 3,000 simulator seeds. None of its
 261 removals broke the invariant, but nine seeds crashed: a refusal left the removal's timer running.
 
+**Still open.** With the two earlier changes of placement undone, `83-None` still failed 7 of 28 runs. There is a second
+cause: one store has seven copies and fills, and the spares that stand in for it then fill the only store with five. No volume
+gets a fourth full member, so none can leave. A fix must move a spare's writes to another host, or reserve a copy's space against spares.
+
+Removing redundant spares by the same rule was tried and withdrawn. Stalled volumes added them again at once, in a loop, and
+the case failed 1 of 10 runs with the placement changes in force.
+
 **Cost.** One inspection of each member per attempt. While the owner refuses, an attempt runs every 1.6 s.
 
 **Tests.** `PartialRemovalTest` for the owner's rule, `FullStoreTest` for the whole path, and the planner's scenarios.

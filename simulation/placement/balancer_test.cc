@@ -90,6 +90,65 @@ TEST_F(BalancerTest, SpreadsReplicasOverStoresAndReplacesOnlyAFailedOnes) {
   expect_no_change();
 }
 
+// G6: the only hosts without a copy of "db" are 60% full, and it takes 35% of one.
+class EvictionTest : public ServiceFixture {
+ protected:
+  void start_cluster(uint64_t other_capacity_gib) {
+    replacement_delay = 1h;  // No move for the band starts.
+    start_instance("placement0");
+    scheduler.run_for(5s);
+    add_hosts(1, 50 * kGiB);
+    add_hosts(2, other_capacity_gib * kGiB);
+    add_guest("db", "host1", 35 * kGiB);
+    add_hosts(2, 100 * kGiB);
+    stop_host("host0");
+    for (const auto& [owner, other] : {std::pair("host1", "host2"), std::pair("host2", "host1")}) {
+      stop_host(other);
+      scheduler.run_for(2s);
+      for (int index = 0; index < 6; ++index)
+        add_guest(fmt::format("{}-{}", owner, index), owner, 5 * kGiB);
+      start_host(other);
+      scheduler.run_for(2s);
+    }
+    start_host("host0");
+    scheduler.run_for(30s);
+    ASSERT_THAT(list_hosts("db"), Contains("host0"));
+    ASSERT_EQ(get_host_status("host3").live_bytes(), 60 * kGiB);
+  }
+
+  void fail_first_store() {
+    fleet.get_data().fail_store(StoreId(get_host_status("host0").stores(0).id()));
+  }
+
+  void expect_replacement() {
+    scheduler.run_for(60s);
+    EXPECT_THAT(list_hosts("db"), ::testing::AllOf(SizeIs(3), ::testing::Not(Contains("host0"))));
+    const uint64_t copied_bytes = get_copied_bytes();
+    scheduler.run_for(60s);
+    EXPECT_EQ(get_copied_bytes(), copied_bytes);
+  }
+};
+
+TEST_F(EvictionTest, SmallCopiesMakeRoomForARepair) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(100));
+  fail_first_store();
+  expect_replacement();
+}
+
+TEST_F(EvictionTest, SmallCopiesMakeRoomForADrain) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(100));
+  drain_host("host0");
+  expect_replacement();
+}
+
+TEST_F(EvictionTest, NothingMovesIfTheCopyWouldStillNotFit) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(90));
+  const uint64_t copied_bytes = get_copied_bytes();
+  drain_host("host0");
+  scheduler.run_for(60s);
+  EXPECT_EQ(get_copied_bytes(), copied_bytes);
+}
+
 TEST_F(BalancerTest, LeavesAnImbalanceThatOneVolumeCauses) {
   add_hosts(6, kCapacityBytes);
   add_guest("db", "host0", 50 * kGiB);

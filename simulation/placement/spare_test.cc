@@ -8,6 +8,18 @@ using ::testing::ElementsAre;
 
 using SpareTest = ServiceFixture;
 
+// P9.
+TEST_F(SpareTest, OfflineSpareGetsASubstituteBeforeTheReplacementDelay) {
+  add_hosts(5);
+  add_guest("db", "host0");
+  scheduler.run_for(1s);
+  stop_host("host3");
+  scheduler.run_for(3s);
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3"));
+  scheduler.run_for(kReplacementDelay / 2);
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host4"));
+}
+
 // W36.
 TEST_F(SpareTest, OfflineSpareDegradesAVolumeInMaintenance) {
   add_hosts(6);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "placement/planning/eviction_planner.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -12,6 +13,7 @@ constexpr Duration kRoundInterval = 1s;
 // After a round that found no move. Bounds the work of an imbalance that cannot be resolved.
 constexpr Duration kMaxSearchInterval = 60s;
 constexpr Duration kReliefRetryInterval = 10s;
+constexpr size_t kMaxEvictionSearchesPerRound = 8;
 // The band's half-width is the larger of these shares of the mean usage and of the capacity.
 constexpr double kRelativeTolerance = 0.05;
 constexpr double kAbsoluteTolerance = 0.01;
@@ -72,7 +74,7 @@ void Balancer::start_round() {
       sources.push_back(&host);
     }
   }
-  if (sources.empty()) return balance_hosts();
+  if (sources.empty() && reconciler_.get_space_requests().empty()) return balance_hosts();
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
     if (host.is_eligible()) targets_.push_back(&host);
   }
@@ -84,7 +86,7 @@ void Balancer::start_round() {
     for (const StoreView& store : source->stores) relieve_store(*source, store);
   };
   visit_in_slices(context_.loop, lifetime_, std::move(sources), 1, relieve_host,
-                  [this] { balance_hosts(); });
+                  [this] { serve_space_requests(); });
 }
 
 void Balancer::relieve_store(const HostView& source, const StoreView& store) {
@@ -112,6 +114,52 @@ bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
     return candidate.store == &store && (!candidate.is_local || stays_nearly_full) &&
            start_move(candidate, [](const HostView& /*target*/) { return true; });
   });
+}
+
+// One volume is served at a time, and moves for the band wait, so that none refills the store.
+void Balancer::serve_space_requests() {
+  const auto& requests = reconciler_.get_space_requests();
+  std::erase_if(eviction_retry_times_,
+                [&](const auto& entry) { return !requests.contains(entry.first); });
+  std::vector<VolumeId> volumes;
+  for (const auto& [volume, request] : requests) {
+    const Instant retry_time =
+        eviction_retry_times_.try_emplace(volume, context_.loop.get_time()).first->second;
+    if (retry_time <= context_.loop.get_time()) volumes.push_back(volume);
+  }
+  std::ranges::sort(volumes, {}, [&](VolumeId volume) {
+    return std::tuple(requests.at(volume).purpose, eviction_retry_times_.at(volume), volume);
+  });
+  volumes.resize(std::min(volumes.size(), kMaxEvictionSearchesPerRound));
+  is_evicting_ = false;
+  visit_in_slices(
+      context_.loop, lifetime_, std::move(volumes), 1,
+      [this](VolumeId volume) { start_evictions(volume); },
+      [this] {
+        if (!is_evicting_) return balance_hosts();
+        timer_.start(kRoundInterval, [this] { start_round(); });
+      });
+}
+
+void Balancer::start_evictions(VolumeId volume) {
+  const VersionedVolume* current = context_.catalog.find_volume(volume);
+  const auto& requests = reconciler_.get_space_requests();
+  if (is_evicting_ || current == nullptr || !requests.contains(volume)) return;
+  const auto list_layouts = [this](const HostView& host) {
+    std::vector<VolumeLayout> layouts;
+    for (const auto& [id, record] : context_.catalog.get_volumes_on(host.name)) {
+      layouts.push_back(context_.make_layout(*record));
+    }
+    return layouts;
+  };
+  const std::optional<EvictionPlan> plan =
+      plan_evictions(context_.make_layout(current->record), requests.at(volume), context_.hosts,
+                     targets_, list_layouts);
+  eviction_retry_times_[volume] =
+      plan ? Instant::min() : context_.loop.get_time() + kReliefRetryInterval;
+  if (!plan) return;
+  is_evicting_ = true;
+  for (const auto& [moved_volume, move] : plan->moves) reconciler_.start_move(moved_volume, move);
 }
 
 void Balancer::balance_hosts() {

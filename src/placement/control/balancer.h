@@ -15,6 +15,8 @@ namespace remora::placement {
 //
 // Thin volumes grow, so a store above the admission limit is relieved at once and regardless of the
 // band. Once it is nearly full, even a guest's local copy may leave it.
+//
+// If no store admits a repair's or a drain's copy, smaller copies leave one store until it does.
 class Balancer {
  public:
   // Hosts that a drain has emptied are about to receive the next drain's copies, so no move for the
@@ -43,6 +45,8 @@ class Balancer {
   void start_round();
   void relieve_store(const HostView& source, const StoreView& store);
   bool evict_copy(const HostView& source, const StoreView& store);
+  void serve_space_requests();
+  void start_evictions(VolumeId volume);
   void balance_hosts();
   void finish_round();
   bool has_copy(proto::CopyPurpose purpose) const;
@@ -63,6 +67,8 @@ class Balancer {
   double min_usage_ = 0;
   double max_usage_ = 0;
   std::vector<const HostView*> targets_;  // By ascending usage.
+  bool is_evicting_ = false;              // In the running round.
+  std::map<VolumeId, Instant> eviction_retry_times_;
   std::map<StoreId, FailedRelief> failed_reliefs_;
   double reference_usage_ = 1;  // The lowest mean since it last counted as a rise.
   Instant filling_end_time_ = Instant::min();

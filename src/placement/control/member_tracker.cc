@@ -61,6 +61,10 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     }
     const Instant since = observation.rejecting_since.value_or(now);
     observation.rejecting_since = since;
+    if (member.role() == proto::ROLE_SPARE && !host.can_serve(member) && !host.has_grant() &&
+        has_passed(since + kOfflineTimeout)) {
+      result.history.offline_spares.insert(id);
+    }
     if (!observation.has_accepted_writes && !has_passed(since + kConnectTimeout)) {
       result.history.connecting_members.insert(id);
     } else if (host.has_grant()) {

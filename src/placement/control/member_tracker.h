@@ -17,6 +17,8 @@ class MemberTracker {
   // An incomplete member is stuck once no fill has reached its host for this long. It is replaced
   // after the replacement delay, but no sooner than twice this.
   static constexpr Duration kProgressTimeout = 15s;
+  // An offline spare gets a substitute after this. A restart of its daemon takes less.
+  static constexpr Duration kOfflineTimeout = 5s;
 
   struct Result {
     MemberHistory history;

@@ -174,6 +174,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
   if (const auto key = std::exchange(entry.queue_key, std::nullopt)) copy_queue_.erase(*key);
   volumes_needing_host_.erase(volume);
   volumes_needing_domain_.erase(volume);
+  space_requests_.erase(volume);
   remove_condition(volume, entry);
   const uint64_t previous_release_count = admission_.get_release_count();
 
@@ -184,6 +185,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
       copy_queue_.emplace(entry.queue_key.emplace(make_queue_key(volume, *plan.copy)), *plan.copy);
     if (plan.needs_domain) volumes_needing_domain_.insert(volume);
     if (plan.needs_host) volumes_needing_host_.insert(volume);
+    if (plan.space_request) space_requests_.emplace(volume, *plan.space_request);
     add_condition(volume, entry);
     needs_admission_ |= plan.is_copy_admitted && !may_start_copy;
   } else {

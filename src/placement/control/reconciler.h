@@ -66,6 +66,7 @@ class Reconciler {
   StepPacer& get_pacer() { return pacer_; }
   const CopyAdmission& get_admission() const { return admission_; }
   const CopyQueue& get_waiting_copies() const { return copy_queue_; }
+  const std::map<VolumeId, SpaceRequest>& get_space_requests() const { return space_requests_; }
 
  private:
   struct Entry {
@@ -101,6 +102,7 @@ class Reconciler {
   std::set<VolumeId> postponed_volumes_;  // They run when planning resumes.
   std::set<VolumeId> volumes_needing_host_;
   std::set<VolumeId> volumes_needing_domain_;
+  std::map<VolumeId, SpaceRequest> space_requests_;
   size_t domain_count_ = 0;  // At the last change of a host.
   std::map<const ConditionType*, std::set<VolumeId>> volumes_by_condition_;  // Never iterated.
   int attached_volume_count_ = 0;

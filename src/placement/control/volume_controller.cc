@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "metadata/unproven_records.h"
+
 namespace remora::placement {
 namespace {
 
@@ -151,6 +153,10 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
 Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayout& layout,
                                  const proto::OwnedVolumeReport* report, bool may_start_copy) {
   const proto::VolumeRecord& record = volume.record;
+  if (const absl::Status status = metadata::check_record_is_proven(record); !status.ok()) {
+    wait_reason_ = std::string(status.message());
+    return {};
+  }
   const std::string& owner = metadata::get_owner(record).host();
   if (has_guest(record)) allow_internal_attachment();
   const bool may_attach = !is_suspended_ && attachment_call_.is_ready(volume.revision);
@@ -410,6 +416,7 @@ void VolumeController::finish_call(CallState& call, bool has_record_changed) {
   pacer_.finish_step(call.step);
   if (&call == &member_call_) {
     std::optional<proto::Event> event = std::exchange(deferred_event_, std::nullopt);
+    if (call.last_status.ok()) partial_removal_count_ = 0;
     if (event && call.last_status.ok()) context_.events.record_event(*event);
   }
   if (has_record_changed) {

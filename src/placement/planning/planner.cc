@@ -59,9 +59,12 @@ class Planner {
   void plan_stall_spares() {
     plan_.wait_reason = layout_.describe_stall();
     DomainSet domains = layout_.collect_domains(&MemberView::is_writable);
+    const DomainSet partitioned_domains = layout_.collect_domains(&MemberView::is_partitioned);
+    domains.insert(partitioned_domains.begin(), partitioned_domains.end());
     for (int count = layout_.count_members(&MemberView::is_writable);
          count < kCopyCount && has_room(); ++count) {
-      const HostView* host = find_spare_host(domains);
+      const HostView* host = partitioned_domains.empty() ? nullptr : find_connected_host();
+      if (host == nullptr) host = find_spare_host(domains);
       if (host == nullptr) host = find_emergency_host();
       if (host == nullptr) {
         plan_.needs_host = true;
@@ -82,11 +85,28 @@ class Planner {
     }
   }
 
+  bool accepts_spare(const HostView& host) const {
+    return is_unused(host) && host.has_space() &&
+           !layout_.get_history().failing_hosts.contains(host.name);
+  }
+
+  int count_members_in(const std::string& domain, auto predicate) const {
+    return layout_.count_members([&](const MemberView& member) {
+      return member.host->domain == domain && std::invoke(predicate, member);
+    });
+  }
+
+  // Returns a host of a domain in which the owner reaches a member, and has failed to reach none.
+  const HostView* find_connected_host() const {
+    return hosts_.find_least_loaded(
+        layout_.collect_domains(&MemberView::is_partitioned), [this](const HostView& host) {
+          return count_members_in(host.domain, &MemberView::is_writable) != 0 &&
+                 accepts_spare(host);
+        });
+  }
+
   const HostView* find_spare_host(const DomainSet& excluded_domains) const {
-    const auto is_candidate = [this](const HostView& host) {
-      return is_unused(host) && host.has_space() &&
-             !layout_.get_history().failing_hosts.contains(host.name);
-    };
+    const auto is_candidate = std::bind_front(&Planner::accepts_spare, this);
     const HostView* preferred = hosts_.find_least_loaded(excluded_domains, [&](const auto& host) {
       return !hosts_.has_excess_spares(host) && is_candidate(host);
     });
@@ -97,8 +117,9 @@ class Planner {
   // Resuming writes outranks domains, drains, maintenance and the admission limit. A spare never
   // goes to a store that has only the margin for its full members left.
   const HostView* find_emergency_host() const {
-    const auto get_rank = [](const HostView& host) {
-      return std::tuple(host.has_grant(), host.is_retiring, host.is_draining, host.load);
+    const auto get_rank = [this](const HostView& host) {
+      return std::tuple(count_members_in(host.domain, &MemberView::is_partitioned),
+                        host.has_grant(), host.is_retiring, host.is_draining, host.load);
     };
     const HostView* best = nullptr;
     for (const auto& [name, host] : hosts_.get_hosts()) {
@@ -136,7 +157,8 @@ class Planner {
     };
     if (find_target([](const HostView&) { return true; }) == nullptr) {
       plan_.needs_host = plan_.needs_space = true;
-      return set_wait_reason(describe_missing_target());
+      plan_.space_request = make_space_request();
+      return set_wait_reason(describe_missing_target(plan_.space_request->excluded_domains));
     }
     plan_.copy = Copy{purpose,
                       layout_.list_copy_sources(),
@@ -193,9 +215,17 @@ class Planner {
     return choose_copy_store(layout_, host, max_percent_) != nullptr;
   }
 
-  std::string describe_missing_target() const {
-    const DomainSet domains =
-        is_repair_ ? DomainSet() : layout_.collect_domains(&MemberView::is_kept_copy);
+  SpaceRequest make_space_request() const {
+    const MemberHistory& history = layout_.get_history();
+    SpaceRequest request{
+        is_repair_ ? layout_.get_repair_purpose() : proto::COPY_PURPOSE_DRAIN, max_percent_,
+        is_repair_ ? DomainSet() : layout_.collect_domains(&MemberView::is_kept_copy),
+        history.overflowed_hosts};
+    request.excluded_hosts.insert(history.failing_hosts.begin(), history.failing_hosts.end());
+    return request;
+  }
+
+  std::string describe_missing_target(const DomainSet& domains) const {
     const HostView* full_host = hosts_.find_least_loaded(domains, [this](const HostView& host) {
       const MemberView* member = layout_.find_member_on(host);
       return member == nullptr || member->is_spare();
@@ -209,8 +239,16 @@ class Planner {
   }
 
   void plan_spare() {
-    if (layout_.count_members(&MemberView::is_kept_spare) != 0 || !has_room()) return;
-    const DomainSet domains = layout_.collect_domains(&MemberView::is_live_copy);
+    const bool has_spare = std::ranges::any_of(members_, [this](const MemberView& member) {
+      return member.is_kept_spare() && !layout_.get_history().offline_spares.contains(member.id);
+    });
+    if (has_spare || !has_room()) return;
+    DomainSet domains = layout_.collect_domains(&MemberView::is_live_copy);
+    // A surplus copy stops counting before its removal, so the spare must not wait for its domain.
+    if (!hosts_.has_other_domain(domains) &&
+        layout_.count_members(&MemberView::is_kept_copy) == kCopyCount) {
+      domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    }
     // With three domains this holds for every volume, which must not run at each host's change.
     plan_.needs_domain = !hosts_.has_other_domain(domains);
     if (plan_.needs_domain) return;

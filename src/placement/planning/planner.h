@@ -29,6 +29,14 @@ struct BalanceMove {
   const HostView* target = nullptr;
 };
 
+// Describes the stores that could receive a copy, if they had space for it.
+struct SpaceRequest {
+  proto::CopyPurpose purpose = proto::COPY_PURPOSE_REPAIR;
+  uint64_t max_store_percent = kAdmissionPercent;
+  DomainSet excluded_domains;
+  std::set<std::string> excluded_hosts;
+};
+
 // The step is either `additions` or `removal`, or there is none.
 struct Plan {
   std::vector<Addition> additions;
@@ -39,10 +47,11 @@ struct Plan {
   bool is_copy_admitted = false;  // The step starts `copy`, or prepares its start.
   bool is_urgent = false;         // Writes wait, or fewer than three copies are live.
   // What may change the plan, besides the volume's own hosts.
-  bool needs_domain = false;  // A further domain in service.
-  bool needs_host = false;    // Any other host.
-  bool needs_space = false;   // More free space on a host.
-  std::string wait_reason;    // Why writes, repair or a drain cannot progress, or empty.
+  bool needs_domain = false;                  // A further domain in service.
+  bool needs_host = false;                    // Any other host.
+  bool needs_space = false;                   // More free space on a host.
+  std::optional<SpaceRequest> space_request;  // Of a repair or a drain without a target.
+  std::string wait_reason;  // Why writes, repair or a drain cannot progress, or empty.
 
   bool has_step() const { return !additions.empty() || removal.has_value(); }
   bool starts_copy() const {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/volume_records.h"
 #include "placement/planning/initial_members.h"
@@ -198,6 +199,10 @@ const std::vector<Scenario> kScenarios = {
     {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
     {"StallUsesDrainingHostLast", "A B:down C:down D:draining E:full", "A B C", "A", "?E ?D"},
     {"StallUsesGrantedHostAfterDrainingHost", "A B C:down D:granted E:draining", "A B C", "A", "?E"},
+    // G4.
+    {"StallAvoidsAPartitionedDomain", "A B C D=B E=C", "A B:partitioned C", "A", "?E"},
+    {"StallPrefersADomainThatTheOwnerReaches", "A B C D E F=C", "A B:partitioned C D?:partitioned", "A", "?F"},
+    {"StallPrefersADrainingHostToAPartitionedDomain", "A B C D=B E=C:draining", "A B:partitioned C", "A", "?E"},
     {"StallWithoutAnotherHost", "A B C:down D:down", "A B C", "A", "", "", "no other host"},
     {"EmergencySpareStaysOnDrainingHost", "A B C:down D:draining", "A B C D?", "A", "", "", "three other copies"},
     {"IsolatedOwnerGetsBoundedMembers", "A B C D E F G H I",
@@ -206,6 +211,8 @@ const std::vector<Scenario> kScenarios = {
     {"DrainPromotesSpare", "A B C:draining D E", "A B C D?", "A", "+D"},
     {"DrainKeepsLocalCopyOfGuest", "A:draining B C D E", "A B C D?", "A", ""},
     {"DrainMovesCopyOfDetachedVolume", "A:draining B C D E", "A B C D?", "", "+D"},
+    // P8.
+    {"AddsSpareInTheDomainOfASurplusCopyBeforeItsRemoval", "A:draining B C D E=A", "A B C D", "D", "?E"},
     {"DrainAddsSpareFirst", "A B C D:draining E", "A B C D?", "A", "?E"},
     {"DrainRemovesSpareWithoutReplacement", "A B C D:draining", "A B C D?", "A", "-D"},
     {"DrainNeedsUnusedDomain", "A B C:draining D=B", "A B C", "A", "", "", "unused domain"},
@@ -317,6 +324,22 @@ TEST(PlannerTest, ProposesTheOtherIncompleteCopyAfterARefusal) {
   inputs.history.partial_removal_count = 1;
   EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "-C");
   EXPECT_TRUE(inputs.make_plan().counts_partial_copies);
+}
+
+// Known issue G2: the volume's only spare has filled the only target of its new copy.
+TEST(PlannerTest, StalledVolumeHasAStepIfSparesFillEveryTarget) {
+  const Inputs inputs({.hosts = "A B:full C D:full",
+                       .members = "A B:unwritable:behind C D?:partitioned",
+                       .guest = "A"});
+  const bool has_step = inputs.make_plan().has_step();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_step) << "G2", "G2");
+}
+
+// Known issue P7.
+TEST(PlannerTest, ThreeDomainsHaveASpareOnAFourthHost) {
+  const Inputs inputs({.hosts = "A B C D=A", .members = "A B C", .guest = "A"});
+  const std::string step = describe_step(inputs.record, inputs.make_plan());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(step, "?D") << "P7", "P7");
 }
 
 TEST(PlannerTest, AvoidsHostThatOverflowed) {

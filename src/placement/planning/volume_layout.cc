@@ -171,6 +171,11 @@ int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberVi
 }
 
 bool VolumeLayout::is_needed_for_maintenance(const MemberView& member) const {
+  // A spare on a requested host may not lower the deficit, but would be added again.
+  if (member.is_spare() && !member.is_dead && member.is_reachable && member.host->is_in_service() &&
+      count_maintenance_deficit(false, &member) > 0) {
+    return true;
+  }
   return count_maintenance_deficit(true, &member) > count_maintenance_deficit(true) ||
          count_maintenance_deficit(false, &member) > count_maintenance_deficit(false);
 }

@@ -22,7 +22,8 @@ struct MemberHistory {
   std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
   std::set<ReplicaId> overdue_members;  // A takeover has awaited them for the replacement delay.
-  uint64_t partial_removal_count = 0;   // Removals that were requested with counts_partial_copies.
+  std::set<ReplicaId> offline_spares;   // Out of service for some seconds, without a grant.
+  uint64_t partial_removal_count = 0;   // Refused removals with counts_partial_copies, in a row.
 };
 
 struct MemberView {
@@ -53,6 +54,8 @@ struct MemberView {
   bool is_kept_spare() const { return is_kept && is_spare(); }
   // It takes the writes that an offline full member misses, and its own loss starts no copy.
   bool is_auxiliary() const { return !is_full() || is_destination; }
+  // The placement service reaches it, but the owner does not.
+  bool is_partitioned() const { return is_reachable && !is_writable && !lacks_space(); }
   bool lacks_space() const;  // Requires `is_reachable`.
   // Returns why a member is not reachable or not accepting, as in "is down".
   const char* describe_outage() const;
