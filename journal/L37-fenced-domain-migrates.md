@@ -10,7 +10,8 @@ for a start. libvirt does not tell it the sender, and both instances have the sa
 names its attachments in its live XML's metadata, and `prepare` compares them with the owner's. A hook cannot call
 libvirt, so a background process writes that metadata with `virsh`.
 
-**Cost.** That process keeps root until the start or migration has ended, and polls libvirt four times a second.
+**Cost.** It polls libvirt four times a second until the start or migration has ended. For that long, a proxy keeps root
+to run two fixed `virsh` commands. The first version parsed the domain's XML as root; a model reviewer found that.
 
 **Remains.** A fenced instance without the metadata, such as one that 0.4.0 started, still migrates while its
 replacement runs; `remora-activate` adds the metadata. A fenced domain that is saved and restored gets a detached volume: the record does not say which

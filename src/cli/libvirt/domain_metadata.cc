@@ -4,25 +4,19 @@
 #include <fmt/core.h>
 
 #include "cli/libvirt/guest_exit.h"
-#include "os/subprocess.h"
 
 namespace remora::cli {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
-constexpr Duration kVirshTimeout = 60s;
-
-absl::StatusOr<std::string> run_virsh(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), {"env", "LC_ALL=C", "virsh", "--connect=qemu:///system"});
-  return run_subprocess(arguments, kVirshTimeout);
-}
 
 }  // namespace
 
 // Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
-absl::StatusOr<bool> wait_for_domain_start(const LibvirtDomain& domain, const Process& qemu) {
+absl::StatusOr<bool> wait_for_domain_start(const VirshProxy& virsh, const LibvirtDomain& domain,
+                                           const Process& qemu) {
   do {
-    const std::string state = run_virsh({"domstate", "--reason", domain.uuid}).value_or("");
+    const std::string state = virsh.get_domain_state(domain.uuid).value_or("");
     const bool is_starting =
         absl::StrContains(state, "(migrating)") || absl::StrContains(state, "(starting up)");
     if (!state.empty() && !is_starting && !qemu.wait_for_exit(0s))
@@ -31,12 +25,11 @@ absl::StatusOr<bool> wait_for_domain_start(const LibvirtDomain& domain, const Pr
   return absl::AbortedError("the domain's QEMU has exited");
 }
 
-absl::Status write_domain_metadata(const LibvirtDomain& domain, const LibvirtLinks& links) {
+absl::Status write_domain_metadata(const VirshProxy& virsh, const LibvirtDomain& domain,
+                                   const LibvirtLinks& links) {
   AttachmentIds ids;
   for (const std::string& volume : domain.volumes) ids[volume] = links.get_attachment_id(volume);
-  return run_virsh({"metadata", domain.uuid, kMetadataNamespace, "--live", "--key=remora", "--set",
-                    format_metadata(ids)})
-      .status();
+  return virsh.set_metadata(domain.uuid, format_metadata(ids));
 }
 
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,

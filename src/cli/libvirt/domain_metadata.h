@@ -4,15 +4,17 @@
 
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
+#include "cli/libvirt/virsh_proxy.h"
 #include "os/process.h"
 #include "proto/attachments.pb.h"
 
 namespace remora::cli {
 
-// These two run virsh, which needs root, and blocks while libvirt waits for a hook.
 // Waits for the end of the domain's start or incoming migration. Returns whether its CPUs run.
-absl::StatusOr<bool> wait_for_domain_start(const LibvirtDomain& domain, const Process& qemu);
-absl::Status write_domain_metadata(const LibvirtDomain& domain, const LibvirtLinks& links);
+absl::StatusOr<bool> wait_for_domain_start(const VirshProxy& virsh, const LibvirtDomain& domain,
+                                           const Process& qemu);
+absl::Status write_domain_metadata(const VirshProxy& virsh, const LibvirtDomain& domain,
+                                   const LibvirtLinks& links);
 
 // Fails if the metadata shows that the instance which sent `domain` does not own the volume.
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,

@@ -184,17 +184,17 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
 // Runs in the background, since libvirt has no hook at the end of a start or incoming migration.
 absl::Status follow_domain_start(const fs::path& cluster_directory,
                                  const LibvirtHookArguments& arguments, const LibvirtDomain& domain,
-                                 const LibvirtLinks& links, const Process& qemu) {
+                                 const LibvirtLinks& links, const Process& qemu,
+                                 const VirshProxy& virsh) {
   const bool is_incoming =
       arguments.operation == "started" && !find_incoming_qemu_processes(domain.uuid).empty();
-  REMORA_ASSIGN_OR_RETURN(const bool is_running, wait_for_domain_start(domain, qemu));
-  while (!write_domain_metadata(domain, links).ok()) {
+  REMORA_ASSIGN_OR_RETURN(const bool is_running, wait_for_domain_start(virsh, domain, qemu));
+  while (!write_domain_metadata(virsh, domain, links).ok()) {
     if (qemu.wait_for_exit(1s)) return absl::OkStatus();
   }
   if (!is_incoming || !is_running || domain.vhost_user_sockets.size() == domain.volumes.size())
     return absl::OkStatus();
   // NBD does not show that the guest runs, and the source may die or resume instead of releasing.
-  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
   REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
   return run_for_each_volume(
       cluster_directory, domain.volumes, [&](PlacementClient& client, const std::string& volume) {
@@ -204,6 +204,11 @@ absl::Status follow_domain_start(const fs::path& cluster_directory,
 
 absl::Status run_operation(const fs::path& cluster_directory,
                            const LibvirtHookArguments& arguments) {
+  std::optional<VirshProxy> virsh;
+  if (arguments.operation == "started" || arguments.operation == "record") {
+    REMORA_ASSIGN_OR_RETURN(virsh, VirshProxy::start());
+  }
+  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
   const std::string pid_path = fmt::format("{}/{}.pid", arguments.pid_directory, domain.name);
@@ -212,15 +217,16 @@ absl::Status run_operation(const fs::path& cluster_directory,
   const fs::file_time_type definition_time =
       fs::last_write_time(fs::path(kDefinitionDirectory) / (domain.name + ".xml"), ignored);
   if (const auto qemu = Process::find(pid_path).value_or(std::nullopt);
-      qemu && !domain.volumes.empty() &&
-      (arguments.operation == "started" || arguments.operation == "record")) {
-    REMORA_RETURN_IF_ERROR(start_background_process([&, &process = *qemu] {
-      follow_domain_start(cluster_directory, arguments, domain, links, process).IgnoreError();
+      qemu && !domain.volumes.empty() && virsh) {
+    REMORA_RETURN_IF_ERROR(start_background_process([&, &process = *qemu, &proxy = *virsh] {
+      follow_domain_start(cluster_directory, arguments, domain, links, process, proxy)
+          .IgnoreError();
     }));
   }
   // Without that directory, there is no claim to release.
-  if (domain.volumes.empty() && !fs::exists(arguments.link_directory)) return absl::OkStatus();
-  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
+  if (domain.volumes.empty() && !fs::exists(arguments.link_directory, ignored))
+    return absl::OkStatus();
+  virsh.reset();
 
   if (arguments.operation == "release") return release_domain(cluster_directory, domain, links);
   if (domain.volumes.empty()) return absl::OkStatus();

@@ -16,11 +16,6 @@ namespace fs = std::filesystem;
 constexpr const char* kDiskSocketsQuery =
     "/domain/devices/disk//source/@path | /domain/devices/disk//source/host/@socket";
 
-bool is_uuid(const std::string& text) {
-  constexpr size_t kUuidLength = 36;
-  return text.size() == kUuidLength && text.find_first_not_of("0123456789abcdef-") == text.npos;
-}
-
 // `relative_path` starts at `link_directory`.
 absl::StatusOr<std::string> parse_link_path(const fs::path& relative_path,
                                             const fs::path& link_directory) {
@@ -36,6 +31,11 @@ absl::StatusOr<std::string> parse_link_path(const fs::path& relative_path,
 }
 
 }  // namespace
+
+bool is_uuid(const std::string& text) {
+  constexpr size_t kUuidLength = 36;
+  return text.size() == kUuidLength && text.find_first_not_of("0123456789abcdef-") == text.npos;
+}
 
 absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
                                                    const fs::path& link_directory) {

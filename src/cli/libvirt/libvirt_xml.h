@@ -27,6 +27,8 @@ struct LibvirtDomain {
   AttachmentIds attachment_ids;  // From the metadata, which may be absent.
 };
 
+bool is_uuid(const std::string& text);
+
 // Fails if a disk has any other socket inside `link_directory`, or two disks use one volume.
 absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
                                                    const std::filesystem::path& link_directory);
