@@ -18,6 +18,9 @@ record that lists one of its replicas, or a recovery that included it, also suff
 | Keep it in the generation's key | The rollback checks rely on that key being older than every watermark. |
 | Keep it in the superblock | It is needed most when `log` is absent or unreadable. |
 
+The first version created the id whenever it was absent. A simulator seed emptied etcd during the first attach, and the
+recovery found two clusters. The creation now also requires the host's watermark.
+
 **Cost.** One etcd watch for each host. A store that 0.4.0 declared lost, or that is damaged before 0.4.1 has opened
 it, waits for an operator.
 

@@ -27,19 +27,29 @@ void ClusterIdWatcher::set_id(const KeyValue& entry) {
   id_ = identity.ok() && !identity->ids().empty() ? identity->ids(0) : 0;
 }
 
-void ClusterIdWatcher::create_id_if_absent(uint64_t recorded_id, StatusCallback done) {
+void ClusterIdWatcher::create_id_if_absent(uint64_t recorded_id, Transaction::Condition watermark,
+                                           StatusCallback done) {
   if (id_ != 0) return done(absl::OkStatus());
   const uint64_t id = recorded_id != 0 ? recorded_id : std::max<uint64_t>(loop_.draw_random(), 1);
   proto::ClusterIdentity identity;
   identity.add_ids(id);
-  key_values_.execute({.conditions = {{metadata::kClusterIdKey, 0}},
+  auto finish = [this, id,
+                 done = std::move(done)](const absl::StatusOr<TransactionResult>& result) mutable {
+    if (!result.ok()) return done(result.status());
+    if (result->is_applied) {
+      id_ = id;
+    } else if (result->current.at(0).revision != 0) {
+      set_id(result->current.at(0));
+    } else if (const KeyValue& current = result->current.at(1); current.revision != 0) {
+      return create_id_if_absent(id, {current.key, current.revision}, std::move(done));
+    } else {
+      return done(absl::UnavailableError("etcd lacks the host's watermark"));
+    }
+    done(absl::OkStatus());
+  };
+  key_values_.execute({.conditions = {{metadata::kClusterIdKey, 0}, std::move(watermark)},
                        .puts = {{metadata::kClusterIdKey, metadata::encode_value(identity)}}},
-                      lifetime_.guard([this, id, done = std::move(done)](
-                                          const absl::StatusOr<TransactionResult>& result) mutable {
-                        if (result.ok() && result->is_applied) id_ = id;
-                        if (result.ok() && !result->is_applied) set_id(result->current.at(0));
-                        done(result.status());
-                      }));
+                      lifetime_.guard(std::move(finish)));
 }
 
 }  // namespace remora

@@ -17,8 +17,10 @@ class ClusterIdWatcher {
 
   // Zero until etcd has shown one.
   uint64_t get_id() const { return id_; }
-  // Makes one attempt. `recorded_id` is that of one of the host's stores, or zero.
-  void create_id_if_absent(uint64_t recorded_id, StatusCallback done);
+  // Makes one attempt. `recorded_id` is that of one of the host's stores, or zero. The id is
+  // created only in an etcd that has the host's `watermark`, or a later one.
+  void create_id_if_absent(uint64_t recorded_id, Transaction::Condition watermark,
+                           StatusCallback done);
 
  private:
   void handle_update(const WatchUpdate& update);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "metadata/keys.h"
 #include "metadata/watermarks.h"
 
 namespace remora {
@@ -194,12 +195,18 @@ void StoreSet::update_labels() {
   if (on_started_ || is_updating_labels_) return;
   for (const StoreSlot& slot : slots_) {
     if (!slot.is_open() || slot.get_store()->get_summary().replicas.empty()) continue;
-    cluster_.create_id_if_absent(slot.get_label().cluster_id, [](const absl::Status&) {});
+    create_cluster_id(slot, [](const absl::Status&) {});
     break;
   }
   is_updating_labels_ = std::ranges::any_of(
       slots_, [this](const StoreSlot& slot) { return slot.is_label_outdated(cluster_.get_id()); });
   if (is_updating_labels_) writer_.write_watermark([this] { is_updating_labels_ = false; });
+}
+
+void StoreSet::create_cluster_id(const StoreSlot& slot, StatusCallback done) {
+  cluster_.create_id_if_absent(
+      slot.get_label().cluster_id,
+      {metadata::get_watermark_key(context_.host_name), writer_.get_revision()}, std::move(done));
 }
 
 void StoreSet::renew_label(StoreId id, StatusCallback done) {
@@ -220,7 +227,7 @@ void StoreSet::renew_label(StoreId id, StatusCallback done) {
       slot->renew_label(writer_.get_revision(), cluster_.get_id(), std::move(done));
     });
   };
-  cluster_.create_id_if_absent(slot->get_label().cluster_id, std::move(write_watermark));
+  create_cluster_id(*slot, std::move(write_watermark));
 }
 
 void StoreSet::save_labels(Revision revision) {

@@ -79,6 +79,7 @@ class StoreSet final : private StoreSlot::Listener {
   void schedule_refresh();
   // Writes the watermark, and then makes get_stores() equal to it.
   void publish_stores(Callback<void()> done);
+  void create_cluster_id(const StoreSlot& slot, StatusCallback done);
   void update_labels();
   void save_labels(Revision revision);
   proto::HostWatermark make_watermark() const;

@@ -219,6 +219,14 @@ TEST_F(StoreSetTest, FormatLosesNoStoreThatAnAbsentMountMayHold) {
   EXPECT_THAT(list_defects(), ElementsAre(kMissing, kMissing));
 }
 
+// L9: a recovery would find two clusters.
+TEST_F(StoreSetTest, NoClusterIdIsCreatedInAnEmptiedEtcd) {
+  stores->renew_label(second_id, [](const absl::Status&) {});
+  etcd.restore_backup({});
+  scheduler.run_for(2s);
+  EXPECT_EQ(etcd.read(metadata::kClusterIdKey).revision, 0);
+}
+
 // L30.
 TEST_F(StoreSetTest, RefusedCopyIsLaterFoundRolledBack) {
   crash_host();
