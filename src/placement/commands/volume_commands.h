@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "placement/commands/command_limits.h"
+#include "placement/commands/read_limiter.h"
 #include "placement/control/context.h"
 #include "placement/control/reconciler.h"
 #include "placement/planning/planner.h"
@@ -60,6 +61,7 @@ class VolumeCommands {
   void execute_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
 
   Context context_;
+  ReadLimiter verification_limiter_{context_.loop};
   Reconciler& reconciler_;
   Revision last_deletion_revision_ = 0;  // May be outdated; a creation then learns it and retries.
   std::map<VolumeId, uint64_t> salvaged_epochs_;  // The opened epoch at each volume's last salvage.

@@ -21,9 +21,9 @@ constexpr int kMaxProblemCount = 32;
 
 class Verification : public std::enable_shared_from_this<Verification> {
  public:
-  Verification(Context context, proto::VolumeRecord record,
+  Verification(Context context, ReadLimiter& limiter, proto::VolumeRecord record,
                ResultCallback<proto::VerifyVolumeResponse> done)
-      : context_(context), record_(std::move(record)), done_(std::move(done)) {
+      : context_(context), limiter_(limiter), record_(std::move(record)), done_(std::move(done)) {
     for (const proto::Member& member : record_.members()) {
       if (member.role() == proto::ROLE_FULL) members_.push_back(&member);
     }
@@ -49,12 +49,19 @@ class Verification : public std::enable_shared_from_this<Verification> {
     if (!is_readable || (cursor.block == cursor.end_block && !claim_range(cursor))) {
       return done();
     }
+    limiter_.enqueue_read([this, &cursor, done = std::move(done)](Callback<void()> release_slot) mutable {
+      compare_next_slices(cursor, std::move(release_slot), std::move(done));
+    });
+  }
+
+  void compare_next_slices(Cursor& cursor, Callback<void()> release_slot, Callback<void()> done) {
     run_in_parallel(
         members_,
         [&](const proto::Member* member, const auto& finish) {
           read_slice(cursor, *member, finish);
         },
-        [this, &cursor, done = std::move(done)]() mutable {
+        [this, &cursor, release_slot = std::move(release_slot), done = std::move(done)]() mutable {
+          release_slot();
           compare_prefix(cursor);
           advance_cursor(cursor, std::move(done));
         });
@@ -146,6 +153,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
   Context context_;
+  ReadLimiter& limiter_;
   proto::VolumeRecord record_;
   ResultCallback<proto::VerifyVolumeResponse> done_;
   std::vector<const proto::Member*> members_;
@@ -157,9 +165,9 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
 }  // namespace
 
-void verify_copies(Context context, proto::VolumeRecord record,
+void verify_copies(Context context, ReadLimiter& limiter, proto::VolumeRecord record,
                    ResultCallback<proto::VerifyVolumeResponse> done) {
-  std::make_shared<Verification>(context, std::move(record), std::move(done))->start();
+  std::make_shared<Verification>(context, limiter, std::move(record), std::move(done))->start();
 }
 
 }  // namespace remora::placement
