@@ -27,6 +27,9 @@ class SimulatedFleet {
   void set_report_filter(const std::string& name, ReportFilter filter) {
     running_hosts_.at(name)->set_report_filter(std::move(filter));
   }
+  void ignore_leader_revisions() {
+    for (const auto& [name, host] : running_hosts_) host->ignore_leader_revisions();
+  }
   // Returns the names of the volumes whose guests are on a running host.
   std::vector<std::string> list_guests(const std::string& name) const;
 

@@ -5,6 +5,7 @@
 #include "metadata/report_digest.h"
 #include "proto/attachments.pb.h"
 #include "proto/copy_limits.pb.h"
+#include "proto/maintenance.pb.h"
 #include "simulation/hosts/host_reports.h"
 
 namespace remora::fleet {
@@ -70,6 +71,12 @@ void SimulatedHost::add_handlers() {
   server_.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
     responder.reply({.body = view_text(encode_report(request.known_digest()))});
   });
+  server_.add_handler(rpc::kExchangeLeaderRevision,
+                      [this, last = proto::LeaderRevision()](const auto& request,
+                                                             rpc::Responder responder) mutable {
+                        if (request.revision() != 0 && remembers_leader_) last = request;
+                        responder.reply(last);
+                      });
   server_.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
     const auto response = inspect_replica(data_, ReplicaId(request.replica().replica_id()));
     response.ok() ? responder.reply(*response) : responder.fail(response.status());

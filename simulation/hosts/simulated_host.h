@@ -43,6 +43,8 @@ class SimulatedHost {
   std::vector<std::string> list_guests() const;
   // Lets `filter`, unless it is null, change each report: for states that the model lacks.
   void set_report_filter(ReportFilter filter) { report_filter_ = std::move(filter); }
+  // Like a host of version 0.4.0, it then tells no leader of a later one.
+  void ignore_leader_revisions() { remembers_leader_ = false; }
 
  private:
   using VersionedVolume = metadata::VersionedVolume;
@@ -92,6 +94,7 @@ class SimulatedHost {
   proto::HostReport owner_report_;
   std::optional<uint64_t> owner_version_;
   ReportFilter report_filter_;
+  bool remembers_leader_ = true;
   bool has_loaded_attachments_ = false;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> attachment_watch_;

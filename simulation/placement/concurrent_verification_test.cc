@@ -19,14 +19,17 @@ TEST_F(ConcurrentVerificationTest, ReadsInFlightAreBoundedAndAHungReadFreesItsSl
   for (auto& [name, host] : hosts) {
     stop_host(name);
     host.process.restart();
-    const auto accept_stream = [&](std::unique_ptr<Stream> stream) { server.accept(std::move(stream)); };
+    const auto accept_stream = [&](std::unique_ptr<Stream> stream) {
+      server.accept(std::move(stream));
+    };
     listeners.push_back(host.network.listen(name + ":1", accept_stream).value());
   }
   rpc::Channel channel(client.process, "placement",
                        [this] { return client.network.connect("placement0:1", "placement"); });
   proto::NamedVolumeRequest request;
   request.set_name("db");
-  for (int count = 0; count < 30; ++count) channel.call(rpc::kVerifyVolume, request, 50s, [](const auto&) {});
+  for (int count = 0; count < 30; ++count)
+    channel.call(rpc::kVerifyVolume, request, 50s, [](const auto&) {});
   scheduler.run_for(200ms);
   const size_t read_count = pending_reads.size();
   EXPECT_LT(read_count, 100);

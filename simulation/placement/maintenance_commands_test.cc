@@ -118,6 +118,7 @@ TEST_F(MaintenanceTest, ConcurrentRequestsGetOneGrant) {
 
 TEST_F(MaintenanceTest, TwoLeadersMakeOneGrant) {
   start_cluster();
+  fleet.ignore_leader_revisions();
   // The first instance loses its lease, and does not learn of its successor.
   get_store().get_options().watch_lag = {1h, 1h};
   get_store().set_reachable(false);

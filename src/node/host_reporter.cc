@@ -2,6 +2,7 @@
 
 #include "metadata/report_digest.h"
 #include "node/volume_loads.h"
+#include "proto/maintenance.pb.h"
 
 namespace remora {
 
@@ -11,6 +12,12 @@ HostReporter::HostReporter(const HostContext& host, const StoreSet& stores, Work
   server.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
     send_report(request.known_digest(), std::move(responder));
   });
+  server.add_handler(
+      rpc::kExchangeLeaderRevision,
+      [last = proto::LeaderRevision()](const auto& request, rpc::Responder responder) mutable {
+        if (request.revision() != 0) last = request;
+        responder.reply(last);
+      });
   server.add_handler(rpc::kMeasureVolumes, [this](const auto& request, rpc::Responder responder) {
     send_volume_loads(request.interval_ms() * 1ms, std::move(responder));
   });

@@ -5,7 +5,8 @@
 namespace remora::placement {
 
 Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
-               metadata::EventRecorder& events, const PlacementOptions& options)
+               metadata::EventRecorder& events, LeaderElection& election,
+               const PlacementOptions& options)
     : store_(loop, store),
       host_events_(events),
       monitor_(loop, network, store_, hosts_, options.host_replacement_delay,
@@ -14,7 +15,14 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                 .on_volume_report =
                     [this](VolumeId volume, bool is_newly_suspect) {
                       if (is_elected_) reconciler_.handle_volume_report(volume, is_newly_suspect);
-                    }}),
+                    },
+                .get_leader_revision =
+                    [this, &election] {
+                      return is_elected_ ? std::optional(election.get_leased_revision())
+                                         : std::nullopt;
+                    },
+                .on_leader_revision =
+                    std::bind_front(&LeaderElection::handle_reported_revision, &election)}),
       catalog_(
           store_, hosts_,
           [this](VolumeId volume) {

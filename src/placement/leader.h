@@ -12,6 +12,7 @@
 #include "placement/control/balancer.h"
 #include "placement/control/reconciler.h"
 #include "placement/events/host_event_reporter.h"
+#include "placement/leader_election.h"
 #include "placement/placement_service.h"
 
 namespace remora::placement {
@@ -22,7 +23,7 @@ namespace remora::placement {
 class Leader {
  public:
   Leader(EventLoop& loop, Network& network, KeyValueStore& store, metadata::EventRecorder& events,
-         const PlacementOptions& options);
+         LeaderElection& election, const PlacementOptions& options);
 
   void take_over();
 

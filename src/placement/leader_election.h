@@ -11,8 +11,8 @@ namespace remora::placement {
 
 // Campaigns for the leader key, which is held under a lease.
 //
-// An instance stops leading only when it sees that another holds the key. While etcd is
-// unreachable it continues to lead, so that prepared migrations can still switch over.
+// An instance stops leading only when it learns, from etcd or from a host, that another has
+// taken the key. Without a lease it continues to lead, so that migrations can still switch over.
 class LeaderElection {
  public:
   // `on_change` runs when this instance starts (true) or stops (false) leading. If the key names
@@ -20,22 +20,36 @@ class LeaderElection {
   LeaderElection(EventLoop& loop, KeyValueStore& store, const std::string& address,
                  Callback<void(bool)> on_change);
 
+  // Returns the leader key's revision while this instance holds it under a current lease, or zero.
+  Revision get_leased_revision() const;
+  // `revision` is a result of get_leased_revision() that a host has received from any instance.
+  void handle_reported_revision(Revision revision);
+  // Of the last attempt to obtain or renew a lease.
+  const absl::Status& get_lease_status() const { return lease_status_; }
+
  private:
   void handle_update(const WatchUpdate& update);
   void maintain_lease();
   void handle_lease_result(const absl::StatusOr<LeaseId>& lease);
   void claim_key();
+  void resign_leadership();
   void set_leading(bool is_leading);
 
+  EventLoop& loop_;
   KeyValueStore& store_;
   Callback<void(bool)> on_change_;
   proto::Leader identity_;
   LeaseId lease_ = 0;
+  LeaseId claim_lease_ = 0;  // Of the last claim.
+  Instant lease_expiry_ = Instant::min();
+  absl::Status lease_status_;
+  Revision key_revision_ = 0;
   bool is_leading_ = false;
   bool has_seen_key_ = false;
   // The revision at which the key may be replaced (zero if it is absent), if there is one.
   std::optional<Revision> vacant_revision_;
   Timer lease_timer_;
+  Timer resignation_timer_;
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> watch_;
 };

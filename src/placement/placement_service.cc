@@ -102,9 +102,9 @@ class PlacementService::Instance {
         });
     if (!listener.ok()) return listener.status();
     listener_ = *std::move(listener);
-    standby_ = create_leader();
     election_.emplace(loop_, store_, get_address(),
                       [this](bool is_leading) { set_leading(is_leading); });
+    standby_ = create_leader();
     return absl::OkStatus();
   }
 
@@ -116,44 +116,54 @@ class PlacementService::Instance {
   void add_command(const rpc::Method<Request, Response>& method,
                    void (Commands::*command)(const Request&, Parameters...)) {
     Request::GetDescriptor();  // The first use of reflection is too slow for a migration's pause.
-    server_.add_handler(method, [this, method, command](const Request& request,
-                                                        rpc::Responder responder) {
-      if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
-      // The caches may be wrong. A prepared migration's switchover does not depend on them.
-      if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
-        return responder.fail(store_.get_status());
-      }
-      const PeerIdentity caller = responder.get_caller();
-      std::optional<placement::CommandEvent> event;
-      if (method.roles != rpc::kReaders && !is_repetition(request)) {
-        event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
-                      request);
-      }
-      if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
-      auto reply = [caller, responder = std::move(responder),
-                    event = std::move(event)](absl::StatusOr<Response> result) mutable {
-        if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
-          if (result.ok()) placement::redact_volume(caller, *result);
-        }
-        send_result(responder, result);
-        if (event) event->record_outcome(result.status());
-      };
-      const placement::Context context = leader_->get_context();
-      const placement::CommandDeadline deadline(loop_);
-      auto run_command = [=, commands = &leader_->get_commands<Commands>()](
-                             const Request& permitted, ResultCallback<Response> done) {
-        if constexpr (sizeof...(Parameters) == 1) {
-          (commands->*command)(permitted, std::move(done));
-        } else {
-          (commands->*command)(
-              permitted,
-              placement::make_command_limits(context, caller, method.id, permitted, deadline),
-              std::move(done));
-        }
-      };
-      placement::authorize_command(context, caller, method, request,
-                                   placement::on_success(std::move(reply), std::move(run_command)));
-    });
+    server_.add_handler(
+        method, [this, method, command](const Request& request, rpc::Responder responder) {
+          if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
+          // The caches may be wrong. A prepared migration's switchover does not depend on them.
+          if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
+            return responder.fail(store_.get_status());
+          }
+          const PeerIdentity caller = responder.get_caller();
+          std::optional<placement::CommandEvent> event;
+          if (method.roles != rpc::kReaders && !is_repetition(request)) {
+            event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
+                          request);
+          }
+          if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
+          auto reply = [caller, responder = std::move(responder),
+                        event = std::move(event)](absl::StatusOr<Response> result) mutable {
+            if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
+              if (result.ok()) placement::redact_volume(caller, *result);
+            }
+            send_result(responder, result);
+            if (event) event->record_outcome(result.status());
+          };
+          const placement::Context context = leader_->get_context();
+          const placement::CommandDeadline deadline(loop_);
+          auto run_command = [=, commands = &leader_->get_commands<Commands>()](
+                                 const Request& permitted, ResultCallback<Response> done) {
+            if constexpr (sizeof...(Parameters) == 1) {
+              (commands->*command)(permitted, std::move(done));
+            } else {
+              (commands->*command)(
+                  permitted,
+                  placement::make_command_limits(context, caller, method.id, permitted, deadline),
+                  std::move(done));
+            }
+          };
+          auto start_command = [=, done = placement::on_success(std::move(reply),
+                                                                std::move(run_command))]() mutable {
+            placement::authorize_command(context, caller, method, request, std::move(done));
+          };
+          // A migration may be decided from the caches alone. If a later leader has granted the
+          // destination's maintenance, a new report of that host ends this term first.
+          if constexpr (std::is_same_v<Request, proto::MigrateVolumeRequest>) {
+            if (election_->get_leased_revision() == 0) {
+              return context.monitor.await_reports({request.host()}, std::move(start_command));
+            }
+          }
+          start_command();
+        });
   }
 
   template <class Response>
@@ -163,8 +173,12 @@ class PlacementService::Instance {
 
   absl::Status make_not_leader_error() const {
     if (!store_.get_status().ok()) return store_.get_status();
+    const absl::Status& lease_status = election_->get_lease_status();
     return absl::UnavailableError(
-        fmt::format("the placement service at {} is not the leader", get_address()));
+        fmt::format("the placement service at {} is not the leader{}", get_address(),
+                    lease_status.ok()
+                        ? ""
+                        : ", and etcd grants it no lease: " + std::string(lease_status.message())));
   }
 
   void set_leading(bool is_leading) {
@@ -179,7 +193,8 @@ class PlacementService::Instance {
   }
 
   std::unique_ptr<Leader> create_leader() {
-    return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(), options_);
+    return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(), *election_,
+                                    options_);
   }
 
   EventLoop& loop_;

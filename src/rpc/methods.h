@@ -36,6 +36,7 @@ class InspectReplicaRequest;
 class InspectReplicaResponse;
 class Inventory;
 class InventoryRequest;
+class LeaderRevision;
 class ListEventsRequest;
 class ListEventsResponse;
 class ListHostsRequest;
@@ -121,6 +122,7 @@ inline constexpr Method<proto::PrepareHandoverRequest, proto::PrepareHandoverRes
 inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{{8, "release", kHosts}};
 
 // Placement service to host.
+inline constexpr Method<proto::LeaderRevision, proto::LeaderRevision> kExchangeLeaderRevision{{127, "exchange leader revision", kAdministrators}};
 inline constexpr Method<proto::HostReportRequest, proto::HostReport> kGetHostReport{{32, "get host report", kAdministrators}};
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kAdministrators}};
 inline constexpr Method<proto::HostAttachRequest, proto::AttachmentInfo> kHostAttach{{34, "attach", kAdministrators}};

@@ -245,7 +245,13 @@ void HostCommands::describe_cluster(const absl::Status& etcd_status,
         add_drain(*status, uses_samples ? progress_.describe_sampled_drain(host)
                                         : progress_.describe_drain(host));
       },
-      [status, done = std::move(done)]() mutable { done(std::move(*status)); });
+      [status, etcd_status, done = std::move(done)]() mutable {
+        // Without etcd, another leader may have ended a grant or a drain.
+        if (!etcd_status.ok()) {
+          for (auto& host : *status->mutable_hosts()) host.clear_is_safe_to_reboot();
+        }
+        done(std::move(*status));
+      });
 }
 
 }  // namespace remora::placement

@@ -49,9 +49,10 @@ class Verification : public std::enable_shared_from_this<Verification> {
     if (!is_readable || (cursor.block == cursor.end_block && !claim_range(cursor))) {
       return done();
     }
-    limiter_.enqueue_read([this, &cursor, done = std::move(done)](Callback<void()> release_slot) mutable {
-      compare_next_slices(cursor, std::move(release_slot), std::move(done));
-    });
+    limiter_.enqueue_read(
+        [this, &cursor, done = std::move(done)](Callback<void()> release_slot) mutable {
+          compare_next_slices(cursor, std::move(release_slot), std::move(done));
+        });
   }
 
   void compare_next_slices(Cursor& cursor, Callback<void()> release_slot, Callback<void()> done) {

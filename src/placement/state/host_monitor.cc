@@ -3,6 +3,7 @@
 #include "metadata/keys.h"
 #include "metadata/names.h"
 #include "placement/state/continuation.h"
+#include "proto/maintenance.pb.h"
 #include "rpc/version_mismatch.h"
 
 namespace remora::placement {
@@ -183,6 +184,7 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
   }
   Host& host = hosts_.try_emplace(name, loop_).first->second;
   host.is_silent = false;
+  host.leader_revision = 0;
   host.applied_poll_id = poll_count_;  // Pending polls may have gone to the previous boot.
   const HostView& previous = table_.get_host(name);
   if (previous.boot_count != 0 && record->boot_count() > previous.boot_count &&
@@ -204,6 +206,7 @@ void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<
   Host& host = hosts_.at(name);
   host.poll_timer.cancel();
   host.is_report_requested = false;
+  exchange_leader_revision(name);
   proto::HostReportRequest request;
   // The reply to a pending poll could replace the state that the digest refers to.
   if (host.applied_poll_id >= host.last_poll_id) request.set_known_digest(host.state.get_digest());
@@ -224,6 +227,20 @@ void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<
         }
         done();
       });
+}
+
+// Precedes a poll on its connection, so the reply precedes the report.
+void HostMonitor::exchange_leader_revision(const std::string& name) {
+  const std::optional<Revision> revision = events_.get_leader_revision();
+  if (!revision || (*revision != 0 && *revision == hosts_.at(name).leader_revision)) return;
+  proto::LeaderRevision request;
+  request.set_revision(*revision);
+  call_host(name, rpc::kExchangeLeaderRevision, request, kPollTimeout,
+            [this, name](const auto& reply) {
+              if (!reply.ok() || !is_registered(name)) return;
+              hosts_.at(name).leader_revision = reply->revision();
+              events_.on_leader_revision(reply->revision());
+            });
 }
 
 void HostMonitor::poll_host_if_down(const std::string& name, Callback<void()> done) {

@@ -28,6 +28,9 @@ class HostMonitor {
     // A property that plans depend on, other than the load, has changed.
     Callback<void(const HostView&)> on_host_change;
     ReportedState::ChangeCallback on_volume_report;
+    // The request and the reply of kExchangeLeaderRevision. Without a request, none is sent.
+    Callback<std::optional<Revision>()> get_leader_revision;
+    Callback<void(Revision)> on_leader_revision;
   };
 
   HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store, HostTable& table,
@@ -94,7 +97,8 @@ class HostMonitor {
     bool is_report_requested = false;
     uint64_t last_poll_id = 0;  // The newest one that was sent.
     uint64_t applied_poll_id = 0;
-    Timer poll_timer;  // Not running while the newest poll is pending.
+    Revision leader_revision = 0;  // From its last reply in this boot.
+    Timer poll_timer;              // Not running while the newest poll is pending.
   };
 
   struct SnapshotRead {
@@ -111,6 +115,7 @@ class HostMonitor {
   void handle_record(const std::string& name, const proto::HostRecord* record);
   void update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update);
   void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
+  void exchange_leader_revision(const std::string& name);
   void poll_host_if_down(const std::string& name, Callback<void()> done);
   void schedule_poll(const std::string& name, Duration delay);
   Duration draw_poll_delay() const;
