@@ -19,6 +19,9 @@ had an intact copy. With one corrupt block on the last copy, the other 1,023 blo
 a replica answers no read of an uncovered chunk. Recognizing a placeholder by a fixed checksum would avoid the checkpoint, but one
 real block in 2^32 has that checksum, and a drain copies 2.6 billion.
 
+**Corrections.** The first version stored a placeholder even if the next source had the block, which an existing test caught. The
+second asked for every lost block at each heartbeat, which a simulator scenario reported as a livelock. It now waits 3 s.
+
 **Limit.** While a block has no intact copy, no member is removed, so a drain waits until the guest overwrites or discards it.
 
 **Tests.** `FillTest.CombinesSourcesThatAreDamagedInAdjacentBlocks`, `FillTest.BlockWithoutAnIntactCopyStaysDamagedAndItsNeighboursAreCopied`,

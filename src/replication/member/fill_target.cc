@@ -20,6 +20,8 @@ constexpr uint64_t kSliceBytes = kMaxTransferBlocks * kBlockBytes;
 // Generous, because a slice waits in the source's throttle. A dead source fails its channel sooner.
 constexpr Duration kSliceTimeout = 60s;
 constexpr Duration kNoSpaceRetryDelay = 10s;
+// A pass costs one slice for each block and source that has no intact copy.
+constexpr Duration kDamageRetryDelay = 3s;
 
 std::span<const uint32_t> get_checksums(const proto::FillResponse& response) {
   return {response.checksums().data(), static_cast<size_t>(response.checksums_size())};
@@ -85,7 +87,7 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
   // Without space only discards can be copied, and looking for them costs a slice per chunk.
   if (!has_space() && now < last_retry_time_ + kNoSpaceRetryDelay) return;
   last_retry_time_ = now;
-  queue_.resume_postponed_chunks();
+  if (now >= damage_retry_time_) queue_.resume_postponed_chunks();
   schedule_pass();
 }
 
@@ -295,6 +297,7 @@ void FillTarget::finish_attempt(PassIterator pass) {
     return acquire_slice(pass);
   } else {
     queue_.postpone_claim(pass->claim);
+    if (pass->round_count > 1) damage_retry_time_ = host_.loop.get_time() + kDamageRetryDelay;
   }
   passes_.erase(pass);
   schedule_pass();

@@ -73,6 +73,7 @@ class FillTarget {
   FillQueue queue_;
   Instant hot_chunks_expiry_time_ = Instant::min();
   Instant last_retry_time_ = Instant::min();
+  Instant damage_retry_time_ = Instant::min();
   std::list<Pass> passes_;
   bool is_pass_scheduled_ = false;
   uint64_t started_pass_count_ = 0;

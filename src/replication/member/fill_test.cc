@@ -133,6 +133,17 @@ TEST_P(FillTest, BlockWithoutAnIntactCopyStaysDamagedAndItsNeighboursAreCopied) 
   EXPECT_EQ(read_target_block(5), IoError::kNone);
 }
 
+// L17
+TEST_P(FillTest, BlockWithoutAnIntactCopyIsNotRequestedAtEveryHeartbeat) {
+  for (Replica* source : sources) write_corrupt_block(*source, BlockIndex(5));
+  fill->set_order(order, proto::ROLE_FULL);
+  scheduler.run_for(1s);
+  requests.clear();
+  fill->set_order(order, proto::ROLE_FULL);
+  scheduler.run_for(1s);
+  EXPECT_TRUE(requests.empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(ChunkCount, FillTest, testing::Values(256, 128'000, 1'280'000),
                          testing::PrintToStringParamName());
 
