@@ -90,6 +90,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [ci-lanes](ci-lanes.md): Running CI's stages concurrently.
 - [external-assumptions](external-assumptions.md): Assumptions about etcd, RocksDB, the kernel and QEMU.
 - [promise-audit](promise-audit.md): Each release's audit of the four promises.
+- [destructive-steps](destructive-steps.md): Each step that destroys data, and its required evidence.
 - [safety-review](safety-review.md): A review of the direct handover and of changed fault tests.
 
 ## Benchmarks
@@ -98,3 +99,63 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [benchmark-shapes](benchmark-shapes.md): Drains of large volumes and full hosts.
 - [load-generator](load-generator.md): The load generator's own limit.
 - [read-checker](read-checker.md): Checking every read while timing.
+
+## Bugs investigated for 0.4.1
+
+Each file gives the cause, the fix and its tests. Open bugs are under [known issues](../README.md#known-issues).
+
+- **Lost or wrong data:** [L1-cleaner-read-error](L1-cleaner-read-error.md), [L2-write-lost-in-automatic-abort](L2-write-lost-in-automatic-abort.md),
+  [L3-closed-connection-order](L3-closed-connection-order.md), [L4-activation-revives-fenced-domain](L4-activation-revives-fenced-domain.md),
+  [L5-outdated-detached-record](L5-outdated-detached-record.md), [L6-orphan-deleted-without-marker](L6-orphan-deleted-without-marker.md), [L7-unproven-records](L7-unproven-records.md),
+  [L8-deletion-of-a-served-volume](L8-deletion-of-a-served-volume.md), [L9-foreign-store](L9-foreign-store.md), [L10-dead-owner-is-not-repaired](L10-dead-owner-is-not-repaired.md),
+  [L11-write-past-used-ring](L11-write-past-used-ring.md), [L12-log-mark-after-reconnection](L12-log-mark-after-reconnection.md), [L13-connection-keeper](L13-connection-keeper.md),
+  [L14-unfinished-libvirt-migration](L14-unfinished-libvirt-migration.md), [L15-export-checksums](L15-export-checksums.md), [L16-long-export-chain](L16-long-export-chain.md),
+  [L17-damage-per-block](L17-damage-per-block.md), [L18-old-copy](L18-old-copy.md), [L19-restored-snapshot](L19-restored-snapshot.md), [L20-lost-rolled-back-store](L20-lost-rolled-back-store.md),
+  [L21-split-write-repeated](L21-split-write-repeated.md), [L22-export-from-fenced-owner](L22-export-from-fenced-owner.md), [L23-overwrite-before-verification](L23-overwrite-before-verification.md),
+  [L24-suspended-restore](L24-suspended-restore.md), [L25-truncated-base](L25-truncated-base.md), [L26-base-from-another-history](L26-base-from-another-history.md),
+  [L27-stale-permission-to-claim](L27-stale-permission-to-claim.md), [L28-fenced-owner-returns](L28-fenced-owner-returns.md), [L29-late-discard](L29-late-discard.md),
+  [L30-refused-copy](L30-refused-copy.md), [L31-repeated-generation](L31-repeated-generation.md), [L32-deleted-log](L32-deleted-log.md),
+  [L33-salvage-omits-successor-write](L33-salvage-omits-successor-write.md), [L34-takeover-abandons-missing-stores](L34-takeover-abandons-missing-stores.md),
+  [L35-cleanup-deletes-restored-volume](L35-cleanup-deletes-restored-volume.md), [L36-base-replaced-during-restore](L36-base-replaced-during-restore.md),
+  [L37-fenced-domain-migrates](L37-fenced-domain-migrates.md), [L38-nbd-destination-after-failed-migration](L38-nbd-destination-after-failed-migration.md),
+  [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md), [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md), [L41-late-removal](L41-late-removal.md).
+- **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md), [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md),
+  [W3-repeated-fence](W3-repeated-fence.md), [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
+  [W6-deadline-after-authorization](W6-deadline-after-authorization.md), [W7-unknown-outcome-of-a-direct-migration](W7-unknown-outcome-of-a-direct-migration.md),
+  [W8-resume-after-a-takeover](W8-resume-after-a-takeover.md), [W9-hook-infers-vm-state](W9-hook-infers-vm-state.md), [W12-refused-start-takes-boot-disk](W12-refused-start-takes-boot-disk.md),
+  [W14-deposed-leader-keeps-serving](W14-deposed-leader-keeps-serving.md), [W15-safe-to-reboot-without-spare](W15-safe-to-reboot-without-spare.md),
+  [W16-grant-misses-migration](W16-grant-misses-migration.md), [W17-resumed-source-ignores-grant](W17-resumed-source-ignores-grant.md), [W18-hook-outlives-cycle](W18-hook-outlives-cycle.md),
+  [W19-grant-without-holder](W19-grant-without-holder.md), [W20-W22-deleted-volumes-return](W20-W22-deleted-volumes-return.md), [W21-foreign-backup](W21-foreign-backup.md),
+  [W24-revived-policies](W24-revived-policies.md), [W25-two-hosts-fence-one-owner](W25-two-hosts-fence-one-owner.md), [W26-fence-of-an-older-release](W26-fence-of-an-older-release.md),
+  [W27-damage-marks-after-a-crash](W27-damage-marks-after-a-crash.md), [W28-lazy-unmount](W28-lazy-unmount.md), [W29-read-state-of-a-removed-member](W29-read-state-of-a-removed-member.md),
+  [W32-discard-exit-code](W32-discard-exit-code.md), [W33-outdated-status-figures](W33-outdated-status-figures.md), [W34-plan-misses-direct-handover](W34-plan-misses-direct-handover.md),
+  [W35-partial-publication](W35-partial-publication.md), [W36-spare-lost-during-maintenance](W36-spare-lost-during-maintenance.md),
+  [W37-outdated-size-on-a-destination](W37-outdated-size-on-a-destination.md), [W39-command-during-precopy](W39-command-during-precopy.md),
+  [W40-preparation-before-the-domain](W40-preparation-before-the-domain.md), [W42-release-of-another-attachment](W42-release-of-another-attachment.md),
+  [W43-failed-preparation-cancels-a-later-one](W43-failed-preparation-cancels-a-later-one.md), [W44-resent-migration](W44-resent-migration.md),
+  [W45-release-without-a-quorum](W45-release-without-a-quorum.md), [W46-late-host-command](W46-late-host-command.md).
+- **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
+  [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
+  [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md), [A6-http-connections](A6-http-connections.md),
+  [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md), [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md).
+- **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md), [G3-saturated-network](G3-saturated-network.md),
+  [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md), [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md),
+  [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md), [G7-takeover-beside-a-slow-disk](G7-takeover-beside-a-slow-disk.md), [G8-map-outgrows-its-share](G8-map-outgrows-its-share.md),
+  [G9-cleaning-on-a-full-file-system](G9-cleaning-on-a-full-file-system.md), [G10-stop-with-pending-etcd-request](G10-stop-with-pending-etcd-request.md),
+  [G11-large-restart-state](G11-large-restart-state.md), [G12-stop-beside-hung-device](G12-stop-beside-hung-device.md), [G13-reply-lost-in-move](G13-reply-lost-in-move.md),
+  [G14-takeover-waits-for-maintenance](G14-takeover-waits-for-maintenance.md), [G15-power-loss-with-a-dead-spare](G15-power-loss-with-a-dead-spare.md),
+  [G17-rotation-with-existing-etcd](G17-rotation-with-existing-etcd.md), [G18-unreachable-daemon-in-probe](G18-unreachable-daemon-in-probe.md), [G19-duplicate-host](G19-duplicate-host.md),
+  [G20-survey-passes-hung-device](G20-survey-passes-hung-device.md), [G21-first-watermark](G21-first-watermark.md), [G22-reconnection-in-a-full-cluster](G22-reconnection-in-a-full-cluster.md),
+  [G23-unaligned-discard](G23-unaligned-discard.md), [G24-another-writer-takes-the-reserve](G24-another-writer-takes-the-reserve.md), [G25-no-free-inode](G25-no-free-inode.md),
+  [G26-read-of-a-lost-block](G26-read-of-a-lost-block.md), [G27-read-after-an-etcd-outage](G27-read-after-an-etcd-outage.md), [G28-reload-while-stores-open](G28-reload-while-stores-open.md),
+  [G29-thread-limit](G29-thread-limit.md), [G30-reload-closes-unrecorded-successor](G30-reload-closes-unrecorded-successor.md), [G31-restart-during-reload](G31-restart-during-reload.md),
+  [G32-restart-inside-a-message](G32-restart-inside-a-message.md), [G33-socket-creation](G33-socket-creation.md), [G34-closed-connections-exhaust-limit](G34-closed-connections-exhaust-limit.md),
+  [G35-resume-waits-for-own-grant](G35-resume-waits-for-own-grant.md), [G36-journaled-timestamps](G36-journaled-timestamps.md), [G37-patch-misses-new-vm](G37-patch-misses-new-vm.md),
+  [G38-reload-closes-predecessor](G38-reload-closes-predecessor.md).
+- **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md), [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md),
+  [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md), [P4-abandoned-preparation](P4-abandoned-preparation.md), [P6-concurrent-verifications](P6-concurrent-verifications.md),
+  [P8-removal-without-a-spare](P8-removal-without-a-spare.md), [P9-offline-spare](P9-offline-spare.md), [P11-takeover-awaits-an-excluded-member](P11-takeover-awaits-an-excluded-member.md),
+  [P12-damage-on-a-spare](P12-damage-on-a-spare.md), [P13-scrub-in-a-crash-loop](P13-scrub-in-a-crash-loop.md), [P14-repeated-signals](P14-repeated-signals.md),
+  [P15-partly-stored-write](P15-partly-stored-write.md).
+- **Other:** [N15-lagging-copy](N15-lagging-copy.md), [N33-late-start-failure](N33-late-start-failure.md), [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md),
+  [N47-revoked-server-certificate](N47-revoked-server-certificate.md), [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md).
