@@ -11,3 +11,7 @@ command fails, since either host may run the guest. A detach now says whether it
 detached volumes is true.
 
 **Tests.** `test_fencing.py`.
+
+**Correction.** An independent model tester of this fix made it detach a healthy source just after that had restarted: the source
+aborts an expired request with the same code as one that follows a release. The source's clock must now rule the expiry out.
+`test_fence_of_a_destination_spares_a_source_that_has_just_restarted` meets that race in some runs.

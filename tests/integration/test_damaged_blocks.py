@@ -64,3 +64,16 @@ def test_spare_repairs_its_damaged_block(cluster):
     cluster.run(f"dev resume host0 {other_host}")
     wait_until(lambda: volume.get_member(spare),
                lambda member: member["is_reachable"] and member["damaged_chunk_count"] == 0)
+
+
+@pytest.mark.cluster(nodes=4)
+def test_read_waits_for_a_spare_that_may_have_the_block(cluster):
+    """G26"""
+    guest = create_filled_guest(cluster, MIB)
+    hosts = guest.volume.wait_until_converged()["replica_hosts"]
+    cluster.kill(*guest.volume.get_hosts_without_copy())
+    for host in hosts:
+        corrupt_block(guest, host, 5)
+    cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 5 * BLOCK_BYTES)
+    wait_until(lambda: all(guest.volume.get_member(host)["damaged_chunk_count"] for host in hosts))
+    assert not is_command_complete(guest.handle, cookie)

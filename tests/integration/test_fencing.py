@@ -1,6 +1,7 @@
 """`host fence` succeeds only once no guest on the host can write."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import nbd
 import pytest
@@ -39,6 +40,21 @@ def test_fence_of_a_prepared_destination_leaves_the_volume_with_the_source(clust
     assert cluster.run("host fence host4 --force")["detached_volumes"] == []
     assert guest.volume.get_status()["migration_destination"] is None
     guest.write()
+
+
+def test_fence_of_a_destination_spares_a_source_that_has_just_restarted(cluster):
+    """W2"""
+    volume = create_filled_guest(cluster, MIB).volume
+    for _ in range(5):
+        volume.prepare_migration("host4")
+        cluster.kill("host0")
+        with ThreadPoolExecutor() as executor:
+            restart = executor.submit(cluster.restart, "host0")
+            while not restart.done():
+                with suppress(CommandError):
+                    cluster.run("host fence host4 --force")
+        assert volume.get_status()["owner"] == "host0"
+        wait_until(lambda: cluster.run("status")["health"] == "ok")
 
 
 def test_repeated_fence_fails_while_the_host_still_has_three_members(cluster, firewall):

@@ -104,13 +104,26 @@ void AttachmentCommands::fence_destination(const proto::VolumeRecord& record,
     }
     detach_with_retries(current, OwnershipAction::kReleaseOrFence, deadline, std::move(done));
   };
-  call_cancel(context_, record, deadline,
-              [this, id = VolumeId(record.id()), fence,
-               done = std::move(done)](const auto& result) mutable {
-                if (result.ok()) return done(make_kept_response(true));
-                if (!absl::IsAborted(result.status())) return done(result.status());
-                context_.catalog.read_volume(id, on_success(std::move(done), fence));
-              });
+  const std::string& source = record.attachment().host();
+  // The source also aborts a request that has expired, as any from before its restart has.
+  auto read_unless_expired = [this, id = VolumeId(record.id()), fence,
+                              expiry = context_.monitor.convert_deadline(source, deadline)](
+                                 const proto::HostReport& report, DetachCallback done) {
+    if (report.time().boot_count() != expiry.boot_count() ||
+        report.time().clock_ns() >= expiry.clock_ns()) {
+      return done(absl::AbortedError(
+          "the migration's source has restarted or answered late; repeat the command"));
+    }
+    context_.catalog.read_volume(id, on_success(std::move(done), fence));
+  };
+  call_cancel(
+      context_, record, deadline,
+      [this, source, read_unless_expired, done = std::move(done)](const auto& result) mutable {
+        if (result.ok()) return done(make_kept_response(true));
+        if (!absl::IsAborted(result.status())) return done(result.status());
+        context_.monitor.call_host(source, rpc::kGetHostReport, {}, kOptionalCallTimeout,
+                                   on_success(std::move(done), read_unless_expired));
+      });
 }
 
 // The client cannot repeat the command, because it might end a later attachment.

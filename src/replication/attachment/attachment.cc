@@ -16,7 +16,7 @@ constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleaseRetryPeriod = ReadLease::kDuration;
 constexpr Duration kReleaseRetryDelay = 10ms;
 // A direct successor that stays unrecorded for this long may have crashed, or missed the reply.
-constexpr Duration kSuccessorRecordTimeout = 1s;
+constexpr Duration kSuccessorRecordTimeout = 2s;
 constexpr Duration kSuccessorProbeTimeout = 1s;
 
 }  // namespace

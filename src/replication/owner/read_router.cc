@@ -181,7 +181,11 @@ bool ReadRouter::is_damaged_everywhere(const Read& read) const {
   const MemberMask candidates = links_.select([&](const MemberLink& link) {
     return is_readable(link) || ((full & lost) != 0 && !link.is_spare());
   });
-  return (full & ~lost & ~read.damaged) == 0 && (candidates & ~lost & ~read.failed) == 0;
+  // A spare answers no read, but a fill can copy the block from it.
+  const MemberMask absent_spares =
+      links_.select([](const MemberLink& link) { return link.is_spare() && !link.is_streaming(); });
+  return (absent_spares & ~lost) == 0 && (full & ~lost & ~read.damaged) == 0 &&
+         (candidates & ~lost & ~read.failed) == 0;
 }
 
 void ReadRouter::postpone_read(ReadId id) {
