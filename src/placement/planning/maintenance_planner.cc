@@ -66,7 +66,8 @@ void MaintenancePlanner::add_volume(const VolumeLayout& layout) {
     for (const HostIndex peer : member_hosts) hosts_[host].peers[peer] = true;
   }
   const std::optional<HostIndex> owner = find_host(record.attachment().host());
-  if (!owner || !has_guest(record)) return;
+  // An import or export cannot migrate. The maintenance waits for its end.
+  if (!owner || !has_guest(record) || record.attachment().transfer_id() != 0) return;
   std::vector<Guest>& guests = hosts_[*owner].guests;
   const std::string& vm_uuid = record.attachment().vm().uuid();
   auto guest = vm_uuid.empty() ? guests.end() : std::ranges::find(guests, vm_uuid, &Guest::vm_uuid);

@@ -131,6 +131,17 @@ TEST_F(MaintenancePlannerTest, CopiesInsteadOfExceedingTheGuestLimit) {
   RecordProperty("copied_volume_count", std::to_string(copy_bytes / kVolumeBytes));
 }
 
+// G44
+TEST_F(MaintenancePlannerTest, MovesNoTransfer) {
+  add_fleet(40, 10, 2);
+  MaintenancePlanner planner(views, {});
+  for (auto& [name, record] : records) {
+    record.mutable_attachment()->set_transfer_id(1);
+    planner.add_volume({record, hosts, nullptr});
+  }
+  EXPECT_EQ(planner.plan_moves(planner.form_batches().front()).moves_size(), 0);
+}
+
 TEST_F(MaintenancePlannerTest, MovesTheDisksOfAVmToOneHostThatHasACopy) {
   add_fleet(40, 10, 2);
   MaintenancePlanner planner(views, {});
