@@ -14,4 +14,5 @@ detached volumes is true.
 
 **Correction.** An independent model tester of this fix made it detach a healthy source just after that had restarted: the source
 aborts an expired request with the same code as one that follows a release. The source's clock must now rule the expiry out.
-`test_fence_of_a_destination_spares_a_source_that_has_just_restarted` meets that race in some runs.
+`test_fence_of_a_destination_spares_a_source_that_has_just_restarted` aims at that race, but did not meet it in
+its one run without the correction.
