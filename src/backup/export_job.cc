@@ -29,6 +29,11 @@ double ExportJob::get_completed_fraction() const {
   return static_cast<double>(scanned_bytes) / static_cast<double>(size_bytes);
 }
 
+// `duration` may include a suspension of the process, which alone must not cause a timeout.
+void ExportJob::add_stall_duration(Duration duration) {
+  context_.stall_duration += std::min(duration, kProgressTimeout / 2);
+}
+
 // Durations are counted in polls, so a process that was suspended does not time out.
 void ExportJob::poll_followers() {
   if (!context_.fatal_error.ok()) return done_(context_.fatal_error);

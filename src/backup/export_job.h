@@ -23,6 +23,8 @@ class ExportJob {
             ResultCallback<std::vector<ExportResult>> done);
 
   double get_completed_fraction() const;
+  // Counts `duration`, for which a failed SourceFinder blocked the loop, toward kProgressTimeout.
+  void add_stall_duration(Duration duration);
 
  private:
   void poll_followers();

@@ -31,11 +31,58 @@ def suspending_image(tmp_path, monkeypatch):
     wrapper = tmp_path / "qemu-img"
     wrapper.write_text(f"""#!/bin/sh
 PATH='{os.environ["PATH"]}' qemu-img "$@" || exit
-case "$*" in *suspending.raw*nbd+unix:*) kill -STOP $PPID;; esac
+case "$(readlink -- "$@") $*" in *suspending.raw*nbd+unix:*) kill -STOP $PPID;; esac
 """)
     wrapper.chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
     return create_raw_image(tmp_path / "suspending.raw")
+
+
+@pytest.fixture
+def verifying_image(tmp_path, suspending_image):
+    """A raw image. A restore gets SIGSTOP when qemu-img has verified this image."""
+    with open(tmp_path / "qemu-img", "a") as wrapper:
+        wrapper.write(
+            'case "$(readlink -- "$@") $*" in *verifying.raw*null-co*) kill -STOP $PPID;; esac\n')
+    return create_raw_image(tmp_path / "verifying.raw")
+
+
+def assert_volume_content(cluster, expected):
+    handle = connect_nbd(cluster.run("volume attach db --host host0")["nbd_uri"])
+    is_equal = handle.pread(len(expected), 0) == expected
+    assert is_equal
+
+
+def test_verifying_restore_does_not_overwrite_a_later_restore(cluster, tmp_path, verifying_image):
+    """L43"""
+    volume = Volume(cluster, "db", MIB)
+    command = "volume restore db {} --host host0 --overwrite"
+    second_image = create_raw_image(tmp_path / "second.raw")
+    with start_command(cluster, command.format(verifying_image)) as first_restore:
+        wait_until_suspended(first_restore)
+        status = volume.get_status()
+        volume.run("detach")
+        cluster.run(command.format(second_image))
+        first_restore.send_signal(signal.SIGCONT)
+        assert first_restore.wait(TIMEOUT_S) == 1
+    assert (status["owner"], status["is_importing"]) == ("host0", False)
+    assert_volume_content(cluster, second_image.read_bytes())
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_restore_copies_the_file_that_it_verified(cluster, tmp_path, verifying_image, is_replaced):
+    """L42"""
+    Volume(cluster, "db", MIB)
+    expected = verifying_image.read_bytes()
+    command = f"volume restore db {verifying_image} --host host0 --overwrite"
+    with start_command(cluster, command) as restore:
+        wait_until_suspended(restore)
+        verifying_image.unlink()
+        if is_replaced:
+            verifying_image.write_bytes(b"x" * MIB)
+        restore.send_signal(signal.SIGCONT)
+        assert restore.wait(TIMEOUT_S) == 0
+    assert_volume_content(cluster, expected)
 
 
 def test_suspended_restore_does_not_complete_a_later_restore(cluster, tmp_path, suspending_image):
@@ -117,3 +164,15 @@ def test_export_publishes_all_images_or_none(cluster, tmp_path, may_overwrite):
     second_path.rmdir()
     contents = {path: path.read_bytes()[:16] for path in tmp_path.iterdir()}
     assert contents == ({first_path: b"previous"} if may_overwrite else {})
+
+
+@pytest.mark.cluster(nodes=3, copy_rate="1MiB")
+def test_export_times_out_without_the_placement_service(cluster, tmp_path, capfd):
+    """G40: the progress timeout is 60 s."""
+    create_filled_guest(cluster, 12 * MIB)
+    with start_command(cluster, f"volume export db {tmp_path}/db.raw") as export:
+        wait_for_partial_images(tmp_path, 1)
+        cluster.kill("placement")
+        assert export.wait(120) == 1
+    assert "the export made no progress for 60 s" in capfd.readouterr().err
+    assert os.listdir(tmp_path) == []

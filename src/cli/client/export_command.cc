@@ -152,7 +152,10 @@ ExportResults run_export_job(PlacementClient& client, const fs::path& cluster_di
       proto::VolumeSourcesRequest request;
       request.set_name(name);
       request.set_is_repeated(!requested_names.insert(name).second);
-      done(client.call_idempotent(rpc::kFindVolumeSources, request));
+      const auto start_time = std::chrono::steady_clock::now();
+      auto sources = client.call_idempotent(rpc::kFindVolumeSources, request);
+      if (!sources.ok()) job.add_stall_duration(std::chrono::steady_clock::now() - start_time);
+      done(std::move(sources));
     }
     bar.set_fraction(job.get_completed_fraction());
     progress_timer.start(kProgressInterval, [&] { reactor->stop(); });

@@ -2,7 +2,9 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <random>
 
@@ -10,6 +12,7 @@
 #include "base/status_macros.h"
 #include "cli/client/export_checksum.h"
 #include "cli/client/image_checks.h"
+#include "cli/client/image_file.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qemu_img.h"
@@ -32,14 +35,32 @@ struct Transfer {
   uint64_t volume_id;
 };
 
+// qemu-img reads `descriptor_path`, which refers to `file` even if its path is deleted or replaced.
+struct SourceImage : ImageInfo {
+  ImageFile file;
+  std::string descriptor_path;
+};
+
+// Confirms that the preceding checks of `file.path` apply to `file.descriptor`.
+absl::Status check_not_replaced(const ImageFile& file) {
+  struct stat opened{};
+  struct stat current{};
+  if (fstat(file.descriptor.get(), &opened) == 0 && stat(file.path.c_str(), &current) == 0 &&
+      opened.st_dev == current.st_dev && opened.st_ino == current.st_ino) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(fmt::format("{} was deleted or replaced during its check", file.path));
+}
+
 // A guest can write any header to its raw image, so the content never selects another format.
-absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
+absl::StatusOr<SourceImage> inspect_source(const ImageArguments& arguments) {
   const fs::file_status file = fs::status(arguments.path);
   if (!fs::is_regular_file(file) && !fs::is_block_file(file)) {
     return absl::InvalidArgumentError(
         fmt::format("{} {}", arguments.path,
                     fs::exists(file) ? "is not a file or a block device" : "does not exist"));
   }
+  REMORA_ASSIGN_OR_RETURN(ImageFile opened_file, open_image(arguments.path));
   const std::string format = get_stated_format(arguments);
   REMORA_ASSIGN_OR_RETURN(ImageInfo image, inspect_image(fs::absolute(arguments.path), format));
   if (format.empty() && image.format != "raw") {
@@ -69,7 +90,10 @@ absl::StatusOr<ImageInfo> inspect_source(const ImageArguments& arguments) {
     REMORA_RETURN_IF_ERROR(status);
   }
   REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(image.size_bytes));
-  return image;
+  REMORA_RETURN_IF_ERROR(check_not_replaced(opened_file));
+  const fs::path descriptor_path =
+      fs::canonical("/proc/self/fd") / std::to_string(opened_file.descriptor.get());
+  return SourceImage{std::move(image), std::move(opened_file), descriptor_path};
 }
 
 absl::StatusOr<VerifiedExport> open_verified_export(const std::string& path) {
@@ -109,19 +133,27 @@ absl::Status copy_image(const std::string& title, const ImageArguments& argument
   return describe_connection_failure(status, arguments.host);
 }
 
+// Errors name `arguments.path` instead of `image.descriptor_path`.
+absl::Status copy_source(const std::string& title, const ImageArguments& arguments,
+                         const SourceImage& image, const std::vector<std::string>& target_options,
+                         const std::string& target) {
+  std::vector<std::string> conversion = target_options;
+  conversion.insert(conversion.end(), {"-f", image.format, "-n", "--target-is-zero", "-W",
+                                       image.descriptor_path, target});
+  const absl::Status status = copy_image(title, arguments, conversion);
+  return {status.code(),
+          absl::StrReplaceAll(status.message(), {{image.descriptor_path, arguments.path}})};
+}
+
 absl::Status copy_to_zeroed_volume(const std::string& title, const ImageArguments& arguments,
-                                   const ImageInfo& image, const std::string& uri) {
-  return copy_image(title, arguments,
-                    {"-f", image.format, "-O", "raw", "-n", "--target-is-zero", "-W",
-                     fs::canonical(arguments.path), uri});
+                                   const SourceImage& image, const std::string& uri) {
+  return copy_source(title, arguments, image, {"-O", "raw"}, uri);
 }
 
 // Finds what only reading the data shows, such as a corrupt compressed cluster or a bad sector.
-absl::Status read_whole_image(const ImageArguments& arguments, const ImageInfo& image) {
-  return copy_image(
-      "Verifying", arguments,
-      {"-f", image.format, "-n", "--target-is-zero", "-W", "--target-image-opts",
-       fs::canonical(arguments.path), fmt::format("driver=null-co,size={}", image.size_bytes)});
+absl::Status read_whole_image(const ImageArguments& arguments, const SourceImage& image) {
+  return copy_source("Verifying", arguments, image, {"--target-image-opts"},
+                     fmt::format("driver=null-co,size={}", image.size_bytes));
 }
 
 absl::Status copy_export_to_zeroed_volume(const ImageArguments& arguments,
@@ -187,8 +219,11 @@ absl::Status check_overwrite(const ImageArguments& arguments, const proto::Volum
   return absl::OkStatus();
 }
 
+// `verify_source` runs while the volume is attached but unchanged, so that no later command or
+// guest can write to it without invalidating this transfer.
 absl::Status replace_content(PlacementClient& client, const ImageArguments& arguments,
                              const proto::VolumeStatus& volume, uint64_t size_bytes,
+                             absl::FunctionRef<absl::Status()> verify_source,
                              ContentWriter write_volume) {
   defer_termination_signals();
   const Transfer transfer = make_transfer(volume);
@@ -198,6 +233,7 @@ absl::Status replace_content(PlacementClient& client, const ImageArguments& argu
     if (const auto writer = NbdWriter::open_export(uri, arguments.name); !writer.ok()) {
       return describe_connection_failure(writer.status(), arguments.host);
     }
+    REMORA_RETURN_IF_ERROR(verify_source());
     proto::VolumeUpdate update;
     update.set_name(arguments.name);
     update.set_restore_transfer_id(transfer.id);
@@ -288,14 +324,16 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
 }
 
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(const ImageInfo image, inspect_source(arguments));
+  REMORA_ASSIGN_OR_RETURN(const SourceImage image, inspect_source(arguments));
   if (image.format == "qcow2") {
     // An export that has been opened for writing is an ordinary image.
     const absl::Status status = read_export_header(arguments.path).status();
     if (!absl::IsInvalidArgument(status) && !absl::IsFailedPrecondition(status))
       REMORA_RETURN_IF_ERROR(open_verified_export(arguments.path).status());
+    REMORA_RETURN_IF_ERROR(check_not_replaced(image.file));
   }
-  const auto write_volume = std::bind_front(copy_to_zeroed_volume, "Importing", arguments, image);
+  const auto write_volume =
+      std::bind_front(copy_to_zeroed_volume, "Importing", arguments, std::cref(image));
   REMORA_RETURN_IF_ERROR(import_content(client, arguments, image.size_bytes, write_volume));
   return describe_transfer(arguments, image.format, image.size_bytes,
                            "Imported volume {} ({}) from the {} image {}.\n");
@@ -306,23 +344,31 @@ CommandResult restore_volume(PlacementClient& client, const ImageArguments& argu
   if (!volume.ok() && !absl::IsNotFound(volume.status())) return volume.status();
   if (volume.ok()) REMORA_RETURN_IF_ERROR(check_overwrite(arguments, *volume));
 
-  ImageInfo image;
+  SourceImage image{};
+  std::vector<ExportFile> chain;
   std::optional<VerifiedExport> source;
   if (get_stated_format(arguments) == "qcow2" &&
       !absl::IsInvalidArgument(read_export_header(arguments.path).status())) {
-    REMORA_ASSIGN_OR_RETURN(source, open_verified_export(arguments.path));
-    image = {.format = "qcow2", .size_bytes = source->file.point.size_bytes};
+    REMORA_ASSIGN_OR_RETURN(chain, read_export_chain(arguments.path));
+    image.format = "qcow2";
+    image.size_bytes = chain.front().point.size_bytes;
   } else {
     REMORA_ASSIGN_OR_RETURN(image, inspect_source(arguments));
-    if (volume.ok()) REMORA_RETURN_IF_ERROR(read_whole_image(arguments, image));
   }
+  const auto verify_source = [&]() -> absl::Status {
+    if (chain.empty()) return volume.ok() ? read_whole_image(arguments, image) : absl::OkStatus();
+    REMORA_ASSIGN_OR_RETURN(source, verify_export(chain));
+    return absl::OkStatus();
+  };
+  if (!volume.ok()) REMORA_RETURN_IF_ERROR(verify_source());
   const auto write_volume = [&](const std::string& uri) {
     return source ? copy_export_to_zeroed_volume(arguments, *source, uri)
                   : copy_to_zeroed_volume("Restoring", arguments, image, uri);
   };
-  REMORA_RETURN_IF_ERROR(
-      volume.ok() ? replace_content(client, arguments, *volume, image.size_bytes, write_volume)
-                  : import_content(client, arguments, image.size_bytes, write_volume));
+  REMORA_RETURN_IF_ERROR(volume.ok()
+                             ? replace_content(client, arguments, *volume, image.size_bytes,
+                                               verify_source, write_volume)
+                             : import_content(client, arguments, image.size_bytes, write_volume));
   return describe_transfer(arguments, image.format, image.size_bytes,
                            "Restored volume {} ({}) from the {} image {}.\n");
 }
