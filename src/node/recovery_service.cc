@@ -103,6 +103,10 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
   for (const auto& [name, host] : hosts_.get_hosts()) {
     if (!host.address().empty()) inventory->add_registered_hosts(name);
   }
+  // An entry with id 0 for each directory whose store did not open marks the host as unsurveyed.
+  for (size_t index = stores->size(); index < stores_.get_directory_count(); ++index) {
+    inventory->add_stores();
+  }
   const Epoch epoch = is_seal ? metadata::get_first_epoch(request.next_generation()) : Epoch();
   const auto add_store = [&](StoreHandle* handle, const auto& finish) {
     const auto part = std::make_shared<proto::Inventory>();

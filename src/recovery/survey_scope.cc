@@ -30,6 +30,10 @@ void SurveyScope::add_inventory(const std::string& host, const proto::Inventory&
   for (const uint64_t id : inventory.host().store_ids()) {
     if (!store_ids_.contains(id)) unsurveyed_hosts_.insert(host);
   }
+  // The host record has no store_ids after a start without a watermark.
+  for (const proto::Inventory::Store& store : inventory.stores()) {
+    if (!store_ids_.contains(store.id())) unsurveyed_hosts_.insert(host);
+  }
 }
 
 void SurveyScope::add_registered_host(const std::string& host) {

@@ -139,6 +139,19 @@ def test_unproven_volume_waits_for_the_absent_hosts(cluster, outdated_guest):
     volume.wait_until_converged()
 
 
+@pytest.mark.parametrize("file_name", ["map", "log"])
+def test_host_whose_store_does_not_open_is_unsurveyed(cluster, file_name):
+    """L44: `map` is absent, or `log` is unreadable, at a start on frozen metadata."""
+    host = create_filled_guest(cluster, 4 * MIB).volume.get_remote_hosts()[0]
+    cluster.kill(host)
+    path = cluster.directory / "data" / host / file_name
+    path.rename(cluster.directory / "moved")
+    if file_name == "log":
+        path.mkdir()
+    replace_etcd(cluster)
+    assert recover_metadata(cluster, started_hosts=[host])["unsurveyed_hosts"] == [host]
+
+
 @pytest.mark.cluster(nodes=6)
 def test_accepted_volume_keeps_one_history_when_the_absent_hosts_return(cluster, outdated_guest):
     guest, volume = outdated_guest, outdated_guest.volume
