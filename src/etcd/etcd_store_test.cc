@@ -6,8 +6,10 @@
 
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_watch.h"
+#include "etcd/restore_detector.h"
 #include "etcd/test_cluster.h"
 #include "etcd_api/rpc.grpc.pb.h"
+#include "metadata/keys.h"
 
 namespace remora {
 namespace {
@@ -89,6 +91,28 @@ class EtcdStoreTest : public testing::Test {
   TlsFiles files = cluster.get_authority().issue({.name = "client"});
   BlockingStore client{*reactor, cluster.get_endpoints(), files};
 };
+
+// G41. Call ids are consecutive, so they count the calls that the detector sends.
+TEST_F(EtcdStoreTest, ChecksALateReplyForARestoreInOneRoundTrip) {
+  ASSERT_TRUE(client.put(metadata::kRaftIndexKey, "1").ok());
+  EtcdClient etcd(*reactor, cluster.get_endpoints(), files);
+  const auto allocate_call_id = [&] {
+    return etcd.call_streaming(
+        &etcdserverpb::Lease::Stub::PrepareAsyncLeaseKeepAlive,
+        etcdserverpb::LeaseKeepAliveRequest(), EtcdClient::kCallTimeout,
+        [](const auto& /*response*/) {}, [](const absl::Status& /*status*/) {});
+  };
+  ManualClockLoop loop;
+  RestoreDetector detector(loop, etcd);
+  detector.start_check_if_due();
+  loop.advance_time(600ms);
+  std::optional<absl::StatusOr<bool>> is_restored;
+  detector.check_reply([&](const absl::StatusOr<bool>& result) { is_restored = result; });
+  const EtcdClient::CallId call_id = allocate_call_id();
+  ASSERT_TRUE(run_until(*reactor, [&] { return is_restored.has_value(); }));
+  EXPECT_EQ(is_restored, absl::StatusOr<bool>(false));
+  EXPECT_EQ(allocate_call_id(), call_id + 1);
+}
 
 TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
   EXPECT_THAT(client.read("a").value(), FieldsAre("a", "", 0));

@@ -24,17 +24,31 @@ bool is_log_shorter(const KeyValue& baseline, const api::StatusResponse& status)
 
 }  // namespace
 
+struct RestoreDetector::Check {
+  Instant start_time;
+  int pending_call_count = 2;
+  absl::StatusOr<api::RangeResponse> range;
+  absl::StatusOr<api::StatusResponse> status;
+};
+
+// Both calls are concurrent, and checks overlap, so a reply waits for at most one round trip.
 void RestoreDetector::start_check_if_due() {
   const Instant now = loop_.get_time();
-  if (now < expiry_time_ || std::exchange(is_check_running_, true)) return;
+  if (now < std::max(expiry_time_, pending_expiry_time_)) return;
+  pending_expiry_time_ = now + kCheckValidity;
+  const auto check = std::make_shared<Check>();
+  check->start_time = now;
   api::RangeRequest request;
   request.set_key(metadata::kRaftIndexKey);
   client_.call(&api::KV::Stub::PrepareAsyncRange, std::move(request),
-               lifetime_.guard([this, now](const absl::StatusOr<api::RangeResponse>& response) {
-                 if (!response.ok()) return finish_check(now, response.status());
-                 compare_with_status(now, response->kvs().empty()
-                                              ? KeyValue()
-                                              : convert_key_value(response->kvs(0)));
+               lifetime_.guard([this, check](const absl::StatusOr<api::RangeResponse>& range) {
+                 check->range = range;
+                 if (--check->pending_call_count == 0) evaluate_check(*check);
+               }));
+  client_.call(&api::Maintenance::Stub::PrepareAsyncStatus, api::StatusRequest(),
+               lifetime_.guard([this, check](const absl::StatusOr<api::StatusResponse>& status) {
+                 check->status = status;
+                 if (--check->pending_call_count == 0) evaluate_check(*check);
                }));
 }
 
@@ -45,15 +59,15 @@ void RestoreDetector::check_reply(ResultCallback<bool> done) {
   start_check_if_due();
 }
 
-void RestoreDetector::compare_with_status(Instant start_time, const KeyValue& baseline) {
-  client_.call(&api::Maintenance::Stub::PrepareAsyncStatus, api::StatusRequest(),
-               lifetime_.guard([=, this](const absl::StatusOr<api::StatusResponse>& status) {
-                 if (is_transient_etcd_error(status.status())) {
-                   return finish_check(start_time, status.status());
-                 }
-                 if (status.ok() && baseline.revision == 0) write_baseline(status->raftindex());
-                 finish_check(start_time, status.ok() && is_log_shorter(baseline, *status));
-               }));
+void RestoreDetector::evaluate_check(const Check& check) {
+  if (!check.range.ok()) return finish_check(check.start_time, check.range.status());
+  if (is_transient_etcd_error(check.status.status())) {
+    return finish_check(check.start_time, check.status.status());
+  }
+  const KeyValue baseline =
+      check.range->kvs().empty() ? KeyValue() : convert_key_value(check.range->kvs(0));
+  if (check.status.ok() && baseline.revision == 0) write_baseline(check.status->raftindex());
+  finish_check(check.start_time, check.status.ok() && is_log_shorter(baseline, *check.status));
 }
 
 // If this fails, the next check repeats it.
@@ -72,8 +86,9 @@ void RestoreDetector::write_baseline(uint64_t raft_index) {
 
 // A failure or a restore applies only to earlier replies: a later one may follow the recovery.
 void RestoreDetector::finish_check(Instant start_time, const absl::StatusOr<bool>& result) {
-  is_check_running_ = false;
-  if (result.ok() && !*result) expiry_time_ = start_time + kCheckValidity;
+  const Instant expiry_time = start_time + kCheckValidity;
+  if (expiry_time == pending_expiry_time_) pending_expiry_time_ = Instant::min();
+  if (result.ok() && !*result) expiry_time_ = std::max(expiry_time_, expiry_time);
   std::vector<ResultCallback<bool>> callbacks;
   while (!waiters_.empty() && waiters_.front().reply_time <= std::max(start_time, expiry_time_)) {
     callbacks.push_back(std::move(waiters_.front().done));

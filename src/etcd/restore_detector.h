@@ -24,19 +24,20 @@ class RestoreDetector {
   void check_reply(ResultCallback<bool> done);
 
  private:
+  struct Check;
   struct Waiter {
     Instant reply_time;
     ResultCallback<bool> done;
   };
 
-  void compare_with_status(Instant start_time, const KeyValue& baseline);
+  void evaluate_check(const Check& check);
   void write_baseline(uint64_t raft_index);
   void finish_check(Instant start_time, const absl::StatusOr<bool>& result);
 
   EventLoop& loop_;
   EtcdClient& client_;
-  bool is_check_running_ = false;
-  Instant expiry_time_ = Instant::min();  // Of the last check that found no restore.
+  Instant pending_expiry_time_ = Instant::min();  // Of the newest check, while it runs.
+  Instant expiry_time_ = Instant::min();          // Of the last check that found no restore.
   std::deque<Waiter> waiters_;
   Lifetime lifetime_;
 };
