@@ -184,3 +184,23 @@ def test_commands_keep_the_preparation_of_a_migrating_domain(deployment, volumes
         assert get_hosts(volumes) == {("host0", "host1")}
     volumes[0].run("abort-migration")
     source.write_all()
+
+
+def test_migration_back_to_an_unreachable_previous_host_keeps_its_attachments(deployment, volumes):
+    """W49"""
+    deployment.add_host("host4")
+    previous = Domain(deployment, "host4").start()
+    current = Domain(deployment, "host0").receive_migration()
+    previous.stop()
+    current.write_all()
+    for operation in ("migrate", "prepare"):
+        previous.run_hook(operation, "--pid-directory", deployment.directory)
+    with lock_pid_file(deployment):
+        volumes[1].run("migrate", "--to host4 --force")
+        deployment.kill("host4")
+        with pytest.raises(CommandError, match="host4"):
+            current.stop()
+        deployment.start("host4")
+        deployment.wait_until_up("host4")
+        current.wait_for_release()
+        assert get_hosts(volumes) == {("host4", None)}

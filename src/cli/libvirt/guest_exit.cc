@@ -86,12 +86,24 @@ void GuestExit::refresh_states(const std::set<std::string>& volumes) {
     return absl::OkStatus();
   };
   run_for_each_volume(cluster_directory_, volumes, refresh_state).IgnoreError();
+  std::string stale_host;
   for (const std::string& volume : volumes) {
     const auto& attachments = states_.at(volume).attachments;
     if (attachments.ok() && attachments->owner().host() == host_ &&
         attachments->owner().domain().has_written()) {
       has_written_ = true;
-      if (may_have_vm(attachments->source())) stale_source_ = attachments->source().host();
+      const Entry& source = attachments->source();
+      // In a migration back to the source, that host has the current VM.
+      if (may_have_vm(source) && source.host() != attachments->destination().host())
+        stale_host = source.host();
+    }
+  }
+  if (stale_host.empty()) return;
+  for (const std::string& volume : volumes) {
+    VolumeState& state = states_.at(volume);
+    if (!state.attachments.ok() || state.stale_attachment_id) continue;
+    for (const Entry* entry : {&state.attachments->source(), &state.attachments->owner()}) {
+      if (entry->host() == stale_host) state.stale_attachment_id = entry->attachment_id();
     }
   }
 }
@@ -127,7 +139,9 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   if (attachments.has_destination() && awaits_destination) {
     return absl::UnavailableError("the destination's VM may be reconnecting");
   }
-  return detach_from_host(client, volume, host_);
+  REMORA_RETURN_IF_ERROR(detach_from_host(client, volume, host_));
+  // The source may have aborted the migration since the listing; the detach then changed nothing.
+  return detach_from_unusable_host(client, volume);
 }
 
 absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,
@@ -167,14 +181,18 @@ absl::Status GuestExit::return_to_source(PlacementClient& client, const std::str
 absl::Status GuestExit::detach_from_unusable_host(PlacementClient& client,
                                                   const std::string& volume) const {
   const VolumeState& state = states_.at(volume);
-  if (state.returned_to.empty() && state.migrated_to.empty() && stale_source_.empty())
+  if (state.returned_to.empty() && state.migrated_to.empty() && !state.stale_attachment_id)
     return absl::OkStatus();
   REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
   const Entry& owner = attachments.owner();
   if (!attachments.has_owner()) return absl::OkStatus();
-  // A resumed source also takes volumes back by itself.
-  const bool is_stale =
-      has_written_ && (owner.host() == state.returned_to || owner.host() == stale_source_);
+  // A resumed source also takes volumes back by itself, and its abort may still be in progress.
+  if (state.stale_attachment_id && owner.attachment_id() == state.attachment_id) {
+    return absl::UnavailableError(
+        fmt::format("volume {} is still attached to host {}", volume, host_));
+  }
+  const bool is_stale = has_written_ && (owner.host() == state.returned_to ||
+                                         owner.attachment_id() == state.stale_attachment_id);
   const bool is_released =
       (owner.host() == state.returned_to || owner.host() == state.migrated_to) &&
       !may_have_vm(owner) && !owner.domain().is_claimed() && !attachments.has_destination();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -64,6 +65,8 @@ class GuestExit {
     uint64_t attachment_id = 0;
     std::string returned_to;  // The source of a migration that this object has tried to abort.
     std::string migrated_to;  // The destination of one that it has tried to complete.
+    // Of a source that may still have the VM, although this host has written since the migration.
+    std::optional<uint64_t> stale_attachment_id;
   };
 
   void refresh_states(const std::set<std::string>& volumes);
@@ -79,7 +82,6 @@ class GuestExit {
   const std::string domain_uuid_;
   std::map<std::string, VolumeState> states_;  // Each thread changes only its volume's entry.
   bool has_written_ = false;                   // This host, to any volume, since it migrated here.
-  std::string stale_source_;  // That migration's source, if it may still have the VM.
 };
 
 }  // namespace remora::cli

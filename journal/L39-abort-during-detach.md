@@ -1,0 +1,11 @@
+# L39: the stale source's abort could overtake the destination's detach
+
+**Found by** an independent model tester of the fixes. In 3 of 18 attempts, the stale source still kept its unwritten disk.
+
+**Cause** (from the event log and the code). The source's automatic abort came between the hook's listing and its detach.
+The detach succeeded while the volume went to the source, and the hook ended.
+
+**Fix.** If there is a stale source, the hook lists the volume again after the detach. It retries while its own
+attachment is still the owner, and detaches the stale one.
+
+**Test.** None reaches the window of a few milliseconds reliably.
