@@ -56,3 +56,18 @@ def test_volumes_follow_a_running_destination_without_the_release_of_the_source(
         migration.result()
     site.destination.wait_for_agent()
     assert read_block(site.destination, "vdb") == "source"
+
+
+def test_domain_that_was_restored_paused_migrates(site):
+    """W50"""
+    def get_metadata():
+        xml = site.source.run_domain_command("dumpxml")
+        return xml.partition("<metadata>")[2].partition("</metadata>")[0]
+
+    wait_until(get_metadata, description="the metadata of the started domain")
+    saved_metadata = get_metadata()
+    for command in ("suspend", "managedsave", "start"):
+        site.source.run_domain_command(command)
+    wait_until(get_metadata, lambda metadata: metadata != saved_metadata, "the new attachment ids")
+    site.source.migrate_to(site.destination, *LIVE_OPTIONS)
+    assert site.get_hosts() == {("host1", None)}

@@ -13,12 +13,16 @@ constexpr Duration kPollInterval = 250ms;
 }  // namespace
 
 // Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
-absl::StatusOr<bool> wait_for_domain_start(const VirshProxy& virsh, const LibvirtDomain& domain,
-                                           const Process& qemu) {
+absl::StatusOr<bool> wait_for_domain_start(
+    const VirshProxy& virsh, const LibvirtDomain& domain, const Process& qemu,
+    const std::function<absl::StatusOr<bool>()>& owns_volumes) {
+  absl::StatusOr<bool> is_owner;
   do {
     const std::string state = virsh.get_domain_state(domain.uuid).value_or("");
+    const bool is_migrating = absl::StrContains(state, "(migrating)");
+    if (is_migrating && !is_owner.ok()) is_owner = owns_volumes();
     const bool is_starting =
-        absl::StrContains(state, "(migrating)") || absl::StrContains(state, "(starting up)");
+        (is_migrating && !is_owner.value_or(false)) || absl::StrContains(state, "(starting up)");
     if (!state.empty() && !is_starting && !qemu.wait_for_exit(0s))
       return state.starts_with("running");
   } while (!qemu.wait_for_exit(kPollInterval));

@@ -2,6 +2,8 @@
 // its live XML, which libvirt sends to the destination of a migration.
 #pragma once
 
+#include <functional>
+
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "cli/libvirt/virsh_proxy.h"
@@ -11,8 +13,11 @@
 namespace remora::cli {
 
 // Waits for the end of the domain's start or incoming migration. Returns whether its CPUs run.
-absl::StatusOr<bool> wait_for_domain_start(const VirshProxy& virsh, const LibvirtDomain& domain,
-                                           const Process& qemu);
+// A domain that was restored paused stays in `paused (migrating)`. Unlike the destination of a
+// migration, it already owns its volumes, which `owns_volumes` reports.
+absl::StatusOr<bool> wait_for_domain_start(
+    const VirshProxy& virsh, const LibvirtDomain& domain, const Process& qemu,
+    const std::function<absl::StatusOr<bool>()>& owns_volumes);
 absl::Status write_domain_metadata(const VirshProxy& virsh, const LibvirtDomain& domain,
                                    const LibvirtLinks& links);
 

@@ -181,6 +181,18 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
   return host.status();
 }
 
+absl::StatusOr<bool> owns_all_volumes(const fs::path& cluster_directory,
+                                      const LibvirtDomain& domain, const LibvirtLinks& links) {
+  std::atomic<bool> is_owner = true;
+  const auto check_owner = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    if (attachments.owner().attachment_id() != links.get_attachment_id(volume)) is_owner = false;
+    return absl::OkStatus();
+  };
+  REMORA_RETURN_IF_ERROR(run_for_each_volume(cluster_directory, domain.volumes, check_owner));
+  return is_owner.load();
+}
+
 // Runs in the background, since libvirt has no hook at the end of a start or incoming migration.
 absl::Status follow_domain_start(const fs::path& cluster_directory,
                                  const LibvirtHookArguments& arguments, const LibvirtDomain& domain,
@@ -188,7 +200,9 @@ absl::Status follow_domain_start(const fs::path& cluster_directory,
                                  const VirshProxy& virsh) {
   const bool is_incoming =
       arguments.operation == "started" && !find_incoming_qemu_processes(domain.uuid).empty();
-  REMORA_ASSIGN_OR_RETURN(const bool is_running, wait_for_domain_start(virsh, domain, qemu));
+  const auto owns_volumes = [&] { return owns_all_volumes(cluster_directory, domain, links); };
+  REMORA_ASSIGN_OR_RETURN(const bool is_running,
+                          wait_for_domain_start(virsh, domain, qemu, owns_volumes));
   while (!write_domain_metadata(virsh, domain, links).ok()) {
     if (qemu.wait_for_exit(1s)) return absl::OkStatus();
   }
