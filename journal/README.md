@@ -118,7 +118,11 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [L33-salvage-omits-successor-write](L33-salvage-omits-successor-write.md), [L34-takeover-abandons-missing-stores](L34-takeover-abandons-missing-stores.md),
   [L35-cleanup-deletes-restored-volume](L35-cleanup-deletes-restored-volume.md), [L36-base-replaced-during-restore](L36-base-replaced-during-restore.md),
   [L37-fenced-domain-migrates](L37-fenced-domain-migrates.md), [L38-nbd-destination-after-failed-migration](L38-nbd-destination-after-failed-migration.md),
-  [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md), [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md), [L41-late-removal](L41-late-removal.md).
+  [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md), [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md), [L41-late-removal](L41-late-removal.md),
+  [L39-abort-during-detach](L39-abort-during-detach.md), [L42-restore-reopened-image](L42-restore-reopened-image.md),
+  [L43-restore-holds-volume](L43-restore-holds-volume.md), [L44-unopened-store-is-unsurveyed](L44-unopened-store-is-unsurveyed.md),
+  [L45-write-of-a-disconnected-client](L45-write-of-a-disconnected-client.md), [L46-removal-during-an-etcd-disk-stall](L46-removal-during-an-etcd-disk-stall.md),
+  [L47-deleted-map](L47-deleted-map.md), [L48-outdated-tombstone](L48-outdated-tombstone.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md), [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md),
   [W3-repeated-fence](W3-repeated-fence.md), [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
   [W6-deadline-after-authorization](W6-deadline-after-authorization.md), [W7-unknown-outcome-of-a-direct-migration](W7-unknown-outcome-of-a-direct-migration.md),
@@ -133,7 +137,9 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W37-outdated-size-on-a-destination](W37-outdated-size-on-a-destination.md), [W39-command-during-precopy](W39-command-during-precopy.md),
   [W40-preparation-before-the-domain](W40-preparation-before-the-domain.md), [W42-release-of-another-attachment](W42-release-of-another-attachment.md),
   [W43-failed-preparation-cancels-a-later-one](W43-failed-preparation-cancels-a-later-one.md), [W44-resent-migration](W44-resent-migration.md),
-  [W45-release-without-a-quorum](W45-release-without-a-quorum.md), [W46-late-host-command](W46-late-host-command.md).
+  [W45-release-without-a-quorum](W45-release-without-a-quorum.md), [W46-late-host-command](W46-late-host-command.md),
+  [W47-fence-after-a-placement-restart](W47-fence-after-a-placement-restart.md), [W48-drain-with-a-resumable-source](W48-drain-with-a-resumable-source.md),
+  [W49-return-migration-detach](W49-return-migration-detach.md), [W50-restored-paused-domain](W50-restored-paused-domain.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md), [A6-http-connections](A6-http-connections.md),
@@ -151,7 +157,9 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G29-thread-limit](G29-thread-limit.md), [G30-reload-closes-unrecorded-successor](G30-reload-closes-unrecorded-successor.md), [G31-restart-during-reload](G31-restart-during-reload.md),
   [G32-restart-inside-a-message](G32-restart-inside-a-message.md), [G33-socket-creation](G33-socket-creation.md), [G34-closed-connections-exhaust-limit](G34-closed-connections-exhaust-limit.md),
   [G35-resume-waits-for-own-grant](G35-resume-waits-for-own-grant.md), [G36-journaled-timestamps](G36-journaled-timestamps.md), [G37-patch-misses-new-vm](G37-patch-misses-new-vm.md),
-  [G38-reload-closes-predecessor](G38-reload-closes-predecessor.md).
+  [G38-reload-closes-predecessor](G38-reload-closes-predecessor.md),
+  [G40-export-timeout-without-placement](G40-export-timeout-without-placement.md), [G41-restore-check-latency](G41-restore-check-latency.md),
+  [G43-recovery-with-an-intact-etcd](G43-recovery-with-an-intact-etcd.md), [G44-patch-migrates-a-restore](G44-patch-migrates-a-restore.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md), [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md),
   [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md), [P4-abandoned-preparation](P4-abandoned-preparation.md), [P6-concurrent-verifications](P6-concurrent-verifications.md),
   [P8-removal-without-a-spare](P8-removal-without-a-spare.md), [P9-offline-spare](P9-offline-spare.md), [P11-takeover-awaits-an-excluded-member](P11-takeover-awaits-an-excluded-member.md),

@@ -56,6 +56,10 @@ class Rebuild {
         backup_revision_(find_last_volume_revision(backup)) {
     add_snapshot(etcd);
     add_snapshot(backup);
+    for (const auto& [host, inventory] : inventories) {
+      for (const auto& replica : inventory.replicas())
+        drop_outdated_tombstones(replica.record().record());
+    }
     for (const auto& [host, inventory] : inventories) add_inventory(host, inventory);
     add_absent_hosts(backup);
     const bool has_loss = is_data_lost(etcd, backup_revision_);
@@ -130,6 +134,18 @@ class Rebuild {
           result_.report.add_draining_hosts(std::string(metadata::get_trailing_name(key)));
         });
       }
+    }
+  }
+
+  // A former owner's delayed removal can succeed in a restored etcd, although a later epoch relies
+  // on that member.
+  void drop_outdated_tombstones(const proto::VolumeRecord& stored) {
+    const auto current = metadata::decode_value<proto::VolumeRecord>(
+        find_entry(etcd_, metadata::get_volume_key(VolumeId(stored.id()))));
+    if (!current.ok() || current->opened_epoch() >= stored.opened_epoch()) return;
+    for (const proto::Member& member : stored.members()) {
+      result_.values.erase(
+          metadata::get_tombstone_key(member.host(), ReplicaId(member.replica_id())));
     }
   }
 

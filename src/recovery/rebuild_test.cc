@@ -125,6 +125,21 @@ TEST_F(RebuildTest, IgnoresAClaimOfAnOutdatedRecordWhateverItsRevision) {
   EXPECT_EQ(get_record(1).members(2).host(), "host4");
 }
 
+TEST_F(RebuildTest, DropsTheTombstoneOfAMemberOfALaterEpochThanEtcdRecords) {
+  add_keys(etcd, make_record(1, 30, {1, 2, 3}));
+  const std::string key = metadata::get_tombstone_key("host0", ReplicaId(get_replica_id(1, 0)));
+  etcd[key] = {key, "", 30};
+  proto::VersionedRecord successor = make_record(1, 20);
+  successor.mutable_record()->set_epoch(3);
+  successor.mutable_record()->set_opened_epoch(3);
+  add_replicas(successor);
+  rebuild();
+  EXPECT_FALSE(has_tombstone(1, 0));
+  EXPECT_TRUE(result.obsolete_keys.contains(key));
+  ASSERT_EQ(get_record(1).members_size(), 3);
+  EXPECT_EQ(get_record(1).members(0).host(), "host0");
+}
+
 TEST_F(RebuildTest, AppliesOnlyACommittedDetach) {
   for (const uint64_t release_sequence : {5, 6}) {
     proto::Release& release = *add_replica(0, make_record(release_sequence, 10)).mutable_release();
