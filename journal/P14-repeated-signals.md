@@ -14,3 +14,5 @@ ignored SIGHUP stays ignored.
 
 **Tests.** `test_repeated_signals_do_not_prevent_the_cleanup` and `test_export_under_nohup_ignores_sighup` in
 `tests/integration/test_interrupted_transfers.py`.
+The first failed when the whole suite ran under `nohup`, because the export inherited the ignored SIGHUP. `start_command` now
+restores the default disposition.

@@ -35,8 +35,10 @@ def assert_image_equals(path, expected):
 
 @contextmanager
 def start_command(cluster, arguments):
-    with subprocess.Popen([BUILD_DIRECTORY / "remora", *arguments.split(), "--json", "--cluster",
-                           cluster.directory], stdout=subprocess.PIPE, text=True) as process:
+    # If pytest runs under nohup, the command would inherit SIG_IGN for SIGHUP.
+    with subprocess.Popen(["env", "--default-signal=HUP", BUILD_DIRECTORY / "remora",
+                           *arguments.split(), "--json", "--cluster", cluster.directory],
+                          stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process
         finally:
