@@ -36,6 +36,9 @@ def test_guest_sees_a_resize_when_it_resumes_in_another_process(cluster, machine
     volume.run("resize", "--size 2MiB")
     destination = guest.start_destination("host1")
     guest.machine.send_state(destination)
+    # In the state inmigrate, cont has no effect: QEMU then restores the source's paused state.
+    wait_until(lambda: destination.monitor.call("query-status")["status"] == "paused",
+               description="the destination to load the state")
     destination.monitor.call("cont")
     write_block(destination, "vdb", "destination")
     with expect_bug("W30", TimeoutError):
