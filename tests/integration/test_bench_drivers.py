@@ -28,8 +28,13 @@ def test_read_counts_distinguish_local_from_remote_and_restart_with_the_epoch(cl
     guest = create_filled_guest(cluster)
     volume = guest.volume
     volume.wait_until_converged()
-    guest.check_range(0, 4096)
-    assert wait_for_read_counts(volume) == {"local": 1, "remote": 0}
+    # A remote member answers a hedged read first if the local store is slow.
+    for remote_count in range(10):
+        guest.check_range(0, 4096)
+        read_counts = wait_for_read_counts(volume)
+        if read_counts != {"local": 0, "remote": remote_count + 1}:
+            break
+    assert read_counts == {"local": 1, "remote": remote_count}
 
     # At this copy rate, the last chunk reaches the destination after more than 10 s.
     destination = volume.get_hosts_without_copy()[0]
