@@ -146,6 +146,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   session.is_complete =
       request.has_fill() && request.role() != proto::ROLE_SPARE && !report.is_damaged &&
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
+  link.is_reported_lost = false;  // The store may have been readmitted.
   link.is_nearly_full = report.is_nearly_full;
   link.append_window_bytes = report.append_window_bytes;
   session.report = std::move(report);

@@ -89,7 +89,7 @@ struct BlockExtent {
 
 // A member's errors. The frequent ones have no message, so that they allocate nothing.
 //   kAborted             the sender's epoch is below the promised one
-//   kFailedPrecondition  the store is lost, for good
+//   kFailedPrecondition  the store is lost, unless an operator readmits it
 //   kNotFound            the replica does not exist
 //   kOutOfRange          the replica does not cover the read
 //   kDataLoss            a block is damaged
