@@ -5,6 +5,7 @@
 #include <sstream>
 #include <stop_token>
 
+#include "base/deleted_file.h"
 #include "base/status_macros.h"
 #include "base/worker_pool.h"
 #include "disk/faulty_disk.h"

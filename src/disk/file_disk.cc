@@ -129,15 +129,6 @@ absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t 
   return file;
 }
 
-// Asks for no timestamp, which would make the next write update it.
-bool is_file_deleted(int descriptor) {
-  struct statx attributes{};
-  return statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_NLINK,
-               &attributes) == 0 &&
-         S_ISREG(attributes.stx_mode) && (attributes.stx_mask & STATX_NLINK) != 0 &&
-         attributes.stx_nlink == 0;
-}
-
 // An unknown option counts as absent.
 bool are_timestamps_journaled(const FileDescriptor& file) {
   struct statfs file_system{};

@@ -26,10 +26,6 @@ inline constexpr const char* kPartialFileSuffix = ".partial";
 absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
                                               Allocation allocation, const std::stop_token& stop);
 
-// True if the open file has no name any more, so that its content ends with the process. Does not
-// block.
-bool is_file_deleted(int descriptor);
-
 // True if the file is on ext4 without `lazytime`, where each write may wait for the journal.
 bool are_timestamps_journaled(const FileDescriptor& file);
 

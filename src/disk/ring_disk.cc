@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "base/deleted_file.h"
 #include "base/pending_syncs.h"
 #include "base/types.h"
 #include "disk/file_disk.h"

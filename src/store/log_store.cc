@@ -47,7 +47,10 @@ class LogStore final : public Store {
     return activity;
   }
 
-  absl::Status get_health() const override { return parts_->device.get_health(); }
+  absl::Status get_health() const override {
+    parts_->device.detect_deleted_map();  // An idle store makes no synced write.
+    return parts_->device.get_health();
+  }
 
   void set_boot_count(uint64_t boot_count, StatusCallback done) override {
     parts_->checkpointer.get_next_checkpoint().set_boot_count(boot_count);

@@ -49,9 +49,7 @@ bool has_range_tombstone(rocksdb::DB& database) {
 }
 
 // Without the file CURRENT, RocksDB would create a new database and delete the tables.
-absl::Status check_tables_have_manifest(const std::string& directory, rocksdb::Env& environment) {
-  std::vector<std::string> names;
-  REMORA_RETURN_IF_ERROR(convert_status(environment.GetChildren(directory, &names)));
+absl::Status check_tables_have_manifest(const std::vector<std::string>& names) {
   const auto is_table = [](const std::string& name) { return name.ends_with(".sst"); };
   if (std::ranges::count(names, "CURRENT") == 0 && std::ranges::any_of(names, is_table)) {
     return absl::DataLossError("map database: the file CURRENT is missing");
@@ -60,11 +58,19 @@ absl::Status check_tables_have_manifest(const std::string& directory, rocksdb::E
 }
 
 absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& directory,
-                                                           const rocksdb::Options& options) {
+                                                           const rocksdb::Options& options,
+                                                           RocksDbEnvironment& environment) {
   if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return absl::ErrnoToStatus(errno, "cannot create " + directory);
   }
-  REMORA_RETURN_IF_ERROR(check_tables_have_manifest(directory, *options.env));
+  std::vector<std::string> names;
+  REMORA_RETURN_IF_ERROR(convert_status(options.env->GetChildren(directory, &names)));
+  REMORA_RETURN_IF_ERROR(check_tables_have_manifest(names));
+  names.emplace_back(".");
+  for (const std::string& name : names) {
+    REMORA_RETURN_IF_ERROR(
+        convert_status(environment.track_file(std::filesystem::path(directory) / name)));
+  }
   rocksdb::DB* opened = nullptr;
   REMORA_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &opened)));
   std::unique_ptr<rocksdb::DB> database(opened);
@@ -147,12 +153,18 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
         std::move(done));
   }
 
+  absl::Status check_files_exist() override {
+    const auto name = environment_->get_deletion_detector().find_deleted_file();
+    return name ? absl::DataLossError(fmt::format("map database: the file {} was deleted", *name))
+                : absl::OkStatus();
+  }
+
   bool is_waiting_for_space() const override { return environment_->is_waiting_for_space(); }
   void stop_waiting_for_space() override { environment_->set_waits_for_space(false); }
 
   void close(Callback<void()> done) override {
     update_thread_.submit_task([this, done = lifetime_.guard(std::move(done))]() mutable {
-      database_.reset();
+      close_database();
       options_ = {};  // They share the block cache.
       trim_heaps();
       post_(std::move(done));
@@ -228,11 +240,16 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
     return convert_status(row->status());
   }
 
+  void close_database() {
+    database_.reset();
+    environment_->get_deletion_detector().untrack_all_files();
+  }
+
   absl::Status recreate_database() {
     const std::string directory = database_->GetName();
-    database_.reset();
+    close_database();
     REMORA_RETURN_IF_ERROR(destroy_rocksdb_map_database(directory));
-    REMORA_ASSIGN_OR_RETURN(database_, open_database(directory, options_));
+    REMORA_ASSIGN_OR_RETURN(database_, open_database(directory, options_, *environment_));
     return absl::OkStatus();
   }
 
@@ -273,7 +290,7 @@ absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std
   auto environment = std::make_unique<RocksDbEnvironment>(directory, capacity_bytes);
   rocksdb::Options options = make_rocksdb_options(capacity_bytes);
   options.env = &environment->get_env();
-  REMORA_ASSIGN_OR_RETURN(auto database, open_database(directory, options));
+  REMORA_ASSIGN_OR_RETURN(auto database, open_database(directory, options, *environment));
   return std::make_unique<RocksDbMapDatabase>(std::move(environment), std::move(database), options,
                                               std::move(post));
 }

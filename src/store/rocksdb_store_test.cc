@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "disk/test_disk.h"
 #include "os/temporary_directory.h"
@@ -92,6 +93,56 @@ TEST_F(RocksDbStoreTest, ClosesDuringACheckpointAndReleasesTheDatabase) {
   EXPECT_TRUE(open_rocksdb_map_database(directory / "map", disk->get_size_bytes(), {}).ok());
   open();
   EXPECT_EQ(store->get_usage().live_bytes, live_bytes);
+}
+
+// L47. The parameter is a substring of the names of the files to delete.
+class DeletedMapFileTest : public RocksDbStoreTest,
+                           public testing::WithParamInterface<std::string> {
+ protected:
+  void delete_map_files() {
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory / "map")) {
+      if (entry.path().filename().string().find(GetParam()) == std::string::npos) continue;
+      fs::remove(entry.path());
+    }
+  }
+};
+
+TEST_P(DeletedMapFileTest, NextAppendFails) {
+  Replica& replica = store->create_replica({kReplicaId, VolumeId(1), 1}, Epoch(1));
+  delete_map_files();
+  const RecordHeader header{.epoch = Epoch(1), .sequence = Sequence(1), .block_count = 1};
+  const auto expect_failure = [this](IoError error) {
+    EXPECT_EQ(error, IoError::kDeviceFailed);
+    reactor->stop();
+  };
+  ASSERT_EQ(append_record(replica, header, expect_failure), IoError::kNone);
+  reactor->run();
+}
+
+TEST_P(DeletedMapFileTest, ReopenedIdleStoreIsCorrupt) {
+  open();
+  std::this_thread::sleep_for(20ms);  // The result of the next check is then cached.
+  ASSERT_EQ(store->get_health(), absl::OkStatus());
+  delete_map_files();
+  EXPECT_TRUE(absl::IsDataLoss(store->get_health()));
+}
+
+INSTANTIATE_TEST_SUITE_P(FileName, DeletedMapFileTest,
+                         testing::Values("CURRENT", "MANIFEST", ".sst"));
+
+// L47
+TEST_F(RocksDbStoreTest, DeletionOfObsoleteTablesOrOfTheReserveIsNoFailure) {
+  fs::path table_path;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory / "map")) {
+    if (entry.path().extension() == ".sst") table_path = entry.path();
+  }
+  ASSERT_FALSE(table_path.empty());
+  while (fs::exists(table_path) && store->get_health().ok()) {
+    store->write_checkpoint([this](const absl::Status&) { reactor->stop(); });
+    reactor->run();
+  }
+  ASSERT_TRUE(fs::remove(directory / "map/reserve"));
+  EXPECT_EQ(store->get_health(), absl::OkStatus());
 }
 
 TEST_F(RocksDbStoreTest, ClosedDatabaseHasFreedItsBlockCache) {

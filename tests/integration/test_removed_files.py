@@ -1,5 +1,6 @@
 """Files and mounts that disappear under a running store."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -7,7 +8,8 @@ import pytest
 from tests.integration.test_devices import (requires_root, run_or_skip, wait_for_failure,
                                             wait_for_stores)
 from tests.support.cluster import MIB
-from tests.support.guest import create_filled_guest, run_tool
+from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete, run_tool
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.sanitized
 
@@ -19,6 +21,18 @@ def test_idle_store_with_a_deleted_log_is_replaced(cluster):
     (cluster.get_data_directory(host) / "log").unlink()
     wait_for_failure(cluster, host, "failed")
     guest.volume.wait_until_converged(excluded_host=host)
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_store_with_a_deleted_map_acknowledges_no_write(cluster):
+    """L47: the write needs a third copy, which only a newly formatted store can hold."""
+    guest = create_filled_guest(cluster, MIB)
+    # The store may create or delete a file concurrently.
+    shutil.rmtree(cluster.get_data_directory("host1") / "map", ignore_errors=True)
+    cookie = guest.start_write(0, BLOCK_BYTES)
+    wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")
+    assert "is formatted, and its replicas" in cluster.read_log("host1")
     guest.check_content()
 
 

@@ -16,6 +16,10 @@ void Device::record_status(const absl::Status& status) {
   if (failure_listener_) defer([this] { failure_listener_(); });
 }
 
+void Device::detect_deleted_map() {
+  if (!is_failed()) record_status(database_.check_files_exist());
+}
+
 bool Device::detect_hang() {
   if (is_map_full_) map_updates_.restart_timeout();
   const Instant now = loop_.get_time();
@@ -66,6 +70,7 @@ void Device::submit_write(Write write) {
 
 void Device::finish_write(Write write, IoError error) {
   count_completion();
+  if (write.durability == Disk::Durability::kSynced) detect_deleted_map();
   if (error != IoError::kNoSpace || !waits_for_space_) return write.done(record_result(error));
   blocked_writes_.push_back(std::move(write));
   if (retry_timer_.is_running()) return;

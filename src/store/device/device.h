@@ -33,6 +33,9 @@ class Device {
   IoError get_error() const { return health_.ok() ? IoError::kNone : IoError::kDeviceFailed; }
   bool is_failed() const { return !health_.ok(); }
   StoreActivity& get_activity() { return activity_; }
+  // Takes the device out of service if a file of the map was deleted, without which nothing in the
+  // data file is durable. Each synced write calls it before it completes.
+  void detect_deleted_map();
   // True if the data file or the map database has stopped completing requests. Call it
   // periodically.
   bool detect_hang();

@@ -66,6 +66,9 @@ class MapDatabase {
   // Writes the batch that `job` fills, unless it fails. The batch is atomic across a power loss,
   // and durable when `done` runs. At most one update is pending.
   virtual void update(UpdateJob job, StatusCallback done) = 0;
+  // Fails with kDataLoss if a file was deleted without which the database does not open again. Does
+  // not block.
+  virtual absl::Status check_files_exist() { return absl::OkStatus(); }
   // Updates wait while the file system is full. After the second call, they fail instead.
   virtual bool is_waiting_for_space() const = 0;
   virtual void stop_waiting_for_space() = 0;

@@ -105,8 +105,9 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
     };
     rocksdb::IOStatus status =
         environment_.retry_while_full([&] { return environment_.retry_open(open_file); });
-    if (status.ok()) *file = std::make_unique<File>(environment_, std::move(*file));
-    return status;
+    if (!status.ok()) return status;
+    *file = std::make_unique<File>(environment_, std::move(*file));
+    return environment_.track_file(path);
   }
 
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
@@ -128,13 +129,17 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
   rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
                                const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override {
-    return environment_.retry_while_full(
+    environment_.deletion_detector_.untrack_file(source);
+    environment_.deletion_detector_.untrack_file(destination);
+    const rocksdb::IOStatus status = environment_.retry_while_full(
         [&] { return target()->RenameFile(source, destination, options, context); });
+    return status.ok() ? environment_.track_file(destination) : status;
   }
 
   // Another writer would take the space and the inode that the reserve has lent.
   rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override {
+    environment_.deletion_detector_.untrack_file(path);
     rocksdb::IOStatus status = target()->DeleteFile(path, options, context);
     if (status.ok()) environment_.reserve_.replenish_space();
     return status;
@@ -156,6 +161,15 @@ RocksDbEnvironment::RocksDbEnvironment(const std::string& directory, uint64_t ca
 }
 
 RocksDbEnvironment::~RocksDbEnvironment() { --environment_count; }
+
+rocksdb::IOStatus RocksDbEnvironment::track_file(const std::string& path) {
+  return retry_open([&] {
+    if (deletion_detector_.track_file(path)) return rocksdb::IOStatus::OK();
+    return errno == ENOENT
+               ? rocksdb::IOStatus::PathNotFound(path)
+               : rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
+  });
+}
 
 rocksdb::IOStatus RocksDbEnvironment::run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync) {
   ++pending_sync_count_;

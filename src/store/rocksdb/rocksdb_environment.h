@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 
+#include "store/rocksdb/deletion_detector.h"
 #include "store/rocksdb/space_reserve.h"
 
 namespace remora {
@@ -27,6 +28,9 @@ class RocksDbEnvironment {
 
   rocksdb::Env& get_env() { return *env_; }
   SpaceReserve& get_reserve() { return reserve_; }
+  DeletionDetector& get_deletion_detector() { return deletion_detector_; }
+  // For a file that exists before the database opens. The files that it creates are tracked too.
+  rocksdb::IOStatus track_file(const std::string& path);
   // While this is set, writes wait for space. RocksDB cannot recover from every failed write.
   void set_waits_for_space(bool waits_for_space) { waits_for_space_ = waits_for_space; }
   bool is_waiting_for_space() const { return waiting_count_ > 0; }
@@ -44,6 +48,7 @@ class RocksDbEnvironment {
   rocksdb::IOStatus run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync);
 
   SpaceReserve reserve_;
+  DeletionDetector deletion_detector_;
   std::atomic<int>& pending_sync_count_;
   std::atomic<bool> waits_for_space_ = false;
   std::atomic<int> waiting_count_ = 0;
