@@ -13,8 +13,14 @@ libvirt, so a background process writes that metadata with `virsh`.
 **Cost.** It polls libvirt four times a second until the start or migration has ended. For that long, a proxy keeps root
 to run two fixed `virsh` commands. The first version parsed the domain's XML as root; a model reviewer found that.
 
-**Remains.** A fenced instance without the metadata, such as one that 0.4.0 started, still migrates while its
-replacement runs; `remora-activate` adds the metadata. A fenced domain that is saved and restored gets a detached volume: the record does not say which
-attachment was the last.
+**A saved state.** A fenced domain that was saved and restored also got its detached volume. The record now names the last
+attachment that wrote, and the metadata names the one before the instance's own. The hook's `restore` accepts only those two,
+which also refuses a second restore of a state that has written since. Comparing with the last attachment would refuse the
+retry of a failed restore, and a restore after an export. `migrate` and `restore` remove the earlier instance's values from
+the XML, because a save can precede the background process.
 
-**Tests.** `test_fenced_domain_does_not_migrate`; an expected failure in `tests/qemu/test_known_issues.py`.
+**No fix is possible** for an instance without the metadata, because libvirt gives the hook nothing else that differs between
+two instances. That is a state that 0.4.0 saved, a domain that 0.4.0 started until `remora-activate` has run, and one that is
+saved before its background process has finished.
+
+**Tests.** Those marked L37 in `tests/qemu/test_libvirt_instances.py`, `record_changes_test.cc` and `libvirt_xml_test.cc`.

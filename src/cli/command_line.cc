@@ -88,7 +88,7 @@ void add_libvirt_hook_command(CLI::App& app, Arguments& arguments) {
                   [&] { return run_libvirt_hook(arguments.get_directory_or_default(), hook); });
   command.add_option("OPERATION", hook.operation, "The hook's operation; the XML is on stdin")
       ->type_name("")
-      ->check(CLI::IsMember({"migrate", "prepare", "started", "release", "record"}))
+      ->check(CLI::IsMember({"migrate", "restore", "prepare", "started", "release", "record"}))
       ->required();
   command
       .add_option("--link-directory", hook.link_directory,

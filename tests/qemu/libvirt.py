@@ -1,5 +1,6 @@
 """Real libvirt daemons, each in its own namespaces, on the hosts of a deployment. Needs root."""
 
+import fcntl
 import json
 import os
 import stat
@@ -108,6 +109,17 @@ class LibvirtHost(GuestShell):
     def wait_for_agent(self) -> None:
         wait_until(lambda: "state='connected'" in self.run_domain_command("dumpxml"),
                    description="the guest agent")
+
+    def wait_for_metadata(self) -> None:
+        wait_until(lambda: "previous_writer_id" in self.run_domain_command("dumpxml"),
+                   description="the hook's background process to set the metadata")
+
+    @contextmanager
+    def block_background_process(self) -> Iterator[None]:
+        """Delays the hook's virsh commands until the block ends."""
+        with open(self._directory / "virsh.lock", "w") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            yield
 
     def call_agent(self, command: str, arguments: Json) -> Any:
         request = json.dumps({"execute": command, "arguments": arguments})

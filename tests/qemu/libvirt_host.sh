@@ -31,6 +31,7 @@ ln -s "$remora" "$directory/bin/remora"
 cat >"$directory/bin/virsh" <<END
 #!/bin/sh
 shift # The hook's --connect.
+flock "$directory/virsh.lock" true
 exec /usr/bin/virsh --connect "qemu+unix:///system?socket=$directory/libvirt-sock" "\$@"
 END
 chmod +x "$directory/bin/virsh"

@@ -72,14 +72,3 @@ def test_nbd_request_of_a_domain_waits_for_a_crashed_daemon(site):
     site.source.start_command("sleep 1; " + WRITE_COMMAND)
     with expect_bug("G16", pytest.fail.Exception), pytest.raises(TimeoutError):
         wait_until(lambda: not site.source.is_running(), description="a pause on an I/O error")
-
-
-@needs_libvirt
-@pytest.mark.parametrize("frontend", ["nbd"])
-def test_fenced_domain_is_not_restored_over_newer_data(site):
-    site.volumes[0].run("detach", "--force")
-    connect_nbd(site.volumes[0].attach("host1")).pwrite(b"n" * 4096, 0)
-    site.volumes[0].run("detach")
-    site.source.run_domain_command("managedsave")
-    with expect_bug("L37", pytest.fail.Exception), pytest.raises(CommandError):
-        site.source.run_domain_command("start")

@@ -40,6 +40,7 @@ class Site:
         host.run_virsh("define", "/dev/stdin", stdin=self.xml)
         host.run_domain_command("start")
         host.wait_for_agent()
+        host.wait_for_metadata()
 
     def get_hosts(self):
         """Returns the distinct pairs of owner and migration destination."""

@@ -1,5 +1,6 @@
 """Two instances of one domain, under real libvirt daemons."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,6 +10,7 @@ from tests.qemu.disks import read_block, write_block
 from tests.qemu.libvirt import run_libvirt_host
 from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.support.cluster import CommandError
+from tests.support.guest import connect_nbd
 from tests.support.waiting import wait_until
 
 site = test_libvirt.site
@@ -71,3 +73,57 @@ def test_domain_that_was_restored_paused_migrates(site):
     wait_until(get_metadata, lambda metadata: metadata != saved_metadata, "the new attachment ids")
     site.source.migrate_to(site.destination, *LIVE_OPTIONS)
     assert site.get_hosts() == {("host1", None)}
+
+
+def test_fenced_domain_is_not_restored_over_newer_data(site):
+    """L37"""
+    site.volumes[0].run("detach", "--force")
+    site.source.run_domain_command("managedsave")
+    connect_nbd(site.volumes[0].attach("host0")).pwrite(b"newer".ljust(4096), 0)
+    with pytest.raises(CommandError, match="must be detached"):
+        site.source.run_domain_command("start")
+    site.volumes[0].run("detach")
+    with pytest.raises(CommandError, match="older than volume vdb"):
+        site.source.run_domain_command("start")
+    assert site.get_hosts() == {(None, None)}
+    site.source.run_domain_command("start", "--force-boot")
+    site.source.wait_for_agent()
+    assert read_block(site.source, "vdb") == "newer"
+
+
+def test_saved_domain_is_restored_until_another_instance_has_written(site):
+    """L37"""
+    host = site.destination
+    write_block(site.source, "vdc", "source")
+    site.source.migrate_to(host, *LIVE_OPTIONS)
+    host.wait_for_agent()
+    host.wait_for_metadata()
+    write_block(host, "vdb", "destination")
+    host.run_domain_command("save", "/run/state")
+    for volume in site.volumes:
+        connect_nbd(volume.attach("host2")).pread(4096, 0)
+        volume.run("detach")
+    host.run_virsh("restore", "/run/state")
+    host.run_domain_command("destroy")
+    host.run_virsh("restore", "/run/state")
+    host.wait_for_agent()
+    write_block(host, "vdb", "restored")
+    host.run_domain_command("destroy")
+    with pytest.raises(CommandError, match="older than volume vdb"):
+        host.run_virsh("restore", "/run/state")
+    xml = re.sub("(?s)<metadata>.*</metadata>", "",
+                 host.run_virsh("save-image-dumpxml", "/run/state"))
+    host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=xml)
+
+
+def test_metadata_of_an_earlier_instance_causes_no_refusal(site):
+    """L37"""
+    with site.destination.block_background_process():
+        site.source.migrate_to(site.destination, *LIVE_OPTIONS)
+        for text in ("migrated", "restored"):
+            site.destination.wait_for_agent()
+            write_block(site.destination, "vdb", text)
+            site.destination.run_domain_command("managedsave")
+            site.destination.run_domain_command("start")
+        site.destination.migrate_to(site.source, *LIVE_OPTIONS)
+    assert site.get_hosts() == {("host0", None)}

@@ -29,11 +29,24 @@ absl::StatusOr<bool> wait_for_domain_start(
   return absl::AbortedError("the domain's QEMU has exited");
 }
 
-absl::Status write_domain_metadata(const VirshProxy& virsh, const LibvirtDomain& domain,
-                                   const LibvirtLinks& links) {
-  AttachmentIds ids;
-  for (const std::string& volume : domain.volumes) ids[volume] = links.get_attachment_id(volume);
-  return virsh.set_metadata(domain.uuid, format_metadata(ids));
+absl::StatusOr<AttachmentIds> read_previous_writer_ids(
+    const std::filesystem::path& cluster_directory, const AttachmentIds& attachment_ids) {
+  REMORA_ASSIGN_OR_RETURN(PlacementClient client, PlacementClient::create(cluster_directory));
+  AttachmentIds writer_ids;
+  for (const auto& [volume, id] : attachment_ids) {
+    const auto attachments = list_attachments(client, volume);
+    if (!attachments.ok() && !absl::IsNotFound(attachments.status())) return attachments.status();
+    if (attachments.ok() &&
+        (attachments->has_running_takeover() || attachments->destination().attachment_id() == id)) {
+      return absl::UnavailableError(fmt::format("volume {} is changing its owner", volume));
+    }
+    if (!attachments.ok() || attachments->owner().attachment_id() != id) {
+      writer_ids[volume] = id;  // The instance is fenced, so the last writer may be a later one.
+    } else if (attachments->has_last_writer_id()) {
+      writer_ids[volume] = attachments->last_writer_id();
+    }
+  }
+  return writer_ids;
 }
 
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
@@ -54,6 +67,28 @@ absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::strin
       "volume {} is attached to host {}, and the instance of domain {} with attachment_id={:#x} "
       "was fenced; destroy it, or run remora-activate if it runs on that host",
       volume, owner.host(), domain.name, id));
+}
+
+absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
+                                          const proto::VolumeAttachments& attachments) {
+  const uint64_t id = domain.attachment_ids.at(volume);
+  if (attachments.has_owner()) {
+    if (attachments.owner().attachment_id() == id) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "volume {} is attached to host {}; it must be detached before domain {} is restored",
+        volume, attachments.owner().host(), domain.name));
+  }
+  if (attachments.has_running_takeover())
+    return absl::UnavailableError(fmt::format("volume {} has an unfinished takeover", volume));
+  const uint64_t writer_id = attachments.last_writer_id();
+  if (!attachments.has_last_writer_id() || writer_id == id ||
+      writer_id == domain.previous_writer_ids.at(volume)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "the saved state of domain {} is older than volume {}: last_writer_id={:#x} differs from "
+      "attachment_id={:#x}; discard the state, as with `virsh start --force-boot`",
+      domain.name, volume, writer_id, id));
 }
 
 }  // namespace remora::cli

@@ -1,5 +1,5 @@
 // Two instances of a domain have the same UUID. So each names its attachments in the metadata of
-// its live XML, which libvirt sends to the destination of a migration.
+// its live XML, which libvirt sends to the destination of a migration, and stores in a saved state.
 #pragma once
 
 #include <functional>
@@ -18,11 +18,16 @@ namespace remora::cli {
 absl::StatusOr<bool> wait_for_domain_start(
     const VirshProxy& virsh, const LibvirtDomain& domain, const Process& qemu,
     const std::function<absl::StatusOr<bool>()>& owns_volumes);
-absl::Status write_domain_metadata(const VirshProxy& virsh, const LibvirtDomain& domain,
-                                   const LibvirtLinks& links);
+// Fails while a migration to one of `attachment_ids`, or a takeover, has not finished.
+absl::StatusOr<AttachmentIds> read_previous_writer_ids(
+    const std::filesystem::path& cluster_directory, const AttachmentIds& attachment_ids);
 
 // Fails if the metadata shows that the instance which sent `domain` does not own the volume.
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
                                    const proto::VolumeAttachments& attachments);
+// Fails if another attachment may have written to the volume since `domain`, which is from a saved
+// state, owned it. The metadata must have the volume's previous writer.
+absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
+                                          const proto::VolumeAttachments& attachments);
 
 }  // namespace remora::cli

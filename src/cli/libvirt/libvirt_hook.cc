@@ -100,6 +100,23 @@ absl::StatusOr<bool> is_migrating_here(const fs::path& cluster_directory, const 
   return has_source.load();
 }
 
+absl::Status check_saved_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
+                                Duration start_timeout) {
+  std::set<std::string> volumes;
+  for (const std::string& volume : domain.volumes) {
+    if (domain.previous_writer_ids.contains(volume)) volumes.insert(volume);
+  }
+  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+  const auto check_volume = [&](PlacementClient& client,
+                                const std::string& volume) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    return check_saved_state_is_current(domain, volume, attachments);
+  };
+  return retry_transient_errors(host, Deadline::clock::now() + start_timeout, [&] {
+    return run_for_each_volume(cluster_directory, volumes, check_volume);
+  });
+}
+
 absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                             const LibvirtLinks& links, bool has_incoming_mark,
                             Duration start_timeout) {
@@ -193,6 +210,14 @@ absl::StatusOr<bool> owns_all_volumes(const fs::path& cluster_directory,
   return is_owner.load();
 }
 
+// Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
+absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt) {
+  for (Duration delay = 100ms;; delay = std::min<Duration>(delay * 2, 10s)) {
+    absl::Status status = attempt();
+    if (status.ok() || qemu.wait_for_exit(delay)) return status;
+  }
+}
+
 // Runs in the background, since libvirt has no hook at the end of a start or incoming migration.
 absl::Status follow_domain_start(const fs::path& cluster_directory,
                                  const LibvirtHookArguments& arguments, const LibvirtDomain& domain,
@@ -203,51 +228,44 @@ absl::Status follow_domain_start(const fs::path& cluster_directory,
   const auto owns_volumes = [&] { return owns_all_volumes(cluster_directory, domain, links); };
   REMORA_ASSIGN_OR_RETURN(const bool is_running,
                           wait_for_domain_start(virsh, domain, qemu, owns_volumes));
-  while (!write_domain_metadata(virsh, domain, links).ok()) {
-    if (qemu.wait_for_exit(1s)) return absl::OkStatus();
-  }
-  if (!is_incoming || !is_running || domain.vhost_user_sockets.size() == domain.volumes.size())
-    return absl::OkStatus();
+  AttachmentIds ids;
+  for (const std::string& volume : domain.volumes) ids[volume] = links.get_attachment_id(volume);
+  const auto write_metadata = [&](const AttachmentIds& writer_ids) {
+    if (qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
+    return virsh.set_metadata(domain.uuid, format_metadata(ids, writer_ids));
+  };
+  REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, [&] { return write_metadata({}); }));
   // NBD does not show that the guest runs, and the source may die or resume instead of releasing.
-  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
-  return run_for_each_volume(
-      cluster_directory, domain.volumes, [&](PlacementClient& client, const std::string& volume) {
-        return qemu.wait_for_exit(0s) ? absl::OkStatus() : complete_migration(client, volume, host);
-      });
+  if (is_incoming && is_running && domain.vhost_user_sockets.size() < domain.volumes.size()) {
+    REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+    run_for_each_volume(cluster_directory, domain.volumes,
+                        [&](PlacementClient& client, const std::string& volume) {
+                          return qemu.wait_for_exit(0s) ? absl::OkStatus()
+                                                        : complete_migration(client, volume, host);
+                        })
+        .IgnoreError();
+  }
+  return retry_until_exit(qemu, [&]() -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto writer_ids,
+                            read_previous_writer_ids(cluster_directory, ids));
+    return write_metadata(writer_ids);
+  });
 }
 
-absl::Status run_operation(const fs::path& cluster_directory,
-                           const LibvirtHookArguments& arguments) {
-  std::optional<VirshProxy> virsh;
-  if (arguments.operation == "started" || arguments.operation == "record") {
-    REMORA_ASSIGN_OR_RETURN(virsh, VirshProxy::start());
-  }
-  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
-  const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
-  REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
-  const std::string pid_path = fmt::format("{}/{}.pid", arguments.pid_directory, domain.name);
-  const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
-  std::error_code ignored;  // The time is then the minimum.
-  const fs::file_time_type definition_time =
-      fs::last_write_time(fs::path(kDefinitionDirectory) / (domain.name + ".xml"), ignored);
-  if (const auto qemu = Process::find(pid_path).value_or(std::nullopt);
-      qemu && !domain.volumes.empty() && virsh) {
-    REMORA_RETURN_IF_ERROR(start_background_process([&, &process = *qemu, &proxy = *virsh] {
-      follow_domain_start(cluster_directory, arguments, domain, links, process, proxy)
-          .IgnoreError();
-    }));
-  }
-  // Without that directory, there is no claim to release.
-  if (domain.volumes.empty() && !fs::exists(arguments.link_directory, ignored))
-    return absl::OkStatus();
-  virsh.reset();
-
+absl::Status dispatch_operation(const fs::path& cluster_directory,
+                                const LibvirtHookArguments& arguments, const LibvirtDomain& domain,
+                                const LibvirtLinks& links) {
   if (arguments.operation == "release") return release_domain(cluster_directory, domain, links);
   if (domain.volumes.empty()) return absl::OkStatus();
-  // libvirt runs no `release` if it fails between `migrate` and `prepare`, so this only marks.
+  // libvirt runs no `release` if it fails before `prepare`, so these two attach nothing.
   if (arguments.operation == "migrate") return links.mark_incoming(kWithSource);
+  if (arguments.operation == "restore")
+    return check_saved_domain(cluster_directory, domain, arguments.start_timeout);
   if (arguments.operation == "prepare") {
     // An offline migration writes the domain's definition after its `migrate`.
+    std::error_code ignored;  // The time is then the minimum.
+    const fs::file_time_type definition_time =
+        fs::last_write_time(fs::path(kDefinitionDirectory) / (domain.name + ".xml"), ignored);
     return prepare_domain(cluster_directory, domain, links,
                           links.has_recent_incoming_mark(definition_time), arguments.start_timeout);
   }
@@ -257,12 +275,42 @@ absl::Status run_operation(const fs::path& cluster_directory,
   return check_started_domain(domain, links);
 }
 
+// Returns the XML that libvirt must use instead of its own, or an empty string.
+absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
+                                          const LibvirtHookArguments& arguments) {
+  std::optional<VirshProxy> virsh;
+  if (arguments.operation == "started" || arguments.operation == "record") {
+    REMORA_ASSIGN_OR_RETURN(virsh, VirshProxy::start());
+  }
+  REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
+  const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
+  REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
+  const std::string pid_path = fmt::format("{}/{}.pid", arguments.pid_directory, domain.name);
+  const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
+  if (const auto qemu = Process::find(pid_path).value_or(std::nullopt);
+      qemu && !domain.volumes.empty() && virsh) {
+    REMORA_RETURN_IF_ERROR(start_background_process([&, &process = *qemu, &proxy = *virsh] {
+      follow_domain_start(cluster_directory, arguments, domain, links, process, proxy)
+          .IgnoreError();
+    }));
+  }
+  // Without that directory, there is no claim to release.
+  std::error_code ignored;
+  if (domain.volumes.empty() && !fs::exists(arguments.link_directory, ignored)) return "";
+  virsh.reset();
+
+  REMORA_RETURN_IF_ERROR(dispatch_operation(cluster_directory, arguments, domain, links));
+  // The new instance may be saved or migrated before its background process has set the metadata.
+  if (arguments.operation == "restore") return remove_metadata(xml);
+  return arguments.operation == "migrate" ? remove_previous_writer_ids(xml) : "";
+}
+
 }  // namespace
 
 CommandResult run_libvirt_hook(const fs::path& cluster_directory,
                                const LibvirtHookArguments& arguments) {
-  REMORA_RETURN_IF_ERROR(run_operation(cluster_directory, arguments));
-  return Output{.json = Json::object()};
+  REMORA_ASSIGN_OR_RETURN(std::string xml, run_operation(cluster_directory, arguments));
+  return Output{.json = Json::object(), .text = std::move(xml)};
 }
 
 }  // namespace remora::cli

@@ -10,14 +10,14 @@
 namespace remora::cli {
 
 struct LibvirtHookArguments {
-  std::string
-      operation;  // libvirt's migrate, prepare, started or release; remora-activate's record.
+  // libvirt's migrate, restore, prepare, started or release; remora-activate's record.
+  std::string operation;
   std::string link_directory = "/run/remora-libvirt";
   std::string pid_directory = "/run/libvirt/qemu";
   Duration start_timeout = 90s;
 };
 
-// Reads the domain's XML from stdin. Prints nothing, since libvirt would parse it as new XML.
+// Reads the domain's XML from stdin. Prints nothing, or the XML that libvirt must use instead.
 // As root, it first changes to the user of the host's daemon. For a domain without remora disks, it
 // neither needs `cluster_directory` nor contacts the cluster.
 CommandResult run_libvirt_hook(const std::filesystem::path& cluster_directory,

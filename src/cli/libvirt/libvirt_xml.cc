@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <pugixml.hpp>
+#include <sstream>
 
 #include "base/status_macros.h"
 #include "metadata/names.h"
@@ -28,6 +29,24 @@ absl::StatusOr<std::string> parse_link_path(const fs::path& relative_path,
   std::string volume = relative_path.parent_path();
   REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(volume));
   return volume;
+}
+
+std::string make_metadata_query(std::string_view suffix) {
+  return fmt::format("/domain/metadata/*[namespace-uri()='{}']{}", kMetadataNamespace, suffix);
+}
+
+std::string remove_nodes(const std::string& xml, const std::string& query) {
+  pugi::xml_document document;
+  if (!document.load_string(xml.c_str(), pugi::parse_full | pugi::parse_ws_pcdata)) return "";
+  const pugi::xpath_node_set matches = document.select_nodes(query.c_str());
+  if (matches.empty()) return "";
+  for (const pugi::xpath_node& match : matches) {
+    match.node().empty() ? match.parent().remove_attribute(match.attribute())
+                         : match.parent().remove_child(match.node());
+  }
+  std::ostringstream output;
+  document.save(output, "", pugi::format_raw | pugi::format_no_declaration);
+  return output.str() + "\n";
 }
 
 }  // namespace
@@ -62,21 +81,33 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
       domain.vhost_user_sockets.push_back(link_directory / relative_path);
     }
   }
-  const std::string metadata_query =
-      fmt::format("/domain/metadata/*[namespace-uri()='{}']/*", kMetadataNamespace);
-  for (const pugi::xpath_node& entry : document.select_nodes(metadata_query.c_str())) {
-    domain.attachment_ids[entry.node().attribute("volume").value()] =
-        entry.node().attribute("id").as_ullong();
+  for (const pugi::xpath_node& entry : document.select_nodes(make_metadata_query("/*").c_str())) {
+    const std::string volume = entry.node().attribute("volume").value();
+    domain.attachment_ids[volume] = entry.node().attribute("id").as_ullong();
+    if (const pugi::xml_attribute writer_id = entry.node().attribute("previous_writer_id"))
+      domain.previous_writer_ids[volume] = writer_id.as_ullong();
   }
   return domain;
 }
 
-std::string format_metadata(const AttachmentIds& attachment_ids) {
+std::string format_metadata(const AttachmentIds& attachment_ids,
+                            const AttachmentIds& previous_writer_ids) {
   std::string elements;
   for (const auto& [volume, id] : attachment_ids) {
-    elements += fmt::format("<attachment volume='{}' id='{:#x}'/>", volume, id);
+    elements += fmt::format("<attachment volume='{}' id='{:#x}'", volume, id);
+    if (previous_writer_ids.contains(volume))
+      elements += fmt::format(" previous_writer_id='{:#x}'", previous_writer_ids.at(volume));
+    elements += "/>";
   }
   return "<attachments>" + elements + "</attachments>";
+}
+
+std::string remove_metadata(const std::string& xml) {
+  return remove_nodes(xml, make_metadata_query(""));
+}
+
+std::string remove_previous_writer_ids(const std::string& xml) {
+  return remove_nodes(xml, make_metadata_query("/*/@previous_writer_id"));
 }
 
 }  // namespace remora::cli

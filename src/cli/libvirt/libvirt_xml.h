@@ -25,6 +25,8 @@ struct LibvirtDomain {
   std::set<std::string> volumes;
   std::vector<std::filesystem::path> vhost_user_sockets;
   AttachmentIds attachment_ids;  // From the metadata, which may be absent.
+  // Also from the metadata: each volume's last writer when that attachment became its owner.
+  AttachmentIds previous_writer_ids;
 };
 
 bool is_uuid(const std::string& text);
@@ -34,6 +36,10 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
                                                    const std::filesystem::path& link_directory);
 
 // Returns the element for `virsh metadata`, which adds kMetadataNamespace.
-std::string format_metadata(const AttachmentIds& attachment_ids);
+std::string format_metadata(const AttachmentIds& attachment_ids,
+                            const AttachmentIds& previous_writer_ids);
+// Each takes a domain's XML, and returns the changed XML, or an empty string if there is no change.
+std::string remove_metadata(const std::string& xml);
+std::string remove_previous_writer_ids(const std::string& xml);
 
 }  // namespace remora::cli

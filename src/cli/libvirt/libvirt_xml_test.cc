@@ -72,5 +72,26 @@ TEST(LibvirtXmlTest, RejectsAUuidThatIsUnsafeAsAFileName) {
   }
 }
 
+// L37
+TEST(LibvirtXmlTest, RemovalsOfMetadataChangeNothingElse) {
+  const auto make_xml = [](const std::string& metadata) {
+    return fmt::format(
+        "<domain>\n <uuid>{}</uuid><title> </title><!-- note --><description>a &lt; é</description>"
+        R"(<metadata><a:b xmlns:a="urn:a"><![CDATA[<]]></a:b>{}</metadata></domain>)"
+        "\n",
+        kUuid, metadata);
+  };
+  const auto make_metadata = [](const std::string& attribute) {
+    return fmt::format(R"(<r:attachments xmlns:r="{}"><r:attachment volume="db" id="0x3"{}/>)"
+                       "</r:attachments>",
+                       kMetadataNamespace, attribute);
+  };
+  const std::string xml = make_xml(make_metadata(" previous_writer_id='0x10'"));
+  EXPECT_EQ(parse_libvirt_domain(xml, "/run/links")->previous_writer_ids.at("db"), 16);
+  EXPECT_EQ(remove_previous_writer_ids(xml), make_xml(make_metadata("")));
+  EXPECT_EQ(remove_metadata(xml), make_xml(""));
+  EXPECT_EQ(remove_metadata(make_xml("")), "");
+}
+
 }  // namespace
 }  // namespace remora::cli

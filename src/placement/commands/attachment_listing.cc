@@ -19,6 +19,8 @@ struct Query {
 void describe_attachments(Context context, const proto::VolumeRecord& record,
                           ResultCallback<proto::VolumeAttachments> done) {
   const auto result = std::make_shared<proto::VolumeAttachments>();
+  result->set_last_writer_id(record.last_writer_id());
+  result->set_has_running_takeover(record.opened_epoch() < record.epoch());
   if (!has_guest(record)) return done(*result);
   std::vector<Query> queries{{&record.attachment(), result->mutable_owner()}};
   // The successor of an abort is the source, which the predecessor names too.

@@ -68,6 +68,19 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
   return absl::OkStatus();
 }
 
+// Call it before close_epoch(). `last_write` is the last sequence that is not a release.
+void record_last_writer(proto::VolumeRecord& record, const proto::Attachment& writer,
+                        Sequence last_write) {
+  if (last_write > Sequence(record.last_end())) record.set_last_writer_id(writer.id());
+}
+
+// A claim replaces the record's attachment, so the source is known only from the successor.
+const proto::Attachment& get_takeover_writer(const proto::VolumeRecord& record,
+                                             bool is_after_release) {
+  if (record.is_forced() || !record.has_successor()) return record.attachment();
+  return is_after_release ? record.successor().attachment() : record.successor().source();
+}
+
 void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {
   record.set_last_end(end.value());
   if (is_epoch_closed(record, epoch)) return;
@@ -118,6 +131,9 @@ absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& a
 }
 
 void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& release) {
+  const bool has_release = release.epoch != Epoch();
+  record_last_writer(record, get_takeover_writer(record, has_release && end > release.sequence),
+                     has_release && end == release.sequence ? end - 1 : end);
   close_epoch(record, record.opened_epoch(), end);
   close_epoch(record, record.successor().reserved_epoch(), end);
   record.set_needs_repair(false);
@@ -172,6 +188,7 @@ bool lacks_successor(const proto::VolumeRecord& record, const proto::Successor& 
 }
 
 void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {
+  record_last_writer(record, record.attachment(), release_sequence - 1);
   close_epoch(record, record.epoch(), release_sequence);
   record.set_epoch(record.successor().reserved_epoch());
   record.set_opened_epoch(record.epoch());
@@ -180,6 +197,7 @@ void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {
 }
 
 void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool needs_repair) {
+  record_last_writer(record, record.attachment(), release_sequence - 1);
   close_epoch(record, record.epoch(), release_sequence);
   clear_attachment(record, needs_repair);
   record.clear_successor();

@@ -50,6 +50,33 @@ TEST_F(RecordChangesTest, HandoverToAnAttachmentWithoutAVmKeepsTheLastOne) {
   EXPECT_EQ(record.last_vm().uuid(), "uuid");
 }
 
+// L37
+TEST_F(RecordChangesTest, ReleaseWithoutAWriteKeepsTheLastWriter) {
+  record_handover(record, release.sequence);
+  proto::VolumeRecord written_record = record;
+  record_detach(record, release.sequence + 1, /*needs_repair=*/false);
+  EXPECT_EQ(record.last_writer_id(), 1);
+  record_detach(written_record, release.sequence + 2, /*needs_repair=*/false);
+  EXPECT_EQ(written_record.last_writer_id(), 2);
+}
+
+// L37
+TEST_F(RecordChangesTest, TakeoverRecordsTheLastWriter) {
+  const auto get_writer_id = [&](uint64_t claimant_id, ClaimKind kind, Sequence end,
+                                 const Release& found_release) {
+    proto::VolumeRecord changed = record;
+    EXPECT_TRUE(claim_epoch(changed, make_attachment(claimant_id), kind).ok());
+    record_takeover(changed, end, found_release);
+    return changed.last_writer_id();
+  };
+  EXPECT_EQ(get_writer_id(2, ClaimKind::kRecovery, Sequence(8), {}), 1);
+  EXPECT_EQ(get_writer_id(2, ClaimKind::kRecovery, release.sequence, release), 1);
+  EXPECT_EQ(get_writer_id(1, ClaimKind::kRecovery, release.sequence + 1, release), 2);
+  EXPECT_EQ(get_writer_id(3, ClaimKind::kForcedAttach, Sequence(8), {}), 3);
+  record.set_last_end(8);
+  EXPECT_EQ(get_writer_id(3, ClaimKind::kForcedAttach, release.sequence, release), 0);
+}
+
 TEST_F(RecordChangesTest, ReleasedLeaseCountsOnlyUntilTheNextClaim) {
   EXPECT_TRUE(can_epoch_hold_lease(record));
   record.set_leaseless_epoch(4);
