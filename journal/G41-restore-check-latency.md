@@ -9,7 +9,8 @@ waited for the running check and then for a second one: about four round trips f
 
 **Fix.** The two calls are concurrent, and a late reply starts its check at once. The validity is unchanged.
 
-**Cost.** Above a round trip of 250 ms, a transaction still takes two round trips, against one in 0.4.0. Commands
+**Cost.** Above a round trip of 250 ms, a transaction still takes two round trips, against one in 0.4.0, and a write
+after 250 ms without a request takes three. Commands
 therefore still expire at a lower latency than in 0.4.0.
 
 **Test.** `ChecksALateReplyForARestoreInOneRoundTrip`.

@@ -10,6 +10,7 @@
 #include "base/status_macros.h"
 #include "etcd/conversions.h"
 #include "etcd/etcd_client.h"
+#include "etcd/restore_detector.h"
 #include "etcd_api/rpc.grpc.pb.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
@@ -76,6 +77,12 @@ class AccessEditor {
   void grant_prefix(const std::string& role, authpb::Permission::Type type,
                     const std::string& prefix) {
     grant_range(role, type, prefix, get_prefix_end(prefix));
+  }
+
+  // Each later call extends the Raft log, which could hide a restore from the daemons.
+  void freeze_if_restored() {
+    RestoreDetector detector(reactor_, client_, /*writes_baseline=*/false);
+    run_with_retries([&](StatusCallback done) { detector.check_write(std::move(done)); });
   }
 
   void enable_authentication() { call(&AuthStub::PrepareAsyncAuthEnable, {}); }
@@ -171,11 +178,24 @@ class AccessEditor {
   template <class Stub, class Request, class Response>
   Response call(UnaryMethod<Stub, Request, Response> method, const Request& request) {
     Response response;
+    run_with_retries([&](StatusCallback done) {
+      client_.call(method, request,
+                   [&, done = std::move(done)](const absl::StatusOr<Response>& result) mutable {
+                     if (result.ok()) response = *result;
+                     done(result.status());
+                   });
+    });
+    // An attempt that timed out may have added the name. etcd has no status code for this case.
+    if (absl::EndsWith(status_.message(), "name already exists")) status_ = absl::OkStatus();
+    return response;
+  }
+
+  template <class Function>
+  void run_with_retries(Function start_attempt) {
     const Instant deadline = reactor_.get_time() + kRetryTimeout;
     while (status_.ok()) {
-      client_.call(method, request, [&](absl::StatusOr<Response> result) {
-        status_ = result.status();
-        if (result.ok()) response = *std::move(result);
+      start_attempt([this](const absl::Status& status) {
+        status_ = status;
         reactor_.stop();
       });
       reactor_.run();
@@ -183,9 +203,6 @@ class AccessEditor {
       status_ = absl::OkStatus();
       std::this_thread::sleep_for(kRetryDelay);
     }
-    // An attempt that timed out may have added the name. etcd has no status code for this case.
-    if (absl::EndsWith(status_.message(), "name already exists")) status_ = absl::OkStatus();
-    return response;
   }
 
   Reactor& reactor_;
@@ -222,6 +239,7 @@ absl::Status edit_access(const std::vector<std::string>& endpoints, const TlsFil
   }
   REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
   AccessEditor editor(*reactor, endpoints, administrator);
+  editor.freeze_if_restored();
   edit(editor, identity.name);
   return editor.get_status();
 }

@@ -7,6 +7,7 @@
 #include "etcd/etcd_watch.h"
 #include "etcd/restore_detector.h"
 #include "etcd_api/rpc.grpc.pb.h"
+#include "metadata/read_transaction.h"
 
 namespace remora {
 namespace {
@@ -106,11 +107,13 @@ class EtcdStore final : public KeyValueStore {
   }
 
   void execute(Transaction transaction, ResultCallback<TransactionResult> done) override {
-    if (restore_detector_) done = add_restore_check(std::move(done));
-    client_->call(
-        &api::KV::Stub::PrepareAsyncTxn, convert_transaction(transaction),
-        adapt_callback(lifetime_, std::move(done),
-                       std::bind_front(convert_transaction_response, transaction.conditions)));
+    if (!restore_detector_ || metadata::is_read_only(transaction)) {
+      return send_transaction(transaction, std::move(done));
+    }
+    restore_detector_->check_write([this, transaction = std::move(transaction),
+                                    done = std::move(done)](const absl::Status& status) mutable {
+      status.ok() ? send_transaction(transaction, std::move(done)) : done(convert_error(status));
+    });
   }
 
   std::unique_ptr<Watch> watch(const std::string& prefix,
@@ -145,6 +148,14 @@ class EtcdStore final : public KeyValueStore {
   }
 
  private:
+  void send_transaction(const Transaction& transaction, ResultCallback<TransactionResult> done) {
+    if (restore_detector_) done = add_restore_check(std::move(done));
+    client_->call(
+        &api::KV::Stub::PrepareAsyncTxn, convert_transaction(transaction),
+        adapt_callback(lifetime_, std::move(done),
+                       std::bind_front(convert_transaction_response, transaction.conditions)));
+  }
+
   ResultCallback<TransactionResult> add_restore_check(ResultCallback<TransactionResult> done) {
     restore_detector_->start_check_if_due();
     return [this, done = std::move(done)](absl::StatusOr<TransactionResult> result) mutable {

@@ -4,6 +4,7 @@
 
 #include "etcd/conversions.h"
 #include "etcd_api/rpc.grpc.pb.h"
+#include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 
 namespace remora {
@@ -13,13 +14,65 @@ namespace api = etcdserverpb;
 
 // Stopping etcd, restoring it and electing a leader takes longer.
 constexpr Duration kCheckValidity = 250ms;
+// Only a pause of this process makes a check take longer, and its result is then outdated.
+constexpr Duration kMaxCheckDuration = EtcdClient::kConnectTimeout + EtcdClient::kCallTimeout;
 
-// etcd reads the revision of a status before its index. A member may lag behind the key.
-bool is_log_shorter(const KeyValue& baseline, const api::StatusResponse& status) {
+struct CheckedKeys {
+  KeyValue baseline{.key = metadata::kRaftIndexKey};
+  KeyValue generation{.key = metadata::kGenerationKey};
+  Revision first_host_revision = 0;  // Read only without a baseline.
+};
+
+api::TxnRequest make_conditional_request(const std::string& key, Revision revision) {
+  api::TxnRequest request;
+  api::Compare& compare = *request.add_compare();
+  compare.set_key(key);
+  compare.set_target(api::Compare::MOD);
+  compare.set_mod_revision(revision);
+  return request;
+}
+
+api::TxnRequest make_keys_request() {
+  api::TxnRequest request = make_conditional_request(metadata::kRaftIndexKey, 0);
+  request.add_failure()->mutable_request_range()->set_key(metadata::kGenerationKey);
+  request.add_failure()->mutable_request_range()->set_key(metadata::kRaftIndexKey);
+  request.add_success()->mutable_request_range()->set_key(metadata::kGenerationKey);
+  api::RangeRequest& first_host = *request.add_success()->mutable_request_range();
+  first_host.set_key(metadata::kHostPrefix);
+  first_host.set_range_end(get_prefix_end(metadata::kHostPrefix));
+  first_host.set_sort_target(api::RangeRequest::CREATE);
+  first_host.set_sort_order(api::RangeRequest::ASCEND);
+  first_host.set_limit(1);
+  return request;
+}
+
+CheckedKeys convert_keys_response(const api::TxnResponse& response) {
+  CheckedKeys keys;
+  for (const api::ResponseOp& operation : response.responses()) {
+    for (const auto& entry : operation.response_range().kvs()) {
+      if (entry.key() == keys.baseline.key) {
+        keys.baseline = convert_key_value(entry);
+      } else if (entry.key() == keys.generation.key) {
+        keys.generation = convert_key_value(entry);
+      } else {
+        keys.first_host_revision = entry.create_revision();
+      }
+    }
+  }
+  return keys;
+}
+
+// etcd reads the revision of a status before its index. A member may lag behind the keys.
+bool is_log_shorter(const CheckedKeys& keys, const api::StatusResponse& status) {
   uint64_t raft_index = 0;
-  const Revision revision_count = status.header().revision() - baseline.revision;
-  return absl::SimpleAtoi(baseline.value, &raft_index) && revision_count >= 0 &&
-         status.raftindex() < raft_index + revision_count;
+  Revision revision = keys.baseline.revision;
+  if (revision == 0) {
+    revision = std::max(keys.generation.revision, keys.first_host_revision);
+  } else if (!absl::SimpleAtoi(keys.baseline.value, &raft_index)) {
+    return false;
+  }
+  const Revision revision_count = status.header().revision() - revision;
+  return revision != 0 && revision_count >= 0 && status.raftindex() < raft_index + revision_count;
 }
 
 }  // namespace
@@ -27,7 +80,7 @@ bool is_log_shorter(const KeyValue& baseline, const api::StatusResponse& status)
 struct RestoreDetector::Check {
   Instant start_time;
   int pending_call_count = 2;
-  absl::StatusOr<api::RangeResponse> range;
+  absl::StatusOr<api::TxnResponse> keys;
   absl::StatusOr<api::StatusResponse> status;
 };
 
@@ -38,11 +91,9 @@ void RestoreDetector::start_check_if_due() {
   pending_expiry_time_ = now + kCheckValidity;
   const auto check = std::make_shared<Check>();
   check->start_time = now;
-  api::RangeRequest request;
-  request.set_key(metadata::kRaftIndexKey);
-  client_.call(&api::KV::Stub::PrepareAsyncRange, std::move(request),
-               lifetime_.guard([this, check](const absl::StatusOr<api::RangeResponse>& range) {
-                 check->range = range;
+  client_.call(&api::KV::Stub::PrepareAsyncTxn, make_keys_request(),
+               lifetime_.guard([this, check](const absl::StatusOr<api::TxnResponse>& keys) {
+                 check->keys = keys;
                  if (--check->pending_call_count == 0) evaluate_check(*check);
                }));
   client_.call(&api::Maintenance::Stub::PrepareAsyncStatus, api::StatusRequest(),
@@ -50,6 +101,12 @@ void RestoreDetector::start_check_if_due() {
                  check->status = status;
                  if (--check->pending_call_count == 0) evaluate_check(*check);
                }));
+}
+
+void RestoreDetector::check_write(StatusCallback done) {
+  if (loop_.get_time() < write_expiry_time_) return done(absl::OkStatus());
+  write_waiters_.push_back(std::move(done));
+  start_check_if_due();
 }
 
 void RestoreDetector::check_reply(ResultCallback<bool> done) {
@@ -60,28 +117,41 @@ void RestoreDetector::check_reply(ResultCallback<bool> done) {
 }
 
 void RestoreDetector::evaluate_check(const Check& check) {
-  if (!check.range.ok()) return finish_check(check.start_time, check.range.status());
+  if (!check.keys.ok()) return finish_check(check.start_time, check.keys.status());
   if (is_transient_etcd_error(check.status.status())) {
     return finish_check(check.start_time, check.status.status());
   }
-  const KeyValue baseline =
-      check.range->kvs().empty() ? KeyValue() : convert_key_value(check.range->kvs(0));
-  if (check.status.ok() && baseline.revision == 0) write_baseline(check.status->raftindex());
-  finish_check(check.start_time, check.status.ok() && is_log_shorter(baseline, *check.status));
+  if (!check.status.ok()) return finish_check(check.start_time, false);
+  const CheckedKeys keys = convert_keys_response(*check.keys);
+  if (!is_log_shorter(keys, *check.status)) {
+    if (writes_baseline_ && keys.baseline.revision == 0) {
+      // If this fails, the next check repeats it.
+      swap_value(keys.baseline, std::to_string(check.status->raftindex()),
+                 [](const absl::Status& /*status*/) {});
+    }
+    return finish_check(check.start_time, false);
+  }
+  proto::Generation generation = metadata::decode_generation(keys.generation).record;
+  if (generation.is_frozen()) return finish_check(check.start_time, true);
+  generation.set_is_frozen(true);
+  generation.set_cause("a client found that etcd was restored from a snapshot");
+  swap_value(keys.generation, metadata::encode_value(generation),
+             [this, start_time = check.start_time](const absl::Status& status) {
+               status.ok() ? finish_check(start_time, true) : finish_check(start_time, status);
+             });
 }
 
-// If this fails, the next check repeats it.
-void RestoreDetector::write_baseline(uint64_t raft_index) {
-  api::TxnRequest request;
-  api::Compare& is_absent = *request.add_compare();
-  is_absent.set_key(metadata::kRaftIndexKey);
-  is_absent.set_target(api::Compare::MOD);
-  is_absent.set_mod_revision(0);
+// Also succeeds if the key has changed.
+void RestoreDetector::swap_value(const KeyValue& expected, const std::string& value,
+                                 StatusCallback done) {
+  api::TxnRequest request = make_conditional_request(expected.key, expected.revision);
   api::PutRequest& put = *request.add_success()->mutable_request_put();
-  put.set_key(metadata::kRaftIndexKey);
-  put.set_value(std::to_string(raft_index));
+  put.set_key(expected.key);
+  put.set_value(value);
   client_.call(&api::KV::Stub::PrepareAsyncTxn, std::move(request),
-               [](const absl::StatusOr<api::TxnResponse>& /*response*/) {});
+               lifetime_.guard([done = std::move(done)](const auto& response) mutable {
+                 done(response.status());
+               }));
 }
 
 // A failure or a restore applies only to earlier replies: a later one may follow the recovery.
@@ -94,7 +164,16 @@ void RestoreDetector::finish_check(Instant start_time, const absl::StatusOr<bool
     callbacks.push_back(std::move(waiters_.front().done));
     waiters_.pop_front();
   }
-  if (!waiters_.empty()) start_check_if_due();
+  if (!result.ok() || loop_.get_time() <= start_time + kMaxCheckDuration) {
+    if (result.ok()) write_expiry_time_ = loop_.get_time() + kCheckValidity;
+    for (StatusCallback& done : std::exchange(write_waiters_, {})) {
+      callbacks.emplace_back(
+          [done = std::move(done)](const absl::StatusOr<bool>& is_restored) mutable {
+            done(is_restored.status());
+          });
+    }
+  }
+  if (!waiters_.empty() || !write_waiters_.empty()) start_check_if_due();
   // A callback may destroy this object, which drops the remaining callbacks.
   auto run_callback = lifetime_.guard([&result](ResultCallback<bool>& done) { done(result); });
   for (ResultCallback<bool>& done : callbacks) run_callback(done);

@@ -7,17 +7,22 @@
 
 namespace remora {
 
-// Finds out whether etcd was restored from a snapshot, which keys and revisions cannot show to a
-// client that knows nothing newer.
+// Freezes the metadata of an etcd that was restored from a snapshot, which keys and revisions
+// cannot show to a client that knows nothing newer.
 //
 // Each revision takes an entry of etcd's Raft log, and a restore keeps the revision but starts a
-// new log. metadata::kRaftIndexKey holds a log index from before its own revision, so after a
-// restore the log has grown less than the revision since that key. The detector creates the key if
-// it is absent. It finds nothing if etcd denies the Status call.
+// new log. The baseline, metadata::kRaftIndexKey, holds a log index from before its own revision,
+// so after a restore the log has grown less than the revision since that key. Without the key, the
+// baseline is index zero at the last recovery or the first host's registration. The detector finds
+// nothing if etcd denies the Status call.
 class RestoreDetector {
  public:
-  RestoreDetector(EventLoop& loop, EtcdClient& client) : loop_(loop), client_(client) {}
+  RestoreDetector(EventLoop& loop, EtcdClient& client, bool writes_baseline = true)
+      : loop_(loop), client_(client), writes_baseline_(writes_baseline) {}
 
+  // Call before a write is sent. `done` may run at once. After a restore, it succeeds only once the
+  // generation key has changed.
+  void check_write(StatusCallback done);
   // Call when a request is sent, so that the check overlaps it.
   void start_check_if_due();
   // Call when a reply has arrived. `done` may run at once, and receives true after a restore.
@@ -31,14 +36,17 @@ class RestoreDetector {
   };
 
   void evaluate_check(const Check& check);
-  void write_baseline(uint64_t raft_index);
+  void swap_value(const KeyValue& expected, const std::string& value, StatusCallback done);
   void finish_check(Instant start_time, const absl::StatusOr<bool>& result);
 
   EventLoop& loop_;
   EtcdClient& client_;
+  const bool writes_baseline_;
   Instant pending_expiry_time_ = Instant::min();  // Of the newest check, while it runs.
   Instant expiry_time_ = Instant::min();          // Of the last check that found no restore.
+  Instant write_expiry_time_ = Instant::min();    // Counts from the end of the last check.
   std::deque<Waiter> waiters_;
+  std::vector<StatusCallback> write_waiters_;
   Lifetime lifetime_;
 };
 

@@ -34,6 +34,18 @@ def restore_etcd_snapshot(cluster, path):
     cluster.restart("etcd")
 
 
+def copy_etcd_directory(cluster, path):
+    cluster.kill("etcd")
+    shutil.copytree(cluster.get_data_directory("etcd") / "member", path)
+    cluster.restart("etcd")
+
+
+def restore_etcd_directory(cluster, path):
+    erase_etcd(cluster)
+    shutil.copytree(path, cluster.get_data_directory("etcd") / "member")
+    cluster.restart("etcd")
+
+
 def wait_until_frozen(cluster, process="placement"):
     wait_until(lambda: "the metadata is frozen" in cluster.read_log(process),
                description="the freeze")
@@ -220,24 +232,25 @@ def roll_back_forced_attach(guest, new_hosts, save_etcd, restore_etcd):
 
 
 def test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced(cluster, tmp_path):
-    def copy_directory():
-        cluster.kill("etcd")
-        shutil.copytree(cluster.get_data_directory("etcd") / "member", tmp_path / "member")
-        cluster.restart("etcd")
-
-    def restore_directory():
-        erase_etcd(cluster)
-        shutil.copytree(tmp_path / "member", cluster.get_data_directory("etcd") / "member")
-        cluster.restart("etcd")
-
     guest = create_filled_guest(cluster, 4 * MIB)
-    roll_back_forced_attach(guest, guest.volume.get_remote_hosts(), copy_directory,
-                            restore_directory)
+    roll_back_forced_attach(guest, guest.volume.get_remote_hosts(),
+                            lambda: copy_etcd_directory(cluster, tmp_path / "member"),
+                            lambda: restore_etcd_directory(cluster, tmp_path / "member"))
     cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0)
     wait_until(lambda: "the metadata is frozen" in cluster.read_log("host0")
                or is_command_complete(guest.handle, cookie), description="a freeze or the read")
     with expect_bug("L19"):
         assert "the metadata is frozen" in cluster.read_log("host0")
+
+
+def test_owner_serves_after_a_restart_of_etcd_with_two_members_lost(cluster):
+    """To the running hosts, this is identical to the previous test (L19)."""
+    guest = create_filled_guest(cluster, 4 * MIB)
+    guest.volume.wait_until_converged()
+    cluster.kill("etcd", *guest.volume.get_remote_hosts())
+    cluster.restart("etcd")
+    guest.write()
+    guest.check_content()
 
 
 def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_path):
@@ -266,12 +279,12 @@ def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_pa
 @pytest.mark.cluster(nodes=3)
 def test_backup_of_an_older_etcd_does_not_replace_a_newer_one(cluster, tmp_path):
     backup = tmp_path / "backup"
-    save_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    copy_etcd_directory(cluster, tmp_path / "member")
     Volume(cluster, "db", MIB)
     cluster.run(f"metadata backup {backup}")
     content = backup.read_bytes()
     cluster.kill("placement", *cluster.get_host_names())
-    restore_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    restore_etcd_directory(cluster, tmp_path / "member")
     with pytest.raises(CommandError, match="is newer than etcd's records"):
         cluster.run(f"metadata backup {backup} --overwrite")
     assert backup.read_bytes() == content
@@ -290,3 +303,25 @@ def test_device_that_cannot_be_sealed_fails_the_recovery_before_the_seal(cluster
             cluster.run("metadata recover")
         assert "sealing" not in str(failure.value)
         guest.write()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_restored_snapshot_without_a_raft_index_is_frozen(cluster, tmp_path):
+    """L19: release 0.4.0 does not write that key. The placement service knows nothing newer."""
+    guest = create_filled_guest(cluster, MIB)
+    hosts = cluster.get_host_names()
+    cluster.kill("placement", *hosts)
+    run_dev_etcdctl(cluster, "administrator",
+                    "del /remora/v1/orders/.raft-index").check_returncode()
+    save_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    restore_etcd_snapshot(cluster, tmp_path / "etcd.db")
+    cluster.restart("placement")
+    wait_until_frozen(cluster)
+    with ThreadPoolExecutor() as executor:
+        restarts = executor.map(cluster.restart, hosts)
+        for host in hosts:
+            wait_until_frozen(cluster, host)
+        cluster.run("metadata recover")
+        list(restarts)
+    guest.connect(guest.uri)
+    guest.check_content()
