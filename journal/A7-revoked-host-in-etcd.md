@@ -12,6 +12,10 @@
   revocation while a member is down.
 - **Test:** `test_revocation_fails_until_every_etcd_member_refuses_the_certificate`, and two in
   `test_external_etcd.py`.
-- **Open:** No remora process runs on etcd's machines, so the CRL is still installed by hand. A member that
-  has it but was not restarted keeps its open connections, and the command succeeds
-  (`test_completed_revocation_has_closed_the_open_connections_to_etcd`).
+- **Second fix:** A member that had the CRL, but was not restarted, kept its open connections while the command
+  succeeded. `cluster install` now writes each CRL to a new file and names that in `etcd.env`, so a refusal proves a
+  restart (`test_completed_revocation_has_closed_the_open_connections_to_etcd`). The member's start time would not
+  show whether the restart followed the installation. An earlier export also undid a revocation silently, and is now
+  refused (`test_earlier_export_does_not_undo_a_revocation_in_etcd`).
+- **Open:** The operator of an existing etcd can overwrite the CRL in use and omit the restart, which no client can
+  detect (`test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restart`).

@@ -7,5 +7,11 @@
   it into their target, and every command's TLS network loads it.
 - **Cost:** One file read for each command that uses TLS.
 - **Test:** `test_commands_refuse_a_revoked_server_certificate`.
-- **Open:** A client that was not updated still accepts the server
-  (`test_client_without_an_update_refuses_a_revoked_server_certificate`). No client checks etcd's certificate.
+- **Second fix:** Nothing checked etcd's own certificate. Daemons and commands now read that file in each handshake with
+  etcd, and `revoke --superseded` is refused while a member presents the superseded certificate
+  (`test_revoked_certificate_of_etcd_is_refused`).
+- **Open:** A client or machine that was not updated still accepts the server
+  (`test_client_without_an_update_refuses_a_revoked_server_certificate`). No fix exists with an offline authority: a
+  server that holds the key can send exactly what it sent before the revocation, and the client hears from nobody else.
+  Only short-lived signatures would expire, and they need an online signer. A daemon that stops when its own key is
+  revoked would pass the test, but not protect against a leaked key.

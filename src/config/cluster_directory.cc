@@ -12,16 +12,8 @@
 #include "tls/revocation_list.h"
 
 namespace remora {
-namespace {
 
 namespace fs = std::filesystem;
-
-absl::Status copy_file(const std::string& source_path, const std::string& path, mode_t mode) {
-  REMORA_ASSIGN_OR_RETURN(const std::string content, read_file(source_path));
-  return replace_file(path, content, mode);
-}
-
-}  // namespace
 
 TlsFiles ClusterDirectory::get_tls_files(const std::string& name) const {
   const fs::path directory = get_certificate_directory();
@@ -98,10 +90,6 @@ absl::Status ClusterDirectory::copy_credentials(const ClusterDirectory& source,
                                                 std::optional<uid_t> key_owner) const {
   const TlsFiles original = source.get_tls_files(name);
   const TlsFiles copy = get_tls_files(name);
-  if (name == kEtcdName) {
-    REMORA_RETURN_IF_ERROR(
-        copy_file(source.get_crl_path().string(), get_crl_path().string(), kCertificateMode));
-  }
   REMORA_RETURN_IF_ERROR(copy_file(original.ca_path, copy.ca_path, kCertificateMode));
   REMORA_ASSIGN_OR_RETURN(const auto revoked_key_ids, read_revoked_keys(original.ca_path));
   REMORA_RETURN_IF_ERROR(add_revoked_keys(copy.ca_path, revoked_key_ids));

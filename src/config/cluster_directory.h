@@ -56,8 +56,8 @@ class ClusterDirectory {
   absl::Status archive_certificate(const std::string& name,
                                    const std::filesystem::path& archive_directory) const;
 
-  // Copies one certificate, its key and the authority's certificate, and for etcd the CRL. Replaces
-  // existing files. The key belongs to `key_owner`, if given, from the moment that it appears.
+  // Copies one certificate, its key and the authority's certificate. Replaces existing files.
+  // The key belongs to `key_owner`, if given, from the moment that it appears.
   absl::Status copy_credentials(const ClusterDirectory& source, const std::string& name,
                                 std::optional<uid_t> key_owner = {}) const;
   // If `config` has an external etcd, copies its authority's file and makes `config` use the copy.

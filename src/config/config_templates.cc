@@ -119,17 +119,12 @@ ETCD_AUTO_COMPACTION_RETENTION=5m
 ETCD_ENABLE_GRPC_GATEWAY=false
 ETCD_LOGGER=zap
 ETCD_LOG_LEVEL=warn
-{crl_settings})",
+)",
       fmt::arg("address", address), fmt::arg("data_directory", data_directory.string()),
       fmt::arg("peer_url", get_peer_url(address)), fmt::arg("members", absl::StrJoin(members, ",")),
       fmt::arg("cluster_name", cluster_name), fmt::arg("name", kEtcdName),
       fmt::arg("authority", tls.ca_path), fmt::arg("certificate", tls.certificate_path),
-      fmt::arg("key", tls.key_path), fmt::arg("crl_settings", format_etcd_crl_settings(directory)));
-}
-
-std::string format_etcd_crl_settings(const ClusterDirectory& directory) {
-  return fmt::format("ETCD_CLIENT_CRL_FILE='{0}'\nETCD_PEER_CRL_FILE='{0}'\n",
-                     directory.get_crl_path().string());
+      fmt::arg("key", tls.key_path));
 }
 
 }  // namespace remora

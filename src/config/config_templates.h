@@ -41,12 +41,10 @@ ConfigWriter make_cluster_config(const ClusterDirectory& directory, const Cluste
 std::string get_etcd_peer_address(const std::string& client_address);
 
 // The environment of the etcd member that serves clients on `address`, and its peers on the next
-// port. Both systemd and a shell can read it.
+// port, without the CRL. Both systemd and a shell can read it.
 absl::StatusOr<std::string> format_etcd_environment(const ClusterDirectory& directory,
                                                     const ClusterConfig& cluster,
                                                     const std::string& address,
                                                     const std::filesystem::path& data_directory);
-// The last lines of that environment.
-std::string format_etcd_crl_settings(const ClusterDirectory& directory);
 
 }  // namespace remora

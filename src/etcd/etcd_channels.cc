@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "os/system_error.h"
+#include "tls/revocation_list.h"
 
 namespace remora {
 namespace {
@@ -24,6 +25,31 @@ absl::Status check_file(const std::string& path) {
   return absl::OkStatus();
 }
 
+// Adds the revoked keys to gRPC's default check, which is that of the host name.
+class RevocationVerifier final : public grpc::experimental::ExternalCertificateVerifier {
+ public:
+  using Request = grpc::experimental::TlsCustomVerificationCheckRequest;
+
+  explicit RevocationVerifier(std::string ca_path) : ca_path_(std::move(ca_path)) {}
+
+  // True means that `result` is set, and that `on_result` is not called.
+  bool Verify(Request* request, std::function<void(grpc::Status)> on_result,
+              grpc::Status* result) override {
+    const grpc::string_ref certificate = request->peer_cert();
+    const absl::Status status =
+        check_certificate_is_not_revoked(ca_path_, {certificate.data(), certificate.size()});
+    if (status.ok()) return host_name_verifier_.Verify(request, std::move(on_result), result);
+    *result = {grpc::StatusCode::UNAUTHENTICATED, std::string(status.message())};
+    return true;
+  }
+
+  void Cancel(Request* request) override { host_name_verifier_.Cancel(request); }
+
+ private:
+  const std::string ca_path_;
+  grpc::experimental::HostNameCertificateVerifier host_name_verifier_;
+};
+
 // New connections use the files' current content, so a renewal needs no restart.
 std::shared_ptr<grpc::ChannelCredentials> make_credentials(const TlsFiles& files) {
   constexpr unsigned kReloadIntervalSeconds = 2;
@@ -31,6 +57,7 @@ std::shared_ptr<grpc::ChannelCredentials> make_credentials(const TlsFiles& files
   options.set_certificate_provider(
       std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
           files.key_path, files.certificate_path, files.ca_path, kReloadIntervalSeconds));
+  options.set_certificate_verifier(RevocationVerifier::Create<RevocationVerifier>(files.ca_path));
   options.watch_root_certs();
   options.watch_identity_key_cert_pairs();
   return grpc::experimental::TlsCredentials(options);

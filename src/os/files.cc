@@ -68,6 +68,11 @@ absl::Status replace_file(const std::filesystem::path& path, const std::string& 
   return rename_durably(temporary_path, path);
 }
 
+absl::Status copy_file(const std::string& source_path, const std::string& path, mode_t mode) {
+  REMORA_ASSIGN_OR_RETURN(const std::string content, read_file(source_path));
+  return replace_file(path, content, mode);
+}
+
 absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path) {
   REMORA_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
   if (flock(file.get(), LOCK_EX) != 0) {

@@ -31,6 +31,7 @@ absl::Status create_file(const std::filesystem::path& path, const std::string& c
 // The same, but atomically replaces an existing file, and sets `mode` whatever the umask.
 absl::Status replace_file(const std::filesystem::path& path, const std::string& content,
                           mode_t mode);
+absl::Status copy_file(const std::string& source_path, const std::string& path, mode_t mode);
 
 // Waits for an exclusive flock() on an existing file or directory. The descriptor holds it.
 absl::StatusOr<FileDescriptor> lock_file(const std::filesystem::path& path);

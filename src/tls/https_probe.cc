@@ -33,9 +33,9 @@ absl::StatusOr<bool> complete_operation(BIO* bio, const std::string& endpoint,
   return true;
 }
 
-}  // namespace
-
-absl::StatusOr<bool> is_client_accepted(const std::string& endpoint, const TlsFiles& files) {
+// Returns whether the server has answered. Sets `server_key_id` after the handshake.
+absl::StatusOr<bool> probe_server(const std::string& endpoint, const TlsFiles& files,
+                                  std::string& server_key_id) {
   REMORA_ASSIGN_OR_RETURN(TlsContext context, TlsContext::load(files));
   // OpenSSL's socket writes raise SIGPIPE.
   const absl::Cleanup restore_state = [handler = std::signal(SIGPIPE, SIG_IGN)] {
@@ -62,10 +62,26 @@ absl::StatusOr<bool> is_client_accepted(const std::string& endpoint, const TlsFi
   REMORA_ASSIGN_OR_RETURN(const bool is_sent,
                           complete_operation(tls.get(), endpoint, send_request));
   if (!is_sent) return false;
+  server_key_id = get_key_id(SSL_get0_peer_certificate(connection.get()));
   // In TLS 1.3, the client's handshake ends before the server has checked its certificate.
   char first_byte = 0;
   return complete_operation(tls.get(), endpoint,
                             [&] { return BIO_read(tls.get(), &first_byte, 1); });
+}
+
+}  // namespace
+
+absl::StatusOr<bool> is_client_accepted(const std::string& endpoint, const TlsFiles& files) {
+  std::string server_key_id;
+  return probe_server(endpoint, files, server_key_id);
+}
+
+absl::StatusOr<std::string> fetch_server_key_id(const std::string& endpoint,
+                                                const TlsFiles& files) {
+  std::string server_key_id;
+  REMORA_RETURN_IF_ERROR(probe_server(endpoint, files, server_key_id).status());
+  if (server_key_id.empty()) return absl::UnavailableError(endpoint + " fails the TLS handshake");
+  return server_key_id;
 }
 
 }  // namespace remora

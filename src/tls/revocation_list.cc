@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <openssl/pem.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -9,12 +10,17 @@
 #include "base/status_macros.h"
 #include "os/files.h"
 #include "tls/certificates.h"
+#include "tls/openssl.h"
 
 namespace remora {
 namespace {
 
 std::filesystem::path get_revoked_keys_path(const std::string& ca_path) {
   return std::filesystem::path(ca_path).replace_filename("revoked-keys");
+}
+
+absl::Status make_revocation_error() {
+  return absl::PermissionDeniedError("the peer's certificate is revoked");
 }
 
 }  // namespace
@@ -35,9 +41,7 @@ bool RevocationList::is_revoked(const std::string& key_id) const {
 absl::StatusOr<RevocationList::Registration> RevocationList::register_socket(
     const std::string& key_id, int socket) {
   const std::scoped_lock lock(mutex_);
-  if (revoked_key_ids_.contains(key_id)) {
-    return absl::PermissionDeniedError("the peer's certificate is revoked");
-  }
+  if (revoked_key_ids_.contains(key_id)) return make_revocation_error();
   const auto entry = sockets_by_key_id_.emplace(key_id, socket);
   return Registration(nullptr, [self = shared_from_this(), entry](void* /*unused*/) {
     const std::scoped_lock erasure_lock(self->mutex_);
@@ -59,6 +63,20 @@ absl::Status add_revoked_keys(const std::string& ca_path, const std::set<std::st
   stored_ids.insert(key_ids.begin(), key_ids.end());
   return replace_file(get_revoked_keys_path(ca_path), absl::StrJoin(stored_ids, "\n") + "\n",
                       kCertificateMode);
+}
+
+absl::Status check_certificate_is_not_revoked(const std::string& ca_path,
+                                              std::string_view certificate_pem) {
+  REMORA_ASSIGN_OR_RETURN(const std::set<std::string> key_ids, read_revoked_keys(ca_path));
+  const OpenSslPointer<BIO> input(
+      BIO_new_mem_buf(certificate_pem.data(), static_cast<int>(certificate_pem.size())));
+  const OpenSslPointer<X509> certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr));
+  if (certificate == nullptr) {
+    return absl::InvalidArgumentError("cannot parse the peer's certificate: " +
+                                      consume_openssl_error());
+  }
+  return key_ids.contains(get_key_id(certificate.get())) ? make_revocation_error()
+                                                         : absl::OkStatus();
 }
 
 absl::StatusOr<std::shared_ptr<RevocationList>> load_revocation_list(const std::string& ca_path) {

@@ -41,6 +41,9 @@ class RevocationList : public std::enable_shared_from_this<RevocationList> {
 absl::StatusOr<std::set<std::string>> read_revoked_keys(const std::string& ca_path);
 // Never removes a key id, and writes nothing if the file has all of `key_ids`.
 absl::Status add_revoked_keys(const std::string& ca_path, const std::set<std::string>& key_ids);
+// Fails if that file has the key of `certificate_pem`, or if either cannot be read.
+absl::Status check_certificate_is_not_revoked(const std::string& ca_path,
+                                              std::string_view certificate_pem);
 // Returns a loaded list of the keys in that file.
 absl::StatusOr<std::shared_ptr<RevocationList>> load_revocation_list(const std::string& ca_path);
 

@@ -5,10 +5,12 @@ import subprocess
 
 import pytest
 
+from tests.integration.test_revocation import connect_to_etcd, is_connection_served
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
 from tests.support.deployment import create_deployment
 from tests.support.etcd import run_etcdctl
 from tests.support.guest import create_filled_guest, run_tool
+from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 HOSTS = ["host0", "host1", "host2"]
@@ -168,6 +170,24 @@ def test_revocation_is_complete_once_etcd_has_the_crl(etcd):
     etcd.deployment.kill("etcd")
     etcd.start(certificates / "ca.crt", options=[f"--client-crl-file={certificates}/etcd.crl"])
     assert administrator.run("cluster revoke host0")["is_refused_by_etcd"]
+
+
+def test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restart(etcd):
+    """A7."""
+    administrator = etcd.deployment.administrator
+    certificates = administrator.directory / "certificates"
+    etcd.initialize(administrator)
+    etcd.start(certificates / "ca.crt")
+    credentials = etcd.deployment.issue("host host0")
+    administrator.run("cluster revoke --superseded --force")  # Creates the CRL.
+    etcd.deployment.kill("etcd")
+    etcd.start(certificates / "ca.crt", options=[f"--client-crl-file={certificates}/etcd.crl"])
+    connection = connect_to_etcd(etcd.address, etcd.certificates / "ca.crt",
+                                 credentials / "certificates/host0")
+    assert is_connection_served(connection)
+    is_complete = administrator.run("cluster revoke host0 --force")["is_refused_by_etcd"]
+    with expect_bug("A7"):
+        assert not (is_complete and is_connection_served(connection))
 
 
 def test_etcd_with_its_own_certificates_permits_rotation_but_confirms_no_revocation(etcd):

@@ -23,16 +23,22 @@ def deployment():
         yield new_deployment
 
 
-def read_from_etcd(deployment, client, name):
+def read_from_etcd(deployment, client, name, member_index=0):
     config = tomllib.loads((deployment.administrator.directory / "cluster.toml").read_text())
-    return run_etcdctl(config["etcd_endpoints"][0], client.directory / "certificates", name,
-                       "get /remora/v1/cluster")
+    return run_etcdctl(config["etcd_endpoints"][member_index], client.directory / "certificates",
+                       name, "get /remora/v1/cluster")
 
 
-def restart_etcd(deployment):
-    deployment.restart("etcd0")
-    wait_until(lambda: read_from_etcd(deployment, deployment.administrator, "administrator"),
-               lambda result: result.returncode == 0, "etcd")
+def restart_etcd(deployment, member_index=0):
+    deployment.restart(f"etcd{member_index}")
+    wait_until(
+        lambda: read_from_etcd(deployment, deployment.administrator, "administrator", member_index),
+        lambda result: result.returncode == 0, "etcd")
+
+
+def update_etcd(deployment, member_index=0):
+    deployment.install_credentials(f"etcd{member_index}")
+    restart_etcd(deployment, member_index)
 
 
 def wait_until_refused(client, cause="certificate revoked"):
@@ -63,7 +69,7 @@ def test_removed_host_loses_its_open_connections_and_its_etcd_user(deployment):
     with pytest.raises(CommandError, match="is revoked"):
         administrator.run("cluster renew host3")
     assert "host3" not in administrator.run("cluster grant-etcd-access")["hosts"]
-    deployment.install_credentials("etcd0")
+    update_etcd(deployment)
     assert administrator.run("host remove host3")["is_refused_by_etcd"]
     guest.write()
     guest.check_content()
@@ -74,7 +80,7 @@ def test_name_of_a_revoked_host_is_reused_only_once_etcd_has_the_crl(deployment)
     assert not deployment.administrator.run("cluster revoke host3 --force")["is_refused_by_etcd"]
     with pytest.raises(CommandError, match="still accepts the revoked certificate"):
         deployment.issue("host host3")
-    deployment.install_credentials("etcd0")
+    update_etcd(deployment)
     deployment.add_host("host3")
     assert "deadline exceeded" in read_from_etcd(deployment, previous, "host3").stderr
     # etcd does not even accept the connection of a client.
@@ -115,7 +121,7 @@ def test_superseded_certificates_of_all_daemons_are_revoked_under_load(deploymen
         with pytest.raises(CommandError, match="the revocation is incomplete"):
             administrator.run("cluster revoke --superseded")
         wait_until_refused(client)
-        deployment.install_credentials("etcd0")
+        update_etcd(deployment)
         administrator.run("cluster revoke --superseded")
         client.run(f"cluster install {deployment.export('alice')}")
         client.run("host list")
@@ -164,10 +170,10 @@ def test_revocation_fails_until_every_etcd_member_refuses_the_certificate():
         start_cluster(deployment, etcd_count=3)
         administrator = deployment.administrator
         deployment.issue("host host3")
-        for name in ("etcd0", "etcd1"):
+        for index in (0, 1):
             with pytest.raises(CommandError, match="incomplete: etcd at .* still accepts"):
                 administrator.run("cluster revoke host3")
-            deployment.install_credentials(name)
+            update_etcd(deployment, index)
         for inject_fault, cause in [(deployment.pause, "did not answer"),
                                     (deployment.kill, "cannot connect")]:
             inject_fault("etcd2")
@@ -179,27 +185,67 @@ def test_revocation_fails_until_every_etcd_member_refuses_the_certificate():
         administrator.run("cluster revoke host3")
 
 
+def connect_to_etcd(address, ca_path, credentials_prefix):
+    context = ssl.create_default_context(cafile=ca_path)
+    context.load_cert_chain(f"{credentials_prefix}.crt", f"{credentials_prefix}.key")
+    connection = http.client.HTTPSConnection(address, context=context)
+    connection.connect()
+    connection.auto_open = False
+    return connection
+
+
+def is_connection_served(connection):
+    try:
+        connection.request("GET", "/version")
+        return bool(connection.getresponse().read())
+    except OSError:
+        return False
+
+
 def test_completed_revocation_has_closed_the_open_connections_to_etcd(deployment):
     """A7: etcd reads its CRL only for a new connection."""
     certificates = deployment.issue("host host3") / "certificates"
-    context = ssl.create_default_context(cafile=certificates / "ca.crt")
-    context.load_cert_chain(certificates / "host3.crt", certificates / "host3.key")
     config = tomllib.loads((deployment.administrator.directory / "cluster.toml").read_text())
-    connection = http.client.HTTPSConnection(config["etcd_endpoints"][0], context=context)
-
-    def is_connection_served():
-        try:
-            connection.request("GET", "/version")
-            return bool(connection.getresponse().read())
-        except OSError:
-            return False
-
-    assert is_connection_served()
+    connection = connect_to_etcd(config["etcd_endpoints"][0], certificates / "ca.crt",
+                                 certificates / "host3")
+    assert is_connection_served(connection)
     deployment.administrator.run("cluster revoke host3 --force")
     deployment.install_credentials("etcd0")
+    with pytest.raises(CommandError, match="incomplete: .* restart its members"):
+        deployment.administrator.run("cluster revoke host3")
+    restart_etcd(deployment)
     deployment.administrator.run("cluster revoke host3")
-    with expect_bug("A7"):
-        assert not is_connection_served()
+    assert not is_connection_served(connection)
+
+
+def test_earlier_export_does_not_undo_a_revocation_in_etcd(deployment):
+    """A7."""
+    deployment.issue("host host3")
+    earlier_export = deployment.export("etcd")
+    deployment.administrator.run("cluster revoke host3 --force")
+    deployment.install_credentials("etcd0")
+    with pytest.raises(CommandError, match="lacks a revocation"):
+        deployment.get_machine("etcd0").run(f"cluster install {earlier_export}")
+    restart_etcd(deployment)
+    assert deployment.administrator.run("cluster revoke host3")["is_refused_by_etcd"]
+
+
+def test_revoked_certificate_of_etcd_is_refused(deployment):
+    """N47."""
+    administrator = deployment.administrator
+    administrator.run("cluster renew etcd")
+    with pytest.raises(CommandError, match="still presents a superseded certificate"):
+        administrator.run("cluster revoke etcd --superseded")
+    administrator.run("cluster revoke etcd --superseded --force")
+    with pytest.raises(CommandError, match="the peer's certificate is revoked"):
+        administrator.run("cluster grant-etcd-access")
+    deployment.install_credentials("host0")
+    deployment.restart("host0")
+    wait_until(lambda: "the peer's certificate is revoked" in deployment.read_log("host0"))
+
+    update_etcd(deployment)
+    administrator.run("cluster revoke etcd --superseded")
+    deployment.wait_until_up("host0")
 
 
 def revoke_running_placement_service(deployment):

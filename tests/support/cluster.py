@@ -21,7 +21,9 @@ KIB, MIB, GIB = 2**10, 2**20, 2**30
 CHUNK_BYTES = 4 * MIB
 LOG_TAIL_LINE_COUNT = 25
 READY_MESSAGE = ": ready"
-CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|^panic:")
+# gRPC's "Custom verification check failed" is the refusal of a certificate.
+CRASH_PATTERN = re.compile(r"(?<!Custom verification )check failed|"
+                           r"Sanitizer|runtime error:|terminate called|^panic:")
 
 Json = dict[str, Any]
 

@@ -3,7 +3,6 @@
 import getpass
 import os
 import pwd
-import shlex
 import shutil
 import signal
 import socket
@@ -81,7 +80,8 @@ class Deployment:
     def add_etcd_member(self, name: str, address: str) -> None:
         path = self.join(name, "etcd", self.issue("etcd"),
                          f"--address {address} --data-directory {self.directory / name / 'data'}")
-        self.start(name, ["env", *shlex.split(path.read_text()), "etcd"])
+        # Each start reads the file again, as with EnvironmentFile=.
+        self.start(name, ["sh", "-ac", '. "$0"; exec etcd', path])
 
     def add_placement(self, name: str, address: str, options: str = "") -> None:
         path = self.join(name, "placement", self.issue("placement"),

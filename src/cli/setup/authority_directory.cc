@@ -106,6 +106,11 @@ absl::Status AuthorityDirectory::update_crl() const {
   return write_crl(get_authority_files(), serial_numbers, get_crl_path());
 }
 
+absl::Status AuthorityDirectory::export_crl(const ClusterDirectory& output) const {
+  REMORA_RETURN_IF_ERROR(update_crl());
+  return copy_file(get_crl_path().string(), output.get_crl_path().string(), kCertificateMode);
+}
+
 absl::Status AuthorityDirectory::publish_revocations() const {
   REMORA_ASSIGN_OR_RETURN(const auto certificates, list_archive(get_revoked_directory()));
   std::vector<std::string> key_ids;

@@ -49,6 +49,7 @@ class AuthorityDirectory : public ClusterDirectory {
   absl::Status update_revoked_keys() const;
   absl::Status update_crl() const;
   absl::Status publish_revocations() const;
+  absl::Status export_crl(const ClusterDirectory& output) const;
   // Grants access to every daemon, and publishes the revocations. Returns the hosts that have
   // access.
   absl::StatusOr<std::vector<std::string>> restore_etcd_access() const;

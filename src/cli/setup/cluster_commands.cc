@@ -113,7 +113,7 @@ CommandResult issue_credentials(const fs::path& path, const ClusterArguments& ar
   }
   REMORA_ASSIGN_OR_RETURN(const ClusterDirectory output,
                           create_empty_directory(arguments.output_directory, "credentials"));
-  if (subject == Subject::kEtcd) REMORA_RETURN_IF_ERROR(authority.update_crl());
+  if (subject == Subject::kEtcd) REMORA_RETURN_IF_ERROR(authority.export_crl(output));
   if (subject == Subject::kPlacement) REMORA_RETURN_IF_ERROR(authority.grant_etcd_access({}));
   if (subject == Subject::kHost)
     REMORA_RETURN_IF_ERROR(authority.grant_etcd_access({arguments.name}));
@@ -250,7 +250,7 @@ CommandResult export_credentials(const fs::path& path, const ClusterArguments& a
   REMORA_ASSIGN_OR_RETURN(const ClusterDirectory output,
                           create_empty_directory(arguments.output_directory, "credentials"));
   for (const std::string& name : names) {
-    if (name == kEtcdName) REMORA_RETURN_IF_ERROR(authority.update_crl());
+    if (name == kEtcdName) REMORA_RETURN_IF_ERROR(authority.export_crl(output));
     REMORA_RETURN_IF_ERROR(output.copy_credentials(authority, name));
   }
   return describe_certificates(output, names);

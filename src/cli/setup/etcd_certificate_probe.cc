@@ -31,7 +31,8 @@ std::string describe_crl_installation(const AuthorityDirectory& authority) {
   if (authority.is_dev_cluster()) return "the etcd of a dev cluster has no revocation list";
   if (authority.get_config().has_external_etcd()) {
     return fmt::format(
-        "give {} to each member as --client-crl-file, and restart them one at a time",
+        "copy {} to a new path on each member, pass that as --client-crl-file, and restart them "
+        "one at a time",
         authority.get_crl_path().string());
   }
   return "run `remora cluster export etcd`, then `remora cluster install` on each machine of etcd, "
@@ -93,6 +94,18 @@ absl::Status check_etcd_refuses_revoked(const AuthorityDirectory& authority,
           fmt::format("etcd at {} still accepts the revoked certificate of '{}'; {}", member,
                       info.identity.name, describe_crl_installation(authority)));
     }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_etcd_key_is_unused(const AuthorityDirectory& authority,
+                                      const std::string& key_id) {
+  for (const std::string& member : authority.get_config().etcd_endpoints) {
+    REMORA_ASSIGN_OR_RETURN(const std::string member_key_id,
+                            fetch_server_key_id(member, authority.get_etcd_administrator()));
+    if (member_key_id != key_id) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("etcd at {} still presents a superseded certificate", member));
   }
   return absl::OkStatus();
 }

@@ -1,4 +1,5 @@
-// Asks each member of etcd which client certificates it accepts. A silent member fails each check.
+// Asks each member of etcd which certificates it accepts and presents. A silent member fails each
+// check.
 #pragma once
 
 #include <string>
@@ -32,6 +33,10 @@ absl::Status check_etcd_accepts_client(const AuthorityDirectory& authority, cons
 // user does not suffice: etcd 3.4.23 checks no permission inside a nested transaction.
 absl::Status check_etcd_refuses_revoked(const AuthorityDirectory& authority,
                                         const std::vector<std::string>& names);
+
+// Fails if a member presents the certificate with `key_id`.
+absl::Status check_etcd_key_is_unused(const AuthorityDirectory& authority,
+                                      const std::string& key_id);
 
 // Fails if the daemons need certificates of another authority for etcd.
 absl::Status check_etcd_trusts_authority(const AuthorityDirectory& authority);

@@ -1,15 +1,17 @@
 #include "cli/setup/install_command.h"
 
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/status_macros.h"
+#include "cli/setup/etcd_crl.h"
 #include "cli/setup/join_commands.h"
 #include "os/files.h"
 #include "os/users.h"
 #include "tls/authority.h"
+#include "tls/revocation_list.h"
 #include "tls/tls_context.h"
 
 namespace remora::cli {
@@ -28,13 +30,23 @@ absl::Status check_compatibility(const TlsFiles& installed, const TlsFiles& expo
                   std::string(status.message())));
 }
 
-// Releases before 0.4.0 configured no CRL.
-absl::Status enable_etcd_crl(const ClusterDirectory& target) {
+absl::Status check_crl_is_current(const ClusterDirectory& source, const ClusterDirectory& target) {
+  REMORA_ASSIGN_OR_RETURN(const auto exported_key_ids,
+                          read_revoked_keys(source.get_tls_files(kEtcdName).ca_path));
+  REMORA_ASSIGN_OR_RETURN(const auto installed_key_ids,
+                          read_revoked_keys(target.get_tls_files(kEtcdName).ca_path));
+  if (std::ranges::includes(exported_key_ids, installed_key_ids)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} lacks a revocation that this machine has, so etcd would accept that "
+                  "certificate; repeat `remora cluster export`, or pass --force",
+                  source.get_directory().string()));
+}
+
+absl::Status update_etcd_crl(const ClusterDirectory& source, const ClusterDirectory& target) {
   const fs::path path = target.get_directory() / kEtcdConfigName;
-  REMORA_ASSIGN_OR_RETURN(const std::string environment, read_file(path));
-  if (absl::StrContains(environment, "ETCD_CLIENT_CRL_FILE=")) return absl::OkStatus();
-  return replace_file(path, environment + "\n" + format_etcd_crl_settings(target),
-                      kCertificateMode);
+  REMORA_ASSIGN_OR_RETURN(const std::string previous, read_file(path));
+  REMORA_ASSIGN_OR_RETURN(const std::string environment, install_crl(source, target, previous));
+  return replace_file(path, environment, kCertificateMode);
 }
 
 }  // namespace
@@ -56,11 +68,12 @@ CommandResult install_credentials(const fs::path& path, const ClusterArguments& 
     REMORA_RETURN_IF_ERROR(TlsContext::load(source.get_tls_files(name)).status());
     if (arguments.is_forced) continue;
     REMORA_RETURN_IF_ERROR(check_compatibility(installed, source.get_tls_files(name)));
+    if (name == kEtcdName) REMORA_RETURN_IF_ERROR(check_crl_is_current(source, target));
   }
   for (const auto& [name, owner] : key_owners) {
     REMORA_RETURN_IF_ERROR(target.copy_credentials(source, name, owner));
   }
-  if (key_owners.contains(kEtcdName)) REMORA_RETURN_IF_ERROR(enable_etcd_crl(target));
+  if (key_owners.contains(kEtcdName)) REMORA_RETURN_IF_ERROR(update_etcd_crl(source, target));
   return list_certificates(path);
 }
 

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/status_macros.h"
+#include "cli/setup/etcd_crl.h"
 #include "config/daemon_config.h"
 #include "network/sockets.h"
 #include "os/files.h"
@@ -186,9 +187,10 @@ CommandResult join_etcd(const fs::path& directory, const JoinArguments& argument
   const fs::path data_directory = fs::absolute(arguments.etcd_data_directory);
   REMORA_RETURN_IF_ERROR(copy_credentials(join, {kEtcdName}));
   REMORA_ASSIGN_OR_RETURN(
-      const std::string text,
+      const std::string settings,
       format_etcd_environment(join.target, join.config, arguments.address, data_directory));
   REMORA_RETURN_IF_ERROR(create_data_directory(join, data_directory));
+  REMORA_ASSIGN_OR_RETURN(const std::string text, install_crl(join.source, join.target, settings));
   return finish_join(join, text, "remora-etcd");
 }
 

@@ -40,9 +40,15 @@ absl::Status revoke_superseded(const AuthorityDirectory& authority,
     if (newest.key_id != info.key_id) key_ids.push_back(info.key_id);
   }
   if (checks_daemons) {
-    const absl::Status status =
+    absl::Status status =
         check_daemon_certificates(authority, authority.get_tls_files(kAdministratorName), key_ids,
                                   /*ignores_unreachable=*/false);
+    for (const auto& [path, info] : superseded) {
+      if (status.ok() && info.identity.name == kEtcdName &&
+          std::ranges::count(key_ids, info.key_id) != 0) {
+        status = check_etcd_key_is_unused(authority, info.key_id);
+      }
+    }
     if (!status.ok()) {
       return {status.code(),
               "install the newest credentials on every machine first, or pass --force: " +
@@ -85,9 +91,11 @@ CommandResult revoke_certificates(const fs::path& path, const ClusterArguments& 
     if (arguments.keeps_newest) continue;
     REMORA_RETURN_IF_ERROR(authority.archive_certificate(name, authority.get_revoked_directory()));
   }
+  // This goes first, because the revoked keys may include the one that etcd presents.
+  const absl::Status status = authority.publish_revocations();
   REMORA_RETURN_IF_ERROR(authority.update_revoked_keys());
   REMORA_RETURN_IF_ERROR(authority.update_crl());
-  if (const absl::Status status = authority.publish_revocations(); !status.ok()) {
+  if (!status.ok()) {
     return absl::Status(status.code(), "the revocation is not in effect; repeat the command: " +
                                            std::string(status.message()));
   }
