@@ -147,3 +147,36 @@ def test_served_volume_is_neither_salvaged_nor_deleted(cluster):
     guest.volume.run("detach")
     assert guest.volume.run(*commands[0])["is_complete"]
     assert connect_volume(cluster, "new", "host1").pread(16 * MIB, 0) == guest.expected
+
+
+@pytest.mark.cluster(nodes=3)
+def test_salvage_permits_no_deletion_after_the_hosts_have_returned(cluster, tmp_path):
+    """L50."""
+    def pause_hosts():
+        cluster.run("dev pause host0 host1")
+        wait_until(lambda: not any(cluster.get_host(host)["is_up"] for host in hosts),
+                   description="the hosts to be reported down")
+
+    hosts = ["host0", "host1"]
+    guest = create_filled_guest(cluster, MIB)
+    pause_hosts()
+    guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+    cluster.run("dev resume host0 host1")
+    guest.write()
+    wait_until(lambda: all(cluster.get_host(host)["is_up"] for host in hosts),
+               description="the hosts to be reported up")
+    pause_hosts()
+    with pytest.raises(CommandError, match="may be served by host 'host0'"):
+        guest.volume.run("delete", "--force")
+    cluster.run("dev resume host0 host1")
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_volume_is_salvaged_after_the_loss_of_both_hosts_of_a_migration(cluster, tmp_path):
+    """G46."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.run("prepare-migration", "--to host1")
+    kill_hosts(cluster, "host0", "host1")
+    guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+    assert (tmp_path / "db.raw").read_bytes() == guest.expected

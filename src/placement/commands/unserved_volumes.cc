@@ -28,8 +28,8 @@ bool may_have_guest(const proto::VolumeRecord& record) {
 class Survey {
  public:
   Survey(const HostTable& hosts, const proto::VolumeRecord& record, const Reports& reports,
-         SilentHosts silent_hosts)
-      : hosts_(hosts), record_(record), reports_(reports), silent_hosts_(silent_hosts) {}
+         std::optional<Instant> salvage_time)
+      : hosts_(hosts), record_(record), reports_(reports), salvage_time_(salvage_time) {}
 
   absl::Status check_unserved() const {
     const proto::OwnedVolumeReport* blocked_takeover = nullptr;
@@ -53,7 +53,13 @@ class Survey {
       if (may_exist(member) && (state == nullptr || !state->has_promised_epoch()))
         writable_hosts.insert(member.host());
     }
-    if (std::ssize(writable_hosts) < kCopyCount) return absl::OkStatus();
+    // Only one of a migration's two hosts is the owner.
+    const auto given_up_count = std::ranges::count_if(writable_hosts, [this](const auto& host) {
+      return !reports_.at(host).ok() && is_given_up(hosts_.get_host(host).report_time);
+    });
+    if (std::ssize(writable_hosts) - std::max<ptrdiff_t>(given_up_count - 1, 0) < kCopyCount) {
+      return absl::OkStatus();
+    }
     return absl::FailedPreconditionError(fmt::format(
         "volume '{}' may be served by host '{}', through its members on {}; fence it with `volume "
         "detach --force`. If that cannot finish because hosts are lost for good, first salvage the "
@@ -64,32 +70,38 @@ class Survey {
   }
 
  private:
+  bool is_given_up(Instant last_seen_time) const {
+    return salvage_time_ && last_seen_time <= *salvage_time_;
+  }
+
   bool may_exist(const proto::Member& member) const {
     const absl::StatusOr<proto::HostReport>& report = reports_.at(member.host());
     const HostView& host = hosts_.get_host(member.host());
     if (!report.ok()) {
-      return silent_hosts_ == SilentHosts::kRunning
+      return !is_given_up(host.report_time)
                  ? !host.is_retiring && !host.has_lost(member)
                  : has_guest_on(record_,
                                 member.host());  // It may be cut off only from this service.
     }
     const auto store =
         std::ranges::find(report->stores(), member.store_id(), &proto::StoreReport::id);
+    const StoreView* view = host.find_store(member);
+    const Instant missing_time =
+        view == nullptr ? Instant::max() : view->missing_since.value_or(Instant::max());
     return store != report->stores().end() &&
-           (store->failure().empty() ||
-            (store->is_missing() && silent_hosts_ == SilentHosts::kRunning));
+           (store->failure().empty() || (store->is_missing() && !is_given_up(missing_time)));
   }
 
   const HostTable& hosts_;
   const proto::VolumeRecord& record_;
   const Reports& reports_;
-  SilentHosts silent_hosts_;
+  std::optional<Instant> salvage_time_;
 };
 
 }  // namespace
 
-void check_unserved(Context context, const proto::VolumeRecord& record, SilentHosts silent_hosts,
-                    StatusCallback done) {
+void check_unserved(Context context, const proto::VolumeRecord& record,
+                    std::optional<Instant> salvage_time, StatusCallback done) {
   if (!may_have_guest(record)) return done(absl::OkStatus());
   const auto reports = std::make_shared<Reports>();
   const auto request_report = [&](const std::string& host, const auto& finish) {
@@ -103,14 +115,14 @@ void check_unserved(Context context, const proto::VolumeRecord& record, SilentHo
   };
   run_in_parallel(context.catalog.collect_hosts(record), request_report,
                   [=, done = std::move(done)]() mutable {
-                    done(Survey(context.hosts, record, *reports, silent_hosts).check_unserved());
+                    done(Survey(context.hosts, record, *reports, salvage_time).check_unserved());
                   });
 }
 
 void find_salvage_sources(Context context, const std::string& name,
                           ResultCallback<proto::VolumeSources> done) {
   auto reply_if_unserved = [context](const proto::VolumeSources& sources, auto done) {
-    check_unserved(context, sources.record(), SilentHosts::kLost,
+    check_unserved(context, sources.record(), Instant::max(),
                    [sources, done = std::move(done)](const absl::Status& status) mutable {
                      status.ok() ? done(sources) : done(status);
                    });

@@ -6,14 +6,11 @@
 
 namespace remora::placement {
 
-// What to assume of a host that does not answer and that no operator has removed.
-enum class SilentHosts : uint8_t { kRunning, kLost };
-
 // Fails with kFailedPrecondition unless no guest can commit a write: either the record shows that
 // the last one has been detached or fenced, or fewer than three hosts could still accept its
-// writes.
-void check_unserved(Context context, const proto::VolumeRecord& record, SilentHosts silent_hosts,
-                    StatusCallback done);
+// writes. A host or store that has been unreachable ever since `salvage_time` counts as lost.
+void check_unserved(Context context, const proto::VolumeRecord& record,
+                    std::optional<Instant> salvage_time, StatusCallback done);
 
 // Fails like check_unserved(). A salvage changes nothing, so it assumes that silent hosts are lost.
 void find_salvage_sources(Context context, const std::string& name,

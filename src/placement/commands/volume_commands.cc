@@ -184,12 +184,13 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
       if (!status.ok()) return done(status);
       execute_deletion(*current, deletion, std::move(done));
     };
-    const auto salvage = salvaged_epochs_.find(VolumeId(record.id()));
+    const auto salvage = salvages_.find(VolumeId(record.id()));
     const bool is_salvaged =
-        salvage != salvaged_epochs_.end() && salvage->second == record.opened_epoch();
-    check_unserved(context_, record,
-                   deletion.is_forced && is_salvaged ? SilentHosts::kLost : SilentHosts::kRunning,
-                   std::move(delete_if_unserved));
+        salvage != salvages_.end() && salvage->second.opened_epoch == record.opened_epoch();
+    check_unserved(
+        context_, record,
+        deletion.is_forced && is_salvaged ? std::optional(salvage->second.time) : std::nullopt,
+        std::move(delete_if_unserved));
   });
 }
 
@@ -268,7 +269,7 @@ void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& reque
 }
 
 void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, EmptyCallback done) {
-  salvaged_epochs_[VolumeId(record.id())] = record.opened_epoch();
+  salvages_[VolumeId(record.id())] = {record.opened_epoch(), context_.loop.get_time()};
   done(proto::Empty());
 }
 

@@ -43,6 +43,10 @@ class VolumeCommands {
   void finish_salvage(const proto::VolumeRecord& record, EmptyCallback done);
 
  private:
+  struct Salvage {
+    uint64_t opened_epoch = 0;
+    Instant time;
+  };
   struct Deletion {
     CommandDeadline deadline;
     bool is_forced = false;
@@ -63,8 +67,8 @@ class VolumeCommands {
   Context context_;
   ReadLimiter verification_limiter_{context_.loop};
   Reconciler& reconciler_;
-  Revision last_deletion_revision_ = 0;  // May be outdated; a creation then learns it and retries.
-  std::map<VolumeId, uint64_t> salvaged_epochs_;  // The opened epoch at each volume's last salvage.
+  Revision last_deletion_revision_ = 0;   // May be outdated; a creation then learns it and retries.
+  std::map<VolumeId, Salvage> salvages_;  // The last one of each volume.
   Lifetime lifetime_;
 };
 
