@@ -13,4 +13,4 @@ entry could lift a rolled-back one over its watermark.
 
 **Test.** `test_device_that_cannot_be_sealed_fails_the_recovery_before_the_seal`.
 
-**Remains.** A fault between the survey and the end of the seal still makes guests wait for a repetition (N7).
+**Remains.** A fault between the survey and the end of the seal can still make guests wait ([N7](N7-failure-after-the-seal.md)).

@@ -300,6 +300,36 @@ TEST_P(MetadataLossTest, OwnerThatMissesTheNewGenerationCommitsNothing) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+// G45.
+TEST_P(MetadataLossTest, GuestThatMissedTheDeletionOfItsVolumeFailsAfterTheRecovery) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  owner->get_process().pause();
+  partition_hosts({owner}, {first_peer, second_peer, spare});
+  ASSERT_TRUE(run_command(Command::kForcedDetach, *owner));
+  simulation->get_operator().force_deletion(*volume);
+  ASSERT_TRUE(simulation->run_for(20s));
+  ASSERT_TRUE(volume->is_deleted());
+  restore_backup({});
+  owner->get_process().resume();
+  Guest& guest = *owner->get_guests().begin()->second;
+  guest.schedule_request(RequestKind::kWrite, {0, 1});
+  recover_metadata();
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return cluster->environment.counters["guest: failed request"] > 0; }, 30s));
+}
+
+// N7.
+TEST_P(MetadataLossTest, RecoveryFinishesWithoutAHostThatFailsDuringTheSeal) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_metadata_loss().start_recovery();
+  ASSERT_TRUE(cluster->run_until([&] { return is_frozen(); }, 10s));
+  spare->get_process().pause();
+  ASSERT_TRUE(simulation->run_for(100ms));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 60s));
+  spare->get_process().resume();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 // Known issue N7.
 TEST_P(MetadataLossTest, GuestResumesAfterARecoveryIsKilledPastItsSeal) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));

@@ -29,11 +29,12 @@ proto::Inventory::Replica describe_replica(const Replica& replica) {
   return state;
 }
 
-void add_identity(const StoreHandle& handle, proto::Inventory& inventory) {
+void add_identity(const StoreHandle& handle, bool is_rolled_back, proto::Inventory& inventory) {
   proto::Inventory::Store& store = *inventory.add_stores();
   store.set_id(handle.get_summary().watermark.store_id.value());
   store.set_cluster_id(handle.get_label().cluster_id);
   store.set_path(handle.get_path());
+  store.set_is_rolled_back(is_rolled_back);
   for (const auto& replica : handle.get_summary().replicas) {
     store.add_volume_ids(replica.info.volume_id.value());
   }
@@ -108,18 +109,22 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
     inventory->add_stores();
   }
   const Epoch epoch = is_seal ? metadata::get_first_epoch(request.next_generation()) : Epoch();
+  const std::vector<DefectiveStore> defects = stores_.list_defective_stores();
   const auto add_store = [&](StoreHandle* handle, const auto& finish) {
     const auto part = std::make_shared<proto::Inventory>();
     // A write could lift a store that has not passed its boot check over its watermark.
     const bool is_probed =
         !is_seal && std::ranges::count(std::views::values(stores_.get_stores()), handle) != 0;
+    const bool is_rolled_back = std::ranges::any_of(defects, [&](const DefectiveStore& defect) {
+      return defect.kind == DefectiveStore::Kind::kRolledBack && defect.path == handle->get_path();
+    });
     handle->run_task(
         [epoch, part, is_probed](Store& store, StatusCallback done) {
           if (is_probed) rewrite_one_label(store);
           seal_store(store, epoch, *part, std::move(done));
         },
-        [inventory, part, handle, finish](const absl::Status&) {
-          add_identity(*handle, *inventory);
+        [inventory, part, handle, is_rolled_back, finish](const absl::Status&) {
+          add_identity(*handle, is_rolled_back, *inventory);
           inventory->MergeFrom(*part);
           finish();
         });

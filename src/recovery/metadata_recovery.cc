@@ -94,6 +94,7 @@ void MetadataRecovery::finish_round() {
   }
   rebuilt_ =
       rebuild_metadata(etcd_, options_.backup, inventories_, generation_, options_.declarations);
+  if (is_sealing() && loop_.get_time() >= deadline_) skip_unneeded_hosts();
   const auto identity = find_cluster_identity(etcd_, options_.backup, inventories_);
   if (const std::string missing = describe_missing_hosts(); !missing.empty()) {
     return retry_round(absl::FailedPreconditionError(
@@ -113,6 +114,25 @@ void MetadataRecovery::finish_round() {
         absl::StrJoin(rebuilt_.report.unrecoverable_volumes(), ", "))));
   }
   is_sealing() ? plan_transactions() : freeze_generation();
+}
+
+// All guests already wait, so hosts that have failed since the survey count as lost if no proof
+// depends on them. An acceptance was given without knowledge of their failure.
+void MetadataRecovery::skip_unneeded_hosts() {
+  Declarations declarations = options_.declarations;
+  if (!declarations.accepted_volumes.empty()) return;
+  for (const auto& [host, status] : host_failures_) {
+    if (!status.ok()) declarations.lost_hosts.insert(host);
+  }
+  RebuiltMetadata rebuilt =
+      rebuild_metadata(etcd_, options_.backup, inventories_, generation_, declarations);
+  const proto::RecoveryReport& report = rebuilt.report;
+  if (report.unsurveyed_hosts_size() >= kCopyCount || !report.unproven_volumes().empty() ||
+      report.volume_count() < surveyed_volume_count_ || !report.omitted_volumes().empty()) {
+    return;
+  }
+  options_.declarations = std::move(declarations);
+  rebuilt_ = std::move(rebuilt);
 }
 
 std::string MetadataRecovery::describe_missing_hosts() const {
@@ -145,6 +165,7 @@ void MetadataRecovery::freeze_generation() {
                    if (!result->is_applied) return retry_round(make_superseded_error());
                    lock_revision_ = result->revision;
                    generation_ = rebuilt_.report.generation();
+                   surveyed_volume_count_ = rebuilt_.report.volume_count();
                    spdlog::info("sealing {} hosts for generation {}", inventories_.size(),
                                 generation_);
                    deadline_ = loop_.get_time() + kPhaseTimeout;
@@ -190,15 +211,17 @@ void MetadataRecovery::open_generation() {
   proto::Generation generation;
   generation.set_number(generation_);
   generation.set_id(std::max<uint64_t>(loop_.draw_random(), 1));
+  generation.set_min_host_count(rebuilt_.min_host_count);
   const std::string value = metadata::encode_value(generation);
-  execute_with_retries({.conditions = {{metadata::kGenerationKey, lock_revision_}},
-                        .puts = {{metadata::kGenerationKey, value}}},
-                       [this, value](const TransactionResult& result) {
-                         // An attempt that timed out may have been applied.
-                         const bool is_open =
-                             result.is_applied || result.current.at(0).value == value;
-                         is_open ? finish(rebuilt_.report) : finish(make_superseded_error());
-                       });
+  Transaction transaction{.conditions = {{metadata::kGenerationKey, lock_revision_}},
+                          .puts = {{metadata::kGenerationKey, value}}};
+  // A host ends the attachment of an absent volume only if this key is as new as the generation.
+  if (rebuilt_.has_all_volumes) transaction.puts.push_back({.key = metadata::kLastDeletionKey});
+  execute_with_retries(std::move(transaction), [this, value](const TransactionResult& result) {
+    // An attempt that timed out may have been applied.
+    const bool is_open = result.is_applied || result.current.at(0).value == value;
+    is_open ? finish(rebuilt_.report) : finish(make_superseded_error());
+  });
 }
 
 void MetadataRecovery::execute_with_retries(Transaction transaction,

@@ -34,6 +34,7 @@ class MetadataRecovery {
   void start_round();
   void collect_inventories();
   void finish_round();
+  void skip_unneeded_hosts();
   std::string describe_missing_hosts() const;
   void retry_round(const absl::Status& cause);
   void freeze_generation();
@@ -45,7 +46,7 @@ class MetadataRecovery {
 
   EventLoop& loop_;
   KeyValueStore& store_;
-  const RecoveryOptions options_;
+  RecoveryOptions options_;
   ResultCallback<proto::RecoveryReport> done_;
   SnapshotReader reader_;
   Instant deadline_;  // Of the survey, and then of the seal.
@@ -60,6 +61,7 @@ class MetadataRecovery {
 
   Revision lock_revision_ = 0;
   uint64_t generation_ = 0;  // The one that the hosts are sealed for.
+  size_t surveyed_volume_count_ = 0;
   std::deque<Transaction> transactions_;
   rpc::HostChannels channels_;
   Timer timer_;

@@ -53,7 +53,8 @@ class Rebuild {
       : etcd_(etcd),
         inventories_(inventories),
         declarations_(declarations),
-        backup_revision_(find_last_volume_revision(backup)) {
+        backup_revision_(find_last_volume_revision(backup)),
+        has_loss_(is_data_lost(etcd, backup_revision_)) {
     add_snapshot(etcd);
     add_snapshot(backup);
     for (const auto& [host, inventory] : inventories) {
@@ -62,9 +63,8 @@ class Rebuild {
     }
     for (const auto& [host, inventory] : inventories) add_inventory(host, inventory);
     add_absent_hosts(backup);
-    const bool has_loss = is_data_lost(etcd, backup_revision_);
-    if (has_loss) forget_stores_of_lost_hosts();
-    end_temporary_policies(has_loss);
+    if (has_loss_) forget_stores_of_lost_hosts();
+    end_temporary_policies(has_loss_);
   }
 
   RebuiltMetadata finish(uint64_t generation) && {
@@ -81,6 +81,9 @@ class Rebuild {
     });
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
     result_.values.try_emplace(metadata::kLastDeletionKey);
+    result_.has_all_volumes = scope_.has_surveyed_all_hosts() &&
+                              result_.report.omitted_volumes().empty() &&
+                              result_.report.unrecoverable_volumes().empty();
     for (const auto& [key, entry] : etcd_) {
       if (is_volume_key(key) && !result_.values.contains(key)) result_.obsolete_keys.insert(key);
     }
@@ -170,6 +173,9 @@ class Rebuild {
   }
 
   void add_absent_hosts(const Snapshot& backup) {
+    scope_.raise_min_host_count(
+        metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey))
+            .record.min_host_count());
     for (const std::string& host : declarations_.lost_hosts) scope_.add_lost_host(host);
     for (const auto& [host, inventory] : inventories_) {
       result_.named_hosts.insert(inventory.registered_hosts().begin(),
@@ -212,6 +218,7 @@ class Rebuild {
     }
     if (!source.has_record()) return;  // Its replicas are empty.
     std::optional<proto::MissingProof> missing_proof = scope_.find_missing_data_proof(source);
+    if (missing_proof && is_current_in_etcd(source)) missing_proof.reset();
     remove_members(record, [&](const auto& member) { return has_tombstone(member); });
     if (is_deleted_in_etcd(volume) || (!missing_proof && has_deletion_begun(volume))) {
       for (const Remains::Replica& replica : volume.get_replicas()) add_tombstone(id, replica);
@@ -243,7 +250,24 @@ class Rebuild {
     add_keys(record);
   }
 
+  // An intact etcd has the newest record. It counts as intact only if a host that would have
+  // noticed its rollback was surveyed, and no replica knows of a change that it lacks.
+  bool is_current_in_etcd(const proto::VersionedRecord& newest) const {
+    const proto::VolumeRecord& record = newest.record();
+    const KeyValue entry = find_entry(etcd_, metadata::get_volume_key(VolumeId(record.id())));
+    const auto current = metadata::decode_value<proto::VolumeRecord>(entry);
+    if (has_loss_ || !current.ok() || current->has_missing_proof()) return false;
+    return newest.revision() <= entry.revision &&
+           record.opened_epoch() == current->opened_epoch() &&
+           newest.claim().epoch() <= current->epoch() &&
+           newest.direct_successor().reserved_epoch() <= current->opened_epoch() &&
+           std::ranges::equal(record.members(), current->members(), {}, &proto::Member::replica_id,
+                              &proto::Member::replica_id) &&
+           scope_.has_surveyed_writers(*current);
+  }
+
   void mark_unproven(proto::VolumeRecord& record, proto::MissingProof proof, Revision revision) {
+    if (!proof.is_data_current()) result_.min_host_count = scope_.get_host_count();
     proof.set_source_revision(revision);
     proof.set_source_epoch(record.epoch());
     proto::RecoveryReport::UnprovenVolume& entry = *result_.report.add_unproven_volumes();
@@ -361,6 +385,7 @@ class Rebuild {
   const Inventories& inventories_;
   const Declarations& declarations_;
   const Revision backup_revision_;
+  const bool has_loss_;
   uint64_t last_generation_ = 0;
   SurveyScope scope_;
   std::map<VolumeId, Remains> volumes_;

@@ -221,6 +221,10 @@ class PartialRebuildTest : public RebuildTest {
     etcd.clear();
     const Revision revision = metadata::tag_revision(result.report.generation(), 2);
     for (const auto& [key, value] : result.values) etcd[key] = {key, value, revision};
+    proto::Generation generation;
+    generation.set_min_host_count(result.min_host_count);
+    etcd[metadata::kGenerationKey] = {metadata::kGenerationKey, metadata::encode_value(generation),
+                                      3};
   }
   static proto::VersionedRecord make_detached_record(Revision revision,
                                                      std::initializer_list<int> host_indexes) {
@@ -288,6 +292,48 @@ TEST_F(PartialRebuildTest, AbsentHostsCannotBeCountedWithoutAListOfHosts) {
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
   open_generation();
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+}
+
+// G43.
+TEST_F(PartialRebuildTest, IntactEtcdProvesARecordWhoseOwnerAndThreeMembersWereSurveyed) {
+  proto::VersionedRecord copy = make_record(1, 10, {0, 1, 2, 3});
+  add_replicas(copy);
+  lose_hosts({3, 4, 5});
+  const auto is_proven = [&](const proto::VersionedRecord& current) {
+    add_keys(etcd, current);
+    rebuild();
+    return !get_record(1).has_missing_proof();
+  };
+  EXPECT_TRUE(is_proven(copy));
+  open_generation();
+  rebuild();
+  EXPECT_FALSE(get_record(1).has_missing_proof());
+
+  EXPECT_FALSE(is_proven(make_record(1, 9, {0, 1, 2, 3})));
+  proto::VersionedRecord absent_owner = make_record(1, 11, {0, 1, 2, 3});
+  absent_owner.mutable_record()->mutable_attachment()->set_host("host4");
+  EXPECT_FALSE(is_proven(absent_owner));
+  proto::VersionedRecord excluded_member = make_record(1, 11, {0, 1, 2, 3});
+  excluded_member.mutable_record()->mutable_members(1)->set_is_excluded(true);
+  EXPECT_FALSE(is_proven(excluded_member));
+  proto::Generation generation;
+  generation.set_is_frozen(true);
+  etcd[metadata::kGenerationKey] = {metadata::kGenerationKey, metadata::encode_value(generation),
+                                    1};
+  EXPECT_FALSE(is_proven(copy));
+}
+
+// L7: the first recovery writes no record for host4, so the daemons forget it.
+TEST_F(PartialRebuildTest, RepetitionThatNamesFewerHostsProvesNothing) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  lose_hosts({0, 1});
+  inventories.erase("host4");
+  declarations.lost_hosts.insert("host4");
+  rebuild();
+  open_generation();
+  declarations.lost_hosts.erase("host4");
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
 }

@@ -24,6 +24,8 @@ proto::MissingProof make_missing_proof(const std::set<std::string>& hosts, bool 
 
 void SurveyScope::add_inventory(const std::string& host, const proto::Inventory& inventory) {
   registered_hosts_.insert(host);
+  raise_min_host_count(inventory.registered_hosts_size());
+  raise_min_host_count(inventory.recorded_host_count());
   store_ids_.insert(inventory.store_ids().begin(), inventory.store_ids().end());
   deleted_replica_ids_.insert(inventory.deleted_replica_ids().begin(),
                               inventory.deleted_replica_ids().end());
@@ -32,12 +34,44 @@ void SurveyScope::add_inventory(const std::string& host, const proto::Inventory&
   }
   // The host record has no store_ids after a start without a watermark.
   for (const proto::Inventory::Store& store : inventory.stores()) {
+    if (store.is_rolled_back()) store_ids_.erase(store.id());
     if (!store_ids_.contains(store.id())) unsurveyed_hosts_.insert(host);
   }
 }
 
 void SurveyScope::add_registered_host(const std::string& host) {
   if (registered_hosts_.insert(host).second) unsurveyed_hosts_.insert(host);
+}
+
+size_t SurveyScope::count_named_hosts() const {
+  return registered_hosts_.size() +
+         std::ranges::count_if(unsurveyed_hosts_, [&](const std::string& host) {
+           return !registered_hosts_.contains(host);
+         });
+}
+
+bool SurveyScope::has_surveyed_all_hosts() const {
+  return unsurveyed_hosts_.empty() && min_host_count_ > 0 && count_named_hosts() >= min_host_count_;
+}
+
+// A takeover seals all counted hosts but two, and at least one.
+bool SurveyScope::intersects_every_seal(const proto::VolumeRecord& record) const {
+  std::set<std::string> hosts;
+  for (const proto::Member& member : record.members()) {
+    if (is_surveyed(member) && !member.is_excluded()) hosts.insert(member.host());
+  }
+  return std::ssize(hosts) >= kCopyCount;
+}
+
+// Only these hosts, or a takeover, change the members. A handover is stored on three hosts.
+bool SurveyScope::has_surveyed_writers(const proto::VolumeRecord& record) const {
+  for (const proto::Attachment* writer :
+       {&record.attachment(), &record.successor().attachment(), &record.deputy()}) {
+    const std::string& host = writer->host();
+    if (host.empty()) continue;
+    if (!registered_hosts_.contains(host) || unsurveyed_hosts_.contains(host)) return false;
+  }
+  return intersects_every_seal(record) && std::ssize(list_unsurveyed_members(record)) < kCopyCount;
 }
 
 std::set<std::string> SurveyScope::list_unsurveyed_members(
@@ -57,8 +91,10 @@ std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
   hosts.merge(list_unsurveyed_members(newest.claim()));
   if (hosts.empty()) return std::nullopt;
   // Lists that lack one host may lack any number.
-  const bool are_hosts_known = std::ranges::all_of(
-      hosts, [&](const std::string& host) { return registered_hosts_.contains(host); });
+  const bool are_hosts_known = count_named_hosts() >= min_host_count_ &&
+                               std::ranges::all_of(hosts, [&](const std::string& host) {
+                                 return registered_hosts_.contains(host);
+                               });
   std::set<std::string> candidates = unsurveyed_hosts_;
   std::set<std::string> awaited_hosts;
   for (const proto::VolumeRecord* record : {&newest.record(), &newest.claim()}) {
@@ -73,16 +109,11 @@ std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
                             /*is_data_current=*/false);
 }
 
-// A takeover seals all counted hosts but two, and at least one.
 std::optional<proto::MissingProof> SurveyScope::find_missing_attachment_proof(
     const proto::VolumeRecord& record) const {
   if (!record.has_attachment() || record.attachment().is_internal()) return std::nullopt;
-  std::set<std::string> surveyed_hosts;
-  for (const proto::Member& member : record.members()) {
-    if (is_surveyed(member) && !member.is_excluded()) surveyed_hosts.insert(member.host());
-  }
   const std::set<std::string> awaited_hosts = list_unsurveyed_members(record);
-  if (awaited_hosts.empty() || std::ssize(surveyed_hosts) >= kCopyCount) return std::nullopt;
+  if (awaited_hosts.empty() || intersects_every_seal(record)) return std::nullopt;
   return make_missing_proof(awaited_hosts, /*is_data_current=*/true);
 }
 

@@ -2,6 +2,7 @@
 // docs/recovery.md has the argument.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <string>
@@ -17,7 +18,11 @@ class SurveyScope {
   // `host` is on a list of the cluster's hosts: that of etcd, a backup or a daemon.
   void add_registered_host(const std::string& host);
   void add_lost_host(const std::string& host) { unsurveyed_hosts_.insert(host); }
+  // The cluster has had `count` hosts, whose names may be unknown.
+  void raise_min_host_count(size_t count) { min_host_count_ = std::max(min_host_count_, count); }
 
+  size_t get_host_count() const { return std::max(min_host_count_, count_named_hosts()); }
+  bool has_surveyed_all_hosts() const;
   // Those that are absent, or that could not read a store.
   const std::set<std::string>& get_unsurveyed_hosts() const { return unsurveyed_hosts_; }
   bool has_store(const proto::Member& member) const {
@@ -31,6 +36,8 @@ class SurveyScope {
     return has_store(member) && !has_deletion_marker(member);
   }
   std::set<std::string> list_unsurveyed_members(const proto::VolumeRecord& record) const;
+  // True if a surveyed host has taken part in any change of members or owner after `record`.
+  bool has_surveyed_writers(const proto::VolumeRecord& record) const;
 
   // Returns nothing if every acknowledged write is in an epoch and on members of `newest`, the
   // newest copy that was found.
@@ -41,6 +48,10 @@ class SurveyScope {
       const proto::VolumeRecord& record) const;
 
  private:
+  size_t count_named_hosts() const;
+  bool intersects_every_seal(const proto::VolumeRecord& record) const;
+
+  size_t min_host_count_ = 0;
   std::set<std::string> registered_hosts_;  // Includes those with an inventory.
   std::set<std::string> unsurveyed_hosts_;
   std::set<uint64_t> store_ids_;

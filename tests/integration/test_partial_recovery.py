@@ -1,6 +1,7 @@
 """Recoveries of the metadata that run without some hosts."""
 
 import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -8,6 +9,7 @@ import pytest
 
 from tests.integration.test_recovery import erase_etcd
 from tests.integration.test_salvage import run_incomplete_salvage
+from tests.integration.test_store_identity import copy_store
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import Guest, connect_nbd, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
@@ -228,3 +230,23 @@ def test_guest_survives_a_recovery_that_omits_its_volume(cluster):
     guest.write()
     assert recover_metadata(cluster)["volume_count"] == 1
     guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_rolled_back_store_is_unsurveyed(cluster):
+    """L49."""
+    guest = create_filled_guest(cluster, MIB)
+    data_directory = cluster.get_data_directory("host1")
+    cluster.kill("host1")
+    copy_store(data_directory, cluster.directory / "copy")
+    cluster.restart("host1")
+    guest.write()
+    cluster.kill(*cluster.get_host_names())
+    shutil.rmtree(data_directory)
+    (cluster.directory / "copy").rename(data_directory)
+    cluster.restart("host1")
+    wait_until(lambda: "is behind its watermark" in cluster.read_log("host1"),
+               description="the detection of the rollback")
+    report = cluster.run("metadata recover --dry-run --lost host0,host2")
+    assert report["unsurveyed_hosts"] == ["host0", "host1", "host2"]
+    assert report["unproven_volumes"][0]["may_lack_later_writes"]

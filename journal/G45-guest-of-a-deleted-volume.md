@@ -1,0 +1,8 @@
+# G45: the fenced guest of a deleted volume waited for ever after a recovery
+
+- **Found by** the simulator, once seeds that lose etcd included deletions. It was a regression from N6's fix.
+- **Symptom:** a host missed a forced detach and the deletion, and etcd was lost. Its guest's requests never failed.
+- **Cause:** the host takes an absent record for an omitted volume until any volume is deleted in the new generation.
+- **Fix:** a recovery that has surveyed every store and omitted nothing rewrites `last-deletion` as it opens the generation.
+- **Remains:** after any other recovery, such requests wait until the next deletion of a volume.
+- **Test:** `GuestThatMissedTheDeletionOfItsVolumeFailsAfterTheRecovery`.

@@ -1,0 +1,8 @@
+# L49: a rolled-back store counted as surveyed
+
+- **Found by** a review of L44's fix, and reproduced on real processes.
+- **Symptom:** with two hosts lost and the third one's store behind its watermark, a recovery reported the data as current.
+- **Cause:** the inventory listed that store like any other, although it may have lost newer records.
+- **Fix:** the inventory marks it. Its records are still used, but its host is unsurveyed and its members prove nothing.
+- **Cost:** none. A rollback that the host has not detected still counts as one of the two tolerated losses.
+- **Test:** `test_rolled_back_store_is_unsurveyed`.

@@ -1,0 +1,10 @@
+# N7: guests wait after a recovery fails past its seal
+
+- **Found by** a review of the documented limits.
+- **Symptom:** one host failed between the survey and the seal, and every guest waited until the command was repeated.
+- **Cause:** the seal required all hosts of the survey.
+- **Fix:** after the seal's 10 s timeout, failed hosts count as `--lost` if fewer than three hosts are then unsurveyed,
+  no volume is unproven or omitted, and `--accept-unproven` was not given. `unsurveyed_hosts` names them.
+- **Test:** `RecoveryFinishesWithoutAHostThatFailsDuringTheSeal`.
+- **Remains:** a command that is killed, or loses etcd, must be repeated: a seal cannot be undone, and no daemon has the
+  operator's declarations. `GuestResumesAfterARecoveryIsKilledPastItsSeal` is an expected failure.
