@@ -14,14 +14,22 @@ which revokes the state without any exchange. When the daemon dies, the keeper r
 volume. It stops a ring at its used index, so the destination repeats the unfinished requests. If they are not a suffix of the
 ring, it answers an index that QEMU refuses to load. The restart state now also has the reading of the configuration.
 
+A stop closed the connections too, because the daemon cannot tell it from a restart. So the keeper also gets a copy of each
+suspended connection, and the other end of the restart state's socket. Linux reports there whether that state was read or
+closed unread, so exactly one process continues the connection, without a timeout.
+
 **Cost.** One idle process on hosts with vhost-user guests, and `KillMode=process`, which was not run under systemd.
 
 **Rejected.** A descriptor that QEMU itself holds keeps the connection open, but nobody can answer on it or close it.
 systemd's descriptor store answers nothing either, so QEMU would block for as long as the daemon is down.
 
-**Remains.** A stopped daemon, a killed keeper, or a crash within the 2 ms is a real disconnection, with the marks and
-their limits. A running guest that is not migrating is disconnected by a crash, as before. So two cases of G16 are open:
-a suspend during that outage spoils a later save, and libvirt's NBD disks get errors.
+**Remains.** Two cases are a real disconnection. The marks then refuse the guest, unless it has no driver, or its destination
+is disconnected too.
+
+- The daemon and the keeper are both killed. No fix is possible: no process is left to answer QEMU, and QEMU then asks no backend.
+- A crash comes within 2 ms of a control message. Reading a message, answering it and saving the state are separate system calls,
+  and the protocol cannot repeat a message, so a keeper could not know whether QEMU awaits a reply. Saving after each message would
+  only shorten the window, at the cost of the pause.
 
 **Tests.** `tests/qemu/test_connection_keeper.py`, and those marked L13 in `server_test.cc`. The tests of the refusal now
 kill the keeper with the daemon.

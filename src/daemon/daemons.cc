@@ -204,9 +204,8 @@ SuspendedExports receive_connections(const SharedDescriptor& inherited) {
 }
 
 // Returns the descriptor for the next daemon, or null.
-SharedDescriptor pack_connections(SuspendedExports exports) {
-  if (exports.empty()) return nullptr;
-  const absl::StatusOr<SharedDescriptor> descriptor = pack_exports(std::move(exports));
+SharedDescriptor pack_connections(SocketExporter& exporter) {
+  const absl::StatusOr<SharedDescriptor> descriptor = exporter.pack_suspended_connections();
   if (descriptor.ok()) return *descriptor;
   spdlog::warn("closing the guests' connections: {}", std::string(descriptor.status().message()));
   return nullptr;
@@ -283,7 +282,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   });
   daemon->run_until([&] { return is_stopped || daemon->is_stop_forced(); });
   threads->stop_threads();
-  connections = pack_connections(exporter.take_suspended());
+  connections = pack_connections(exporter);
   daemon->get_signals().receive_signals();
   if (daemon->must_exit()) store_connections(std::exchange(connections, nullptr));
   REMORA_RETURN_IF_ERROR(daemon->get_start_status());

@@ -1,14 +1,19 @@
-"""Crashes of a daemon while its vhost-user guest migrates or is paused."""
+"""Crashes and stops of a daemon while its vhost-user guest migrates or is paused."""
 
 import pytest
 
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.disks import read_block, write_block
-from tests.qemu.keeper import kill_daemon_and_keeper
+from tests.qemu.keeper import kill_daemon_and_keeper, list_keeper_ids
 from tests.qemu.test_dirty_log import Migration
-from tests.support.cluster import MIB
+from tests.support.cluster import MIB, Cluster
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
+
+
+def wait_for_daemon_exit(cluster):
+    wait_until(lambda: cluster.get_processes()["host0"]["state"] == "stopped",
+               description="host0 to exit")
 
 
 def test_memory_is_correct_if_the_guest_unloads_its_drivers_after_the_crash(cluster, machines):
@@ -16,6 +21,22 @@ def test_memory_is_correct_if_the_guest_unloads_its_drivers_after_the_crash(clus
     migration = Migration(cluster, machines)
     with migration.run_with_unread_log():
         cluster.kill("host0")
+        migration.unload_drivers()
+    assert migration.count_stale_lines() == 0
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_memory_is_correct_if_the_source_daemon_is_stopped(cluster, machines, has_restarted):
+    """L13"""
+    migration = Migration(cluster, machines)
+    with migration.run_with_unread_log():
+        if has_restarted:
+            cluster.reload("host0")
+            cluster.restart("host0")
+            wait_until(lambda: len(list_keeper_ids(cluster, "host0")) == 1,
+                       description="the keepers of the earlier daemons to exit")
+        cluster.terminate("host0")
+        wait_for_daemon_exit(cluster)
         migration.unload_drivers()
     assert migration.count_stale_lines() == 0
 
@@ -49,13 +70,15 @@ def test_stale_guest_is_refused_while_the_destination_daemon_is_down(cluster, ma
     migration.destination.assert_start_is_blocked()
 
 
-def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machines):
+@pytest.mark.parametrize("stop_daemon", [Cluster.kill, Cluster.terminate])
+def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machines, stop_daemon):
     """G16"""
     machine = ClusterGuest(machines, [Volume(cluster, "vdb", MIB)], "vhost-user", "host0").machine
     write_block(machine, "vdb", "initial")
     machine.monitor.call("stop")
     cluster.run("status")  # The daemon saves a connection 2 ms after its last message.
-    cluster.kill("host0")
+    stop_daemon(cluster, "host0")
+    wait_for_daemon_exit(cluster)
     machine.monitor.call("cont")
     cluster.restart("host0")
     write_block(machine, "vdb", "resumed")

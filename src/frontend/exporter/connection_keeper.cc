@@ -1,6 +1,8 @@
 #include "frontend/exporter/connection_keeper.h"
 
+#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -17,11 +19,6 @@ namespace {
 
 constexpr Duration kReturnInterval = 100ms;
 
-struct SavedState {
-  SharedDescriptor descriptor;
-  uint64_t device_bytes = 0;
-};
-
 // True if the peer has closed `socket`, and nothing is left to read.
 bool is_at_end(const FileDescriptor& socket) {
   std::byte unused{};
@@ -32,7 +29,7 @@ bool is_at_end(const FileDescriptor& socket) {
 // Has only a size. It gets no request, because of ExportContext::executes_requests.
 class UnavailableDevice final : public BlockDevice {
  public:
-  explicit UnavailableDevice(uint64_t size_bytes) : size_bytes_(size_bytes) {}
+  void set_size_bytes(uint64_t size_bytes) { size_bytes_ = size_bytes; }
 
   uint64_t get_size_bytes() const override { return size_bytes_; }
   void read(uint64_t /*offset_bytes*/, Buffer /*destination*/, Completion /*done*/) override {}
@@ -44,16 +41,16 @@ class UnavailableDevice final : public BlockDevice {
   void handle_guest_event(GuestEvent /*event*/) override {}
 
  private:
-  uint64_t size_bytes_;
+  uint64_t size_bytes_ = 0;
 };
 
 // The connection is either in `server_`, or in `saved_state_` while a daemon may take it.
 class KeptConnection {
  public:
-  KeptConnection(Reactor& reactor, const std::string& socket_directory, SavedState state)
+  KeptConnection(Reactor& reactor, const std::string& socket_directory,
+                 SharedDescriptor saved_state)
       : socket_directory_(socket_directory),
-        saved_state_(std::move(state.descriptor)),
-        device_(state.device_bytes),
+        saved_state_(std::move(saved_state)),
         context_{"", device_,
                  [this, &reactor] {
                    reactor.defer(lifetime_.guard([this] { server_.update_sessions(); }));
@@ -77,6 +74,7 @@ class KeptConnection {
                             unpack_exports(*std::exchange(saved_state_, {})));
     for (auto& [id, suspended] : exports) {
       attachment_id_ = id;
+      device_.set_size_bytes(suspended.device_bytes);
       socket_path_ = get_socket_prefix(socket_directory_, id) + SocketExport::kVhostUserSuffix;
       context_.name = socket_path_;
       for (auto& state : suspended.vhost_connections) server_.resume_session(std::move(state));
@@ -89,6 +87,7 @@ class KeptConnection {
     if (!socket.ok()) return absl::OkStatus();
     daemon_socket_ = *std::move(socket);
     SuspendedExports exports;
+    exports[attachment_id_].device_bytes = device_.get_size_bytes();
     exports[attachment_id_].vhost_connections = server_.suspend_sessions();
     REMORA_ASSIGN_OR_RETURN(saved_state_, pack_exports(std::move(exports)));
     const vhost::Message offer{.header = {vhost::kResumeKeptConnection},
@@ -108,20 +107,36 @@ class KeptConnection {
   Lifetime lifetime_;
 };
 
-// Returns once the daemon has ended.
-std::vector<SavedState> receive_states() {
-  std::vector<SavedState> states;
+// Waits until the next daemon has read the restart state, or the supervisor has closed it unread.
+// In that case Linux sets ECONNRESET on `peer` before it empties the queue.
+bool wait_for_planned_restart(const FileDescriptor& peer) {
+  while (true) {
+    int unread_bytes = 0;
+    ioctl(peer.get(), SIOCOUTQ, &unread_bytes);
+    pollfd event{.fd = peer.get()};
+    poll(&event, 1, unread_bytes == 0 ? 0 : static_cast<int>(kReturnInterval / 1ms));
+    if ((event.revents & POLLERR) != 0) return false;
+    if (unread_bytes == 0) return true;
+  }
+}
+
+// Returns the connections to continue, once the daemon has ended.
+std::vector<SharedDescriptor> receive_states() {
+  std::vector<SharedDescriptor> states;
   while (true) {
     pollfd channel{.fd = STDIN_FILENO, .events = POLLIN};
     wait_until_readable({&channel, 1}, 1h);
-    std::erase_if(states, [](const SavedState& state) { return is_at_end(*state.descriptor); });
-    uint64_t device_bytes = 0;
+    std::erase_if(states, [](const SharedDescriptor& state) { return is_at_end(*state); });
+    KeeperChannel::MessageType type{};
     std::vector<SharedDescriptor> descriptors;
-    if (!receive_with_descriptors(channel.fd, view_mutable_struct(device_bytes), descriptors)
-             .ok()) {
+    if (!receive_with_descriptors(channel.fd, view_mutable_struct(type), descriptors).ok())
+      return states;
+    if (descriptors.empty()) continue;
+    if (type == KeeperChannel::MessageType::kRestartStatePeer) {
+      if (wait_for_planned_restart(*descriptors.front())) states.clear();
       return states;
     }
-    if (!descriptors.empty()) states.push_back({descriptors.front(), device_bytes});
+    states.push_back(descriptors.front());
   }
 }
 
@@ -136,10 +151,10 @@ absl::Status run_connection_keeper(const std::string& socket_directory) {
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ keeper %l: %v", spdlog::pattern_time_type::utc);
   spdlog::info("the connection keeper has pid={}", getpid());
-  std::vector<SavedState> states = receive_states();
+  std::vector<SharedDescriptor> states = receive_states();
   REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
   std::list<KeptConnection> connections;
-  for (SavedState& state : states)
+  for (SharedDescriptor& state : states)
     connections.emplace_back(*reactor, socket_directory, std::move(state));
   Timer timer(*reactor);
   while (true) {

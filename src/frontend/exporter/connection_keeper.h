@@ -1,5 +1,5 @@
-// The connection keeper: a process that outlives a crash of the node daemon, so that QEMU sees no
-// disconnection while its guest migrates or is paused (docs/vhost-user-blk.md).
+// The connection keeper: a process that outlives a crash or stop of the node daemon, so that QEMU
+// sees no disconnection while its guest migrates or is paused (docs/vhost-user-blk.md).
 #pragma once
 
 #include <absl/status/status.h>

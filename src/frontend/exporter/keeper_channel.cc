@@ -36,12 +36,27 @@ void spawn_keeper(const std::string& socket_directory, const FileDescriptor& cha
 
 }  // namespace
 
-absl::Status KeeperChannel::send_state(const SharedDescriptor& saved_state, uint64_t device_bytes) {
+absl::StatusOr<SharedDescriptor> KeeperChannel::save_connection(AttachmentId id,
+                                                                uint64_t device_bytes,
+                                                                vhost::Session::State state) {
+  SuspendedExports exports;
+  exports[id].device_bytes = device_bytes;
+  exports[id].vhost_connections.push_back(std::move(state));
+  REMORA_ASSIGN_OR_RETURN(SharedDescriptor saved_state, pack_exports(std::move(exports)));
+  REMORA_RETURN_IF_ERROR(send_message(MessageType::kSavedState, saved_state));
+  return saved_state;
+}
+
+absl::Status KeeperChannel::send_restart_state_peer(FileDescriptor peer) {
+  return send_message(MessageType::kRestartStatePeer, share_descriptor(std::move(peer)));
+}
+
+absl::Status KeeperChannel::send_message(MessageType type, const SharedDescriptor& descriptor) {
   const std::scoped_lock lock(mutex_);
   pollfd hangup{.fd = socket_.get()};
   if (!socket_.is_open() || poll(&hangup, 1, /*timeout=*/0) > 0)
     REMORA_RETURN_IF_ERROR(start_keeper());
-  return send_with_descriptors(socket_.get(), view_struct(device_bytes), {&saved_state, 1});
+  return send_with_descriptors(socket_.get(), view_struct(type), {&descriptor, 1});
 }
 
 absl::Status KeeperChannel::start_keeper() {

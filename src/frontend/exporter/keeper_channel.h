@@ -4,7 +4,7 @@
 #include <string>
 #include <thread>
 
-#include "os/descriptor_passing.h"
+#include "frontend/exporter/suspended_exports.h"
 
 namespace remora {
 
@@ -14,14 +14,22 @@ class KeeperChannel {
   static constexpr std::string_view kCommand = "keep-connections";
   // Set by a main() that runs the keeper if its arguments are kCommand and the socket directory.
   static inline bool is_enabled = false;
+  // A message is one byte and one socket.
+  enum class MessageType : uint8_t { kSavedState, kRestartStatePeer };
 
   explicit KeeperChannel(std::string socket_directory)
       : socket_directory_(std::move(socket_directory)) {}
 
-  // `saved_state` is from pack_exports(). Starts a keeper if none runs. Does not block.
-  absl::Status send_state(const SharedDescriptor& saved_state, uint64_t device_bytes);
+  // Returns the socket of pack_exports() that the keeper has received. Starts a keeper if none
+  // runs. Does not block.
+  absl::StatusOr<SharedDescriptor> save_connection(AttachmentId id, uint64_t device_bytes,
+                                                   vhost::Session::State state);
+  // `peer` is from the pack_exports() for the next daemon. The keeper continues the saved
+  // connections only if that restart state is closed unread.
+  absl::Status send_restart_state_peer(FileDescriptor peer);
 
  private:
+  absl::Status send_message(MessageType type, const SharedDescriptor& descriptor);
   absl::Status start_keeper();
 
   const std::string socket_directory_;

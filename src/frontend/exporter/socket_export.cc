@@ -85,7 +85,8 @@ void SocketExport::close_excluded_connections() {
 
 SuspendedExport SocketExport::suspend_connections() {
   SuspendedExport suspended{.vhost_connections = vhost_server_.suspend_sessions(),
-                            .attachment = attachment_};
+                            .attachment = attachment_,
+                            .device_bytes = context_.device.get_size_bytes()};
   for (const nbd::Session::State& session : nbd_server_.suspend_sessions()) {
     // This class created the stream.
     SocketStream::State stream = static_cast<SocketStream&>(*session.stream).extract_state();
@@ -125,11 +126,7 @@ size_t SocketExport::get_connection_count() const {
 }
 
 absl::StatusOr<SharedDescriptor> SocketExport::save_state(vhost::Session::State state) {
-  SuspendedExports exports;
-  exports[id_].vhost_connections.push_back(std::move(state));
-  REMORA_ASSIGN_OR_RETURN(SharedDescriptor saved_state, pack_exports(std::move(exports)));
-  REMORA_RETURN_IF_ERROR(keeper_->send_state(saved_state, context_.device.get_size_bytes()));
-  return saved_state;
+  return keeper_->save_connection(id_, context_.device.get_size_bytes(), std::move(state));
 }
 
 absl::Status SocketExport::resume_state(const FileDescriptor& saved_state) {

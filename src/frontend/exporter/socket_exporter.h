@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -19,10 +20,7 @@ namespace remora {
 class SocketExporter final : public Exporter {
  public:
   // An export continues its attachment's connections in `suspended`.
-  SocketExporter(std::string socket_directory, SuspendedExports suspended)
-      : socket_directory_(std::move(socket_directory)),
-        keeper_(socket_directory_),
-        suspended_(std::move(suspended)) {}
+  SocketExporter(std::string socket_directory, SuspendedExports suspended);
 
   absl::StatusOr<std::unique_ptr<Export>> create_export(EventLoop& loop,
                                                         const std::string& volume_name,
@@ -35,21 +33,22 @@ class SocketExporter final : public Exporter {
   // `done` runs once the page tables for the memory of `reactor`'s guests are released, or after a
   // timeout. Requests are served meanwhile, whereas an exit would release them inside the stall.
   void prepare_restart(Reactor& reactor, Callback<void()> done);
-  // Returns the suspended connections that no export has continued.
-  SuspendedExports take_suspended() {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(suspended_, {});
-  }
+  // Removes the suspended connections that no export has continued. Returns the result of
+  // pack_exports() for the next daemon, or null if there are none.
+  absl::StatusOr<SharedDescriptor> pack_suspended_connections();
 
   DomainState get_domain_state(AttachmentId id) const override;
   std::map<AttachmentId, SuspendedAttachment> list_suspended_attachments() const override;
   void close_suspended_connections(VolumeId volume_id) override;
 
  private:
+  void add_suspended_export(AttachmentId id, SuspendedExport suspended);
+
   const std::string socket_directory_;
   KeeperChannel keeper_;
   mutable std::mutex mutex_;
   SuspendedExports suspended_;
+  std::multimap<AttachmentId, vhost::ConnectionHold> saved_states_;  // The keeper's copies.
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<bool> keeps_connections_ = false;
 };

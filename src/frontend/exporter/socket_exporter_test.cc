@@ -26,7 +26,7 @@ class SocketExporterTest : public testing::Test {
     exporter->prepare_restart(*reactor, [this] { reactor->stop(); });
     reactor->run();
     volume.reset();
-    return pack_exports(exporter->take_suspended()).value();
+    return exporter->pack_suspended_connections().value();
   }
   // The requests at the device are lost, as those that a takeover does not adopt.
   void restart_daemon() {
@@ -203,7 +203,7 @@ TEST_F(SocketExporterTest, ConnectionsNeverPassToAnotherAttachment) {
   const SharedDescriptor stored = stop_daemon();
   start_daemon(unpack_exports(*stored).value(), AttachmentId(2));
   EXPECT_EQ(volume->get_connection_count(), 0);
-  EXPECT_EQ(exporter->take_suspended().size(), 1);
+  EXPECT_EQ(unpack_exports(*exporter->pack_suspended_connections().value())->size(), 1);
   EXPECT_EQ(receive_nbd(1), "");
   EXPECT_TRUE(unpack_exports(*stored).value().empty());
 }

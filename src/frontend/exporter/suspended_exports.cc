@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 #include "base/status_macros.h"
 #include "network/sockets.h"
@@ -74,6 +75,7 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
                            DescriptorList& list) {
   state.set_volume_id(suspended.attachment.volume_id.value());
   state.set_attachment_state(suspended.attachment.state);
+  state.set_device_bytes(suspended.device_bytes);
   for (auto& [features, stream] : suspended.nbd_connections) {
     proto::NbdConnectionState& connection = *state.add_nbd_connections();
     connection.set_socket_index(list.add_descriptor(share_descriptor(std::move(stream.socket))));
@@ -99,6 +101,7 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
       encode_message(message, *connection.add_configuration(), list);
     }
     connection.set_has_started_guest(session.has_started_guest);
+    connection.set_needs_keeper(session.needs_keeper);
     if (const auto& [message, received_bytes] = session.partial_message; received_bytes > 0) {
       encode_message(message, *connection.mutable_partial_message(), list);
       connection.set_partial_message_received_bytes(received_bytes);
@@ -113,7 +116,8 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
 
 absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
                                               DescriptorList& list) {
-  SuspendedExport suspended{.attachment = {VolumeId(state.volume_id()), state.attachment_state()}};
+  SuspendedExport suspended{.attachment = {VolumeId(state.volume_id()), state.attachment_state()},
+                            .device_bytes = state.device_bytes()};
   for (const proto::NbdConnectionState& connection : state.nbd_connections()) {
     REMORA_ASSIGN_OR_RETURN(const auto shared, list.get_descriptor(connection.socket_index()));
     FileDescriptor socket(fcntl(shared->get(), F_DUPFD_CLOEXEC, 0));
@@ -139,6 +143,7 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
       REMORA_ASSIGN_OR_RETURN(session.configuration.emplace_back(), decode_message(message, list));
     }
     session.has_started_guest = connection.has_started_guest();
+    session.needs_keeper = connection.needs_keeper();
     if (connection.has_partial_message()) {
       auto& [message, received_bytes] = session.partial_message;
       REMORA_ASSIGN_OR_RETURN(message, decode_message(connection.partial_message(), list));
@@ -155,7 +160,7 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
 
 }  // namespace
 
-absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports) {
+absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports, FileDescriptor* peer) {
   DescriptorList list{{nullptr}};
   proto::RestartState state;
   for (auto& [attachment_id, suspended] : exports) {
@@ -171,6 +176,8 @@ absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports) {
         send_with_descriptors(sockets.first.get(), view_struct(std::byte{}), rest.first(count)));
     rest = rest.subspan(count);
   }
+  if (shutdown(sockets.first.get(), SHUT_WR) != 0) return make_errno_status("shutdown");
+  if (peer != nullptr) *peer = std::move(sockets.first);
   return share_descriptor(std::move(sockets.second));
 }
 

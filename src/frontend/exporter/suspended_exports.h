@@ -19,13 +19,16 @@ struct SuspendedExport {
   std::vector<NbdConnection> nbd_connections;
   std::vector<vhost::Session::State> vhost_connections;
   SuspendedAttachment attachment{};
+  uint64_t device_bytes = 0;
 };
 
 using SuspendedExports = std::map<AttachmentId, SuspendedExport>;
 
 // Returns a Unix socket whose receive queue holds the state and all its descriptors. The
-// connections stay open for as long as any process has that socket.
-absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports);
+// connections stay open for as long as any process has that socket. `peer`, unless null, receives
+// the socket's other end.
+absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports,
+                                              FileDescriptor* peer = nullptr);
 // Empties the socket. An empty socket yields no exports.
 absl::StatusOr<SuspendedExports> unpack_exports(const FileDescriptor& socket);
 

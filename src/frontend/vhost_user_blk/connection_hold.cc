@@ -18,7 +18,7 @@ absl::StatusOr<std::unique_ptr<ConnectionHold>> ConnectionHold::create(
 // Without a control buffer, the kernel closes the queued descriptor.
 ConnectionHold::~ConnectionHold() {
   std::byte unused{};
-  while (recv(descriptor_->get(), &unused, sizeof unused, MSG_DONTWAIT) > 0) {
+  while (descriptor_ && recv(descriptor_->get(), &unused, sizeof unused, MSG_DONTWAIT) > 0) {
   }
 }
 

@@ -18,6 +18,8 @@ class ConnectionHold {
 
   // The hold takes effect once this has been sent to that process, for as long as it keeps it open.
   const SharedDescriptor& get_descriptor() const { return descriptor_; }
+  // The destruction then leaves the queue to the other process.
+  void release_descriptor() { descriptor_.reset(); }
 
  private:
   SharedDescriptor descriptor_;

@@ -34,8 +34,12 @@ Session::~Session() {
 
 std::optional<Session::State> Session::get_state() const {
   if (!is_connected()) return std::nullopt;
-  return State{socket_, configuration_.list_messages(), deferred_message_,
-               reader_.get_partial_message(), backend_->has_started_guest()};
+  return State{socket_,
+               configuration_.list_messages(),
+               deferred_message_,
+               reader_.get_partial_message(),
+               backend_->has_started_guest(),
+               !backend_->tolerates_disconnection()};
 }
 
 const FileDescriptor* Session::get_request_socket() const {
@@ -159,8 +163,8 @@ void Session::invalidate_saved_state() {
 }
 
 void Session::save_state() {
-  std::optional<State> state = backend_->tolerates_disconnection() ? std::nullopt : get_state();
-  if (!state) return;
+  std::optional<State> state = get_state();
+  if (!state || !state->needs_keeper) return;
   absl::StatusOr<SharedDescriptor> descriptor = keeper_->save_state(*std::move(state));
   if (descriptor.ok()) {
     saved_state_.emplace(*std::move(descriptor));

@@ -20,6 +20,7 @@ class Session final : private Reactor::DescriptorHandler {
     std::optional<Message> unanswered_request;
     MessageReader::PartialMessage partial_message{};
     bool has_started_guest = false;
+    bool needs_keeper = false;  // See Backend::tolerates_disconnection().
   };
 
   // Another process, which continues a connection if this one is killed.
