@@ -12,7 +12,11 @@ to a host whose VM had exited since it asked.
 completes only a migration that is still prepared. After it has passed a volume on, it detaches it if that host has
 released the domain meanwhile.
 
-**Remains.** The source of L38 can still write until the next poll, for about 250 ms.
+**Remains.** The source of L38 can still write until the next poll, for about 250 ms, and the destination then takes the volume.
+No fix is possible in the hook or in NBD. libvirt runs no hook when it stops or resumes a guest, and QEMU sends no NBD request then.
+So that write looks exactly like the last one before the pause of a successful migration, which must be acknowledged. Asking libvirt
+at the switchover would put `virsh` into every pause, and waiting for the source's hook would add QEMU's exit to it. libvirt's events
+would only shorten the window. `test_only_one_nbd_instance_writes_if_libvirt_runs_both` is an expected failure.
 
 **Tests.** `test_volumes_follow_a_running_destination_without_the_release_of_the_source` and
 `test_volume_returns_to_no_source_that_has_released_its_domain`.

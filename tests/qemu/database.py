@@ -11,6 +11,8 @@ from tests.support.waiting import wait_until
 
 CLIENT_COUNT = 8
 SETUP_TIMEOUT_S = 1800
+# Each step has its own timeout. Under emulation on a loaded host, their sum exceeds pytest's 600 s.
+TEST_TIMEOUT_S = 1800
 # The small cache and the frequent checkpoints keep data files moving to and from the disk.
 START_SERVER = ("pg_ctl start --wait --timeout 600 --pgdata /mnt/data --log /tmp/server.log -o "
                 "'-k /tmp -h \"\" -c shared_buffers=4MB -c max_wal_size=32MB -c min_wal_size=32MB "

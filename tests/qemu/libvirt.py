@@ -107,8 +107,13 @@ class LibvirtHost(GuestShell):
                                 f"unix://{destination._directory}/migration/socket", *options)
 
     def wait_for_agent(self) -> None:
-        wait_until(lambda: "state='connected'" in self.run_domain_command("dumpxml"),
-                   description="the guest agent")
+        """libvirt waits only 5 s for the reply to its first request on a connection."""
+        def is_responding() -> bool:
+            try:
+                return bool(self.call_agent("guest-ping", {}) == {})
+            except CommandError:
+                return False
+        wait_until(is_responding, description="the guest agent")
 
     def wait_for_metadata(self) -> None:
         wait_until(lambda: "previous_writer_id" in self.run_domain_command("dumpxml"),

@@ -16,7 +16,8 @@ from tests.support.cluster import GIB, REPOSITORY_DIRECTORY, Json
 from tests.support.waiting import wait_until
 
 GUEST_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest"
-KERNEL_COMMAND_LINE = "console=ttyS0 quiet panic=-1"
+# Linux panics if too few timer interrupts arrive during its check, as they do on a loaded host.
+KERNEL_COMMAND_LINE = "console=ttyS0 quiet panic=-1 no_timer_check"
 FRONTENDS = ("nbd", "vhost-user")
 RECONNECT_TIMEOUT_S = 600
 
@@ -90,9 +91,17 @@ class Machine(GuestShell):
     def send_state(self, destination: "Machine") -> None:
         self.monitor.call("migrate-set-parameters", {"max-bandwidth": 16 * GIB})
         self.monitor.call("migrate", {"uri": f"unix:{destination.directory}/migration"})
+        self.wait_for_migration_end()
+
+    def wait_for_migration_end(self) -> None:
         wait_until(lambda: self.monitor.call("query-migrate")["status"] in ("completed", "failed"),
                    description="the migration to end")
         assert (result := self.monitor.call("query-migrate"))["status"] == "completed", result
+        self.wait_for_run_state("postmigrate")  # Until then, QEMU refuses `cont`.
+
+    def wait_for_run_state(self, expected_state: str) -> None:
+        wait_until(lambda: self.monitor.call("query-status")["status"],
+                   lambda state: state == expected_state, f"the run state {expected_state}")
 
     def migrate_to(self, destination: "Machine") -> float:
         """Returns the seconds from the guest's stop here until it runs in `destination`.

@@ -1,3 +1,5 @@
+import pytest
+
 from tests.qemu import database
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.support.cluster import GIB
@@ -6,6 +8,7 @@ from tests.support.volume import Volume
 MOUNT_LOG_DISK = "mkdir /tmp/wal; mount /dev/vdc /tmp/wal"
 
 
+@pytest.mark.timeout(database.TEST_TIMEOUT_S)
 def test_postgres_is_restored_from_a_full_and_two_incremental_exports(cluster, machines, tmp_path):
     """The write-ahead log is on a second disk, so recovery needs one instant for both."""
     volumes = [Volume(cluster, name, GIB) for name in ("data", "wal")]

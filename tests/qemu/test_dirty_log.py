@@ -118,5 +118,6 @@ def test_guest_does_not_run_after_a_crash_of_the_source(cluster, migration, owne
     for volume in migration.volumes:
         assert volume.get_status()["owner"] == owner
         volume.run("abort-migration")
+    migration.source.wait_for_migration_end()
     migration.source.monitor.call("cont")
     migration.assert_guest_is_intact(migration.source)

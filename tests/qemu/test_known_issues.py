@@ -6,6 +6,8 @@ from tests.qemu import test_libvirt
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.disks import write_block
 from tests.qemu.keeper import kill_daemon_and_keeper
+from tests.qemu.libvirt_relay import migrate_without_finish_reply
+from tests.qemu.protocols import GuestCommandError
 from tests.qemu.test_dirty_log import Migration
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import connect_nbd
@@ -37,8 +39,7 @@ def test_guest_sees_a_resize_when_it_resumes_in_another_process(cluster, machine
     destination = guest.start_destination("host1")
     guest.machine.send_state(destination)
     # In the state inmigrate, cont has no effect: QEMU then restores the source's paused state.
-    wait_until(lambda: destination.monitor.call("query-status")["status"] == "paused",
-               description="the destination to load the state")
+    destination.wait_for_run_state("paused")
     destination.monitor.call("cont")
     write_block(destination, "vdb", "destination")
     with expect_bug("W30", TimeoutError):
@@ -68,7 +69,19 @@ def test_domain_that_was_suspended_during_an_outage_can_be_restored(site):
 @needs_libvirt
 @pytest.mark.parametrize("frontend", ["nbd"])
 def test_nbd_request_of_a_domain_waits_for_a_crashed_daemon(site):
+    site.source.start_command(f"while true; do {WRITE_COMMAND}; done")
     site.deployment.kill("host0")
-    site.source.start_command("sleep 1; " + WRITE_COMMAND)
     with expect_bug("G16", pytest.fail.Exception), pytest.raises(TimeoutError):
         wait_until(lambda: not site.source.is_running(), description="a pause on an I/O error")
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend, error_policy", [("nbd", "report")])
+def test_only_one_nbd_instance_writes_if_libvirt_runs_both(site):
+    with site.destination.block_background_process():
+        migrate_without_finish_reply(site.source, site.destination)
+        for host in (site.source, site.destination):
+            host.wait_for_agent()
+        with expect_bug("L38", pytest.fail.Exception), pytest.raises(GuestCommandError):
+            for host in (site.source, site.destination):
+                write_block(host, "vdb", host.name)
