@@ -269,6 +269,19 @@ TEST_F(StoreSetTest, FirstWatermarkListsAStoreThatDoesNotOpen) {
   }
 }
 
+// A label of 0.4.0 has no store id, so a watermark would omit the store and declare it lost.
+TEST_F(StoreSetTest, FirstWatermarkWaitsForAnUnidentifiedStoreOnAFullFileSystem) {
+  recover_metadata_without_host(1);
+  second.label = {.watermark_revision = second.label.watermark_revision};
+  second.open_status = absl::ResourceExhaustedError("full");
+  restart_host({&first, &second});
+  scheduler.run_for(1min);
+  EXPECT_EQ(etcd.read(metadata::get_watermark_key("host")).revision, 0);
+  second.open_status = absl::OkStatus();
+  EXPECT_THAT(list_defects(), ElementsAre());
+  EXPECT_FALSE(is_lost(second_id));
+}
+
 TEST_F(StoreSetTest, MountAfterTheCloseOpensNoStore) {
   second.inspection_status = absl::NotFoundError("not mounted");
   restart_host({&first, &second});

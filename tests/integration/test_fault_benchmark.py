@@ -23,5 +23,7 @@ def test_faults_during_drains_share_one_set_of_volumes(cluster, faults):
         database = report["phases"][f"{fault}/baseline"]["guests"]["database"]
         assert database["max_outside_switchovers_us"] == max(
             database["write"]["max_us"], database["read"]["max_us"])
+        if fault.endswith("full"):
+            assert "has no free space" in cluster.read_log(result["host"])
         if fault.endswith("failed"):
             assert "is out of service" in cluster.read_log(result["host"])

@@ -74,6 +74,7 @@ void Device::finish_write(Write write, IoError error) {
   if (error != IoError::kNoSpace || !waits_for_space_) return write.done(record_result(error));
   blocked_writes_.push_back(std::move(write));
   if (retry_timer_.is_running()) return;
+  spdlog::warn("the data file has no free space (ENOSPC); its writes are repeated");
   retry_timer_.start(kSpaceRetryDelay, [this] {
     for (Write& blocked : std::exchange(blocked_writes_, {})) submit_write(std::move(blocked));
   });
