@@ -11,5 +11,12 @@ Recorded in an audit of the promises; reproduced by an independent model tester 
 **Cost.** One etcd read in each start, and up to 5 s after a change of address. A planned restart skips both.
 
 **What remains.** A host that is paused or cut off at that moment looks like a dead one that is being replaced. Its data is kept.
+The newcomer sees the same silence in both cases, so only a new operator's command could tell them apart. These were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| Refuse to start unless the address refuses the connection | A powered-off machine is silent too. Only `host remove` clears the record, and it cannot finish in a cluster of three hosts. |
+| Refuse if the address accepts a TCP connection | It covers a pause but no partition, and a proxy or another daemon on that port would block a replacement. |
+| Stop one daemon once both answer | Either may be the one that runs guests. |
 
 **Tests.** `test_duplicate_host.py`.
