@@ -10,6 +10,7 @@
 #include "base/worker_pool.h"
 #include "disk/faulty_disk.h"
 #include "disk/file_disk.h"
+#include "disk/file_holes.h"
 #include "disk/ring_disk.h"
 #include "os/files.h"
 #include "os/mounts.h"
@@ -89,9 +90,8 @@ class FileDataDirectory final : public DataDirectory {
       disk_.reset();
       run_on_thread<absl::StatusOr<Files>>(
           std::bind_front(&FileDataDirectory::open_files, this, mode),
-          [this, mode, done = std::move(done)](absl::StatusOr<Files> files) mutable {
-            files.ok() ? recover_store(mode, *std::move(files), std::move(done))
-                       : done(files.status());
+          [this, done = std::move(done)](absl::StatusOr<Files> files) mutable {
+            files.ok() ? recover_store(*std::move(files), std::move(done)) : done(files.status());
           });
     };
     // A store must not be destroyed inside its own completion.
@@ -117,6 +117,7 @@ class FileDataDirectory final : public DataDirectory {
   struct Files {
     FileDescriptor log;
     std::unique_ptr<MapDatabase> database;
+    StoreOptions options;
   };
 
   template <class Result, class Function>
@@ -138,14 +139,30 @@ class FileDataDirectory final : public DataDirectory {
   // Without this file, RocksDB would create a new database and delete the tables.
   bool has_map() const { return fs::exists(map_path_ + "/CURRENT"); }
 
+  uint64_t count_map_bytes() const {
+    uint64_t map_bytes = 0;
+    if (!has_map()) return map_bytes;
+    for (const auto& file : fs::directory_iterator(map_path_)) {
+      std::error_code error;
+      const uint64_t file_bytes = file.file_size(error);
+      if (!error) map_bytes += file_bytes;
+    }
+    return map_bytes;
+  }
+
+  // A file with more holes than a store lends was created thin, or is compressed.
+  bool can_lend_segments(const FileDescriptor& log) const {
+    return !options_.is_thin && fs::is_regular_file(log_path_) &&
+           find_mount_point(log_path_) == find_mount_point(map_path_) &&
+           count_hole_bytes(log) <= size_bytes_ / kLentCapacityDivisor;
+  }
+
   absl::StatusOr<State> read_state() const {
     State state{.mount_point = find_mount_point(map_path_)};
     if (has_map()) {
       state.is_incomplete = !has_log();
       std::error_code error;  // The size of a device, or of a deleted file, is a constant.
-      state.file_bytes = fs::file_size(log_path_, error);
-      for (const auto& file : fs::directory_iterator(map_path_))
-        state.file_bytes += file.file_size(error);
+      state.file_bytes = fs::file_size(log_path_, error) + count_map_bytes();
     } else if (const auto mount_point = find_absent_mount(map_path_)) {
       return absl::NotFoundError(fmt::format(
           "/etc/fstab lists mount point {}, where nothing is mounted", mount_point->string()));
@@ -190,9 +207,15 @@ class FileDataDirectory final : public DataDirectory {
     REMORA_RETURN_IF_ERROR(check_files(mode));
     if (!options_.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(path_, size_bytes_));
     const Allocation allocation = options_.is_thin ? Allocation::kSparse : Allocation::kWritten;
-    Files files;
+    Files files{.options = options_};
+    files.options.is_format_requested = mode == OpenMode::kFormat;
     REMORA_ASSIGN_OR_RETURN(files.log, open_disk_file(log_path_, size_bytes_, allocation, stop));
     if (mode == OpenMode::kFormat) REMORA_RETURN_IF_ERROR(destroy_rocksdb_map_database(map_path_));
+    files.options.can_lend_segments = can_lend_segments(files.log);
+    if (files.options.can_lend_segments) {
+      // The map needs space for its patches and for the output of a compaction.
+      files.options.hole_blocks = allocate_holes(files.log, 2 * count_map_bytes());
+    }
     const auto post = [&reactor = reactor_](Callback<void()> callback) {
       reactor.post(std::move(callback));
     };
@@ -201,18 +224,17 @@ class FileDataDirectory final : public DataDirectory {
     return files;
   }
 
-  void recover_store(OpenMode mode, Files files, ResultCallback<Store*> done) {
+  void recover_store(Files files, ResultCallback<Store*> done) {
     log_descriptor_ = files.log.get();
     auto disk = RingDisk::create(reactor_, std::move(files.log), log_path_, size_bytes_);
     if (!disk.ok()) return done(disk.status());
     disk_ = *std::move(disk);
     if (!fault_path_.empty()) disk_ = inject_disk_faults(reactor_, std::move(disk_), fault_path_);
-    StoreOptions options = options_;
-    options.is_format_requested = mode == OpenMode::kFormat;
-    store_ = remora::open_store(reactor_, *disk_, std::move(files.database), std::move(options),
-                                [this, done = std::move(done)](absl::Status status) mutable {
-                                  status.ok() ? done(store_.get()) : done(std::move(status));
-                                });
+    store_ =
+        remora::open_store(reactor_, *disk_, std::move(files.database), std::move(files.options),
+                           [this, done = std::move(done)](absl::Status status) mutable {
+                             status.ok() ? done(store_.get()) : done(std::move(status));
+                           });
   }
 
   Reactor& reactor_;

@@ -159,7 +159,9 @@ class LogStore final : public Store {
   void format(const Geometry& geometry) {
     parts_ = std::make_unique<StoreComponents>(loop_, disk_, *database_, geometry, options_);
     initialize_identity();
-    const Address log_end = geometry.get_address(start_log({.segment = 1, .next_segment = 2}));
+    const LogCursor cursor{.segment = 1, .next_segment = 2};
+    start_log(cursor);
+    const Address log_end = geometry.get_address(cursor.next_segment + 1);
     parts_->device.update_map(
         [](MapReader&, MapBatch& batch) {
           batch.clears_database = true;
@@ -192,6 +194,7 @@ class LogStore final : public Store {
   SegmentIndex start_log(LogCursor cursor) {
     cursor.nonce = draw_id();
     parts_->log.start(cursor);
+    parts_->pool.restore_lent_segments(options_.hole_blocks);
     return parts_->segments.finish_recovery();
   }
 

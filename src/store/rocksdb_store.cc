@@ -1,9 +1,11 @@
 #include "store/rocksdb_store.h"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <rocksdb/db.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <latch>
@@ -82,6 +84,23 @@ absl::StatusOr<std::unique_ptr<rocksdb::DB>> open_database(const std::string& di
   return database;
 }
 
+// Needs no space. Returns null unless the database has tables that a scan reads correctly.
+std::unique_ptr<rocksdb::DB> open_read_only_database(const std::string& directory,
+                                                     const rocksdb::Options& options) {
+  // A killed process may have left its last manifest record unsynced.
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return nullptr;
+  const bool is_synced = syncfs(descriptor) == 0;
+  close(descriptor);
+  rocksdb::DB* opened = nullptr;
+  if (!is_synced || !rocksdb::DB::OpenForReadOnly(options, directory, &opened).ok()) return nullptr;
+  std::unique_ptr<rocksdb::DB> database(opened);
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database->GetLiveFilesMetaData(&tables);
+  if (tables.empty() || has_range_tombstone(*database)) return nullptr;
+  return database;
+}
+
 // Under a sanitizer, the first call initializes glibc's malloc, which is not thread-safe.
 void trim_heaps() {
   static std::mutex mutex;
@@ -117,7 +136,7 @@ class MemoryReader final : public MapReader {
 };
 
 // Has no write-ahead log: the store's log is one, and each batch is flushed to a table file.
-class RocksDbMapDatabase final : public MapDatabase, private MapReader {
+class RocksDbMapDatabase : public MapDatabase, private MapReader {
  public:
   RocksDbMapDatabase(std::unique_ptr<RocksDbEnvironment> environment,
                      std::unique_ptr<rocksdb::DB> database, rocksdb::Options options,
@@ -282,6 +301,28 @@ class RocksDbMapDatabase final : public MapDatabase, private MapReader {
   WorkerPool update_thread_{"map-update", 1};
 };
 
+// Its update waits for space until the store closes. The store therefore deallocates free segments
+// and fails to open, and the next attempt finds space for a writable database.
+class ReadOnlyMapDatabase final : public RocksDbMapDatabase {
+ public:
+  using RocksDbMapDatabase::RocksDbMapDatabase;
+
+  void update(UpdateJob /*job*/, StatusCallback done) override { on_update_ = std::move(done); }
+  bool is_waiting_for_space() const override { return true; }
+  void stop_waiting_for_space() override {
+    RocksDbMapDatabase::stop_waiting_for_space();
+    if (!on_update_) return;
+    read(
+        [](auto& /*reader*/) {
+          return absl::ResourceExhaustedError("map database: it is read-only");
+        },
+        std::exchange(on_update_, {}));
+  }
+
+ private:
+  StatusCallback on_update_;
+};
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
@@ -290,9 +331,16 @@ absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std
   auto environment = std::make_unique<RocksDbEnvironment>(directory, capacity_bytes);
   rocksdb::Options options = make_rocksdb_options(capacity_bytes);
   options.env = &environment->get_env();
-  REMORA_ASSIGN_OR_RETURN(auto database, open_database(directory, options, *environment));
-  return std::make_unique<RocksDbMapDatabase>(std::move(environment), std::move(database), options,
-                                              std::move(post));
+  auto database = open_database(directory, options, *environment);
+  if (database.ok()) {
+    return std::make_unique<RocksDbMapDatabase>(std::move(environment), *std::move(database),
+                                                options, std::move(post));
+  }
+  if (!absl::IsResourceExhausted(database.status())) return database.status();
+  auto read_only_database = open_read_only_database(directory, options);
+  if (read_only_database == nullptr) return database.status();
+  return std::make_unique<ReadOnlyMapDatabase>(
+      std::move(environment), std::move(read_only_database), options, std::move(post));
 }
 
 absl::Status destroy_rocksdb_map_database(const std::string& directory) {

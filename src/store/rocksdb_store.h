@@ -12,7 +12,8 @@ namespace remora {
 using PostFunction = std::function<void(Callback<void()>)>;
 
 // Opens or creates the database of a store of `capacity_bytes` in `directory`, and blocks
-// meanwhile. Fails with kDataLoss if the database is corrupt.
+// meanwhile. Fails with kDataLoss if the database is corrupt. On a full file system the database
+// may be read-only, and its store then fails to open with kResourceExhausted.
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
                                                                        uint64_t capacity_bytes,
                                                                        PostFunction post);

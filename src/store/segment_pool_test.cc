@@ -38,6 +38,14 @@ class SparseFile final : public Disk {
     disk_.deallocate(offset_bytes, size_bytes, std::move(done));
   }
 
+  BlockSet list_hole_blocks() const {
+    BlockSet blocks;
+    for (BlockIndex block; block.value() < states_.size(); ++block) {
+      if (states_[block.value()] == State::kHole) blocks.add(block, block + 1);
+    }
+    return blocks;
+  }
+
   uint64_t free_block_count = kGiB;
   uint64_t metadata_change_count = 0;  // Of blocks.
   uint64_t unwritten_batch_count = 0;  // Synced writes into holes or unwritten extents.
@@ -86,11 +94,11 @@ class SegmentPoolTest : public StoreFixture {
     return block;
   }
 
-  void expect_paused_store(IoError append_result = IoError::kNoSpace) {
+  void expect_paused_store() {
     EXPECT_EQ(store->get_health(), absl::OkStatus());
     EXPECT_TRUE(store->get_usage().is_file_system_full);
     EXPECT_TRUE(store->get_usage().is_nearly_full());
-    EXPECT_EQ(write(0, 1), append_result);
+    EXPECT_EQ(write(0, 1), IoError::kNoSpace);
     EXPECT_EQ(fill(get_replica(), {BlockIndex(0), 1, Sequence(1), false}), IoError::kNoSpace);
     expect_all_blocks_readable();
     EXPECT_EQ(write(0, 1, RecordKind::kZero), IoError::kNone);
@@ -246,7 +254,13 @@ TEST_F(SegmentPoolTest, FullMapPausesWritesAndGetsThePoolsSpace) {
   EXPECT_EQ(wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); }),
             absl::ErrnoToStatus(ENOSPC, "cannot write the map database"));
   scheduler.run_for(1s);
-  expect_paused_store(/*append_result=*/IoError::kNone);
+  ASSERT_TRUE(store->get_usage().is_file_system_full);
+  ASSERT_TRUE(store->get_usage().is_nearly_full());
+  // Only the margin for appends in flight is accepted, of which the window is two thirds.
+  const uint64_t margin_blocks = store->get_usage().append_window_bytes * 3 / 2 / kBlockBytes;
+  for (uint64_t block_count = 8; write(0, 8) == IoError::kNone; block_count += 8)
+    ASSERT_LE(block_count, margin_blocks);
+  expect_paused_store();
   EXPECT_GT(file.free_block_count, 0);
   map_state.is_full = false;
   expect_resumed_store();
@@ -256,6 +270,56 @@ TEST_F(SegmentPoolTest, StoreWithAFullMapCloses) {
   map_state.is_full = true;
   wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); });
   close_store();
+}
+
+// G8
+class PreallocatedFileTest : public SegmentPoolTest {
+ protected:
+  static constexpr uint64_t kMaxLentBlocks =
+      256 / kLentCapacityDivisor * kMinSegmentBytes / kBlockBytes;
+
+  PreallocatedFileTest() {
+    options.is_thin = false;
+    options.can_lend_segments = true;
+    EXPECT_EQ(run_operation([&](auto done) { file.allocate(0, file.get_size_bytes(), done); }),
+              IoError::kNone);
+    file.free_block_count = 0;
+  }
+
+  void block_map_for(Duration duration) {
+    map_state.is_full = true;
+    wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); });
+    scheduler.run_for(duration);
+    map_state.is_full = false;
+    scheduler.run_for(1s);
+  }
+};
+
+TEST_F(PreallocatedFileTest, LentSegmentsAreLimitedAndStayUnusedAfterARestart) {
+  ASSERT_EQ(write(0, 8), IoError::kNone);
+  const uint64_t initial_available_bytes = store->get_usage().available_bytes;
+  block_map_for(60s);
+  EXPECT_EQ(file.free_block_count, kMaxLentBlocks);
+  const uint64_t available_bytes = store->get_usage().available_bytes;
+  EXPECT_LT(available_bytes, initial_available_bytes);
+
+  options.hole_blocks = file.list_hole_blocks();
+  restart();
+  EXPECT_EQ(store->get_usage().available_bytes, available_bytes);
+  block_map_for(60s);
+  write_until_refused();
+  EXPECT_EQ(file.free_block_count, kMaxLentBlocks);
+  expect_all_blocks_readable();
+}
+
+// As after a sparse copy of the file, which turns blocks of zeros into holes.
+TEST_F(PreallocatedFileTest, HoleInAUsedSegmentDeallocatesNoData) {
+  for (uint64_t block = 0; block < 1000; block += 8) ASSERT_EQ(write(block, 8), IoError::kNone);
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  options.hole_blocks = {BlockIndex(0), BlockIndex(file.get_size_bytes() / kBlockBytes)};
+  restart();
+  restart();
+  expect_all_blocks_readable();
 }
 
 }  // namespace

@@ -126,38 +126,58 @@ def test_small_store_must_leave_space_for_a_sparse_map(tmp_path):
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate="")
 def test_discard_resumes_a_preallocated_store_whose_map_is_full(cluster):
+    """G8: nothing gave the map space. A restart takes the lent segments back."""
     with mount_small_file_systems(cluster) as filler_paths:
         volume = Volume(cluster, "db", 2**16 * CHUNK_BYTES)
         handle = connect_nbd(volume.attach("host0"))
         fill_file_systems(filler_paths)  # Stands for a map that has reached its share.
+        offsets = itertools.cycle(range(0, 2**15 * CHUNK_BYTES, CHUNK_BYTES))
+        block = b"x" * BLOCK_BYTES
 
-        def write_until_map_is_full():
-            for index in itertools.count():
-                cookie = handle.aio_pwrite(b"x" * BLOCK_BYTES, index % 2**15 * CHUNK_BYTES)
+        def wait_for_commands(cookies):
+            for cookie in cookies:
                 while not handle.aio_command_completed(cookie):
-                    if not handle.poll(1000) and "the store pauses" in "".join(
-                            map(cluster.read_log, cluster.get_host_names())):
-                        return cookie
+                    assert handle.poll(60_000), "no request completed within 60 s"
 
-        write_cookie = write_until_map_is_full()
-        for offset in range(0, volume.size_bytes, 1024 * MIB):
-            handle.aio_trim(1024 * MIB, offset)
-        with expect_bug("G8", TimeoutError, is_deterministic=False):
-            wait_until(lambda: is_command_complete(handle, write_cookie), timeout_s=10)
+        def write_blocks():
+            wait_for_commands([handle.aio_pwrite(block, next(offsets)) for _ in range(64)])
+
+        while "the store pauses" not in cluster.read_log("host1"):
+            write_blocks()
+        wait_for_commands([handle.aio_trim(1024 * MIB, offset)
+                           for offset in range(1024 * MIB, volume.size_bytes, 1024 * MIB)])
+        for _ in range(64):  # Several checkpoint intervals.
+            write_blocks()
+
+        log_path = cluster.get_data_directory("host1") / "log"
+        assert log_path.stat().st_blocks * 512 < log_path.stat().st_size
+        filler_paths[1].unlink()
+        cluster.kill("host1")
+        cluster.restart("host1")
+        wait_until(lambda: log_path.stat().st_blocks * 512 >= log_path.stat().st_size,
+                   description="the allocation of the lent segments")
+        assert handle.pread(BLOCK_BYTES, 0) == block
 
 
 @requires_root
-@pytest.mark.cluster(nodes=3, capacity="4GiB")
-def test_store_without_its_reserve_opens_on_a_full_file_system(cluster):
-    with mount_small_file_systems(cluster) as filler_paths:
+@pytest.mark.sanitized
+@pytest.mark.parametrize("file_system", [
+    pytest.param("tmpfs", marks=pytest.mark.cluster(nodes=3, capacity="4GiB"), id="thin"),
+    pytest.param("tmpfs", marks=pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate=""),
+                 id="preallocated"),
+    pytest.param("ext4", marks=pytest.mark.cluster(nodes=3, capacity="4GiB"), id="thin-ext4")])
+def test_store_without_its_reserve_opens_on_a_full_file_system(cluster, file_system):
+    """N24."""
+    with mount_small_file_systems(cluster, file_system) as filler_paths:
         guest = create_filled_guest(cluster, 4 * MIB)
         cluster.kill("host1")
         (cluster.get_data_directory("host1") / "map/reserve").unlink()
         fill_file_systems(filler_paths[1:2])
         cluster.restart("host1")
-        cookie = guest.handle.aio_trim(MIB, 0)
-        with expect_bug("N24", TimeoutError):
-            wait_until(lambda: is_command_complete(guest.handle, cookie), timeout_s=10)
+        discard_range(guest, 0, MIB)
+        guest.check_content()
+        filler_paths[1].unlink()
+        guest.volume.wait_until_converged()
 
 
 @pytest.mark.sanitized

@@ -1,5 +1,6 @@
 import random
 import re
+import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -186,14 +187,20 @@ def test_stores_open_on_full_file_systems(cluster, file_system):
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="4GiB")
 def test_store_without_its_reserve_opens_once_space_is_freed(cluster):
-    with mount_small_file_systems(cluster) as filler_paths:
+    with mount_small_file_systems(cluster):
         guest = create_filled_guest(cluster, 4 * MIB)
         cluster.kill("host1")
-        (cluster.get_data_directory("host1") / "map/reserve").unlink(missing_ok=True)
-        fill_file_systems(filler_paths[1:2])
+        # On a file system of its own, the map cannot get the space of free segments.
+        map_path = cluster.get_data_directory("host1") / "map"
+        (map_path / "reserve").unlink(missing_ok=True)
+        original_path = map_path.rename(map_path.with_suffix(".original"))
+        map_path.mkdir()
+        run_or_skip("mount", "--types=tmpfs", "--options=size=16m", "tmpfs", map_path)
+        shutil.copytree(original_path, map_path, dirs_exist_ok=True)
+        fill_file_systems([map_path / "filler"])
         cluster.restart("host1")
         wait_for_failure(cluster, "host1", "No space left on device")
-        filler_paths[1].unlink()
+        (map_path / "filler").unlink()
         guest.fill()
         guest.volume.wait_until_converged()
 

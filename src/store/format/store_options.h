@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/interval_set.h"
 #include "base/types.h"
 #include "io/event_loop.h"
 
@@ -12,6 +13,9 @@ inline constexpr uint64_t kMinSegmentBytes = 2 * (1 + kMaxTransferBlocks) * kBlo
 // The disk holds at least this many segments, of which 10 are reserved.
 inline constexpr uint64_t kMinSegmentCount = 16;
 
+// A preallocated store lends its map at most the capacity divided by this.
+inline constexpr uint64_t kLentCapacityDivisor = 16;
+
 struct StoreOptions {
   // Recorded when the store is formatted. A store with another name refuses to open.
   std::string host_name;
@@ -21,6 +25,11 @@ struct StoreOptions {
   // live data. Otherwise the whole disk is the store's, and cleaning starts only when space runs
   // low.
   bool is_thin = true;
+  // The data file is preallocated on the map's file system, so deallocating free segments gives a
+  // full map space.
+  bool can_lend_segments = false;
+  // The blocks of such a file that an earlier run has deallocated.
+  BlockSet hole_blocks;
   // Used when the store is formatted: a multiple of kBlockBytes, at least kMinSegmentBytes. Zero
   // selects 512 KiB to 32 MiB by the disk's size.
   uint64_t segment_bytes = 0;

@@ -1,5 +1,7 @@
 #include "store/space/segment_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace remora::store {
@@ -63,8 +65,27 @@ void SegmentPool::schedule_maintenance() {
 }
 
 void SegmentPool::free_space_for_map() {
+  if (const std::optional<SegmentIndex> segment = segments_.lend_segment()) {
+    spdlog::warn("the store lends free segment {} to its map, which reduces its capacity",
+                 *segment);
+    return deallocate_lent_segment(*segment);
+  }
   needs_space_for_map_ = true;
   schedule_maintenance();
+}
+
+void SegmentPool::restore_lent_segments(const BlockSet& hole_blocks) {
+  for (const auto& [begin, end] : hole_blocks.intervals()) {
+    for (SegmentIndex segment = geometry_.get_segment(Address(begin.value()));
+         geometry_.get_address(segment).value() < end.value(); ++segment) {
+      // A crash may have interrupted the deallocation.
+      if (segments_.restore_lent_segment(segment)) deallocate_lent_segment(segment);
+    }
+  }
+}
+
+void SegmentPool::deallocate_lent_segment(SegmentIndex segment) {
+  device_.deallocate(geometry_.get_address(segment), geometry_.segment_blocks, [](IoError) {});
 }
 
 void SegmentPool::start_window() {

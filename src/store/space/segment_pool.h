@@ -18,9 +18,13 @@ class SegmentPool {
   // Starts whatever the free segments now require.
   void schedule_maintenance();
   // Returns one reserved segment, because only a checkpoint can free more, but not the log's last.
+  // A preallocated store lends one instead.
   void free_space_for_map();
+  // Keeps the free segments in `hole_blocks` lent. Precedes SegmentTable::finish_recovery().
+  void restore_lent_segments(const BlockSet& hole_blocks);
 
  private:
+  void deallocate_lent_segment(SegmentIndex segment);
   void start_window();
   uint64_t count_recent_allocations() const { return window_count_ + previous_window_count_; }
   bool can_take_segment() const;

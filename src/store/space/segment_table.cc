@@ -9,13 +9,15 @@ namespace {
 
 // The superblock's segment, the log's current and next one, and the cleaner's destination.
 constexpr uint64_t kOverheadSegments = 4;
+// Lending leaves this many free, so that cleaning can resume.
+constexpr uint64_t kUnlentSegments = kLogReserveSegments + 2;
 // Slows a volume with its whole window in flight to less than cleaning frees.
 constexpr Duration kMaxBackpressureDelay = 250ms;
 
 // Cleaning slows down sharply above this utilization.
-uint64_t compute_max_live_blocks(const Geometry& geometry) {
+uint64_t compute_max_live_blocks(const Geometry& geometry, uint64_t lent_count) {
   const uint64_t usable_segments =
-      geometry.segment_count - kOverheadSegments - kDataReserveSegments;
+      geometry.segment_count - kOverheadSegments - kDataReserveSegments - lent_count;
   return usable_segments * geometry.segment_blocks * 15 / 16;
 }
 
@@ -35,8 +37,9 @@ uint64_t compute_reserved_margin_segments(const Geometry& geometry, uint64_t rep
   return std::max({segment_count, geometry.get_pool_segments(), uint64_t{2}});
 }
 
-uint64_t compute_nearly_full_blocks(const Geometry& geometry, uint64_t replica_count) {
-  return compute_max_live_blocks(geometry) -
+uint64_t compute_nearly_full_blocks(const Geometry& geometry, uint64_t replica_count,
+                                    uint64_t lent_count) {
+  return compute_max_live_blocks(geometry, lent_count) -
          compute_capacity_margin_blocks(geometry, replica_count);
 }
 
@@ -45,7 +48,7 @@ uint64_t compute_nearly_full_blocks(const Geometry& geometry, uint64_t replica_c
 SegmentTable::SegmentTable(const Geometry& geometry, Callback<void()> on_allocation)
     : geometry_(geometry),
       on_allocation_(std::move(on_allocation)),
-      nearly_full_blocks_(compute_nearly_full_blocks(geometry, replica_count_)),
+      nearly_full_blocks_(compute_nearly_full_blocks(geometry, replica_count_, lent_count_)),
       segments_(1),
       free_(0, 0) {}
 
@@ -76,6 +79,28 @@ std::optional<SegmentIndex> SegmentTable::allocate(uint64_t spared_count) {
   hold(*index);
   on_allocation_();
   return index;
+}
+
+std::optional<SegmentIndex> SegmentTable::lend_segment() {
+  if (lent_count_ >= geometry_.max_lent_segments || get_free_count() <= kUnlentSegments) {
+    return std::nullopt;
+  }
+  count_lent_segment();
+  return allocate();
+}
+
+bool SegmentTable::restore_lent_segment(SegmentIndex index) {
+  if (lent_count_ >= geometry_.max_lent_segments || !geometry_.is_data_segment(index) ||
+      get_segment(index).state != State::kFree) {
+    return false;
+  }
+  count_lent_segment();
+  hold(index);
+  return true;
+}
+
+void SegmentTable::count_lent_segment() {
+  nearly_full_blocks_ = compute_nearly_full_blocks(geometry_, replica_count_, ++lent_count_);
 }
 
 void SegmentTable::hold(SegmentIndex index) {
@@ -110,7 +135,7 @@ void SegmentTable::unpin(SegmentIndex index) {
 
 void SegmentTable::set_replica_count(uint64_t replica_count) {
   replica_count_ = replica_count;
-  nearly_full_blocks_ = compute_nearly_full_blocks(geometry_, replica_count);
+  nearly_full_blocks_ = compute_nearly_full_blocks(geometry_, replica_count, lent_count_);
 }
 
 uint64_t SegmentTable::get_reservation_target() const {
@@ -207,7 +232,7 @@ uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {
 }
 
 bool SegmentTable::has_space_for_catch_up() const {
-  return get_live_blocks() < compute_max_live_blocks(geometry_);
+  return get_live_blocks() < compute_max_live_blocks(geometry_, lent_count_);
 }
 
 bool SegmentTable::has_live_blocks(SegmentIndex index) const {

@@ -39,6 +39,12 @@ class SegmentTable {
   // Returns a held segment, or nothing if none is free. It is a written one if more than
   // `spared_count` of those are free, or if no other is.
   std::optional<SegmentIndex> allocate(uint64_t spared_count = 0);
+  // Removes a free segment from the capacity for the rest of this run, so that the caller can
+  // deallocate it for the map. Returns nothing at `max_lent_segments` or if cleaning needs the
+  // rest.
+  std::optional<SegmentIndex> lend_segment();
+  // The same for a segment with a hole, before finish_recovery(). Returns false unless it is free.
+  bool restore_lent_segment(SegmentIndex index);
   void hold(SegmentIndex index);
   void release(SegmentIndex index);
   // The live blocks of a held segment were relocated, so it is expected to be free once
@@ -120,12 +126,14 @@ class SegmentTable {
   uint64_t get_usable_count() const;
   uint64_t get_level_segments(SpaceLevel level) const;
   Segment& get_segment(SegmentIndex index);
+  void count_lent_segment();
   void mark_checkpointed(SegmentIndex index);
   void mark_pending(SegmentIndex index);
 
   Geometry geometry_;
   Callback<void()> on_allocation_;
   uint64_t replica_count_ = 0;
+  uint64_t lent_count_ = 0;
   uint64_t nearly_full_blocks_;
   std::deque<Segment> segments_;  // Grows to the highest segment ever used.
   FreeSegments free_;
