@@ -22,13 +22,22 @@ full for one second. A simulator scenario showed that. The rule now waits while 
 A temporary planner that proposed every incomplete member exercised the owner's rule in 3,000 simulator seeds. None of its
 261 removals broke the invariant, but nine seeds crashed: a refusal left the removal's timer running.
 
-**Still open.** With the two earlier changes of placement undone, `83-None` still failed 7 of 28 runs. There is a second
-cause: one store has seven copies and fills, and the spares that stand in for it then fill the only store with five. No volume
-gets a fourth full member, so none can leave. A fix must move a spare's writes to another host, or reserve a copy's space against spares.
+**Second cause.** With the two earlier changes of placement undone, `83-None` still failed 7 of 28 runs. There,
+one store has seven copies and fills, and the spares that stand in for it then fill the only store with five. No volume
+gets a fourth full member, so none can leave.
+From that state no removal keeps three copies of every write, so the seventh copy must be prevented.
+
+The balancer made it. It compared written bytes, and its rule for a filling cluster applied only after usage had risen by 1%,
+and for 10 s. In 1 of 24 unchanged runs it moved a copy before that, and four more moves passed the seventh copy on.
+A migration's local copy has the same effect. Now, if the cluster can hold all volumes fully written, no move for the band
+overcommits a store, and copies leave an overcommitted one while they are still small. That can copy a volume that would never have grown.
+
+**Still open.** The same dead end remains in a cluster that is overcommitted as a whole, or if guests fill a store before
+its move ends. A fix must move a spare's writes to another host, or reserve a copy's space against spares. Neither was built.
 
 Removing redundant spares by the same rule was tried and withdrawn. Stalled volumes added them again at once, in a loop, and
 the case failed 1 of 10 runs with the placement changes in force.
 
 **Cost.** One inspection of each member per attempt. While the owner refuses, an attempt runs every 1.6 s.
 
-**Tests.** `PartialRemovalTest` for the owner's rule, `FullStoreTest` for the whole path, and the planner's scenarios.
+**Tests.** `PartialRemovalTest` for the owner's rule, `FullStoreTest` for the whole path, and the planner's scenarios. `OvercommitTest` for the second cause.

@@ -149,6 +149,70 @@ TEST_F(EvictionTest, NothingMovesIfTheCopyWouldStillNotFit) {
   EXPECT_EQ(get_copied_bytes(), copied_bytes);
 }
 
+// G2: every store can hold its six thin copies when they are fully written, but not a seventh.
+class OvercommitTest : public ServiceFixture {
+ protected:
+  static constexpr uint64_t kVolumeBytes = 15 * kGiB;
+
+  void SetUp() override {
+    add_hosts(6, 100 * kGiB);
+    scheduler.run_for(1s);
+    for (int index = 0; index < 12; ++index) {
+      const std::string host = fmt::format("host{}", index % 6);
+      ASSERT_TRUE(create_volume(std::to_string(index), host, kVolumeBytes).ok());
+    }
+    expect_six_copies_per_host();
+  }
+
+  void expect_six_copies_per_host() {
+    scheduler.run_for(60s);
+    for (const auto& [name, host] : hosts) {
+      EXPECT_EQ(get_host_status(name).provisioned_bytes() / kVolumeBytes, 6) << name;
+    }
+    expect_no_change();
+  }
+};
+
+TEST_F(OvercommitTest, UnevenlyWrittenVolumesCauseNoSeventhCopy) {
+  for (const char* name : {"0", "6"}) {
+    ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, name, "host0").ok());
+  }
+  expect_six_copies_per_host();
+  EXPECT_EQ(get_copied_bytes(), 0);
+}
+
+TEST_F(OvercommitTest, FarCopyLeavesTheStoreThatAMigrationOvercommits) {
+  ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, "0", "host0").ok());
+  const std::string destination = list_hosts("0", proto::ROLE_SPARE).at(0);
+  ASSERT_TRUE(call_on_volume(rpc::kMigrateVolume, "0", destination).ok());
+  expect_six_copies_per_host();
+  EXPECT_THAT(list_hosts("0"), Contains(destination));
+  EXPECT_EQ(get_copied_bytes(), 2 * kVolumeBytes);  // The local copy, and one move.
+}
+
+TEST_F(OvercommitTest, MovesOfOneRoundTogetherDoNotOvercommitTheirTarget) {
+  // Each volume then appears to be a third written.
+  for (const auto& [name, host] : hosts) {
+    fleet.set_report_filter(name, [](proto::HostReport& report) {
+      for (auto& store : *report.mutable_stores()) {
+        store.set_live_bytes(store.live_bytes() / 3);
+        store.set_available_bytes(store.capacity_bytes() - store.live_bytes());
+      }
+      for (uint64_t& bytes : *report.mutable_replica_bytes()) bytes /= 3;
+    });
+  }
+  for (int index = 0; index < 12; ++index) {
+    const std::string host = fmt::format("host{}", index % 6);
+    ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, std::to_string(index), host).ok());
+  }
+  scheduler.run_for(30s);
+  finishes_copies = false;
+  add_hosts(1, 44 * kGiB);
+  ASSERT_TRUE(create_volume("empty", "host6", kVolumeBytes).ok());
+  scheduler.run_for(15s);
+  EXPECT_EQ(get_host_status("host6").provisioned_bytes(), 2 * kVolumeBytes);
+}
+
 TEST_F(BalancerTest, LeavesAnImbalanceThatOneVolumeCauses) {
   add_hosts(6, kCapacityBytes);
   add_guest("db", "host0", 50 * kGiB);

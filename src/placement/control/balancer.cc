@@ -27,8 +27,39 @@ double get_share(const HostView& host, uint64_t bytes) {
 
 double get_usage(const HostView* host) { return get_share(*host, host->get_bytes_after_copies()); }
 
+bool is_any_host(const HostView& /*host*/) { return true; }
+
 bool needs_relief(const StoreView& store) {
   return store.is_in_service() && (store.is_overfull() || store.is_nearly_full);
+}
+
+// True if `store` could not hold its copies, and `added_bytes`, once they are fully written.
+bool is_overcommitted(const HostView& host, const StoreView& store, uint64_t added_bytes = 0) {
+  return host.get_allocation(store.id).provisioned_bytes + added_bytes > store.copy_limit_bytes;
+}
+
+// Returns the sizes of the volumes whose copy to `store` is requested, but not recorded yet.
+uint64_t sum_requested_bytes(const VolumeCatalog& catalog, const HostView& host, StoreId store) {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, reservation] : host.reservations) {
+    const VersionedVolume* volume = catalog.find_volume(id);
+    if (volume != nullptr && reservation.store == store && reservation.replica == ReplicaId()) {
+      total_bytes += volume->record.size_bytes();
+    }
+  }
+  return total_bytes;
+}
+
+bool is_cluster_overcommitted(const HostTable& hosts) {
+  double excess_bytes = 0;
+  for (const auto& [name, host] : hosts.get_hosts()) {
+    for (const StoreView& store : host.stores) {
+      if (!host.is_in_service() || !store.is_in_service()) continue;
+      excess_bytes += static_cast<double>(host.get_allocation(store.id).provisioned_bytes) -
+                      static_cast<double>(store.copy_limit_bytes);
+    }
+  }
+  return excess_bytes > 0;
 }
 
 void sort_by_usage(std::vector<const HostView*>& hosts) {
@@ -67,10 +98,14 @@ void Balancer::update_mean_usage() {
 
 void Balancer::start_round() {
   update_mean_usage();
+  is_cluster_overcommitted_ = is_cluster_overcommitted(context_.hosts);
   std::vector<const HostView*> sources;
   targets_.clear();
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
-    if (host.is_in_service() && std::ranges::any_of(host.stores, needs_relief)) {
+    const auto is_source = [&](const StoreView& store) {
+      return needs_relief(store) || must_reduce_provisioning(host, store);
+    };
+    if (host.is_in_service() && std::ranges::any_of(host.stores, is_source)) {
       sources.push_back(&host);
     }
   }
@@ -89,14 +124,46 @@ void Balancer::start_round() {
                   [this] { serve_space_requests(); });
 }
 
+// Relief at the admission limit can come too late: once the store is full, the spares that take its
+// writes fill the stores to which its copies could move.
+bool Balancer::must_reduce_provisioning(const HostView& host, const StoreView& store) const {
+  const Instant now = context_.loop.get_time();
+  return !is_cluster_overcommitted_ && !is_evicting_ && store.is_in_service() &&
+         is_overcommitted(host, store) &&
+         (now < filling_end_time_ || now >= last_drain_time_ + quiet_period_);
+}
+
 void Balancer::relieve_store(const HostView& source, const StoreView& store) {
-  if (!needs_relief(store) || targets_.empty()) return;
+  const bool reduces_provisioning = must_reduce_provisioning(source, store);
+  if ((!needs_relief(store) && !reduces_provisioning) || targets_.empty()) return;
   const Instant now = context_.loop.get_time();
   FailedRelief& failure = failed_reliefs_[store.id];
   if (now < failure.retry_time && store.live_bytes < failure.retry_live_bytes) return;
-  if (!evict_copy(source, store)) {
+  if (reduces_provisioning && reduce_provisioning(source, store)) return;
+  if (!needs_relief(store) || !evict_copy(source, store)) {
     failure = {now + kReliefRetryInterval, store.live_bytes + store.capacity_bytes / 100};
   }
+}
+
+// Moves the far copy with the fewest written bytes.
+bool Balancer::reduce_provisioning(const HostView& source, const StoreView& store) {
+  uint64_t kept_bytes = 0;
+  std::vector<Candidate> candidates;
+  for (const auto& [volume, record] : context_.catalog.get_volumes_on(source.name)) {
+    const VolumeLayout layout = context_.make_layout(*record);
+    const MemberView* member = layout.find_member_on(source);
+    if (member == nullptr || !member->is_kept_copy() || source.find_store(*member->entry) != &store)
+      continue;
+    kept_bytes += record->size_bytes();
+    if (!member->is_local) candidates.push_back(make_candidate(layout, *member));
+  }
+  if (kept_bytes <= store.copy_limit_bytes) return false;
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tuple(candidate.has_sibling, candidate.copy_bytes, candidate.volume);
+  });
+  return std::ranges::any_of(candidates, [this](const Candidate& candidate) {
+    return start_move(candidate, /*may_overcommit=*/false, is_any_host);
+  });
 }
 
 // Prefers far copies, and of those the smallest that another store admits: it frees its space
@@ -112,7 +179,7 @@ bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
   });
   return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
     return candidate.store == &store && (!candidate.is_local || stays_nearly_full) &&
-           start_move(candidate, [](const HostView& /*target*/) { return true; });
+           start_move(candidate, /*may_overcommit=*/true, is_any_host);
   });
 }
 
@@ -230,7 +297,7 @@ void Balancer::move_copy_from(const HostView& source) {
       return (usage > max_usage_ || host_usage < min_usage_) &&
              host_usage + get_share(host, candidate.copy_bytes) <= max_usage_;
     };
-    if (start_move(candidate, improves_balance)) return;
+    if (start_move(candidate, is_cluster_overcommitted_, improves_balance)) return;
   }
 }
 
@@ -244,15 +311,27 @@ std::vector<Balancer::Candidate> Balancer::list_candidates(const HostView& sourc
     if (member == nullptr || (!member->is_kept && !member->is_destination)) continue;
     leaving_bytes -= member->live_bytes;
     if (member->is_full() && member->live_bytes != 0) {
-      candidates.push_back({volume, record, member->id, member->live_bytes, layout.get_copy_bytes(),
-                            source.find_store(*member->entry), member->is_local,
-                            context_.catalog.list_sibling_hosts(*record).contains(source.name)});
+      candidates.push_back(make_candidate(layout, *member));
     }
   }
   return candidates;
 }
 
-bool Balancer::start_move(const Candidate& candidate, HostPredicate predicate) {
+Balancer::Candidate Balancer::make_candidate(const VolumeLayout& layout,
+                                             const MemberView& member) const {
+  const proto::VolumeRecord& record = layout.get_record();
+  return {VolumeId(record.id()),
+          &record,
+          member.id,
+          member.live_bytes,
+          layout.get_copy_bytes(),
+          member.host->find_store(*member.entry),
+          member.is_local,
+          context_.catalog.list_sibling_hosts(record).contains(member.host->name)};
+}
+
+bool Balancer::start_move(const Candidate& candidate, bool may_overcommit,
+                          HostPredicate predicate) {
   const CopyAdmission& admission = reconciler_.get_admission();
   const VolumeLayout layout = context_.make_layout(*candidate.record);
   if (!admission.admits_copy({proto::COPY_PURPOSE_BALANCE, layout.list_copy_sources()})) {
@@ -271,6 +350,10 @@ bool Balancer::start_move(const Candidate& candidate, HostPredicate predicate) {
         !can_move_copy(layout, move)) {
       continue;
     }
+    const StoreView& store = *choose_copy_store(layout, *target, kAdmissionPercent);
+    const uint64_t added_bytes =
+        candidate.record->size_bytes() + sum_requested_bytes(context_.catalog, *target, store.id);
+    if (!may_overcommit && is_overcommitted(*target, store, added_bytes)) continue;
     return reconciler_.start_move(candidate.volume, move);
   }
   return false;

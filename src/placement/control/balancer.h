@@ -16,6 +16,9 @@ namespace remora::placement {
 // Thin volumes grow, so a store above the admission limit is relieved at once and regardless of the
 // band. Once it is nearly full, even a guest's local copy may leave it.
 //
+// A store is overcommitted if it could not hold its copies fully written. Unless the whole cluster
+// is, far copies leave such a store, and no move for the band overcommits its target.
+//
 // If no store admits a repair's or a drain's copy, smaller copies leave one store until it does.
 class Balancer {
  public:
@@ -44,30 +47,34 @@ class Balancer {
   void update_mean_usage();
   void start_round();
   void relieve_store(const HostView& source, const StoreView& store);
+  bool must_reduce_provisioning(const HostView& host, const StoreView& store) const;
+  bool reduce_provisioning(const HostView& source, const StoreView& store);
   bool evict_copy(const HostView& source, const StoreView& store);
   void serve_space_requests();
   void start_evictions(VolumeId volume);
   void balance_hosts();
   void finish_round();
+  Candidate make_candidate(const VolumeLayout& layout, const MemberView& member) const;
   bool has_copy(proto::CopyPurpose purpose) const;
   std::vector<const HostView*> list_sources();
   void move_copy_from(const HostView& source);
   // Adds the bytes of the replicas that `source` is about to lose to `leaving_bytes`.
   std::vector<Candidate> list_candidates(const HostView& source, uint64_t& leaving_bytes) const;
   // Moves the copy to the first of `targets_` that satisfies `predicate` and can take it.
-  bool start_move(const Candidate& candidate, HostPredicate predicate);
+  bool start_move(const Candidate& candidate, bool may_overcommit, HostPredicate predicate);
 
   Context context_;
   Reconciler& reconciler_;
   Duration quiet_period_;
   Instant last_drain_time_;
   Instant next_search_time_ = Instant::min();
-  // These four describe the running round.
+  // These five describe the running round.
   double mean_usage_ = 0;
   double min_usage_ = 0;
   double max_usage_ = 0;
   std::vector<const HostView*> targets_;  // By ascending usage.
-  bool is_evicting_ = false;              // In the running round.
+  bool is_cluster_overcommitted_ = false;
+  bool is_evicting_ = false;  // In the running round.
   std::map<VolumeId, Instant> eviction_retry_times_;
   std::map<StoreId, FailedRelief> failed_reliefs_;
   double reference_usage_ = 1;  // The lowest mean since it last counted as a rise.
