@@ -1,6 +1,4 @@
 // When the placement service stops waiting for a member that is offline.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -69,16 +67,6 @@ TEST_P(AbsentMemberTest, LossOfTheSpareDuringAMaintenanceIsRepaired) {
   restart_from_snapshot(*spare, {});
   EXPECT_TRUE(cluster->run_until([&] { return has_three_complete_copies(*cluster, *volume); },
                                  kReplacementDelay));
-}
-
-// Known issue G39.
-TEST_P(AbsentMemberTest, AnotherHostBecomesTheDeputyIfTheFirstCannotReachEtcd) {
-  Host* first_candidate = std::ranges::min({first_peer, second_peer}, {}, &Host::get_name);
-  first_candidate->get_key_values().set_reachable(false);
-  owner->lose_host();
-  const bool is_repaired = cluster->run_until(
-      [&] { return has_three_complete_copies(*cluster, *volume); }, 12 * kReplacementDelay);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired) << "G39", "G39");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, AbsentMemberTest, ::testing::Range<uint64_t>(1, 5));

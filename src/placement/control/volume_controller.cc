@@ -115,7 +115,8 @@ VolumeController::VolumeController(Context context, CopyAdmission& admission, St
       recheck_timer_(context.loop),
       member_call_(context.loop),
       attachment_call_(context.loop),
-      reattach_timer_(context.loop) {}
+      reattach_timer_(context.loop),
+      internal_owner_timer_(context.loop) {}
 
 VolumeController::~VolumeController() { admission_.set_copies(id_, {}); }
 
@@ -178,6 +179,9 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     attach_internally(volume);
     return {};
   }
+  if (has_guest(record) && !record.has_deputy() && down_host == nullptr) internal_owner_ = {};
+  if (may_attach && must_replace_internal_owner(volume, layout) && attach_internally(volume))
+    return {};
   if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();
   if (!member_call_.is_ready(volume.revision)) return {};
   if (is_awaiting_restarts(context_, layout)) {
@@ -199,7 +203,9 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   }
   const auto has_slot = [&] { return plan.is_urgent || pacer_.request_slot(id_); };
   if (!record.has_attachment()) {
-    if (may_change_attachment && needs_internal_attachment(record, plan) && has_slot()) {
+    if (may_change_attachment && !needs_internal_attachment(record, plan)) {
+      if (!record.needs_repair()) internal_owner_ = {};
+    } else if (may_change_attachment && has_slot()) {
       attach_internally(volume);
     }
   } else if (plan.has_step()) {
@@ -351,12 +357,27 @@ bool VolumeController::is_converged(const proto::VolumeRecord& record,
          });
 }
 
+bool VolumeController::must_replace_internal_owner(const VersionedVolume& volume,
+                                                   const VolumeLayout& layout) {
+  // Any owner may refuse a removal with counts_partial_copies.
+  const bool has_failing_calls =
+      attachment_call_.has_failed_for(volume.revision) ||
+      (member_call_.has_failed_for(volume.revision) && partial_removal_count_ == 0);
+  const Instant now = context_.loop.get_time();
+  const auto deadline = internal_owner_.update_deadline(layout, has_failing_calls, now);
+  internal_owner_timer_.cancel();
+  if (!deadline) return false;
+  internal_owner_timer_.start(std::max(*deadline - now, Duration::zero()),
+                              [this] { request_run_(); });
+  return *deadline <= now && !is_awaiting_restarts(context_, layout);
+}
+
 // Never forced, so that a stale view cannot end a guest's attachment.
-void VolumeController::attach_internally(const VersionedVolume& volume) {
-  const HostView* host = choose_internal_owner(volume.record, context_.hosts);
+bool VolumeController::attach_internally(const VersionedVolume& volume) {
+  const HostView* host = internal_owner_.choose_next_host(volume.record, context_.hosts);
   if (host == nullptr) {
     wait_reason_ = "no member's host is up with a healthy store";
-    return;
+    return false;
   }
   spdlog::info("volume {}: attaching internally on {}", volume.record.name(), host->name);
   proto::HostAttachRequest request;
@@ -367,6 +388,7 @@ void VolumeController::attach_internally(const VersionedVolume& volume) {
     *request.mutable_observed_ownership() = metadata::make_ownership(volume.record);
   }
   call_host(attachment_call_, volume.revision, host->name, rpc::kHostAttach, request);
+  return true;
 }
 
 void VolumeController::detach_internally(const VersionedVolume& volume) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "placement/control/context.h"
+#include "placement/control/internal_owner_tracker.h"
 #include "placement/control/member_tracker.h"
 #include "placement/control/step_pacer.h"
 #include "placement/control/volume_condition.h"
@@ -50,6 +51,9 @@ class VolumeController {
     bool is_ready(Revision revision) const {
       return !is_pending && (!retry_timer.is_running() || revision != sent_revision);
     }
+    bool has_failed_for(Revision revision) const {
+      return failure_count != 0 && revision == sent_revision;
+    }
 
     bool is_pending = false;
     Revision sent_revision = 0;
@@ -71,7 +75,9 @@ class VolumeController {
   bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
   bool is_converged(const proto::VolumeRecord& record,
                     const proto::OwnedVolumeReport* report) const;
-  void attach_internally(const VersionedVolume& volume);
+  bool must_replace_internal_owner(const VersionedVolume& volume, const VolumeLayout& layout);
+  // Returns false if no host can receive the attachment.
+  bool attach_internally(const VersionedVolume& volume);
   void detach_internally(const VersionedVolume& volume);
   template <class Request, class Response>
   void call_host(CallState& call, Revision revision, const std::string& host,
@@ -98,6 +104,8 @@ class VolumeController {
   bool has_attempted_repair_ = false;  // Since the members' hosts last changed.
   int internal_attachment_count_ = 0;  // Since the volume last needed none.
   Timer reattach_timer_;
+  InternalOwnerTracker internal_owner_;
+  Timer internal_owner_timer_;
   bool is_suspended_ = false;
   std::string wait_reason_;
   VolumeCondition condition_;

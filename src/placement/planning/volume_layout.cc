@@ -231,13 +231,15 @@ std::vector<Copy> VolumeLayout::list_copies() const {
   return copies;
 }
 
-const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts) {
-  std::optional<std::tuple<proto::MaintenanceState, bool, bool, std::string>> best;
+const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts,
+                                      AttemptCounts attempt_counts) {
+  std::optional<std::tuple<bool, uint64_t, proto::MaintenanceState, bool, bool, std::string>> best;
   for (const proto::Member& member : record.members()) {
     const HostView& host = hosts.get_host(member.host());
     if (!host.is_healthy() || host.name == record.attachment().host()) continue;
     const bool has_data = member.role() == proto::ROLE_FULL && host.can_serve(member);
-    const auto rank = std::tuple(host.maintenance, host.is_draining, !has_data, host.name);
+    const auto rank = std::tuple(host.has_grant(), attempt_counts[host.name], host.maintenance,
+                                 host.is_draining, !has_data, host.name);
     if (!best || rank < *best) best = rank;
   }
   return best ? &hosts.get_host(std::get<std::string>(*best)) : nullptr;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -144,9 +145,13 @@ inline bool has_guest(const proto::VolumeRecord& record) {
   return record.has_attachment() && !record.attachment().is_internal();
 }
 
+using AttemptCounts = std::map<std::string, uint64_t>;  // By host.
+
 // Returns the member's host that best suits an internal attachment, or null if none is healthy.
-// Never returns the host of the record's attachment.
-const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts);
+// Never returns the host of the record's attachment. Of those without a grant, prefers the one with
+// the fewest attempts.
+const HostView* choose_internal_owner(const proto::VolumeRecord& record, const HostTable& hosts,
+                                      AttemptCounts attempt_counts = {});
 
 // Returns null if `report` is null or does not list `member`.
 const proto::OwnedVolumeReport::MemberState* find_member_state(
