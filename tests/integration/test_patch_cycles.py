@@ -201,6 +201,39 @@ def test_second_cycle_waits_for_the_host_of_another(cluster):
     assert cluster.get_host("host1")["maintenance"] is None
 
 
+def test_second_cycle_waits_until_the_vms_of_another_have_returned(cluster):
+    """W19. The second cycle starts inside the first one's return migration."""
+    cluster.run("volume create db --size 4MiB --host host1")
+    cluster.run("volume attach db --host host1")
+    other_state = f"--state {cluster.directory}/other.json"
+    output_path = cluster.directory / "other-output"
+    run_cycle(cluster, "host1",
+              f'[ "$3" = db=host1 ] && remora host patch host1 --hook false {other_state} '
+              f"--timeout 1 > {output_path} 2>&1\n" + MIGRATE_SCRIPT)
+    assert "another patch cycle holds it" in output_path.read_text()
+    wait_until(lambda: cluster.get_host("host1")["attached_volumes"] == ["db"])
+    assert run_cycle(cluster, f"--resume {other_state}", MIGRATE_SCRIPT)["host_count"] == 1
+
+
+@pytest.mark.parametrize("is_return", [False, True])
+def test_cycle_continues_if_a_destination_enters_maintenance(cluster, is_return):
+    """W19."""
+    cluster.run("volume create db --size 4MiB --host host1")
+    cluster.run("volume attach db --host host1")
+    # This guest keeps the destination's request from becoming a grant, which would block host1.
+    cluster.run("volume create other --size 4MiB")
+    run_cycle(cluster, "host1", f"""
+        if [ $1 = migrate ] && [ $3 {"=" if is_return else "!="} db=host1 ] &&
+            mkdir {cluster.directory}/requested; then
+          remora volume attach other --host ${{3#*=}}
+          remora host maintenance ${{3#*=}} --timeout 1
+        fi
+        {MIGRATE_SCRIPT}""")
+    assert list_patched_hosts(cluster) == ["host1"]
+    assert [host["attached_volumes"] for host in cluster.run("host list")["hosts"]
+            if host["maintenance"]] == [["other"]]
+
+
 def test_cycle_keeps_the_grant_and_the_drain_of_an_operator(cluster):
     """W19."""
     cluster.run("volume create db --size 4MiB --host host1")

@@ -14,6 +14,8 @@ constexpr Duration kFirstReportDelay = 2s;
 constexpr Duration kReportInterval = 60s;
 constexpr Duration kFirstGuestCheckDelay = 2s;
 constexpr Duration kGuestCheckInterval = 10s;
+constexpr Duration kReservationDuration = 20s;
+constexpr Duration kRenewalInterval = 5s;
 
 auto make_readiness_describer(const char* subject) {
   return [subject](const proto::HostReadiness& readiness) -> absl::StatusOr<std::string> {
@@ -60,6 +62,7 @@ Orchestrator::Step Orchestrator::make_parallel_step(const HostSet& hosts, HostSt
 
 // The grant of a host that an earlier run rebooted could block the others.
 void Orchestrator::run_cycle(StatusCallback done) {
+  renew_reservations();
   run_steps({make_parallel_step(state_.rebooted_hosts, &Orchestrator::end_maintenance),
              std::bind_front(&Orchestrator::run_batches, this)},
             std::move(done));
@@ -74,11 +77,8 @@ void Orchestrator::run_batches(StatusCallback done) {
              make_parallel_step(batch_hosts_, &Orchestrator::maintain_host),
              std::bind_front(&Orchestrator::load_hosts, this),
              make_parallel_step(state_.rebooted_hosts, &Orchestrator::end_drain),
-             [this](StatusCallback finish) {
-               plan_return_moves();
-               make_parallel_step(return_sources_,
-                                  &Orchestrator::migrate_guests)(std::move(finish));
-             },
+             std::bind_front(&Orchestrator::return_guests, this),
+             make_parallel_step(reserved_hosts_, &Orchestrator::release_reservation),
              [this](StatusCallback finish) { finish(finish_batch()); }},
             [this, done = std::move(done)](const absl::Status& status) mutable {
               status.ok() ? run_batches(std::move(done)) : done(status);
@@ -151,6 +151,18 @@ absl::Status Orchestrator::start_batch(const proto::MaintenancePlan::Batch& batc
   return environment_.save_state(state_);
 }
 
+void Orchestrator::return_guests(StatusCallback done) {
+  has_refused_moves_ = false;
+  plan_return_moves();
+  make_parallel_step(return_sources_, &Orchestrator::migrate_guests)(
+      [this, done = std::move(done)](const absl::Status& status) mutable {
+        if (!status.ok() || !has_refused_moves_) return done(status);
+        run_steps({std::bind_front(&Orchestrator::load_hosts, this),
+                   std::bind_front(&Orchestrator::return_guests, this)},
+                  std::move(done));
+      });
+}
+
 // Uses each volume's current host, so a VM that was deleted or has already returned is omitted.
 void Orchestrator::plan_return_moves() {
   return_sources_.clear();
@@ -204,12 +216,34 @@ void Orchestrator::migrate_guests(const std::string& host, StatusCallback done) 
   if (!moves) return done(absl::OkStatus());
   const size_t move_count = moves.mapped().size();
   environment_.report_progress(host + ": migrating " + format_count(move_count, "volume"));
-  environment_.migrate_guests(
-      host, moves.mapped(),
-      [this, move_count, done = std::move(done)](const absl::Status& status) mutable {
-        if (status.ok()) state_.move_count += move_count;
-        done(status);
-      });
+  environment_.migrate_guests(host, moves.mapped(),
+                              [this, destinations = moves.mapped(),
+                               done = std::move(done)](const absl::Status& status) mutable {
+                                if (!status.ok())
+                                  return handle_failed_moves(destinations, status, std::move(done));
+                                state_.move_count += destinations.size();
+                                done(status);
+                              });
+}
+
+// The next plan omits such a destination, so a hook that fails for another cause fails again.
+void Orchestrator::handle_failed_moves(const Destinations& destinations,
+                                       const absl::Status& failure, StatusCallback done) {
+  load_hosts([=, this, done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(failure);
+    for (const auto& [volume, host] : destinations) {
+      const auto found = host_statuses_.find(host);
+      if (found == host_statuses_.end() ||
+          found->second.maintenance() == proto::MAINTENANCE_STATE_NONE)
+        continue;
+      environment_.report_progress(fmt::format(
+          "{}: someone else has started its maintenance, so the move of volume {} is planned again",
+          host, volume));
+      has_refused_moves_ = true;
+      return done(absl::OkStatus());
+    }
+    done(failure);
+  });
 }
 
 // A VM may have started on the host, or arrived there, since the batch was planned.
@@ -269,9 +303,42 @@ void Orchestrator::end_maintenance(const std::string& host, StatusCallback done)
   proto::NamedHostRequest request;
   request.set_host(host);
   request.set_cycle_id(state_.cycle_id);
+  if (std::ranges::any_of(state_.return_hosts,
+                          [&](const auto& move) { return move.second == host; })) {
+    request.set_reservation_seconds(kReservationDuration / 1s);
+    reserved_hosts_.insert(host);
+  }
   poll_leader(rpc::kEndMaintenance, request,
               make_readiness_describer("not yet up with all its copies complete"),
               start_wait(host, std::move(done)));
+}
+
+void Orchestrator::release_reservation(const std::string& host, StatusCallback done) {
+  reserved_hosts_.erase(host);
+  send_reservation(host, Duration::zero(), std::move(done));
+}
+
+// Reports no error, because a reservation expires.
+void Orchestrator::send_reservation(const std::string& host, Duration duration,
+                                    StatusCallback done) {
+  proto::NamedHostRequest request;
+  request.set_host(host);
+  request.set_cycle_id(state_.cycle_id);
+  request.set_is_repeated(true);
+  request.set_reservation_seconds(duration / 1s);
+  client_.call_idempotent(
+      rpc::kEndMaintenance, request,
+      [done = std::move(done)](const auto& /*response*/) mutable { done(absl::OkStatus()); });
+}
+
+// Two cycles that each waited for a host that the other has reserved would deadlock.
+void Orchestrator::renew_reservations() {
+  renewal_timer_.start(kRenewalInterval, [this] { renew_reservations(); });
+  const bool is_waiting = std::exchange(has_waited_for_other_cycle_, false);
+  for (const std::string& host : reserved_hosts_) {
+    send_reservation(host, is_waiting ? Duration::zero() : kReservationDuration,
+                     [](const absl::Status&) {});
+  }
 }
 
 // An undrain would also cancel a retirement.
@@ -326,6 +393,7 @@ void Orchestrator::poll_leader(const rpc::Method<Request, Response>& method, con
     if constexpr (requires { request.is_repeated(); }) {
       is_recorded = !response->is_held_by_other_cycle();
       request.set_is_repeated(is_recorded);
+      has_waited_for_other_cycle_ |= !is_recorded;
     }
     const Instant poll_time = now + get_poll_interval(now - wait.start_time);
     const std::string host = wait.host;

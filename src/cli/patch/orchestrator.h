@@ -37,7 +37,8 @@ class Orchestrator {
         client_(client),
         environment_(environment),
         state_(std::move(state)),
-        options_(options) {}
+        options_(options),
+        renewal_timer_(loop) {}
 
   // After a failure no further host goes down, and those that are rebooting leave maintenance.
   // `done` runs when no call to the environment is pending.
@@ -68,6 +69,7 @@ class Orchestrator {
   void request_plan(const HostSet& hosts, ResultCallback<proto::MaintenancePlan> done);
   absl::Status add_moves(const proto::MaintenancePlan::Batch& batch);
   absl::Status start_batch(const proto::MaintenancePlan::Batch& batch);
+  void return_guests(StatusCallback done);
   void plan_return_moves();
   absl::Status finish_batch();
 
@@ -80,8 +82,14 @@ class Orchestrator {
   void await_grant(const std::string& host, StatusCallback done);
   void reboot_host(const std::string& host, StatusCallback done);
   void end_maintenance(const std::string& host, StatusCallback done);
+  void release_reservation(const std::string& host, StatusCallback done);
   void end_drain(const std::string& host, StatusCallback done);
 
+  // Completes with `failure` unless a host of `destinations` has entered maintenance.
+  void handle_failed_moves(const Destinations& destinations, const absl::Status& failure,
+                           StatusCallback done);
+  void send_reservation(const std::string& host, Duration duration, StatusCallback done);
+  void renew_reservations();
   void set_draining(const std::string& host, bool is_draining, StatusCallback done);
   // Repeats `request` until describe_wait(response) is an error or an empty string.
   template <class Request, class Response, class Function>
@@ -100,6 +108,10 @@ class Orchestrator {
   HostSet batch_hosts_;
   HostSet return_sources_;
   std::map<std::string, Destinations> moves_;  // By source.
+  bool has_refused_moves_ = false;
+  HostSet reserved_hosts_;  // Other cycles wait for them, until their VMs have returned.
+  bool has_waited_for_other_cycle_ = false;  // Since the last renewal.
+  Timer renewal_timer_;
   absl::Status first_failure_;
   Lifetime lifetime_;
 };

@@ -66,8 +66,14 @@ void MaintenanceCommands::start_maintenance(const proto::StartMaintenanceRequest
   }
   auto record_request = [this, request, deadline = limits.deadline](const HostView* host,
                                                                     ReadinessReply done) {
+    const auto change = [this, request](MaintenanceRegistry::Entry& entry) {
+      return !is_held_by(entry, request.cycle_id()) &&
+                     is_reserved_by_other_cycle(request.host(), request.cycle_id())
+                 ? absl::AlreadyExistsError("another patch cycle has reserved the host")
+                 : add_holder(request, entry);
+    };
     registry_.run_command(
-        host->name, deadline, std::bind_front(add_holder, request),
+        host->name, deadline, change,
         [this, request, done = std::move(done)](const absl::Status& status) mutable {
           if (status.ok()) return check_request(request, std::move(done));
           if (!absl::IsAlreadyExists(status)) return done(status);
@@ -77,6 +83,13 @@ void MaintenanceCommands::start_maintenance(const proto::StartMaintenanceRequest
         });
   };
   context_.monitor.refresh_host(request.host(), on_success(std::move(done), record_request));
+}
+
+bool MaintenanceCommands::is_reserved_by_other_cycle(const std::string& host,
+                                                     uint64_t cycle_id) const {
+  const auto found = reservations_.find(host);
+  return cycle_id != 0 && found != reservations_.end() && found->second.cycle_id != cycle_id &&
+         context_.loop.get_time() < found->second.end_time;
 }
 
 // A waiting caller is answered from the caches. Only a request that they permit costs more.
@@ -154,6 +167,10 @@ void MaintenanceCommands::end_maintenance(const proto::NamedHostRequest& request
                                           const CommandLimits& limits, ReadinessReply done) {
   auto end = [this, request, deadline = limits.deadline](const HostView* host,
                                                          ReadinessReply done) {
+    if (request.cycle_id() != 0 && !is_reserved_by_other_cycle(host->name, request.cycle_id())) {
+      reservations_[host->name] = {request.cycle_id(),
+                                   context_.loop.get_time() + request.reservation_seconds() * 1s};
+    }
     if (request.is_repeated()) return done(check_catch_up(context_, *host));
     registry_.release_entry(
         host->name, request.cycle_id(), deadline,

@@ -29,6 +29,13 @@ class MaintenanceCommands {
                         ResultCallback<proto::MaintenancePlan> done);
 
  private:
+  // Not stored, because only the return of VMs depends on it, and it must end with its cycle.
+  struct ReturnReservation {
+    uint64_t cycle_id = 0;
+    Instant end_time;
+  };
+
+  bool is_reserved_by_other_cycle(const std::string& host, uint64_t cycle_id) const;
   void check_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
   void grant_request(const proto::StartMaintenanceRequest& request,
                      const ControlPlaneGuard::Liveness& liveness, ReadinessReply done);
@@ -39,6 +46,7 @@ class MaintenanceCommands {
   Reconciler& reconciler_;
   MaintenanceRegistry& registry_;
   ControlPlaneGuard& control_plane_;
+  std::map<std::string, ReturnReservation> reservations_;  // By host.
   Lifetime lifetime_;
 };
 
