@@ -31,6 +31,8 @@ The balancer made it. It compared written bytes, and its rule for a filling clus
 and for 10 s. In 1 of 24 unchanged runs it moved a copy before that, and four more moves passed the seventh copy on.
 A migration's local copy has the same effect. Now, if the cluster can hold all volumes fully written, no move for the band
 overcommits a store, and copies leave an overcommitted one while they are still small. That can copy a volume that would never have grown.
+With two volumes written first, and copies then paused for 45 s, the case deadlocked in 2 of 4 runs before this change and in 0 of 8 after it.
+A first version ignored requested copies, so two moves of one round together overcommitted their target.
 
 **Still open.** The same dead end remains in a cluster that is overcommitted as a whole, or if guests fill a store before
 its move ends. A fix must move a spare's writes to another host, or reserve a copy's space against spares. Neither was built.

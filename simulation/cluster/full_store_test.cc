@@ -35,6 +35,38 @@ TEST_P(FullStoreTest, IncompleteCopyIsRemovedAlthoughOnlyTwoOthersAreComplete) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(FullStoreTest, OtherIncompleteCopyIsRemovedIfTheFirstHoldsAThirdCopy) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {
+    remove_random_delays(parameters);
+    parameters.host_replacement_delay = 20s;
+  }));
+  cluster->parameters.workload.is_running = false;
+  ASSERT_TRUE(simulation->poll_until_resolved([&] { return describe_divergence(*cluster); }));
+  std::vector<Host*> full_hosts = list_hosts(proto::ROLE_FULL);
+  // The planner proposes the lowest replica id first.
+  std::ranges::sort(full_hosts, std::greater(), [&](const Host* host) {
+    return std::ranges::find(volume->record.members(), host->get_name(), &proto::Member::host)
+        ->replica_id();
+  });
+  Operator& client = simulation->get_operator();
+  for (const proto::Role role : {proto::ROLE_UNSPECIFIED, proto::ROLE_SPARE}) {
+    client.set_draining(list_hosts(role).at(0)->get_name(), true);
+  }
+  ASSERT_TRUE(simulation->run_for(2s));
+  // The first write is on the owner, full_hosts[1] and `target`.
+  const Host* target = nullptr;
+  for (Host* host : full_hosts) {
+    host->get_device().set_full(true);
+    ASSERT_TRUE(simulation->run_for(4s));
+    ASSERT_TRUE(run_request(get_owner(), RequestKind::kWrite, 5s));
+    if (target == nullptr) target = list_hosts(proto::ROLE_SPARE).at(0);
+  }
+  ASSERT_TRUE(simulation->run_for(21s));  // Unlike a move, a repair names no copy that it replaces.
+  client.set_draining(target->get_name(), false);
+  EXPECT_TRUE(
+      cluster->run_until([&] { return get_role(*full_hosts[0]) == proto::ROLE_UNSPECIFIED; }, 60s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, FullStoreTest, ::testing::Range<uint64_t>(1, 9));
 
 }  // namespace

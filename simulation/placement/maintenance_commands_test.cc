@@ -253,6 +253,17 @@ TEST_F(MaintenanceTest, MigrationInFlightBlocksAGrantAndARemoval) {
 }
 
 // W16.
+TEST_F(MaintenanceTest, AttachBlocksAGrantUntilItsDeadlineEvenAfterItsCallHasFailed) {
+  start_cluster();
+  ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, "db").ok());
+  hosts.at("host4").store.set_reachable(false);
+  ASSERT_FALSE(call_on_volume(rpc::kAttachVolume, "db", "host4").ok());
+  EXPECT_EQ(request_grant("host4"), "a command is moving it to this host");
+  scheduler.run_for(20s);
+  EXPECT_EQ(request_grant("host4"), "granted");
+}
+
+// W16.
 TEST_F(MaintenanceTest, RetiringHostReceivesNoGuest) {
   start_cluster();
   ASSERT_FALSE(call_on_host(rpc::kRemoveHost, "host1")->is_ready());

@@ -204,3 +204,15 @@ def test_grant_waits_while_a_source_can_resume(cluster, outcome):
     else:
         guest.write(0, MIB)
     assert cluster.run("host maintenance host0")["is_ready"]
+
+
+def test_removal_waits_while_a_source_can_resume(cluster):
+    """W17."""
+    guest = create_filled_guest(cluster)
+    source_handle = guest.handle
+    guest.connect(guest.volume.migrate(guest.volume.get_remote_hosts()[0]))
+    cluster.run("host drain host0 --wait")
+    with pytest.raises(CommandError, match="source can still resume"):
+        cluster.run("host remove host0 --keep-credentials --timeout 1")
+    source_handle.shutdown()
+    cluster.run("host remove host0 --keep-credentials")
