@@ -251,6 +251,19 @@ void Operator::resize_volume(const MonitoredVolume& volume) {
               [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
 }
 
+void Operator::repeat_resize(const MonitoredVolume& volume) {
+  auto request = make_request<proto::VolumeUpdate>(volume);
+  request.set_size_bytes(volume.max_size_bytes);
+  call_leader(rpc::kResizeVolume, request,
+              [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
+}
+
+void Operator::force_deletion(const MonitoredVolume& volume) {
+  proto::NamedVolumeRequest request = make_request(volume);
+  request.set_is_forced(true);
+  call_leader(rpc::kDeleteVolume, request, [](const proto::Empty& /*response*/) {});
+}
+
 void Operator::limit_volume(const MonitoredVolume& volume, uint64_t iops) {
   auto request = make_request<proto::VolumeUpdate>(volume);
   request.set_iops(iops);

@@ -24,6 +24,8 @@ class Operator {
   void create_volume();
   // `host` is ignored by commands that take none, and `volume` by those that concern a host.
   void send_command(Command command, MonitoredVolume& volume, const std::string& host);
+  void force_deletion(const MonitoredVolume& volume);
+  void repeat_resize(const MonitoredVolume& volume);
   void limit_volume(const MonitoredVolume& volume, uint64_t iops);
   void set_draining(const std::string& host, bool is_draining);
   void send_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
