@@ -7,7 +7,7 @@ import pytest
 
 from tests.qemu import test_libvirt
 from tests.qemu.disks import read_block, write_block
-from tests.qemu.libvirt import run_libvirt_host
+from tests.qemu.libvirt import DOMAIN_NAME, run_libvirt_host
 from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
@@ -127,3 +127,20 @@ def test_metadata_of_an_earlier_instance_causes_no_refusal(site):
             site.destination.run_domain_command("start")
         site.destination.migrate_to(site.source, *LIVE_OPTIONS)
     assert site.get_hosts() == {("host0", None)}
+
+
+def test_saved_domain_is_restored_with_its_exported_volumes(site, tmp_path):
+    """L37"""
+    host, volume = site.source, site.volumes[0]
+    write_block(host, "vdb", "saved")
+    host.run_domain_command("managedsave")
+    volume.run("export", f"{tmp_path}/vdb.qcow2")
+    volume.run("restore", f"{tmp_path}/vdb.qcow2 --host host2 --overwrite")
+    with pytest.raises(CommandError, match="managedsave-edit"):
+        host.run_domain_command("start")
+    xml = re.sub("(?s)<remora:attachments.*</remora:attachments>", "",
+                 host.run_domain_command("managedsave-dumpxml"))
+    host.run_virsh("managedsave-define", DOMAIN_NAME, "/dev/stdin", stdin=xml)
+    host.run_domain_command("start")
+    host.wait_for_agent()
+    assert host.run_command("cat /tmp/block").strip() == read_block(host, "vdb") == "saved"
