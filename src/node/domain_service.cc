@@ -22,7 +22,9 @@ void add_domain_handler(const AttachmentTable& attachments, rpc::Server& server)
         proto::DomainReport report;
         report.set_is_claimed(state != DomainState::kNone);
         report.set_is_running(state == DomainState::kRunning);
-        report.set_has_written(has_written_since_migration(attachments.find_attachment(id)));
+        Attachment* attachment = attachments.find_attachment(id);
+        report.set_has_written(has_written_since_migration(attachment));
+        report.set_is_unserved(attachment == nullptr || !attachment->get_serving_owner({}).ok());
         responder.reply(report);
       });
 }

@@ -87,7 +87,9 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
   }
   return absl::FailedPreconditionError(fmt::format(
       "the saved state of domain {} is older than volume {}: last_writer_id={:#x} differs from "
-      "attachment_id={:#x}; discard the state, as with `virsh start --force-boot`, or, if the volumes were restored to the instant of the save, delete remora:attachments with `virsh save-image-edit` or `virsh managedsave-edit`",
+      "attachment_id={:#x}; discard the state, as with `virsh start --force-boot`, or, if the "
+      "volumes were restored to the instant of the save, delete remora:attachments with `virsh "
+      "save-image-edit` or `virsh managedsave-edit`",
       domain.name, volume, writer_id, id));
 }
 

@@ -76,6 +76,7 @@ absl::Status GuestExit::resolve_migrations(const std::set<std::string>& volumes)
 }
 
 void GuestExit::refresh_states(const std::set<std::string>& volumes) {
+  std::erase_if(states_, [&](const auto& entry) { return !volumes.contains(entry.first); });
   for (const std::string& volume : volumes) {
     states_[volume].attachments =
         absl::UnavailableError("cannot list the attachments of " + volume);
@@ -167,8 +168,20 @@ absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,
         "does not run there, `volume detach --force` ends the wait",
         volume, source.host()));
   }
+  REMORA_RETURN_IF_ERROR(check_writes_are_known());
   REMORA_RETURN_IF_ERROR(return_to_source(client, volume, source.host()));
   return true;
+}
+
+absl::Status GuestExit::check_writes_are_known() const {
+  for (const auto& [volume, state] : states_) {
+    REMORA_RETURN_IF_ERROR(state.attachments.status());
+    const Entry& owner = state.attachments->owner();
+    if (owner.host() == host_ && (!owner.has_domain() || owner.domain().is_unserved()))
+      return absl::UnavailableError(
+          fmt::format("host {} does not serve volume {} yet", host_, volume));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status GuestExit::return_to_source(PlacementClient& client, const std::string& volume,

@@ -71,6 +71,8 @@ class GuestExit {
 
   void refresh_states(const std::set<std::string>& volumes);
   absl::Status release_volume(PlacementClient& client, const std::string& volume, Attempt attempt);
+  // Fails unless this host has reported, for each volume that it owns, whether it has written.
+  absl::Status check_writes_are_known() const;
   // For a volume that this host owns. Returns false if no other host has its VM.
   absl::StatusOr<bool> pass_to_vm_host(PlacementClient& client, const std::string& volume);
   absl::Status return_to_source(PlacementClient& client, const std::string& volume,
