@@ -129,6 +129,25 @@ def test_import_refuses_what_is_not_a_whole_raw_image(cluster, tmp_path):
         assert handle.pread(handle.get_size(), 0).startswith(content)
 
 
+def test_import_recognizes_variants_of_documents_and_sector_sizes(cluster, tmp_path):
+    """L52"""
+    path = tmp_path / "disk.img"
+    body = "<p>Not found</p>" * 100
+    documents = [("\r\n <!DocType html>" + body).encode(), ("<HTML>" + body).encode(),
+                 ("<!-- " + "license " * 2000).encode(), f"<Error>{body}</Error>".encode(),
+                 *(("\ufeff<?xml ?>" + body).encode(encoding)
+                   for encoding in ("utf-8", "utf-16-le", "utf-16-be"))]
+    gpt_image = struct.pack("<4096x8s24xQ", b"EFI PART", MIB // 4096 - 1).ljust(MIB, b"\0")
+    for content, message in [(gpt_image[:-512], "truncated.*GPT"),
+                             *((document, "ML document") for document in documents)]:
+        path.write_bytes(content)
+        with pytest.raises(CommandError, match=message):
+            transfer_image(cluster, "import", "db", path)
+    for index, content in enumerate([gpt_image, b"<\x01</" * 1024, b"<" * 4096, b" " * 4096]):
+        path.write_bytes(content)
+        assert transfer_image(cluster, "import", f"v{index}", path)["size_bytes"] == len(content)
+
+
 @pytest.mark.sanitized
 def test_import_refuses_a_truncated_image(cluster, tmp_path):
     source = tmp_path / "source"

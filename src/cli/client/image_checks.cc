@@ -1,5 +1,6 @@
 #include "cli/client/image_checks.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <endian.h>
 #include <zlib.h>
@@ -58,18 +59,62 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"a cabinet archive", "MSCF"},
     {"a WIM archive", "MSWIM"},
     {"a VMA archive", "VMA\0"sv},
-    {"an XML document", "<?xml"},
-    {"an HTML document", "<!DOCTYPE"},
-    {"an HTML document", "<!doctype"},
-    {"an HTML document", "<html"},
     {"a Git LFS pointer", "version https://git-lfs"},
 });
 
-// `header` holds the first two sectors.
+constexpr size_t kMaxSectorBytes = 4096;
+
+// Returns the start of `header` up to the first NUL character, without a byte order mark. Of
+// UTF-16, only the ASCII characters remain.
+std::string decode_text(std::string_view header) {
+  const bool is_big_endian = header.starts_with("\xfe\xff");
+  if (!is_big_endian && !header.starts_with("\xff\xfe")) {
+    if (header.starts_with("\xef\xbb\xbf")) header.remove_prefix(3);
+    return std::string(header.substr(0, header.find('\0')));
+  }
+  std::string text;
+  for (size_t offset_bytes = 2; offset_bytes + 2 <= header.size(); offset_bytes += 2) {
+    const auto value = load_value<uint16_t>(header, offset_bytes);
+    const uint16_t code_unit = is_big_endian ? be16toh(value) : le16toh(value);
+    if (code_unit == 0) break;
+    if (code_unit < 0x80) text.push_back(static_cast<char>(code_unit));
+  }
+  return text;
+}
+
+// Returns nullptr unless `header` starts with markup. Boot code and random data can start with '<',
+// so an unknown tag counts only in text without control characters that also has an end tag.
+const char* describe_markup(std::string_view header) {
+  std::string text = absl::AsciiStrToLower(decode_text(header));
+  absl::StripLeadingAsciiWhitespace(&text);
+  if (text.starts_with("<?xml")) return "an XML document";
+  if (text.starts_with("<!doctype") || text.starts_with("<html")) return "an HTML document";
+  const bool is_binary = std::ranges::any_of(text, [](unsigned char character) {
+    return absl::ascii_iscntrl(character) && !absl::ascii_isspace(character);
+  });
+  const bool has_markup =
+      text.starts_with("<!--") || (text.starts_with('<') && absl::StrContains(text, "</"));
+  return has_markup && !is_binary ? "an HTML or XML document" : nullptr;
+}
+
+// Returns nullptr if the file may be a disk image.
+const char* describe_file_type(const std::string& path, std::string_view header) {
+  for (const auto& [description, magic, offset_bytes, extension] : kSignatures) {
+    if (magic.empty() ? absl::EndsWithIgnoreCase(path, extension)
+                      : header.substr(offset_bytes).starts_with(magic)) {
+      return description;
+    }
+  }
+  return describe_markup(header);
+}
+
+// `header` holds the first two sectors. The offset of a GPT's header is the sector size. An MBR
+// does not record that size, so its check assumes the smallest.
 absl::Status check_partitions(const ImageFile& file, std::string_view header) {
-  if (header.substr(kSectorBytes).starts_with("EFI PART")) {
-    const auto backup_sector = load_value<uint64_t>(header, kSectorBytes + 32);
-    return file.check_end("the backup of its GPT", (backup_sector + 1) * kSectorBytes);
+  for (size_t sector_bytes = kSectorBytes; sector_bytes <= kMaxSectorBytes; sector_bytes *= 2) {
+    if (!header.substr(sector_bytes).starts_with("EFI PART")) continue;
+    const auto backup_sector = load_value<uint64_t>(header, sector_bytes + 32);
+    return file.check_end("the backup of its GPT", (backup_sector + 1) * sector_bytes);
   }
   if (header.substr(510, 2) != "\x55\xaa") return absl::OkStatus();
   uint64_t end_sector = 0;
@@ -181,14 +226,11 @@ class Qcow2Check {
 
 absl::Status check_raw_image(const std::string& path) {
   REMORA_ASSIGN_OR_RETURN(const ImageFile file, open_image(path));
-  REMORA_ASSIGN_OR_RETURN(const std::string header, file.read_range(0, 2 * kSectorBytes));
-  for (const auto& [description, magic, offset_bytes, extension] : kSignatures) {
-    if (magic.empty() ? absl::EndsWithIgnoreCase(path, extension)
-                      : header.substr(offset_bytes).starts_with(magic)) {
-      return absl::InvalidArgumentError(
-          fmt::format("{} is {}, not a disk image; decompress, extract or download the image first",
-                      path, description));
-    }
+  REMORA_ASSIGN_OR_RETURN(const std::string header, file.read_range(0, 2 * kMaxSectorBytes));
+  if (const char* description = describe_file_type(path, header); description != nullptr) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is {}, not a disk image; decompress, extract or download the image first",
+                    path, description));
   }
   // A shorter file may lack the signature of its format. The caller refuses an empty one.
   if (file.size_bytes != 0)
