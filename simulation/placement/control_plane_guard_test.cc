@@ -3,8 +3,20 @@
 namespace remora::placement {
 namespace {
 
+class GrantFixture : public ServiceFixture {
+ protected:
+  // Returns "granted", or the risk.
+  std::string request_grant(const std::string& host) {
+    request.set_host(host);
+    const proto::HostReadiness readiness = call(rpc::kStartMaintenance, request).value();
+    return readiness.is_ready() ? "granted" : readiness.control_plane_risk();
+  }
+
+  proto::StartMaintenanceRequest request;
+};
+
 // host0 to host2 run etcd. host3 and host4 run placement, on addresses other than their own.
-class ControlPlaneGuardTest : public ServiceFixture {
+class ControlPlaneGuardTest : public GrantFixture {
  protected:
   ControlPlaneGuardTest() {
     add_hosts(6);
@@ -17,15 +29,6 @@ class ControlPlaneGuardTest : public ServiceFixture {
     start_instance("placement1");
     request.add_placement_endpoints("placement1:1");
   }
-
-  // Returns "granted", or the risk.
-  std::string request_grant(const std::string& host) {
-    request.set_host(host);
-    const proto::HostReadiness readiness = call(rpc::kStartMaintenance, request).value();
-    return readiness.is_ready() ? "granted" : readiness.control_plane_risk();
-  }
-
-  proto::StartMaintenanceRequest request;
 };
 
 TEST_F(ControlPlaneGuardTest, KeepsTheQuorumOfEtcd) {
@@ -68,6 +71,41 @@ TEST_F(ControlPlaneGuardTest, KeepsTheLastPlacementInstance) {
             "online placement instances would drop to 0 of 2; host3 is in maintenance");
   request.set_allows_control_plane_outage(true);
   EXPECT_EQ(request_grant("host4"), "granted");
+}
+
+// W63. The only etcd member is on the machine of host1.
+class HostAliasTest : public GrantFixture {
+ protected:
+  void start_service(const std::string& etcd_endpoint,
+                     std::map<std::string, std::string> hosts_by_alias) {
+    add_hosts(4);
+    control_plane.etcd_members[etcd_endpoint] = &hosts.at("host1").store;
+    control_plane.hosts_by_alias = std::move(hosts_by_alias);
+    start_instance("placement0");
+    scheduler.run_for(1s);
+  }
+};
+
+TEST_F(HostAliasTest, RefusesGrantsIfAnEndpointsHostIsUnknown) {
+  start_service("etcd.test:2379", {{"etcd.test", "Host1"}});
+  EXPECT_EQ(request_grant("host1"),
+            "host_aliases assigns etcd.test:2379 to the unknown host 'Host1'");
+  request.set_allows_control_plane_outage(true);
+  EXPECT_EQ(request_grant("host1"), "granted");
+}
+
+TEST_F(HostAliasTest, RefusesOnlyTheHostWhoseAliasMatchesNoEndpoint) {
+  start_service("etcd.test:2379",
+                {{"ectd.test", "host1"}, {"placement0", "host2"}, {"unused.test", "host2"}});
+  EXPECT_EQ(request_grant("host1"),
+            "the host_aliases entry 'ectd.test=host1' matches no endpoint of etcd or placement");
+  EXPECT_EQ(request_grant("host2"), "online placement instances would drop to 0 of 1");
+  EXPECT_EQ(request_grant("host3"), "granted");
+}
+
+TEST_F(HostAliasTest, IgnoresCaseAndBrackets) {
+  start_service("[fd00::a]:2379", {{"FD00::A", "host1"}});
+  EXPECT_EQ(request_grant("host1"), "online etcd members would drop to 0 of 1");
 }
 
 }  // namespace

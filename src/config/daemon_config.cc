@@ -61,14 +61,32 @@ void read_daemon_config(ConfigFile& file, const std::string& listen_address, Dae
   file.read_string("log_level", kOptional, config.log_level, validate_log_level);
 }
 
+bool is_ip_or_dns_name(const std::string& address) {
+  const auto is_name_character = [](unsigned char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
+           character == '_';
+  };
+  return (!address.empty() && std::ranges::all_of(address, is_name_character)) ||
+         validate_bind_address(address + ":0").ok() ||
+         validate_bind_address("[" + address + "]:0").ok();
+}
+
 void read_host_aliases(ConfigFile& file, std::map<std::string, std::string>& hosts_by_alias) {
   const auto add_alias = [&](const std::string& entry) {
     const size_t separator = entry.find('=');
-    if (separator == std::string::npos || separator == 0) {
-      return absl::InvalidArgumentError("expected ADDRESS=HOST, found '" + entry + "'");
+    const std::string address = entry.substr(0, separator);
+    if (separator == std::string::npos || !is_ip_or_dns_name(address)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "expected ADDRESS=HOST, where ADDRESS is an IP or a DNS name without a port, found '{}'",
+          entry));
     }
-    return metadata::validate_host_name(hosts_by_alias[entry.substr(0, separator)] =
-                                            entry.substr(separator + 1));
+    const std::string host = entry.substr(separator + 1);
+    if (const std::string& first_host = hosts_by_alias.emplace(address, host).first->second;
+        first_host != host) {
+      return absl::InvalidArgumentError(
+          fmt::format("'{}' is an alias of both '{}' and '{}'", address, first_host, host));
+    }
+    return metadata::validate_host_name(host);
   };
   std::vector<std::string> entries;
   file.read_strings("host_aliases", entries, add_alias, kOptional);

@@ -158,5 +158,23 @@ TEST_F(ConfigTest, NamesAFileThatCannotBeRead) {
   EXPECT_THAT(load_client_config(get_path()).status().ToString(), HasSubstr("Is a directory"));
 }
 
+// W63
+TEST_F(ConfigTest, ValidatesHostAliases) {
+  const auto load_aliases = [this](const std::string& entries) {
+    const std::string node_text = kNodeConfig;
+    std::ofstream(get_path() / "placement.toml")
+        << node_text.substr(node_text.find("etcd_endpoints"))
+        << "listen_address = '10.0.0.7:7401'\nhost_aliases = [" << entries << "]\n";
+    return load_placement_config(get_path() / "placement.toml").status().ToString();
+  };
+  EXPECT_EQ(load_aliases("'10.0.0.1=a', '10.0.0.1=a', 'Etcd-1.test=a', 'fd00::1=b', '[fd00::2]=c'"),
+            "OK");
+  for (const char* entry : {"' 10.0.0.1=a'", "'10.0.0.1 =a'", "'10.0.0.1:2379=a'",
+                            "'[fd00::1]:2379=a'", "'https://etcd.test=a'", "'=a'", "'a'"}) {
+    EXPECT_THAT(load_aliases(entry), HasSubstr("expected ADDRESS=HOST")) << entry;
+  }
+  EXPECT_THAT(load_aliases("'etcd.test=a', 'etcd.test=b'"), HasSubstr("both 'a' and 'b'"));
+}
+
 }  // namespace
 }  // namespace remora

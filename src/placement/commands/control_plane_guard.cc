@@ -1,5 +1,7 @@
 #include "placement/commands/control_plane_guard.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/parallel.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
@@ -13,6 +15,12 @@ std::string remove_port(const std::string& endpoint) {
   return endpoint.substr(0, endpoint.rfind(':'));
 }
 
+// DNS names and IPv6 addresses are case-insensitive, and an alias may omit an endpoint's brackets.
+std::string normalize_address(std::string address) {
+  std::erase_if(address, [](char character) { return character == '[' || character == ']'; });
+  return absl::AsciiStrToLower(address);
+}
+
 }  // namespace
 
 void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& request,
@@ -24,6 +32,8 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
   for (const auto& endpoint : request.placement_endpoints())
     liveness->placement_instances[endpoint];
   liveness->placement_instances[own_endpoint_];
+  liveness->alias_error = find_alias_error(request.host(), *liveness);
+  if (!liveness->alias_error.empty()) return done(*liveness);
   for (auto* endpoints : {&liveness->etcd_members, &liveness->placement_instances}) {
     const auto is_on_host = [&](const auto& entry) {
       return find_host(entry.first) == request.host();
@@ -65,6 +75,7 @@ void ControlPlaneGuard::probe_instance(const std::string& endpoint, Callback<voi
 
 std::string ControlPlaneGuard::describe_risk(const std::string& host,
                                              const Liveness& liveness) const {
+  if (!liveness.alias_error.empty()) return liveness.alias_error;
   const auto describe_deficit = [&](const char* subject,
                                     const std::map<std::string, bool>& endpoints,
                                     size_t required_count) -> std::string {
@@ -91,10 +102,33 @@ std::string ControlPlaneGuard::describe_risk(const std::string& host,
                       : risk;
 }
 
+std::string ControlPlaneGuard::find_alias_error(const std::string& host,
+                                                const Liveness& liveness) const {
+  std::set<std::string> endpoint_hosts;
+  for (const auto* endpoints : {&liveness.etcd_members, &liveness.placement_instances}) {
+    for (const auto& [endpoint, is_up] : *endpoints) {
+      const std::string name = find_host(endpoint);
+      if (!name.empty() && !context_.monitor.is_registered(name)) {
+        return fmt::format("host_aliases assigns {} to the unknown host '{}'", endpoint, name);
+      }
+      endpoint_hosts.insert(name);
+    }
+  }
+  if (endpoint_hosts.contains(host) || !endpoint_hosts.contains("")) return "";
+  for (const auto& [alias, name] : layout_.hosts_by_alias) {
+    if (name != host) continue;
+    return fmt::format("the host_aliases entry '{}={}' matches no endpoint of etcd or placement",
+                       alias, name);
+  }
+  return "";
+}
+
 // An address that several hosts have, as in a dev cluster, identifies none of them.
 std::string ControlPlaneGuard::find_host(const std::string& endpoint) const {
   const std::string machine = remove_port(endpoint);
-  if (layout_.hosts_by_alias.contains(machine)) return layout_.hosts_by_alias.at(machine);
+  for (const auto& [alias, name] : layout_.hosts_by_alias) {
+    if (normalize_address(alias) == normalize_address(machine)) return name;
+  }
   std::vector<std::string> names = context_.monitor.list_hosts();
   std::erase_if(names, [&](const std::string& name) {
     return remove_port(context_.monitor.get_record(name).address()) != machine;

@@ -12,6 +12,7 @@ class ControlPlaneGuard {
   struct Liveness {
     std::map<std::string, bool> etcd_members;
     std::map<std::string, bool> placement_instances;
+    std::string alias_error;  // If set, the host's services are unknown, and none was probed.
   };
 
   ControlPlaneGuard(Context context, Network& network, ControlPlaneLayout layout,
@@ -30,6 +31,9 @@ class ControlPlaneGuard {
  private:
   // Returns the host on the machine of `endpoint`, or an empty string.
   std::string find_host(const std::string& endpoint) const;
+  // Returns why a mistyped alias may hide that one of the endpoints is on `host`, or an empty
+  // string.
+  std::string find_alias_error(const std::string& host, const Liveness& liveness) const;
   void probe_instance(const std::string& endpoint, Callback<void(bool)> done);
 
   Context context_;
