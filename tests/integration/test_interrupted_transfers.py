@@ -9,7 +9,7 @@ import time
 import pytest
 
 from tests.integration.test_backup import start_command, wait_for_partial_images
-from tests.support.cluster import BUILD_DIRECTORY, MIB
+from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
 from tests.support.guest import connect_nbd, create_filled_guest
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -45,6 +45,14 @@ def verifying_image(tmp_path, suspending_image):
         wrapper.write(
             'case "$(readlink -- "$@") $*" in *verifying.raw*null-co*) kill -STOP $PPID;; esac\n')
     return create_raw_image(tmp_path / "verifying.raw")
+
+
+@pytest.fixture
+def suspending_target(tmp_path, suspending_image):
+    """An existing file. An export gets SIGSTOP when qemu-img has written its replacement."""
+    with open(tmp_path / "qemu-img", "a") as wrapper:
+        wrapper.write('case "$*" in *nbd+unix:*remora-partial-*) kill -STOP $PPID;; esac\n')
+    return create_raw_image(tmp_path / "target.raw", 16)
 
 
 def assert_volume_content(cluster, expected):
@@ -176,3 +184,47 @@ def test_export_times_out_without_the_placement_service(cluster, tmp_path, capfd
         assert export.wait(120) == 1
     assert "the export made no progress for 60 s" in capfd.readouterr().err
     assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.cluster(nodes=3)
+def test_transfer_attaches_nothing_without_a_quorum_for_the_detach(cluster, tmp_path):
+    """W66"""
+    volume = create_filled_guest(cluster, MIB).volume
+    volume.run("detach")
+    cluster.kill("host1")
+    wait_until(lambda: not cluster.get_host("host1")["is_up"], description="host1 to be down")
+    path = create_raw_image(tmp_path / "db.raw", 4096)
+    for verb in ("export", "restore"):
+        with pytest.raises(CommandError, match="needs 3 hosts with a working store, found 2"):
+            volume.run(verb, f"{path} --host host0 --overwrite")
+        status = volume.get_status()
+        assert (status["owner"], status["is_importing"], path.stat().st_size) == (None, False, 4096)
+    volume.run("export", f"{path} --overwrite")
+    cluster.restart("host1")
+    assert path.stat().st_size == MIB
+    assert_volume_content(cluster, path.read_bytes())
+
+
+def test_export_whose_detach_fails_keeps_the_previous_file(cluster, suspending_target, capfd):
+    """W66"""
+    Volume(cluster, "db", MIB)
+    command = f"volume export db {suspending_target} --host host0 --overwrite"
+    with start_command(cluster, command) as export:
+        wait_until_suspended(export)
+        cluster.kill("host0")
+        export.send_signal(signal.SIGCONT)
+        assert export.wait(2 * TIMEOUT_S) == 1
+    assert "is still attached" in capfd.readouterr().err
+    assert suspending_target.stat().st_size == 16
+
+
+def test_failed_restore_reports_its_remaining_attachment(cluster, verifying_image, capfd):
+    """W66"""
+    Volume(cluster, "db", MIB)
+    command = f"volume restore db {verifying_image} --host host0 --overwrite"
+    with start_command(cluster, command) as restore:
+        wait_until_suspended(restore)
+        cluster.kill("host0")
+        restore.send_signal(signal.SIGCONT)
+        assert restore.wait(2 * TIMEOUT_S) == 1
+    assert "volume db may still be attached" in capfd.readouterr().err

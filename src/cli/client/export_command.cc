@@ -215,6 +215,12 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
   if (const VolumeExport& first = exports.front(); !arguments.host.empty() && exports.size() == 1 &&
                                                    first.base_path.empty() &&
                                                    first.volume.owner().empty()) {
+    const absl::Status status = check_detach_quorum(client, first.volume);
+    if (absl::IsFailedPrecondition(status)) {
+      return absl::FailedPreconditionError(std::string(status.message()) +
+                                           ". An export without --host needs no detach");
+    }
+    REMORA_RETURN_IF_ERROR(status);
     REMORA_RETURN_IF_ERROR(export_through_socket(client, first.image, first.volume));
     return describe_export(first, first.volume.size_bytes());
   }

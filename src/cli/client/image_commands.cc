@@ -201,6 +201,15 @@ absl::Status finish_transfer(PlacementClient& client, const std::string& name,
                   std::string(status.message())));
 }
 
+// Ends the attachment of a failed transfer, which may exist even if the attach has failed.
+void abort_transfer(PlacementClient& client, const std::string& name, const Transfer& transfer) {
+  const absl::Status status = detach_transfer(client, name, transfer.id);
+  if (status.ok() || absl::IsNotFound(status)) return;
+  print_diagnostic(fmt::format(
+      "remora: volume {} may still be attached; check with `volume show`, and detach it: {}", name,
+      std::string(status.message())));
+}
+
 Transfer make_transfer(const proto::VolumeStatus& volume) {
   std::random_device device;
   return {std::uniform_int_distribution<uint64_t>(1)(device), volume.volume_id()};
@@ -225,6 +234,7 @@ absl::Status replace_content(PlacementClient& client, const ImageArguments& argu
                              const proto::VolumeStatus& volume, uint64_t size_bytes,
                              absl::FunctionRef<absl::Status()> verify_source,
                              ContentWriter write_volume) {
+  REMORA_RETURN_IF_ERROR(check_detach_quorum(client, volume));
   defer_termination_signals();
   const Transfer transfer = make_transfer(volume);
   bool is_modified = false;
@@ -245,10 +255,10 @@ absl::Status replace_content(PlacementClient& client, const ImageArguments& argu
     return write_volume(uri);
   });
   if (status.ok()) return finish_transfer(client, arguments.name, transfer);
-  const bool is_detached = detach_transfer(client, arguments.name, transfer.id).ok();
+  abort_transfer(client, arguments.name, transfer);
   if (is_modified) {
-    print_diagnostic(fmt::format("remora: volume {} is incomplete; {}repeat the restore",
-                                 arguments.name, is_detached ? "" : "detach it and "));
+    print_diagnostic(
+        fmt::format("remora: volume {} is incomplete; repeat the restore", arguments.name));
   }
   return status;
 }
@@ -274,7 +284,7 @@ absl::Status copy_volume_to_file(PlacementClient& client, const ImageArguments& 
     REMORA_RETURN_IF_ERROR(write_export_header(file, {.point = {.size_bytes = image.size_bytes}},
                                                /*base=*/{}, /*owner_process_id=*/0));
   }
-  return file.publish();
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -299,6 +309,26 @@ absl::Status describe_connection_failure(const absl::Status& status, const std::
   return absl::FailedPreconditionError(
       fmt::format("{}\nRun the command on the machine of host {}, with access to its sockets.",
                   std::string(status.message()), host));
+}
+
+absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeStatus& volume) {
+  std::set<std::string> hosts;
+  for (const auto& member : volume.members()) {
+    if (member.is_reachable()) hosts.insert(member.host());
+  }
+  if (hosts.size() >= kCopyCount) return absl::OkStatus();
+  // Any host that is up can get a spare.
+  proto::ListHostsRequest request;
+  request.set_awaits_reports(true);
+  REMORA_ASSIGN_OR_RETURN(const auto response, client.call_idempotent(rpc::kListHosts, request));
+  for (const proto::HostStatus& host : response.hosts()) {
+    if (host.is_up() && host.capacity_bytes() != 0) hosts.insert(host.name());
+  }
+  if (hosts.size() >= kCopyCount) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("volume '{}' could not be detached afterwards: that needs {} hosts with a "
+                  "working store, found {}",
+                  volume.name(), kCopyCount, hosts.size()));
 }
 
 absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
@@ -379,8 +409,15 @@ absl::Status export_through_socket(PlacementClient& client, const ImageArguments
                           PartialFile::create(arguments.path, arguments.may_overwrite));
   const Transfer transfer = make_transfer(volume);
   absl::Status status = copy_volume_to_file(client, arguments, transfer, *file);
-  status.Update(finish_transfer(client, arguments.name, transfer));
-  return status;
+  if (!status.ok()) {
+    abort_transfer(client, arguments.name, transfer);
+    return status;
+  }
+  status = detach_transfer(client, arguments.name, transfer.id);
+  if (status.ok() || absl::IsNotFound(status)) return file->publish();
+  return absl::UnknownError(
+      fmt::format("{} was not written, because volume '{}' is still attached: {}", arguments.path,
+                  arguments.name, std::string(status.message())));
 }
 
 }  // namespace remora::cli

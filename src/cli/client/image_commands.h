@@ -28,6 +28,8 @@ Output describe_transfer(const ImageArguments& arguments, const std::string& for
                          uint64_t size_bytes, const char* pattern);
 // Adds advice to a failure to connect to an NBD socket of `host`.
 absl::Status describe_connection_failure(const absl::Status& status, const std::string& host);
+// Fails with kFailedPrecondition if too few hosts are up to detach `volume`. An attach needs fewer.
+absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeStatus& volume);
 // Creates volume `arguments.name`, and attaches it to `arguments.host` while `write_volume` runs.
 // Deletes it if that fails.
 absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
