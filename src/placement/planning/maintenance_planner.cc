@@ -34,8 +34,10 @@ MaintenancePlanner::MaintenancePlanner(const std::vector<const HostView*>& hosts
         .domain = host->domain,
         .is_pending = selected.empty() || selected.contains(host->name),
         .is_draining = host->is_draining,
+        .accepts_copies = host->is_in_service(),
         .accepts_guests =
             host->is_in_service() && host->maintenance == proto::MAINTENANCE_STATE_NONE,
+        .used_bytes = host->get_live_bytes(),
         .free_bytes = max_bytes - std::min(max_bytes, host->get_bytes_after_copies()),
         .peers = std::vector<bool>(hosts.size()),
     });
@@ -85,6 +87,31 @@ size_t MaintenancePlanner::get_max_batch_size() const {
   return max_size;
 }
 
+// A drain never puts two copies into one domain. So three domains must each keep hosts in service
+// that have space for the copies of that domain's draining hosts.
+bool MaintenancePlanner::can_drain_together(const Batch& batch, const Batch& added) const {
+  std::vector<bool> is_selected(hosts_.size());
+  for (const HostIndex host : batch) is_selected[host] = true;
+  for (const HostIndex host : added) is_selected[host] = true;
+  size_t domain_count = 0;
+  for (HostIndex host = 0; host < hosts_.size() && domain_count < kCopyCount;) {
+    const std::string& domain = hosts_[host].domain;
+    bool has_target = false;
+    uint64_t drained_bytes = 0;
+    uint64_t free_bytes = 0;
+    for (; host < hosts_.size() && hosts_[host].domain == domain; ++host) {
+      if (is_selected[host]) {
+        drained_bytes += hosts_[host].used_bytes;
+      } else if (hosts_[host].accepts_copies) {
+        has_target = true;
+        free_bytes += hosts_[host].free_bytes;
+      }
+    }
+    if (has_target && free_bytes >= drained_bytes) ++domain_count;
+  }
+  return domain_count >= kCopyCount;
+}
+
 // A domain's hosts share no volume wherever later copies go, so a batch takes hosts of another
 // domain only if it can take all of them.
 std::vector<MaintenancePlanner::Batch> MaintenancePlanner::form_batches() const {
@@ -96,9 +123,12 @@ std::vector<MaintenancePlanner::Batch> MaintenancePlanner::form_batches() const 
   };
   const auto can_merge = [&](const Batch& batch, const Batch& added) {
     return batch.size() + added.size() <= max_size &&
-           std::ranges::none_of(batch, [&](HostIndex host) {
-             return std::ranges::any_of(added, std::bind_front(has_conflict, host));
-           });
+           std::ranges::none_of(batch,
+                                [&](HostIndex host) {
+                                  return std::ranges::any_of(added,
+                                                             std::bind_front(has_conflict, host));
+                                }) &&
+           (!request_.assumes_drains() || can_drain_together(batch, added));
   };
   const auto merge_first_fit = [&](std::vector<Batch>& batches, const Batch& added) {
     auto found =
@@ -124,14 +154,13 @@ proto::MaintenancePlan::Batch MaintenancePlanner::plan_moves(const Batch& batch)
       destinations.push_back(host);
     }
   }
-  const size_t max_volume_count = get_max_volume_count(destinations);
   proto::MaintenancePlan::Batch result;
   for (const HostIndex source : batch) {
     result.add_hosts(hosts_[source].name);
     hosts_[source].is_pending = false;
     hosts_[source].volume_count = 0;
     for (Guest& guest : std::exchange(hosts_[source].guests, {})) {
-      const auto destination = choose_destination(guest, destinations, max_volume_count);
+      const auto destination = choose_destination(guest, destinations);
       for (const Disk& disk : guest.disks) {
         *result.add_moves() = describe_move(disk, source, destination);
       }
@@ -165,14 +194,17 @@ void MaintenancePlanner::move_guest(Guest guest, HostIndex source, HostIndex des
   final_host.guests.push_back(std::move(guest));
 }
 
-size_t MaintenancePlanner::get_max_volume_count(const std::vector<HostIndex>& destinations) const {
+// The least busy destination has at most the mean, so the default always admits `guest` there.
+size_t MaintenancePlanner::get_max_volume_count(const Guest& guest,
+                                                size_t destination_count) const {
   if (request_.max_volumes_per_host() != 0) return request_.max_volumes_per_host();
-  const size_t mean = volume_count_ / std::max<size_t>(destinations.size(), 1);
-  return mean + std::max(mean / kGuestSlackDivisor, kMinGuestSlack);
+  const size_t mean = volume_count_ / std::max<size_t>(destination_count, 1);
+  return mean + std::max({mean / kGuestSlackDivisor, kMinGuestSlack, guest.disks.size()});
 }
 
 std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::choose_destination(
-    const Guest& guest, const std::vector<HostIndex>& destinations, size_t max_volume_count) const {
+    const Guest& guest, const std::vector<HostIndex>& destinations) const {
+  const size_t max_volume_count = get_max_volume_count(guest, destinations.size());
   // A host's copies share its rate, so they are spread before the guests are. A guest on a host
   // that is already patched need not move again.
   const auto get_rank = [&](HostIndex host) {

@@ -22,6 +22,7 @@ class MaintenancePlanner {
 
   void add_volume(const VolumeLayout& layout);
   // No two hosts of a batch have members of the same volume, unless they drain in one domain.
+  // Hosts drain together only if three domains can still hold their copies.
   std::vector<Batch> form_batches() const;
   // Gives each guest of the batch's hosts the least busy host that holds a copy of all its volumes,
   // or else the one with space that lacks the fewest bytes. A guest returns if its source keeps its
@@ -51,7 +52,9 @@ class MaintenancePlanner {
     std::string domain;
     bool is_pending;  // Selected, and in no batch that plan_moves() has seen.
     bool is_draining;
+    bool accepts_copies;
     bool accepts_guests;
+    uint64_t used_bytes;
     uint64_t free_bytes;
     std::vector<bool> peers;  // By host: whether the two have members of the same volume.
     std::vector<Guest> guests;
@@ -64,10 +67,10 @@ class MaintenancePlanner {
 
   std::optional<HostIndex> find_host(const std::string& name) const;
   size_t get_max_batch_size() const;
-  size_t get_max_volume_count(const std::vector<HostIndex>& destinations) const;
+  bool can_drain_together(const Batch& batch, const Batch& added) const;
+  size_t get_max_volume_count(const Guest& guest, size_t destination_count) const;
   std::optional<HostIndex> choose_destination(const Guest& guest,
-                                              const std::vector<HostIndex>& destinations,
-                                              size_t max_volume_count) const;
+                                              const std::vector<HostIndex>& destinations) const;
   void move_guest(Guest guest, HostIndex source, HostIndex destination,
                   proto::MaintenancePlan::Batch& result);
   proto::MaintenancePlan::Move describe_move(const Disk& disk, HostIndex source,

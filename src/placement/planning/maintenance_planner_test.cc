@@ -179,5 +179,47 @@ TEST_F(MaintenancePlannerTest, PlansOnlyTheGivenHostsInBatchesOfTheGivenSize) {
   EXPECT_EQ(batch_count, 2);
 }
 
+// G53
+TEST_F(MaintenancePlannerTest, LeavesDrainTargetsInThreeDomains) {
+  add_fleet(12, 3, 0);
+  proto::PlanMaintenanceRequest request;
+  const auto get_first_batch_size = [&] {
+    return MaintenancePlanner(views, request).form_batches().front().size();
+  };
+  for (const char* name : {"host0", "host3", "host6", "host9"}) request.add_hosts(name);
+  EXPECT_EQ(get_first_batch_size(), 4);
+  request.set_assumes_drains(true);
+  EXPECT_EQ(get_first_batch_size(), 3);
+  for (const HostView* view : views) {
+    hosts.update_host(view->name,
+                      [](HostView& host) { host.stores[0].live_bytes = 300 * kVolumeBytes; });
+  }
+  EXPECT_EQ(get_first_batch_size(), 2);
+}
+
+TEST_F(MaintenancePlannerTest, DrainsOneOfFourDomainsAtATime) {
+  add_fleet(8, 4, 0);
+  proto::PlanMaintenanceRequest request;
+  request.set_assumes_drains(true);
+  request.set_max_batch_size(4);
+  EXPECT_THAT(MaintenancePlanner(views, request).form_batches(),
+              ::testing::Each(::testing::SizeIs(2)));
+}
+
+// G54
+TEST_F(MaintenancePlannerTest, DefaultVolumeLimitAdmitsAVmWithManyDisks) {
+  add_fleet(5, 5, 3);
+  for (auto& [name, record] : records) {
+    record.mutable_attachment()->mutable_vm()->set_uuid(record.attachment().host());
+  }
+  MaintenancePlanner planner(views, {});
+  for (const auto& [name, record] : records) planner.add_volume({record, hosts, nullptr});
+  for (const MaintenancePlanner::Batch& batch : planner.form_batches()) {
+    const proto::MaintenancePlan::Batch plan = planner.plan_moves(batch);
+    EXPECT_GE(plan.moves_size(), 3);
+    for (const auto& move : plan.moves()) EXPECT_NE(move.destination(), "");
+  }
+}
+
 }  // namespace
 }  // namespace remora::placement
