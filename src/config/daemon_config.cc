@@ -173,14 +173,7 @@ absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t c
         format_exact_size(capacity_bytes), kMaxCapacityPercent, format_size(available_bytes),
         directory.string()));
   }
-  // One volume can fill a small store with isolated blocks, whose map needs 6% during a compaction.
-  // The constant is for RocksDB's manifest and the map's reserve.
-  const uint64_t map_bytes = std::min((capacity_bytes / 100 * 6) + (18 * kMiB), kGiB);
-  if (capacity_bytes + map_bytes <= available_bytes) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("a capacity of {} and {} for its block map exceed the {} that are free in {}",
-                  format_exact_size(capacity_bytes), format_size(map_bytes),
-                  format_size(available_bytes), directory.string()));
+  return absl::OkStatus();
 }
 
 absl::Status check_host_is_stopped(const NodeConfig& config) {

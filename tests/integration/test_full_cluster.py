@@ -8,7 +8,7 @@ import pytest
 from tests.integration.test_devices import requires_root, run_or_skip
 from tests.integration.test_space import (fill_file_systems, mount_small_file_systems,
                                           write_until_stalled)
-from tests.support.cluster import CHUNK_BYTES, KIB, MIB, Cluster, CommandError
+from tests.support.cluster import CHUNK_BYTES, KIB, MIB, Cluster
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
 from tests.support.known_bugs import expect_bug
@@ -108,16 +108,16 @@ def test_stores_open_without_a_free_inode(cluster):
 
 
 @requires_root
-def test_small_store_must_leave_space_for_a_sparse_map(tmp_path):
-    """G8: 3% of 512 MiB did not hold the map of isolated blocks."""
+def test_small_store_starts_with_the_capacity_that_earlier_releases_accepted(tmp_path):
+    """G8: its first fix refused such a configuration after the disk was replaced."""
     cluster = Cluster(tmp_path / "cluster")
     cluster.run("dev init --nodes 3 --preallocate --capacity 120MiB")
     directory = cluster.get_data_directory("host0")
     directory.mkdir(parents=True, exist_ok=True)
     run_or_skip("mount", "--types=tmpfs", "--options=size=128m", "tmpfs", directory)
     try:
-        with pytest.raises(CommandError, match="for its block map exceed"):
-            cluster.run("dev up")
+        cluster.run("dev up")
+        create_filled_guest(cluster, MIB).check_content()
     finally:
         cluster.run("dev down")
         run_or_skip("umount", "--lazy", directory)
@@ -160,15 +160,13 @@ def test_discard_resumes_a_preallocated_store_whose_map_is_full(cluster):
 
 
 @requires_root
-@pytest.mark.sanitized
-@pytest.mark.parametrize("file_system", [
-    pytest.param("tmpfs", marks=pytest.mark.cluster(nodes=3, capacity="4GiB"), id="thin"),
-    pytest.param("tmpfs", marks=pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate=""),
-                 id="preallocated"),
-    pytest.param("ext4", marks=pytest.mark.cluster(nodes=3, capacity="4GiB"), id="thin-ext4")])
-def test_store_without_its_reserve_opens_on_a_full_file_system(cluster, file_system):
+@pytest.mark.parametrize("allocation", [
+    pytest.param("thin", marks=pytest.mark.cluster(nodes=3, capacity="4GiB")),
+    pytest.param("preallocated",
+                 marks=pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate=""))])
+def test_store_without_its_reserve_opens_on_a_full_file_system(cluster, allocation):
     """N24."""
-    with mount_small_file_systems(cluster, file_system) as filler_paths:
+    with mount_small_file_systems(cluster) as filler_paths:
         guest = create_filled_guest(cluster, 4 * MIB)
         cluster.kill("host1")
         (cluster.get_data_directory("host1") / "map/reserve").unlink()

@@ -98,7 +98,7 @@ rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes) {
   options.compression = rocksdb::kNoCompression;  // Pages are mostly checksums.
   options.allow_fallocate = false;
   options.max_open_files = 512;
-  options.max_manifest_file_size = 16 * kMiB;
+  options.max_manifest_file_size = std::clamp(capacity_bytes / 512, 128 * kKiB, 16 * kMiB);
   options.skip_stats_update_on_db_open = true;
   options.info_log = std::make_shared<ErrorLogger>();
   options.stats_dump_period_sec = 0;
