@@ -4,6 +4,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "config/daemon_config.h"
 #include "etcd/etcd_store.h"
 #include "metadata/keys.h"
@@ -180,6 +182,9 @@ CommandResult recover_metadata(const fs::path& directory, const MetadataArgument
     REMORA_ASSIGN_OR_RETURN(options.backup, load_backup(arguments.backup_path));
   }
   REMORA_ASSIGN_OR_RETURN(Connections connections, connect_to_cluster(directory, arguments));
+  // Guests wait if a closed terminal or pipe ends the command after its seal.
+  std::ignore = std::signal(SIGHUP, SIG_IGN);
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
   recovery::MetadataRecovery recovery(*connections.reactor, *connections.network, *connections.etcd,
                                       std::move(options));
   REMORA_ASSIGN_OR_RETURN(const auto report, connections.wait_for_result<proto::RecoveryReport>(

@@ -6,6 +6,7 @@
 //   orders/HOST/attachments/VOLUME_ID    Attachment      placement, any host
 //   orders/placement/events/TIME-ID      Event           placement, any host
 //   orders/HOST/address                  HostRecord      that host, while frozen
+//   orders/HOST/omitted-volumes          (empty)         a recovery
 //   orders/.generation                   Generation      placement, any host
 //   orders/.cluster-id                   ClusterIdentity  placement, any host
 //   orders/.raft-index                   (decimal)       placement, any host
@@ -59,6 +60,8 @@ std::string get_host_key(std::string_view host);
 std::string get_host_policy_key(std::string_view host);
 std::string get_watermark_key(std::string_view host);
 std::string get_address_key(std::string_view host);
+// Exists if the last recovery may have omitted volumes that `host` serves.
+std::string get_omitted_volumes_key(std::string_view host);
 std::string get_tombstone_prefix(std::string_view host);
 std::string get_tombstone_key(std::string_view host, ReplicaId replica);
 std::string get_attachment_prefix(std::string_view host);

@@ -69,6 +69,7 @@ class PlacementService::Instance {
     add_command(rpc::kFindVolumeSources, &VolumeCommands::find_volume_sources);
     add_command(rpc::kFindSalvageSources, &VolumeCommands::find_salvage_sources);
     add_command(rpc::kFinishSalvage, &VolumeCommands::finish_salvage);
+    add_command(rpc::kCheckFence, &VolumeCommands::check_fence);
     add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);
     add_command(rpc::kDetachVolume, &AttachmentCommands::detach_volume);
     add_command(rpc::kPrepareMigration, &MigrationCommands::prepare_migration);

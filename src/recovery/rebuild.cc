@@ -81,6 +81,7 @@ class Rebuild {
     });
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
     result_.values.try_emplace(metadata::kLastDeletionKey);
+    mark_hosts_of_omitted_volumes();
     result_.has_all_volumes = scope_.has_surveyed_all_hosts() &&
                               result_.report.omitted_volumes().empty() &&
                               result_.report.unrecoverable_volumes().empty();
@@ -103,6 +104,17 @@ class Rebuild {
                  (!is_volume_key(key) && !key.starts_with(metadata::kHostPrefix) &&
                   entry.revision > find_entry(etcd_, key).revision)) {
         result_.values[key] = entry.value;
+      }
+    }
+  }
+
+  // A volume that an intact etcd lacks does not exist, unless an earlier recovery has omitted it.
+  void mark_hosts_of_omitted_volumes() {
+    if (std::ssize(scope_.get_unsurveyed_hosts()) < kCopyCount) return;
+    for (const std::string& host : scope_.get_unsurveyed_hosts()) {
+      const std::string key = metadata::get_omitted_volumes_key(host);
+      if (has_loss_ || etcd_.contains(key) || !etcd_.contains(metadata::get_host_key(host))) {
+        result_.values.try_emplace(key);
       }
     }
   }
@@ -176,7 +188,9 @@ class Rebuild {
     scope_.raise_min_host_count(
         metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey))
             .record.min_host_count());
-    for (const std::string& host : declarations_.lost_hosts) scope_.add_lost_host(host);
+    for (const std::string& host : declarations_.lost_hosts) {
+      if (!declarations_.removed_hosts.contains(host)) scope_.add_lost_host(host);
+    }
     for (const auto& [host, inventory] : inventories_) {
       result_.named_hosts.insert(inventory.registered_hosts().begin(),
                                  inventory.registered_hosts().end());
@@ -224,7 +238,10 @@ class Rebuild {
       for (const Remains::Replica& replica : volume.get_replicas()) add_tombstone(id, replica);
       return result_.report.add_deleted_volumes(record.name());
     }
-    if (has_nothing_to_recover(record, volume)) {
+    // Stores that a surveyed host lacks were replaced, so no host can bring them back.
+    if (has_nothing_to_recover(record, volume) || (missing_proof && volume.get_replicas().empty() &&
+                                                   !etcd_.contains(metadata::get_volume_key(id)) &&
+                                                   scope_.has_surveyed_member_hosts(record))) {
       return missing_proof ? result_.report.add_omitted_volumes(record.name())
                            : result_.report.add_deleted_volumes(record.name());
     }

@@ -296,6 +296,16 @@ TEST_F(PartialRebuildTest, AbsentHostsCannotBeCountedWithoutAListOfHosts) {
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
 }
 
+// W22.
+TEST_F(PartialRebuildTest, BackupWhoseStoresWereReplacedRevivesNoVolume) {
+  proto::VersionedRecord copy = make_record(1, 10);
+  for (proto::Member& member : *copy.mutable_record()->mutable_members()) member.set_store_id(99);
+  add_keys(backup, copy);
+  rebuild();
+  EXPECT_THAT(result.report.omitted_volumes(), ElementsAre("db"));
+  EXPECT_EQ(result.report.volume_count(), 0);
+}
+
 // G43.
 TEST_F(PartialRebuildTest, IntactEtcdProvesARecordWhoseOwnerAndThreeMembersWereSurveyed) {
   proto::VersionedRecord copy = make_record(1, 10, {0, 1, 2, 3});

@@ -67,9 +67,7 @@ bool SurveyScope::intersects_every_seal(const proto::VolumeRecord& record) const
 bool SurveyScope::has_surveyed_writers(const proto::VolumeRecord& record) const {
   for (const proto::Attachment* writer :
        {&record.attachment(), &record.successor().attachment(), &record.deputy()}) {
-    const std::string& host = writer->host();
-    if (host.empty()) continue;
-    if (!registered_hosts_.contains(host) || unsurveyed_hosts_.contains(host)) return false;
+    if (!writer->host().empty() && !has_surveyed_host(writer->host())) return false;
   }
   return intersects_every_seal(record) && std::ssize(list_unsurveyed_members(record)) < kCopyCount;
 }

@@ -36,6 +36,11 @@ class SurveyScope {
     return has_store(member) && !has_deletion_marker(member);
   }
   std::set<std::string> list_unsurveyed_members(const proto::VolumeRecord& record) const;
+  bool has_surveyed_member_hosts(const proto::VolumeRecord& record) const {
+    return std::ranges::all_of(record.members(), [this](const proto::Member& member) {
+      return has_surveyed_host(member.host());
+    });
+  }
   // True if a surveyed host has taken part in any change of members or owner after `record`.
   bool has_surveyed_writers(const proto::VolumeRecord& record) const;
 
@@ -48,6 +53,9 @@ class SurveyScope {
       const proto::VolumeRecord& record) const;
 
  private:
+  bool has_surveyed_host(const std::string& host) const {
+    return registered_hosts_.contains(host) && !unsurveyed_hosts_.contains(host);
+  }
   size_t count_named_hosts() const;
   bool intersects_every_seal(const proto::VolumeRecord& record) const;
 

@@ -173,6 +173,7 @@ inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport
 inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{{240, "copies limit", kAdministrators}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
 inline constexpr Method<proto::VolumeRecord, proto::Empty> kFinishSalvage{{106, "finish salvage", kAdministrators}};
+inline constexpr Method<proto::NamedHostRequest, proto::Empty> kCheckFence{{107, "host fence", kAdministrators}};
 inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{{219, "volume export", kAdministrators}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{{220, "volume restore", kHypervisors}};
 // The placement service forwards these two to the host.

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -10,10 +12,10 @@ import pytest
 from tests.integration.test_recovery import erase_etcd
 from tests.integration.test_salvage import run_incomplete_salvage
 from tests.integration.test_store_identity import copy_store
-from tests.support.cluster import MIB, CommandError
+from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
 from tests.support.guest import Guest, connect_nbd, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 
 def list_member_hosts(volume, role=None):
@@ -250,3 +252,47 @@ def test_rolled_back_store_is_unsurveyed(cluster):
     report = cluster.run("metadata recover --dry-run --lost host0,host2")
     assert report["unsurveyed_hosts"] == ["host0", "host1", "host2"]
     assert report["unproven_volumes"][0]["may_lack_later_writes"]
+
+
+@pytest.mark.cluster(nodes=6)
+def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated_guest):
+    """W52."""
+    host = outdated_guest.absent_hosts[0]
+    with pytest.raises(CommandError, match="may not be fenced: .* 'db' is unproven"):
+        cluster.run(f"host fence {outdated_guest.remaining_host} --force")
+    outdated_guest.volume.run("delete", "--force")
+    with pytest.raises(CommandError, match="volumes that etcd does not list"):
+        cluster.run(f"host fence {host}")
+    cluster.run(f"host fence {outdated_guest.remaining_host} --force")
+
+
+@pytest.mark.cluster(nodes=6)
+def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path):
+    """G52."""
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    for host in set(cluster.get_host_names()) - set(list_member_hosts(guest.volume)):
+        cluster.run(f"host remove {host}")
+        cluster.kill(host)
+    guest.volume.wait_until_converged()
+    lost_host = guest.volume.get_remote_hosts()[0]
+    erase_etcd(cluster)
+    cluster.kill(lost_host)
+    cluster.restart("etcd")
+    report = cluster.run(f"metadata recover --backup {tmp_path}/backup --lost {lost_host}")
+    assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
+    guest.write()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_recovery_outlasts_its_terminal(cluster):
+    """N7."""
+    guest = create_filled_guest(cluster, MIB)
+    with subprocess.Popen(
+            [BUILD_DIRECTORY / "remora", "metadata", "recover", "--cluster", cluster.directory],
+            stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
+        assert any(b"sealing" in line for line in process.stderr)
+        process.send_signal(signal.SIGHUP)
+        process.stderr.close()
+        assert process.wait(TIMEOUT_S) == 0
+    guest.write()

@@ -180,3 +180,23 @@ def test_volume_is_salvaged_after_the_loss_of_both_hosts_of_a_migration(cluster,
     kill_hosts(cluster, "host0", "host1")
     guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
     assert (tmp_path / "db.raw").read_bytes() == guest.expected
+
+
+@pytest.mark.cluster(nodes=4)
+def test_volume_is_salvaged_if_only_its_owner_survives(cluster, tmp_path):
+    """G50."""
+    guest = create_filled_guest(cluster, MIB)
+    kill_hosts(cluster, "host1", "host2", "host3")
+    wait_until(lambda: "volume_stalled" in json.dumps(cluster.run("status")),
+               description="the stall")
+
+    def try_salvage():
+        with pytest.raises(CommandError) as failure:
+            guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+        return str(failure.value)
+
+    with pytest.raises(CommandError, match="is served by host 'host0'"):
+        guest.volume.run("delete", "--force")
+    wait_until(try_salvage, lambda error: "may lack acknowledged writes" in error, "the salvage")
+    assert (tmp_path / "db.raw").read_bytes() == guest.expected
+    guest.volume.run("delete", "--force")

@@ -147,6 +147,14 @@ CommandResult fence_host(PlacementClient& client, const HostArguments& arguments
   }
   output.text += fmt::format("Detached {} of {} from host {}.\n", detached_volumes.size(),
                              format_count(volume_count, "volume"), host.name());
+  if (!output.status.ok()) return output;
+  proto::NamedHostRequest request;
+  request.set_host(host.name());
+  const absl::Status status = client.call_idempotent(rpc::kCheckFence, request).status();
+  // Release 0.4.0 has no unproven volumes.
+  if (status.ok() || absl::IsUnimplemented(status)) return output;
+  output.status = {status.code(), fmt::format("host '{}' may not be fenced: {}", host.name(),
+                                              std::string(status.message()))};
   return output;
 }
 

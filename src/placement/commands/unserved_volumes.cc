@@ -41,6 +41,8 @@ class Survey {
         // The owner of an opened epoch only waits for earlier leases to expire.
         if (!owned.has_read_counts() && owned.epoch() != record_.opened_epoch()) continue;
         if (host == record_.deputy().host()) continue;
+        // An owner that has lost its members can neither commit nor detach.
+        if (salvage_time_ && owned.is_stalled()) continue;
         return absl::FailedPreconditionError(
             fmt::format("volume '{}' is served by host '{}'; stop its guest and detach it",
                         record_.name(), host));

@@ -268,6 +268,24 @@ void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& reque
   placement::find_salvage_sources(context_, request.name(), std::move(done));
 }
 
+void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCallback done) {
+  auto check_volumes = [this](const KeyValue& marker, EmptyCallback done) {
+    if (marker.revision != 0) {
+      return done(absl::FailedPreconditionError(
+          "the last `remora metadata recover` lacked it and two or more other hosts, so it may "
+          "serve volumes that etcd does not list; repeat the recovery with them"));
+    }
+    for (const auto& [name, id] : context_.catalog.get_volumes_by_name()) {
+      const absl::Status status =
+          metadata::check_record_is_proven(context_.catalog.find_volume(id)->record);
+      if (!status.ok()) return done(status);
+    }
+    done(proto::Empty());
+  };
+  context_.store.read(metadata::get_omitted_volumes_key(request.host()),
+                      lifetime_.guard(on_success(std::move(done), check_volumes)));
+}
+
 void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, EmptyCallback done) {
   salvages_[VolumeId(record.id())] = {record.opened_epoch(), context_.loop.get_time()};
   done(proto::Empty());

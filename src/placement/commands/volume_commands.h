@@ -39,6 +39,8 @@ class VolumeCommands {
                            ResultCallback<proto::VolumeSources> done);
   void find_salvage_sources(const proto::NamedVolumeRequest& request,
                             ResultCallback<proto::VolumeSources> done);
+  // Fails if a repeated recovery of the metadata may find a further attachment on the host.
+  void check_fence(const proto::NamedHostRequest& request, EmptyCallback done);
   // With a salvage, the operator has given up the members of `record` that do not answer.
   void finish_salvage(const proto::VolumeRecord& record, EmptyCallback done);
 
