@@ -129,6 +129,7 @@ void VolumeMonitor::apply_record(MonitoredVolume& volume, proto::VolumeRecord ne
   volume.is_rolled_back = false;
   const proto::VolumeRecord previous = std::exchange(volume.record, std::move(next));
   count_transition(previous, volume.record);
+  volume.max_size_bytes = std::max(volume.max_size_bytes, volume.record.size_bytes());
   volume.data.grow(volume.record.size_bytes());
   volume.ownership.handle_record_change(previous, is_rebuilt);
   volume.durability.handle_record_change(is_rebuilt);

@@ -23,6 +23,7 @@ struct MonitoredVolume {
 
   proto::VolumeRecord record;   // Keeps only its id, name and size after deletion.
   bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
+  uint64_t max_size_bytes = 0;  // Above the record's size if a recovery has undone a resize.
   DataChecker data;
   DurabilityChecker durability;
   OwnershipChecker ownership;
