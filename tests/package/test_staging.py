@@ -120,3 +120,11 @@ def test_removal_deletes_both_versions(machine, package):
     machine.run_dpkg("--remove", "remora")
     assert [path for path in PROGRAMS if (machine.root / path).exists()] == []
     machine.assert_nothing_is_staged()
+
+
+def test_removal_kills_the_connection_keeper(machine, package):
+    """G49."""
+    machine.run_dpkg("--install", package)
+    machine.run_dpkg("--remove", "remora")
+    assert re.search(r"(?m)^stop remora-node.*\n--system kill remora-node.service$",
+                     (machine.directory / "calls").read_text())
