@@ -11,6 +11,9 @@ daemon's descriptors, and its store then stayed failed.
 **Fix.** The server stops accepting at 64 connections, and shuts down their sockets when it stops. An open map repeats an
 `open()` that fails with `EMFILE`, `ENFILE` or `ENOMEM`.
 
-**Cost.** Idle clients can still delay a scrape. A store that meets the limit while it opens needs a reload.
+**Cost.** Idle clients can still delay a scrape.
 
-**Tests.** `tests/integration/test_resource_limits.py`.
+**Second fix.** A store that met the limit while it opened stayed out of service until a reload, and its directory's label and
+`/etc/fstab` counted as empty. Each of these now fails with the code after which the opening is retried every second.
+
+**Tests.** `tests/integration/test_resource_limits.py`, `FileDataDirectoryTest`.

@@ -9,9 +9,15 @@ suspended the guests although Linux could not end the process.
 
 **Fix.** The daemon first checkpoints each open store, and syncs the directory of each that is opening. Without an answer, it
 refuses a reload. It cannot refuse SIGTERM, so it serves connected guests until the device answers, and sends
-`EXTEND_TIMEOUT_USEC` meanwhile. That message has not been tested under systemd.
+`EXTEND_TIMEOUT_USEC` meanwhile. That message was checked against the source of systemd 252, but not run under it.
 
 **Cost.** One more checkpoint, before the stall. `dev` commands wait 60 s instead of 10 before they kill a host.
-A hang that begins after the probe still stops the guests.
+
+**Second fix.** A hang that began after the probe still stopped the guests, because the steps' timeouts expired. With connected
+guests, the stop now waits for the stores' closing and the data directories' blocking calls before it suspends them.
+`test_stop_with_hung_device.py` reaches that window with a lease on the configuration file.
+
+**Open.** From the code, without a test: a stop does not close a store that is replaying its log, so a hang of that device after the
+probe stops the guests.
 
 **Tests.** `test_reload_is_refused_while_an_idle_device_hangs`, `test_restart_serves_guests_until_a_hung_device_answers`.

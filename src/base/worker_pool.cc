@@ -1,6 +1,7 @@
 #include "base/worker_pool.h"
 
 #include "base/check.h"
+#include "base/thread_creation.h"
 
 namespace remora {
 namespace {
@@ -51,9 +52,11 @@ void WorkerPool::start_retry_thread() {
 }
 
 void WorkerPool::try_start_thread() {
+  const ThreadCreationRetryScope creator_scope(/*is_enabled=*/this == &get_retry_pool());
   try {
     threads_.emplace_back([this] {
       pthread_setname_np(pthread_self(), name_);
+      const ThreadCreationRetryScope task_scope;
       while (Callback<void()> next = wait_for_task()) next();
     });
   } catch (const std::system_error&) {

@@ -13,7 +13,8 @@
 namespace remora {
 
 // Starts tasks in order, on up to `max_thread_count` threads, which it creates when all are busy.
-// Destruction waits for the running tasks and drops the others. Thread-safe.
+// Destruction waits for the running tasks and drops the others. Tasks run in a
+// ThreadCreationRetryScope. Thread-safe.
 class WorkerPool {
  public:
   WorkerPool(const char* name, size_t max_thread_count);
@@ -22,7 +23,7 @@ class WorkerPool {
   void submit_task(Callback<void()> task);
 
   // After this call, a pool that cannot create its first thread keeps its tasks and tries again.
-  // Before it, submit_task() may throw std::system_error in that case.
+  // Before it, submit_task() may block in that case.
   static void start_retry_thread();
 
  private:

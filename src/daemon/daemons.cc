@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "base/status_macros.h"
+#include "base/thread_creation.h"
 #include "config/daemon_config.h"
 #include "daemon/command_relay.h"
 #include "daemon/config_check.h"
@@ -18,10 +19,12 @@
 #include "daemon/reactor_threads.h"
 #include "daemon/signal_receiver.h"
 #include "etcd/etcd_store.h"
+#include "frontend/exporter/socket_export.h"
 #include "frontend/exporter/socket_exporter.h"
 #include "metadata/keys.h"
 #include "monitoring/host_content.h"
 #include "monitoring/placement_content.h"
+#include "network/sockets.h"
 #include "network/tls_network.h"
 #include "os/background_log.h"
 #include "os/disk_completion_core.h"
@@ -122,8 +125,17 @@ class Daemon {
     if (!status.ok()) reactor_->stop();
   }
 
+  // Calls `must_extend` periodically, and extends the supervisor's timeout while that returns true.
+  void extend_stop_timeout(const std::function<bool()>& must_extend) {
+    extension_timer_.start(kStopExtensionInterval, [this, must_extend] {
+      if (must_extend()) extend_supervisor_timeout(kStopTimeout).IgnoreError();
+      extend_stop_timeout(must_extend);
+    });
+  }
+
   // Evaluates `condition` after each Reactor::stop().
   void run_until(const std::function<bool()>& condition) {
+    const ThreadCreationRetryScope retry_scope(/*is_enabled=*/false);
     while (!condition()) reactor_->run();
   }
   // Also evaluates it periodically.
@@ -143,6 +155,7 @@ class Daemon {
   std::unique_ptr<KeyValueStore::Watch> revocation_watch_;
   std::vector<std::unique_ptr<CommandRelay>> relays_;
   absl::Status start_status_;
+  Timer extension_timer_{*reactor_};
 };
 
 absl::Status probe_devices_for_reload(Daemon& daemon, DeviceProbe& probe) {
@@ -175,21 +188,36 @@ void run_until_stop_or_reload(Daemon& daemon, DeviceProbe& probe, const NodeConf
 // A termination signal cannot be refused, so the guests are served until the process can exit.
 void postpone_stop(Daemon& daemon, DeviceProbe& probe, const SocketExporter& exporter) {
   const auto may_postpone = [&] { return exporter.has_connections() && !daemon.is_stop_forced(); };
-  Instant next_extension_time = daemon.get_reactor().get_time() + kStopExtensionInterval;
   // Another device may begin to hang during the wait for the first.
   for (bool has_hung_store = true; std::exchange(has_hung_store, false) && may_postpone();) {
     probe.start_probe();
     daemon.poll_until([&] {
-      if (daemon.get_reactor().get_time() >= next_extension_time) {
-        next_extension_time += kStopExtensionInterval;
-        extend_supervisor_timeout(kStopTimeout).IgnoreError();
-      }
       if (const absl::Status status = probe.check_stores_respond();
           !status.ok() && !std::exchange(has_hung_store, true)) {
         spdlog::error("postponing the stop: {}", std::string(status.message()));
       }
       return probe.check_answers().ok() || !may_postpone();
     });
+  }
+}
+
+std::vector<std::unique_ptr<StoppableDataDirectory>> create_data_directories(
+    const NodeConfig& config, const std::vector<Reactor*>& io_reactors) {
+  std::vector<std::unique_ptr<StoppableDataDirectory>> directories;
+  for (const DeviceConfig& device : config.devices) {
+    Reactor& store_reactor =
+        *io_reactors[get_store_thread_index(directories.size(), io_reactors.size())];
+    directories.push_back(create_file_data_directory(store_reactor, device, config.store));
+  }
+  return directories;
+}
+
+// A crash leaves them, and an attachment may end before the next start.
+void remove_stale_guest_sockets(const std::string& socket_directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(socket_directory)) {
+    const std::string& path = entry.path().native();
+    if (path.ends_with(SocketExport::kNbdSuffix) || path.ends_with(SocketExport::kVhostUserSuffix))
+      remove_stale_socket(path);
   }
 }
 
@@ -234,18 +262,15 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   // The callbacks of pending requests are destroyed on the reactors of `threads`.
   const absl::Cleanup disconnect_etcd = [&] { daemon->disconnect_etcd(); };
   const std::vector<Reactor*> io_reactors = threads->get_io_reactors();
-  std::vector<std::unique_ptr<DataDirectory>> directories;
-  std::vector<DataDirectory*> directory_pointers;
-  for (const DeviceConfig& device : config.devices) {
-    Reactor& store_reactor =
-        *io_reactors[get_store_thread_index(directories.size(), io_reactors.size())];
-    directories.push_back(create_file_data_directory(store_reactor, device, config.store));
-    directory_pointers.push_back(directories.back().get());
-  }
+  auto directories = create_data_directories(config, io_reactors);
+  std::vector<DataDirectory*> directory_pointers(directories.size());
+  std::ranges::transform(directories, directory_pointers.begin(),
+                         [](const auto& directory) { return directory.get(); });
   REMORA_ASSIGN_OR_RETURN(const ProcessLock process_lock,
                           acquire_process_lock(std::filesystem::path(config.socket_directory) /
                                                    ("." + config.node.host_name + ".lock"),
                                                reactor.draw_random()));
+  if (process_lock.ids.current != 0) remove_stale_guest_sockets(config.socket_directory);
   NodeOptions options = config.node;
   options.process_ids = process_lock.ids;
   SocketExporter exporter(config.socket_directory, receive_connections(connections));
@@ -258,11 +283,12 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
     if (status.ok()) exporter.close_suspended_connections(VolumeId());
     daemon->finish_start(status);
   });
-  auto monitoring_server = start_monitoring(
-      reactor, config.daemon,
-      monitoring::create_host_content(std::bind_front(&Node::collect_statistics, node.get())));
+  auto monitoring_server = std::make_unique<DaemonMonitoring>(reactor, config.daemon, [&] {
+    return monitoring::create_host_content(std::bind_front(&Node::collect_statistics, node.get()));
+  });
   DeviceProbe probe(reactor, *node, [&] { reactor.stop(); });
   run_until_stop_or_reload(*daemon, probe, config, config_path);
+  daemon->extend_stop_timeout([&] { return exporter.has_connections(); });
   if (daemon->get_signals().get_termination_count() > 0) {
     spdlog::info("stopping on a signal");
     postpone_stop(*daemon, probe, exporter);
@@ -273,12 +299,18 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
     is_stopped = true;
     reactor.stop();
   };
+  // A device may begin to hang after the probe.
+  const auto must_keep_serving = [&] {
+    return exporter.has_connections() &&
+           (!node->has_closed_stores() ||
+            !std::ranges::all_of(directories, &StoppableDataDirectory::try_stop));
+  };
   const auto prepare_restart = [&](Reactor* io_reactor, const auto& finish) {
     exporter.prepare_restart(*io_reactor, bind_to_loop(reactor, finish));
   };
   run_in_parallel(io_reactors, prepare_restart, [&] {
     monitoring_server.reset();
-    daemon->get_start_status().ok() ? node->stop(finish_stop) : finish_stop();
+    daemon->get_start_status().ok() ? node->stop(finish_stop, must_keep_serving) : finish_stop();
   });
   daemon->run_until([&] { return is_stopped || daemon->is_stop_forced(); });
   threads->stop_threads();
@@ -299,6 +331,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
 }  // namespace
 
 absl::Status run_node(const std::filesystem::path& config_path) {
+  const ThreadCreationRetryScope retry_scope;
   const SharedDescriptor inherited = share_descriptor(take_inherited_descriptor());
   // One of the two occupies the number that a reload replaces, so that nothing else uses it.
   const FileDescriptor placeholder(open("/", O_PATH | O_CLOEXEC));
@@ -308,6 +341,7 @@ absl::Status run_node(const std::filesystem::path& config_path) {
 }
 
 absl::Status run_placement(const std::filesystem::path& config_path) {
+  const ThreadCreationRetryScope retry_scope;
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
   REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon, "main",
                                                             /*is_reloadable=*/false));
@@ -320,10 +354,12 @@ absl::Status run_placement(const std::filesystem::path& config_path) {
   }
   PlacementService service(daemon->get_reactor(), daemon->get_network(), daemon->get_etcd(),
                            std::move(options));
-  const auto monitoring_server = start_monitoring(
-      daemon->get_reactor(), config.daemon,
-      monitoring::create_placement_content(daemon->get_reactor(), daemon->get_network(),
-                                           daemon->get_etcd(), config.placement.listen_address));
+  const auto monitoring_server =
+      std::make_unique<DaemonMonitoring>(daemon->get_reactor(), config.daemon, [&] {
+        return monitoring::create_placement_content(daemon->get_reactor(), daemon->get_network(),
+                                                    daemon->get_etcd(),
+                                                    config.placement.listen_address);
+      });
   daemon->finish_start(service.start());
   daemon->run_until([&] { return daemon->must_exit(); });
   if (daemon->get_start_status().ok()) spdlog::info("stopping on a signal");

@@ -1,7 +1,9 @@
 #include "daemon/file_data_directory.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 
+#include <mutex>
 #include <sstream>
 #include <stop_token>
 
@@ -63,7 +65,18 @@ DirectoryLabel parse_label(const std::string& text) {
   return label;
 }
 
-class FileDataDirectory final : public DataDirectory {
+// Gives EMFILE and ENFILE the code after which an opening is retried. RocksDB reports them only in
+// its message, and the text of ENFILE starts with that of EMFILE.
+template <class Value>
+ResultCallback<Value> classify_descriptor_shortage(ResultCallback<Value> done) {
+  return [done = std::move(done)](absl::StatusOr<Value> result) mutable {
+    if (absl::StrContains(result.status().message(), std::generic_category().message(EMFILE)))
+      return done(absl::ResourceExhaustedError(result.status().message()));
+    done(std::move(result));
+  };
+}
+
+class FileDataDirectory final : public StoppableDataDirectory {
  public:
   FileDataDirectory(Reactor& reactor, const DeviceConfig& device, StoreOptions options)
       : reactor_(reactor),
@@ -81,11 +94,12 @@ class FileDataDirectory final : public DataDirectory {
 
   void inspect(ResultCallback<State> done) override {
     run_on_thread<absl::StatusOr<State>>([this](const std::stop_token&) { return read_state(); },
-                                         std::move(done));
+                                         classify_descriptor_shortage<State>(std::move(done)));
   }
 
   void open_store(OpenMode mode, ResultCallback<Store*> done) override {
-    auto reopen = [this, mode, done = std::move(done)]() mutable {
+    auto reopen = [this, mode,
+                   done = classify_descriptor_shortage<Store*>(std::move(done))]() mutable {
       store_.reset();
       disk_.reset();
       run_on_thread<absl::StatusOr<Files>>(
@@ -113,6 +127,12 @@ class FileDataDirectory final : public DataDirectory {
 
   bool is_log_deleted() const override { return disk_ && is_file_deleted(log_descriptor_); }
 
+  bool try_stop() override {
+    const std::scoped_lock lock(mutex_);
+    stop_source_.request_stop();
+    return pending_task_count_ == 0;
+  }
+
  private:
   struct Files {
     FileDescriptor log;
@@ -122,6 +142,9 @@ class FileDataDirectory final : public DataDirectory {
 
   template <class Result, class Function>
   void run_on_thread(Function function, Callback<void(Result)> done) {
+    const std::scoped_lock lock(mutex_);
+    if (stop_source_.stop_requested()) return;
+    ++pending_task_count_;
     worker_.submit_task([this, function, done = lifetime_.guard(std::move(done))]() mutable {
       Result result;
       try {
@@ -132,6 +155,8 @@ class FileDataDirectory final : public DataDirectory {
       reactor_.post([done = std::move(done), result = std::move(result)]() mutable {
         done(std::move(result));
       });
+      const std::scoped_lock completion_lock(mutex_);
+      --pending_task_count_;
     });
   }
 
@@ -173,7 +198,9 @@ class FileDataDirectory final : public DataDirectory {
       }
       state.is_empty = !state.is_incomplete;
     }
-    state.label = parse_label(read_file(revision_path_).value_or(""));
+    const absl::StatusOr<std::string> label_text = read_file(revision_path_);
+    if (absl::IsResourceExhausted(label_text.status())) return label_text.status();
+    state.label = parse_label(label_text.value_or(""));
     return state;
   }
 
@@ -249,15 +276,17 @@ class FileDataDirectory final : public DataDirectory {
   int log_descriptor_ = -1;  // Belongs to `disk_`.
   std::unique_ptr<Store> store_;
   Lifetime lifetime_;
+  std::mutex mutex_;
+  size_t pending_task_count_ = 0;
   std::stop_source stop_source_;
   WorkerPool worker_{"data-directory", 1};
 };
 
 }  // namespace
 
-std::unique_ptr<DataDirectory> create_file_data_directory(Reactor& reactor,
-                                                          const DeviceConfig& device,
-                                                          StoreOptions options) {
+std::unique_ptr<StoppableDataDirectory> create_file_data_directory(Reactor& reactor,
+                                                                   const DeviceConfig& device,
+                                                                   StoreOptions options) {
   return std::make_unique<FileDataDirectory>(reactor, device, std::move(options));
 }
 

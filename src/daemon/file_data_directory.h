@@ -9,11 +9,18 @@
 
 namespace remora {
 
+class StoppableDataDirectory : public DataDirectory {
+ public:
+  // Interrupts the creation of a data file. Later calls never complete. Returns false while an
+  // earlier call still blocks, for which the destructor would wait. Thread-safe.
+  virtual bool try_stop() = 0;
+};
+
 // Its blocking calls, which take an hour to write out a large file and never return on a hung
 // device, run on a thread of its own. Opening creates the directory if it does not exist.
-std::unique_ptr<DataDirectory> create_file_data_directory(Reactor& reactor,
-                                                          const DeviceConfig& device,
-                                                          StoreOptions options);
+std::unique_ptr<StoppableDataDirectory> create_file_data_directory(Reactor& reactor,
+                                                                   const DeviceConfig& device,
+                                                                   StoreOptions options);
 
 // Fails if `capacity` does not fit an existing data file or device. The daemon may be running.
 absl::Status check_capacities(const NodeConfig& config);

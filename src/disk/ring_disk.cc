@@ -266,7 +266,9 @@ void RingDisk::handle_completion(uint32_t slot_index, int result, Instant now) {
 void RingDisk::handle_result(uint32_t slot_index, int result) {
   Operation& operation = slots_[slot_index];
   // Linux 6.1 passes these on when it cannot repeat the request itself, as in an interrupt handler.
-  if (result == -EAGAIN || result == -EINTR) return queue_request(slot_index);
+  // At the task limit, it cancels a request for which it cannot create a worker thread.
+  if (result == -EAGAIN || result == -EINTR || result == -ECANCELED)
+    return queue_request(slot_index);
   if (result == 0 && is_sliced(operation)) result = kAllocationSliceBytes;
   if (result > 0 && std::cmp_less(result, operation.size_bytes)) {
     operation.offset_bytes += result;

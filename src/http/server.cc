@@ -5,6 +5,7 @@
 #include <system_error>
 #include <thread>
 
+#include "base/thread_creation.h"
 #include "http/bounded_server.h"
 
 namespace remora::http {
@@ -45,7 +46,10 @@ class HttplibServer final : public Server {
       return httplib::Server::HandlerResponse::Handled;
     });
     port_ = bind_socket(ip, port);
-    thread_ = std::jthread([this] { server_.listen_after_bind(); });
+    thread_ = std::jthread([this] {
+      const ThreadCreationRetryScope retry_scope;
+      server_.listen_after_bind();
+    });
     while (!server_.is_running()) std::this_thread::yield();  // Until then, stop() does nothing.
   }
 

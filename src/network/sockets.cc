@@ -146,13 +146,18 @@ absl::StatusOr<FileDescriptor> open_unix_connection(const std::string& path) {
   return socket;
 }
 
+void remove_stale_socket(const std::string& path) {
+  const absl::StatusOr<SocketAddress> address = parse_unix_address(path);
+  if (address.ok() && is_stale_socket(path, *address)) unlink(path.c_str());
+}
+
 absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path) {
   REMORA_ASSIGN_OR_RETURN(const SocketAddress address, parse_unix_address(path));
   const std::string directory = std::filesystem::path(path).parent_path();
   if (!directory.empty() && mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_errno_status("cannot create directory {}", directory);
   }
-  if (is_stale_socket(path, address)) unlink(path.c_str());
+  remove_stale_socket(path);
   FileDescriptor socket = open_socket(address);
   // Nobody can connect before listen(), so the mode is restricted in time.
   if (!socket.is_open() || bind(socket.get(), &address.generic, sizeof address.local) != 0 ||

@@ -17,6 +17,8 @@ absl::StatusOr<FileDescriptor> open_unix_connection(const std::string& path);
 // directory's group. A missing parent directory is created with mode 0700.
 // Replaces a socket file on which no process listens.
 absl::StatusOr<FileDescriptor> open_unix_listener(const std::string& path);
+// Deletes `path` if it is a socket file on which no process listens.
+void remove_stale_socket(const std::string& path);
 
 // Two connected Unix stream sockets.
 absl::StatusOr<std::pair<FileDescriptor, FileDescriptor>> open_socket_pair();

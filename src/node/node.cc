@@ -19,6 +19,7 @@ constexpr Duration kServiceDelay = 50ms;
 constexpr Duration kReadinessTimeout = 30s;
 constexpr Duration kCheckpointTimeout = 5s;
 constexpr Duration kCloseTimeout = 3s;
+constexpr Duration kStopPollInterval = 5ms;
 // Waiting for longer would cost more than the lease that it saves.
 constexpr Duration kLeaseReleaseTimeout = 500ms;
 
@@ -190,9 +191,10 @@ void Node::finish_start(const absl::Status& status) {
   if (on_ready_) std::exchange(on_ready_, {})(status);
 }
 
-void Node::stop(Callback<void()> done) {
+void Node::stop(Callback<void()> done, Callback<bool()> must_keep_serving) {
   is_stopping_ = true;
   on_stopped_ = std::move(done);
+  must_keep_serving_ = std::move(must_keep_serving);
   const auto write_checkpoint = [](const auto& entry, const auto& finish) {
     if (entry.second == nullptr) return finish();
     entry.second->run_task(std::mem_fn(&Store::write_checkpoint),
@@ -205,11 +207,18 @@ void Node::stop(Callback<void()> done) {
 // Guests continue on the other members and the spare, so that the process has little left to
 // release while they wait.
 void Node::close_stores() {
-  stores_.close_stores(schedule_stop_step(&Node::release_leases, kCloseTimeout));
+  stores_.close_stores(
+      [this, finish_step = schedule_stop_step(&Node::release_leases, kCloseTimeout)]() mutable {
+        has_closed_stores_ = true;
+        finish_step();
+      });
 }
 
 void Node::release_leases() {
   if (!services_) return stop_services();
+  if (must_keep_serving_ && must_keep_serving_()) {
+    return timer_.start(kStopPollInterval, [this] { release_leases(); });
+  }
   const auto release = [this](const NodeThread& thread, const auto& finish) {
     services_->workers.post_task(&thread - threads_.io.data(),
                                  [done = bind_to_loop(loop_, finish)](IoWorker& worker) mutable {

@@ -42,9 +42,11 @@ class Node {
   // service.
   void start(StartKind kind, StatusCallback done);
   // A clean shutdown, after which the stores open quickly and takeovers wait for no lease. Serves
-  // guests until the stores are closed. Its duration is bounded. Afterwards the node may only be
+  // guests until the stores are closed, or a timeout, and then for as long as `must_keep_serving`
+  // returns true. Without that callback, its duration is bounded. Afterwards the node may only be
   // destroyed.
-  void stop(Callback<void()> done);
+  void stop(Callback<void()> done, Callback<bool()> must_keep_serving = {});
+  bool has_closed_stores() const { return has_closed_stores_; }
   // Destroys the exports and everything else of an I/O thread. Called there, after its loop has
   // stopped.
   void destroy_thread_state(size_t io_thread_index);
@@ -85,6 +87,7 @@ class Node {
   metadata::HostDirectory hosts_;
   StatusCallback on_ready_;
   Callback<void()> on_stopped_;
+  Callback<bool()> must_keep_serving_;
   DuplicateHostCheck duplicate_check_{loop_, network_, batching_store_, options_.host_name,
                                       options_.listen_address};
   StoreSet stores_;
@@ -96,6 +99,7 @@ class Node {
   Timer timer_;  // The timeout of start(), or of a step of stop().
   Lifetime stop_step_lifetime_;
   bool is_stopping_ = false;
+  bool has_closed_stores_ = false;
   int unregistered_count_ = 0;  // Pending writes of the host record.
   bool are_attachments_loaded_ = false;
 };

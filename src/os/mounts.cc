@@ -8,6 +8,8 @@
 #include <memory>
 #include <set>
 
+#include "os/system_error.h"
+
 namespace remora {
 namespace {
 
@@ -26,6 +28,9 @@ std::set<fs::path> list_mount_points(const fs::path& table_path) {
   std::set<fs::path> mount_points;
   const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent(table_path.c_str(), "re"),
                                                           endmntent);
+  if (!table && is_resource_shortage(errno)) {
+    throw fs::filesystem_error("cannot open", table_path, {errno, std::generic_category()});
+  }
   mntent entry{};
   std::array<char, size_t{2} * PATH_MAX> line{};
   while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {

@@ -11,9 +11,8 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 
 from tests.integration.test_health import wait_until_healthy
-from tests.support.cluster import run_cluster
-from tests.support.guest import create_filled_guest
-from tests.support.known_bugs import expect_bug
+from tests.support.cluster import MIB, run_cluster
+from tests.support.guest import create_filled_guest, run_tool
 from tests.support.waiting import wait_until
 
 UNPRIVILEGED_USER = "nobody"
@@ -54,17 +53,19 @@ def test_store_outlasts_the_descriptor_limit(cluster):
     guest.check_content()
 
 
+def set_thread_limit(pid, limit):
+    """RLIMIT_NPROC does not apply to root, so the process must belong to UNPRIVILEGED_USER."""
+    return subprocess.run(["prlimit", f"--pid={pid}", f"--nproc={limit}:"], user=UNPRIVILEGED_USER)
+
+
 @contextmanager
 def limit_threads(pid):
-    """RLIMIT_NPROC does not apply to root, so the process must belong to UNPRIVILEGED_USER."""
-    def set_limit(limit):
-        return subprocess.run(["prlimit", f"--pid={pid}", f"--nproc={limit}:"],
-                              user=UNPRIVILEGED_USER)
-    set_limit(1).check_returncode()
+    set_thread_limit(pid, 1).check_returncode()
     try:
         yield
     finally:
-        set_limit(resource.getrlimit(resource.RLIMIT_NPROC)[0])  # The process may have ended.
+        # The process may have ended.
+        set_thread_limit(pid, resource.getrlimit(resource.RLIMIT_NPROC)[0])
 
 
 @requires_root
@@ -84,13 +85,18 @@ def test_daemon_outlasts_the_thread_limit():
 
 @requires_root
 def test_reload_outlasts_the_thread_limit():
-    with ExitStack() as cleanup:
-        cluster = cleanup.enter_context(run_cluster("--nodes 3", user=UNPRIVILEGED_USER))
+    """G29. The limit rises in small steps, so that most of the start's thread creations fail."""
+    with run_cluster("--nodes 3", user=UNPRIVILEGED_USER) as cluster:
+        guest = create_filled_guest(cluster, MIB)
         pid = cluster.get_processes()["host0"]["pid"]
+        task_ids = run_tool("ps", "-L", "-U", UNPRIVILEGED_USER, "-o", "tid=").split()
+        first_limit = max(1, len(task_ids) - len(os.listdir(f"/proc/{pid}/task")))
         with limit_threads(pid):
             os.kill(pid, signal.SIGHUP)
-            with suppress(TimeoutError):
-                wait_until(lambda: cluster.get_processes()["host0"]["state"] == "stopped",
-                           timeout_s=10)
-        with expect_bug("G29", is_deterministic=False):
-            cleanup.close()  # Fails if a daemon has crashed.
+            wait_until(lambda: "cannot create a thread" in cluster.read_log("host0"))
+            for limit in range(first_limit, len(task_ids)):
+                set_thread_limit(pid, limit).check_returncode()
+                time.sleep(0.1)
+        guest.write()
+        guest.check_content()
+        wait_until_healthy(cluster)

@@ -1,0 +1,71 @@
+#include "daemon/file_data_directory.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include "os/file_descriptor.h"
+#include "os/temporary_directory.h"
+#include "reactor/test_support.h"
+
+namespace remora {
+namespace {
+
+class FileDataDirectoryTest : public testing::Test {
+ protected:
+  // Runs `operation` on a new instance, while the process can open `free_count` more descriptors.
+  template <class Operation>
+  absl::Status run_with_descriptor_limit(int free_count, Operation operation) {
+    StoreOptions options;
+    options.host_name = "host0";
+    options.is_thin = true;
+    const auto directory =
+        create_file_data_directory(*reactor, {parent.get_path("store"), 128 * kMiB}, options);
+    rlimit original_limit{};
+    getrlimit(RLIMIT_NOFILE, &original_limit);
+    const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_NOFILE, &original_limit); };
+    rlimit limit = original_limit;
+    limit.rlim_cur = FileDescriptor(open("/", O_PATH | O_CLOEXEC)).get() + free_count;
+    setrlimit(RLIMIT_NOFILE, &limit);
+    std::optional<absl::Status> status;
+    operation(*directory, [&](const auto& result) { status = result.status(); });
+    // A map that has opened waits for a descriptor.
+    Timer restore_timer(*reactor);
+    if (free_count > 0) restore_timer.start(1s, [&] { setrlimit(RLIMIT_NOFILE, &original_limit); });
+    REMORA_CHECK(run_until(*reactor, [&] { return status.has_value(); }));
+    return *status;
+  }
+
+  absl::Status open_store(int free_count) {
+    return run_with_descriptor_limit(free_count, [](DataDirectory& directory, auto done) {
+      directory.open_store(DataDirectory::OpenMode::kRecover, done);
+    });
+  }
+
+  TemporaryDirectory parent;
+  std::unique_ptr<Reactor> reactor = Reactor::create({.poll_duration = 0ms}).value();
+};
+
+// A6. StoreSlot retries after kResourceExhausted.
+TEST_F(FileDataDirectoryTest, OpeningAtTheDescriptorLimitFailsWithARetriedCode) {
+  constexpr int kSufficientFreeCount = 256;
+  for (int free_count = 0; free_count < 24; ++free_count) {
+    std::filesystem::remove_all(parent.get_path("store"));
+    for (const char* phase : {"format", "recovery"}) {
+      SCOPED_TRACE(testing::Message() << phase << " with free_count=" << free_count);
+      const absl::Status status = open_store(free_count);
+      ASSERT_TRUE(status.ok() || absl::IsResourceExhausted(status)) << status;
+      ASSERT_EQ(open_store(kSufficientFreeCount), absl::OkStatus());
+    }
+  }
+}
+
+// A6. The state would lack the label, and the mount points of /etc/fstab.
+TEST_F(FileDataDirectoryTest, InspectionFailsAtTheDescriptorLimit) {
+  const absl::Status status = run_with_descriptor_limit(
+      0, [](DataDirectory& directory, auto done) { directory.inspect(done); });
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+}
+
+}  // namespace
+}  // namespace remora
