@@ -39,6 +39,22 @@ std::set<fs::path> list_mount_points(const fs::path& table_path) {
   return mount_points;
 }
 
+// mount(8) follows symbolic links, and the kernel lists the result. Resolves only the entries that
+// are not `mounted` and are named like a directory of `path`, because others may hang.
+std::set<fs::path> resolve_mount_points(const std::set<fs::path>& expected,
+                                        const std::set<fs::path>& mounted, const fs::path& path) {
+  std::set<fs::path> names(path.begin(), path.end());
+  for (const fs::path& name : fs::weakly_canonical(path)) names.insert(name);
+  std::set<fs::path> resolved = expected;
+  for (const fs::path& entry : expected) {
+    if (mounted.contains(entry) || !names.contains(entry.parent_path().filename())) continue;
+    std::error_code error;
+    const fs::path target = fs::weakly_canonical(entry, error);
+    if (!error) resolved.insert(target / "");
+  }
+  return resolved;
+}
+
 }  // namespace
 
 fs::path find_mount_point(fs::path path) {
@@ -53,8 +69,9 @@ fs::path find_mount_point(fs::path path) {
 
 std::optional<fs::path> find_absent_mount(const fs::path& path, const fs::path& expected_table,
                                           const fs::path& mounted_table) {
-  const std::set<fs::path> expected = list_mount_points(expected_table);
   const std::set<fs::path> mounted = list_mount_points(mounted_table);
+  const std::set<fs::path> expected =
+      resolve_mount_points(list_mount_points(expected_table), mounted, path);
   for (fs::path ancestor = fs::weakly_canonical(path); ancestor.has_relative_path();
        ancestor = ancestor.parent_path()) {
     if (mounted.contains(ancestor / "")) break;

@@ -38,6 +38,17 @@ TEST_F(MountsTest, FindsAListedMountThatIsAbsent) {
   EXPECT_EQ(find_absent("link/store", "nvme0", "nvme1"), "nvme0");
 }
 
+// W62
+TEST_F(MountsTest, ResolvesSymbolicLinksInAListedMountPoint) {
+  fs::create_directories(directory / "mnt/nvme0");
+  fs::create_directory_symlink("mnt", directory / "srv");
+  fs::create_directory_symlink("mnt/nvme0", directory / "data");
+  EXPECT_EQ(find_absent("srv/nvme0/store", "srv/nvme0", "nvme1"), "mnt/nvme0");
+  EXPECT_EQ(find_absent("mnt/nvme0/store", "srv/nvme0", "nvme1"), "mnt/nvme0");
+  EXPECT_EQ(find_absent("data/store", "data", "nvme1"), "mnt/nvme0");
+  EXPECT_EQ(find_absent("srv/nvme0/store", "srv/nvme0", "mnt/nvme0"), "");
+}
+
 TEST_F(MountsTest, IgnoresMountsThatArePresentOrDoNotHoldThePath) {
   EXPECT_EQ(find_absent("nvme0/store", "nvme0/", "nvme0"), "");
   EXPECT_EQ(find_absent("nvme01/store", "nvme0", "nvme1"), "");
