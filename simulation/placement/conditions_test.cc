@@ -76,6 +76,23 @@ TEST_F(ConditionsTest, MemberThatTheOwnerCannotReachIsNoOnlineCopy) {
   EXPECT_EQ(get_status().volumes_at_risk(0).reason(), "host1 is unreachable from the owner");
 }
 
+// W64.
+TEST_F(ConditionsTest, DamageOnEveryCopyIsNoCatchUp) {
+  start_cluster();
+  for (const std::string& host : list_hosts("db")) {
+    fleet.set_report_filter(host, [id = get_record("db").id()](proto::HostReport& report) {
+      report.add_suspect_volume_ids(id);
+      for (auto& volume : *report.mutable_owned_volumes()) {
+        for (auto& member : *volume.mutable_members()) member.set_is_complete(false);
+      }
+    });
+  }
+  scheduler.run_for(3s);
+  EXPECT_THAT(get_status().conditions(0).message(),
+              AllOf(HasSubstr("every online copy is damaged"), Not(HasSubstr("catching up"))));
+  EXPECT_THAT(call_on_volume(rpc::kShowVolume, "db")->wait_reason(), HasSubstr("damaged"));
+}
+
 TEST_F(ConditionsTest, MigrationKeepsTheHealth) {
   start_cluster();
   ASSERT_TRUE(call_on_volume(rpc::kMigrateVolume, "db", "host4").ok());

@@ -20,6 +20,28 @@ TEST_F(SpareTest, OfflineSpareGetsASubstituteBeforeTheReplacementDelay) {
   EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host4"));
 }
 
+// W61.
+TEST_F(SpareTest, FullSpareOfADetachedVolumeBlocksAGrant) {
+  add_hosts(4);
+  ASSERT_TRUE(create_volume("db", "host0").ok());
+  fleet.set_report_filter("host3", [](proto::HostReport& report) {
+    for (auto& store : *report.mutable_stores()) {
+      store.set_available_bytes(0);
+      store.set_is_copy_blocked(true);
+    }
+  });
+  scheduler.run_for(1s);
+  proto::StartMaintenanceRequest request;
+  request.set_host("host1");
+  EXPECT_THAT(call(rpc::kStartMaintenance, request)->DebugString(),
+              ::testing::HasSubstr("host3 is full"));
+  add_hosts(1);
+  scheduler.run_for(2s);
+  EXPECT_TRUE(call(rpc::kStartMaintenance, request)->is_ready());
+  scheduler.run_for(1s);  // For the event of the grant.
+  expect_no_change();
+}
+
 // W36.
 TEST_F(SpareTest, OfflineSpareDegradesAVolumeInMaintenance) {
   add_hosts(6);

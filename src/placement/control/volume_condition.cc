@@ -36,7 +36,20 @@ bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
 }
 
 bool accepts_writes(const VolumeLayout& layout, const MemberView& member) {
-  return member.is_reachable && (!layout.get_record().has_attachment() || member.is_accepting);
+  if (!member.is_reachable) return false;
+  if (layout.get_record().has_attachment()) return member.is_accepting;
+  // A spare refuses writes from this level on, and a copy is within 1/32 of that.
+  return !member.host->find_store(*member.entry)->is_copy_blocked;
+}
+
+std::string describe_missing_source(Context context, const VolumeLayout& layout) {
+  const int suspect_count = layout.count_members([&](const MemberView& member) {
+    return member.is_online_full() && !member.is_reported_complete &&
+           is_replica_suspect(context, layout.get_record(), member);
+  });
+  if (suspect_count == 0 || suspect_count < layout.count_members(&MemberView::is_online_full))
+    return "";
+  return "every online copy is damaged or unconfirmed; if that lasts, see `remora volume verify`";
 }
 
 VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
@@ -132,14 +145,16 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
   if (has_unidentified_incomplete_copy(layout)) {
     causes.emplace_back("its last detach left a copy incomplete");
   }
+  const std::string missing_source = describe_missing_source(context, layout);
+  if (!missing_source.empty() && missing_source != wait_reason) causes.push_back(missing_source);
   for (const MemberView& member : layout.get_members()) {
     const std::string& host = member.host->name;
     if (member.is_incoming() && member.is_reachable) causes.push_back("copying to " + host);
     if (!member.is_full()) continue;
     if (!member.is_reachable || (has_report && !member.is_accepting)) {
       causes.push_back(host + " " + member.describe_outage());
-    } else if (is_replica_suspect(context, record, member) ||
-               (has_report && !member.is_reported_complete)) {
+    } else if (missing_source.empty() && (is_replica_suspect(context, record, member) ||
+                                          (has_report && !member.is_reported_complete))) {
       causes.push_back(host + " is catching up");
     }
   }

@@ -27,8 +27,12 @@ std::string describe_down_owner(const std::string& host);
 std::string add_down_owner(Context context, const proto::VolumeRecord& record,
                            const std::string& wait_reason);
 
-// True if `member` is reachable, and the volume is detached or its owner can write to `member`.
+// True if `member` is reachable, and the owner can write to it. In a detached volume, its store
+// must have space.
 bool accepts_writes(const VolumeLayout& layout, const MemberView& member);
+
+// Returns a reason if no online copy is known to be able to repair the others, or an empty string.
+std::string describe_missing_source(Context context, const VolumeLayout& layout);
 
 // True if the member's own host reports its replica as unconfirmed, damaged or missing.
 bool is_replica_suspect(Context context, const proto::VolumeRecord& record,

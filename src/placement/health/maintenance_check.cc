@@ -13,7 +13,8 @@ constexpr size_t kMinOnlineCopies = 2;
 // Returns why `member` would accept no writes, or null.
 const char* describe_outage(const VolumeLayout& layout, const MemberView& member) {
   if (accepts_writes(layout, member)) return nullptr;
-  if (!member.is_reachable) return member.describe_outage();
+  if (!member.is_reachable || !layout.get_record().has_attachment())
+    return member.describe_outage();
   return "is not known to accept the owner's writes";
 }
 
