@@ -5,9 +5,7 @@ reach etcd.
 
 **Cause.** Only a direct handover took the settings from the release.
 
-**Fix.** Every handover does.
-
-**Still open.** A request in the new range that arrives before the release is rejected, because the frontends check
-ranges at once.
+**Fix.** Every handover does. A vhost-user guest's requests also stay in their ring until the destination serves, so their ranges
+are checked against that size. An NBD client knows only the size of its handshake.
 
 **Tests.** `test_prepared_destination.py`.

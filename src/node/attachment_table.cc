@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "io/switchover_listener.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
 #include "metadata/serials.h"
@@ -17,6 +18,22 @@ proto::AttachmentRestartState parse_restart_state(const SuspendedAttachment& sus
   proto::AttachmentRestartState state;
   if (!state.ParseFromString(suspended.state)) state.Clear();
   return state;
+}
+
+// The waiter of a prepared attachment also runs when a command expires.
+void report_preparation_end(Attachment& attachment, SwitchoverListener& listener) {
+  attachment.await_serving([&](const absl::Status& status) {
+    if (status.ok() || attachment.is_ended()) return listener.handle_preparation_end();
+    report_preparation_end(attachment, listener);
+  });
+}
+
+void report_preparation(Attachment& attachment, Export& guest_export,
+                        const proto::VirtualMachine& vm) {
+  auto* listener = dynamic_cast<SwitchoverListener*>(&guest_export);
+  if (listener == nullptr) return;
+  listener->handle_preparation(vm.uuid());
+  report_preparation_end(attachment, *listener);
 }
 
 }  // namespace
@@ -143,6 +160,9 @@ void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolu
   for (const proto::Attachment* named : metadata::list_attachments(volume.record)) {
     if (named->id() == entry.attachment->get_identity().id() && named->has_vm()) {
       entry.guest_export->restrict_to_domain();
+      // The domain has started after the preparation.
+      if (entry.attachment->is_prepared() && !entry.attachment->get_identity().has_vm())
+        report_preparation(*entry.attachment, *entry.guest_export, named->vm());
     }
   }
   if (volume.record.size_bytes() <= entry.attachment->get_size_bytes()) return;
@@ -171,6 +191,8 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     entry.guest_export = *std::move(guest_export);
     entry.guest_export->set_serial(metadata::get_serial(record));
     if (identity.has_vm()) entry.guest_export->restrict_to_domain();
+    if (record.attachment().id() != identity.id())
+      report_preparation(*entry.attachment, *entry.guest_export, identity.vm());
     if (suspended.contains(id))
       entry.attachment->restore_state(parse_restart_state(suspended.at(id)));
   }

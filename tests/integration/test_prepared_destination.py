@@ -31,8 +31,7 @@ def test_request_during_the_switchover_may_use_the_new_size(cluster, outdated_de
     cluster.run("dev pause host0")
     client.start_ring()
     cluster.run("dev resume host0")
-    with expect_bug("W37", OSError):
-        client.wait_for_completion()
+    client.wait_for_completion()
 
 
 def test_migration_after_an_abandoned_preparation_needs_no_etcd(cluster):

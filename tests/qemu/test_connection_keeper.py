@@ -1,5 +1,7 @@
 """Crashes and stops of a daemon while its vhost-user guest migrates or is paused."""
 
+import time
+
 import pytest
 
 from tests.qemu.cluster_guest import ClusterGuest
@@ -7,6 +9,7 @@ from tests.qemu.disks import read_block, write_block
 from tests.qemu.keeper import kill_daemon_and_keeper, list_keeper_ids
 from tests.qemu.test_dirty_log import Migration
 from tests.support.cluster import MIB, Cluster
+from tests.support.guest import connect_nbd
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -73,10 +76,13 @@ def test_stale_guest_is_refused_while_the_destination_daemon_is_down(cluster, ma
 @pytest.mark.parametrize("stop_daemon", [Cluster.kill, Cluster.terminate])
 def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machines, stop_daemon):
     """G16"""
-    machine = ClusterGuest(machines, [Volume(cluster, "vdb", MIB)], "vhost-user", "host0").machine
+    volume = Volume(cluster, "vdb", MIB)
+    machine = ClusterGuest(machines, [volume], "vhost-user", "host0").machine
     write_block(machine, "vdb", "initial")
     machine.monitor.call("stop")
-    cluster.run("status")  # The daemon saves a connection 2 ms after its last message.
+    # The volume's thread saves a connection 2 ms after its last message, and so before this read.
+    time.sleep(0.002)
+    connect_nbd(volume.attach("host0")).pread(512, 0)
     stop_daemon(cluster, "host0")
     wait_for_daemon_exit(cluster)
     machine.monitor.call("cont")

@@ -3,16 +3,14 @@
 import pytest
 
 from tests.qemu import test_libvirt
-from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.disks import write_block
 from tests.qemu.keeper import kill_daemon_and_keeper
 from tests.qemu.libvirt_relay import migrate_without_finish_reply
 from tests.qemu.protocols import GuestCommandError
 from tests.qemu.test_dirty_log import Migration
-from tests.support.cluster import MIB, CommandError
+from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
 from tests.support.known_bugs import expect_bug
-from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 site, error_policy = test_libvirt.site, test_libvirt.error_policy
@@ -28,23 +26,6 @@ def test_guest_without_a_driver_has_correct_memory_after_a_disconnection(cluster
     stale_line_count = migration.count_stale_lines()
     with expect_bug("L13"):
         assert stale_line_count == 0
-
-
-def test_guest_sees_a_resize_when_it_resumes_in_another_process(cluster, machines):
-    volume = Volume(cluster, "vdb", MIB)
-    guest = ClusterGuest(machines, [volume], "vhost-user", "host0")
-    write_block(guest.machine, "vdb", "source")
-    guest.machine.monitor.call("stop")
-    volume.run("resize", "--size 2MiB")
-    destination = guest.start_destination("host1")
-    guest.machine.send_state(destination)
-    # In the state inmigrate, cont has no effect: QEMU then restores the source's paused state.
-    destination.wait_for_run_state("paused")
-    destination.monitor.call("cont")
-    write_block(destination, "vdb", "destination")
-    with expect_bug("W30", TimeoutError):
-        wait_until(lambda: int(destination.run_command("cat /sys/block/vdb/size")) * 512,
-                   lambda size_bytes: size_bytes == 2 * MIB, "the new size", timeout_s=3)
 
 
 @needs_libvirt

@@ -1,6 +1,7 @@
 """What Linux sees of a vhost-user-blk disk."""
 
 from tests.qemu.cluster_guest import ClusterGuest
+from tests.qemu.disks import write_block
 from tests.qemu.machine import get_reconnect_option, make_volume_disk
 from tests.qemu.write_load import WriteLoad, verify_file_system
 from tests.support.cluster import MIB
@@ -57,3 +58,20 @@ def test_guest_that_cannot_reconnect_survives_planned_restarts(cluster, machines
         cluster.restart("host0")
     load.wait_for_round(machine)
     verify_file_system(machine, load.stop(machine))
+
+
+def test_guest_sees_a_resize_when_it_resumes_in_another_process(cluster, machines):
+    """W30"""
+    volume = Volume(cluster, "vdb", MIB)
+    guest = ClusterGuest(machines, [volume], "vhost-user", "host0")
+    write_block(guest.machine, "vdb", "source")
+    guest.machine.monitor.call("stop")
+    volume.run("resize", "--size 2MiB")
+    destination = guest.start_destination("host1")
+    guest.machine.send_state(destination)
+    # In the state inmigrate, cont has no effect: QEMU then restores the source's paused state.
+    destination.wait_for_run_state("paused")
+    destination.monitor.call("cont")
+    write_block(destination, "vdb", "destination")
+    wait_until(lambda: int(destination.run_command("cat /sys/block/vdb/size")) * 512,
+               lambda size_bytes: size_bytes == 2 * MIB, "the new size")

@@ -19,6 +19,8 @@ struct ExportContext {
   std::string serial = name;
   // False in the connection keeper, which answers control messages and executes no request.
   bool executes_requests = true;
+  // The device's size may be outdated until a migration to it has switched over.
+  bool is_awaiting_switchover = false;
   // Mutations in flight whose client has disconnected. The client may resend them on another
   // connection and then overwrite them, so no request reaches the device until this is zero.
   size_t orphaned_mutation_count = 0;
@@ -26,6 +28,8 @@ struct ExportContext {
   // that yet. A session calls it between receiving a request and executing it. If it is true, the
   // request may be newer than the close or belong to that connection, and waits for an update.
   Callback<bool()> has_unhandled_close = [] { return false; };
+
+  bool has_current_size() const { return executes_requests && !is_awaiting_switchover; }
 
   // A barrier delays new requests, and counts as one orphaned mutation. The caller keeps `is_set`.
   void update_barrier(bool& is_set, bool should_be_set) {

@@ -70,6 +70,16 @@ absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
                                           std::move(accept_if_permitted));
 }
 
+void SocketExport::handle_preparation(const std::string& /*domain_uuid*/) {
+  context_.is_awaiting_switchover = true;
+}
+
+void SocketExport::handle_preparation_end() {
+  if (!std::exchange(context_.is_awaiting_switchover, false)) return;
+  vhost_server_.announce_size();
+  schedule_update();
+}
+
 void SocketExport::restrict_to_domain() {
   access_.restrict_to_domain();
   close_excluded_connections();

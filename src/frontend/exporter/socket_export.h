@@ -10,6 +10,7 @@
 #include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
 #include "frontend/vhost_user_blk/server.h"
+#include "io/switchover_listener.h"
 #include "network/socket_listener.h"
 #include "network/transfer_quota.h"
 #include "os/socket_access.h"
@@ -21,7 +22,9 @@ std::string get_socket_prefix(const std::string& socket_directory, AttachmentId 
 void report_guest_start(const std::string& vhost_user_socket, GuestStart start);
 
 // One attachment's NBD and vhost-user-blk servers, and their sockets.
-class SocketExport final : public Export, private vhost::Session::Keeper {
+class SocketExport final : public Export,
+                           public SwitchoverListener,
+                           private vhost::Session::Keeper {
  public:
   static constexpr const char* kNbdSuffix = ".sock";
   static constexpr const char* kVhostUserSuffix = ".vblk";
@@ -46,6 +49,8 @@ class SocketExport final : public Export, private vhost::Session::Keeper {
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
   void handle_resize() override { vhost_server_.announce_size(); }
+  void handle_preparation(const std::string& domain_uuid) override;
+  void handle_preparation_end() override;
   void set_serial(const std::string& serial) override { context_.serial = serial; }
   void restrict_to_domain() override;
   void set_suspended_attachment(const SuspendedAttachment& attachment) override {

@@ -186,10 +186,13 @@ absl::Status Backend::read_config(const Message& message, Message& reply) {
                     range.offset_bytes, range.size_bytes, kMaxConfigBytes));
   }
   has_read_config_ = true;
-  announced_size_bytes_ = environment_.context.device.get_size_bytes();
+  announced_size_bytes_ = get_size_to_announce();
   std::array<std::byte, kMaxConfigBytes> config{};
   copy_bytes(view_struct(make_device_config(announced_size_bytes_)), config.data());
   reply.append(range).append(Bytes(config).subspan(range.offset_bytes, range.size_bytes));
+  // The guest may now learn this size, which outdates the marks.
+  for (auto& [index, queue] : queues_) queue.take_size_mark(announced_size_bytes_);
+  if (std::exchange(has_missed_resize_, false)) announce_size();
   return absl::OkStatus();
 }
 
@@ -247,7 +250,10 @@ void Backend::clear_log_marks() {
 absl::StatusOr<Backend::Outcome> Backend::stop_queue(const Message& message, Message& reply) {
   REMORA_ASSIGN_OR_RETURN(const auto state, message.parse<RingState>());
   REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(state.queue_index));
-  const std::optional<uint16_t> available_index = queue->try_stop();
+  const uint64_t known_size_bytes =
+      announced_size_bytes_ != 0 ? announced_size_bytes_ : get_size_to_announce();
+  const std::optional<uint16_t> available_index =
+      queue->try_stop(environment_.context.has_current_size() ? known_size_bytes : 0);
   if (!available_index) return Outcome::kDeferred;
   update_guest_state();
   reply.append(RingState{state.queue_index, *available_index});
@@ -300,8 +306,31 @@ void Backend::resume_queues() {
     first_resumed_index_ = (first == queues_.end() ? queues_.begin() : first)->first;
 }
 
+// Version 0.4.0 clears the marks only of the rings that it uses, so all marks must agree.
+void Backend::check_size_marks() {
+  std::optional<bool> is_outdated;
+  for (auto& [index, queue] : queues_) {
+    if (const auto differs = queue.take_size_mark(environment_.context.device.get_size_bytes()))
+      is_outdated = *differs && is_outdated.value_or(true);
+  }
+  const bool has_current_copy =
+      announced_size_bytes_ == 0 ||
+      announced_size_bytes_ == environment_.context.device.get_size_bytes();
+  if (!is_outdated.value_or(false) || !has_current_copy || !backend_channel_) return;
+  has_missed_resize_ = true;
+  reset_announced_size();
+}
+
+// QEMU interrupts the guest only if its own copy of the size changes. The intermediate size is not
+// below the guest's, because volumes only grow.
+uint64_t Backend::get_size_to_announce() const {
+  return environment_.context.device.get_size_bytes() - (has_missed_resize_ ? kSectorBytes : 0);
+}
+
 // QEMU ignores the message while the rings are stopped, and reads no size when it reconnects.
 void Backend::announce_size() {
+  if (guest_state_ == GuestState::kRunning && environment_.context.has_current_size())
+    check_size_marks();
   if (guest_state_ != GuestState::kRunning || !backend_channel_ ||
       announced_size_bytes_ == environment_.context.device.get_size_bytes()) {
     return;

@@ -65,6 +65,8 @@ class Backend {
   absl::StatusOr<Queue*> open_queue(uint32_t index);
   bool has_queue(bool (Queue::*predicate)() const) const;
   void update_guest_state();
+  void check_size_marks();
+  uint64_t get_size_to_announce() const;
 
   const Queue::Environment environment_;
   uint64_t features_ = 0;
@@ -78,6 +80,7 @@ class Backend {
   uint32_t first_resumed_index_ = 0;  // Rotates, so that the queues share the executor's capacity.
   SharedDescriptor backend_channel_;
   uint64_t announced_size_bytes_ = 0;
+  bool has_missed_resize_ = false;  // Until the client has read the intermediate size.
   GuestState guest_state_ = GuestState::kNeverStarted;
   Lifetime lifetime_;
 };

@@ -52,6 +52,7 @@ void Queue::set_enabled(bool is_enabled) {
   is_enabled_ = is_enabled;
   if (!is_running()) return;
   ring_->update_log_mark();
+  ring_->mark_served();  // The keeper takes no chain.
   start_polling();
   send_interrupt();  // The previous daemon may have ended between a publication and its interrupt.
 }
@@ -69,7 +70,7 @@ absl::Status Queue::start(SharedDescriptor kick, InflightRecord& record, StartOp
   return absl::OkStatus();
 }
 
-std::optional<uint16_t> Queue::try_stop() {
+std::optional<uint16_t> Queue::try_stop(uint64_t known_size_bytes) {
   if (!is_started()) return stopped_index_;
   is_stopping_ = true;
   // The index that is returned counts the recovered requests, so they must complete too.
@@ -83,6 +84,7 @@ std::optional<uint16_t> Queue::try_stop() {
   set_kick_descriptor(nullptr);
   stopped_index_ =
       executes_requests ? ring_->get_available_index() : ring_->get_first_unfinished_index();
+  if (known_size_bytes != 0) ring_->set_size_mark(known_size_bytes);
   ring_.reset();
   is_stopping_ = false;
   return stopped_index_;
@@ -137,7 +139,10 @@ bool Queue::poll() {
   size_t payload_bytes = 0;
   while (state_ == State::kPolling && request_count < kBatchRequestCount &&
          payload_bytes < kBatchBytes && has_requests()) {
-    if (environment_.executor.check_capacity()) {
+    // A new request may be beyond the size that the device has before the switchover.
+    const bool awaits_size = environment_.context.is_awaiting_switchover && !unfinished_request_ &&
+                             !ring_->has_recovered_chains();
+    if (!awaits_size && environment_.executor.check_capacity()) {
       const RequestExecutor::Progress progress =
           unfinished_request_ ? environment_.executor.submit_next_part(*unfinished_request_)
                               : take_request();

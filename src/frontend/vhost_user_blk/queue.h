@@ -47,7 +47,12 @@ class Queue final : private Reactor::DescriptorHandler,
   absl::Status start(SharedDescriptor kick, InflightRecord& record, StartOptions options);
   // Takes no new request. Returns the available index once all others are published, and the queue
   // is then stopped. If it returns nothing, call it again in each of the export's updates.
-  std::optional<uint16_t> try_stop();
+  // A nonzero `known_size_bytes` becomes the ring's size mark.
+  std::optional<uint16_t> try_stop(uint64_t known_size_bytes);
+  // See SplitRing.
+  std::optional<bool> take_size_mark(uint64_t device_bytes) {
+    return is_started() ? ring_->take_size_mark(device_bytes) : std::nullopt;
+  }
   // Call it in each of the export's updates, to continue if the executor had no capacity.
   void resume_if_blocked();
 

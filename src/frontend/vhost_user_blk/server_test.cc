@@ -436,6 +436,19 @@ TEST_F(VhostMigrationTest, GuestThatWasResetWhileDisconnectedRunsOnlyOnItsSource
   EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused, GuestStart::kAccepted));
 }
 
+// W59
+TEST_F(VhostMigrationTest, GuestWhoseRingsOnlyTheKeeperHasStartedIsAccepted) {
+  server.context.executes_requests = false;
+  client.stop_rings();
+  std::memset(client.memory.bytes.data(), 0, client.get_data_address());
+  client.discard_inflight_region();
+  client.start_rings(&log);
+  client.stop_rings();
+  server.context.executes_requests = true;
+  start_destination();
+  EXPECT_THAT(starts, ElementsAre(GuestStart::kAccepted));
+}
+
 // L13
 TEST_F(VhostMigrationTest, ResetGuestIsRefusedAfterARestartOfTheDestination) {
   client.disconnect();
@@ -553,6 +566,29 @@ TEST_F(VhostServerTest, AnnouncesGrowthOnceTheRingsRun) {
             kBackendConfigChange);
   EXPECT_EQ(client.read_config().sector_count, sector_count + kMiB / kSectorBytes);
   EXPECT_EQ(run_request(Command::kRead, sector_count, {{kDataAddress, 512}}), RequestStatus::kOk);
+}
+
+// W30
+TEST_F(VhostServerTest, ChangesTheSizeTwiceOnlyForAGuestThatMissedAResizeInAnotherClient) {
+  for (const uint64_t growth_bytes : {uint64_t{0}, kMiB}) {
+    ASSERT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kOk);
+    client.stop_rings();
+    device.contents.resize(device.contents.size() + growth_bytes);
+    client.connect(server.connect());
+    auto [channel, server_channel] = open_socket_pair().value();
+    client.send(TestClient::make_message(RequestType::kSetBackendChannel),
+                {share_descriptor(std::move(server_channel))});
+    const uint64_t sector_count = client.read_config().sector_count;
+    client.start_rings();
+    std::vector<uint64_t> announced_counts;
+    while (MessageReader().read_message(channel.get()).value())
+      announced_counts.push_back(uint64_t{client.read_config().sector_count});
+    if (growth_bytes == 0) {
+      EXPECT_THAT(announced_counts, ElementsAre());
+    } else {
+      EXPECT_THAT(announced_counts, ElementsAre(sector_count - 1, sector_count));
+    }
+  }
 }
 
 TEST_F(VhostServerTest, InvalidMessageClosesTheConnection) {

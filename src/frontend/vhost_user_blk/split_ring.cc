@@ -8,6 +8,12 @@ namespace {
 // Bits of the used ring's flags. Migrated and saved guests carry them between versions.
 constexpr uint16_t kLogMark = 2;
 constexpr uint16_t get_reorder_mark(bool has_event_index) { return has_event_index ? 1 : 4; }
+constexpr uint16_t kSizeMarkMask = 0xfff8;
+
+constexpr uint16_t make_size_mark(uint64_t device_bytes) {
+  constexpr int kShift = std::countr_zero(kSizeMarkMask);
+  return (1 + device_bytes % (kSizeMarkMask >> kShift)) << kShift;  // The divisor is prime.
+}
 
 template <class T>
 T load_shared(T& value) {
@@ -112,6 +118,28 @@ void SplitRing::clear_log_mark(GuestMemory& memory, InflightRecord& record) {
   if (guest_address == 0 || !memory.read(guest_address, view_mutable_struct(marks))) return;
   marks &= ~kLogMark;
   if (memory.write(guest_address, view_struct(marks))) store_shared(record.log_mark_address, 0);
+}
+
+void SplitRing::set_size_mark(uint64_t device_bytes) {
+  // A reset is a stop too, and a new kernel may have reused the ring's memory before it.
+  const uint16_t untaken_count = load_shared(available_header_->index) - available_index_;
+  const bool is_intact =
+      used_index_ != 0 && load_shared(used_header_->index) == used_index_ && untaken_count <= size_;
+  if (is_intact && (load_shared(used_header_->flags) & kSizeMarkMask) == 0)
+    set_used_flag(make_size_mark(device_bytes), true);
+}
+
+std::optional<bool> SplitRing::take_size_mark(uint64_t device_bytes) {
+  if (used_index_ == 0) return std::nullopt;
+  const uint16_t mark = load_shared(used_header_->flags) & kSizeMarkMask;
+  if (mark != 0) set_used_flag(kSizeMarkMask, false);
+  return mark != 0 && mark != make_size_mark(device_bytes);
+}
+
+void SplitRing::mark_served() {
+  if (was_served()) return;
+  used_elements_[0].written_bytes = 1;
+  log_used_write(&used_elements_[0], sizeof(UsedElement));
 }
 
 bool SplitRing::has_chains() const {

@@ -22,6 +22,9 @@ namespace remora::vhost {
 // QEMU also discards the dirty log at a disconnection, and completes the migration without those
 // pages. So the flags also have a log mark, from before QEMU copies the first page until it is
 // certain to read the whole log. A guest that arrives with the mark may have stale memory.
+//
+// Nor does QEMU migrate the device's size. So a stopped ring has a size mark, a hash of the size
+// that its guest was told.
 class SplitRing {
  public:
   // `size` is a power of two, at most kMaxRingSize. `memory` and `record` outlive the ring.
@@ -46,10 +49,18 @@ class SplitRing {
   // Also valid after the ring's destruction.
   static void clear_log_mark(GuestMemory& memory, InflightRecord& record);
 
+  // Call it at a stop. Keeps an existing mark.
+  void set_size_mark(uint64_t device_bytes);
+  // Clears the mark. Returns whether there was one for another size, or nothing if set_size_mark()
+  // omits this ring.
+  std::optional<bool> take_size_mark(uint64_t device_bytes);
+
   // True while chains that were in flight before recover_state() have not been taken again.
   bool has_recovered_chains() const { return !recovered_heads_.empty(); }
   bool has_chains() const;
-  // True if any daemon has taken a chain since the guest zeroed the ring.
+  // Writes to the used ring's first element, unless that is published.
+  void mark_served();
+  // True if any backend has enabled the ring since the guest zeroed it.
   bool was_served() const { return available_index_ != 0 || used_elements_[0].written_bytes != 0; }
   // Takes the next chain; requires has_chains(). After an error the ring is unusable until the
   // guest resets it, but the chains that were taken earlier can be completed.
