@@ -1,8 +1,20 @@
-# L45: a disconnected client's write overwrites a later one
+# L45: a disconnected client's write overwrote a later one
 
-- **Found by** an independent model tester of the fixes.
-- **Symptom:** an isolated destination's NBD client sends a write and disconnects. After the partition the destination
-  takes the volume, and that write replaces a later, acknowledged one of the source.
-- **Cause**, from reading: a closed connection's waiting write keeps the handover request active.
-- **Open.**
-- **Test:** `test_write_of_a_disconnected_destination_client_is_dropped`.
+**Found by** an independent model tester of the fixes. An isolated destination's NBD client sent a write and
+disconnected. After the partition the destination took the volume, and that write replaced a later, acknowledged one of
+the source.
+
+**Cause.** Three things outlived the client: its waiting write, which kept the handover requested; the request for the
+release, which TCP delivered after the partition; and a claim that was waiting for etcd.
+
+**Fix.** A destination that has never served fails its writes once all their clients have disconnected, and then stops
+requesting the handover or claiming. The source refuses a guest's request for the release after its call has timed out.
+The destination computes that time on the source's clock, from the reply to the preparation.
+
+**Cost.** After `NBD_CMD_DISC` the daemon no longer sees the socket close, so such a write waits 2 s for the switchover,
+and then fails. The expiry allows for a clock drift of 0.1%, so it is 3.6 s later for each hour of preparation. With
+more drift a switchover can become a takeover, which is slower but safe.
+
+**Rejected.** Dropping the write at `NBD_CMD_DISC` fails a client that sends both at once to a healthy destination.
+
+**Tests.** `test_disconnected_destination.py`, `FailedHandoverTest.RequestForTheReleaseExpiresWithItsCall`.

@@ -82,6 +82,17 @@ TEST_P(FailedHandoverTest, DestinationWhoseGuestHasExitedDoesNotTakeOver) {
   EXPECT_TRUE(write_block(*owner));
 }
 
+// L45. An NBD source cannot tell that its guest has resumed.
+TEST_P(FailedHandoverTest, RequestForTheReleaseExpiresWithItsCall) {
+  isolate_destination();
+  send_destination_event(GuestEvent::kStarted);
+  send_destination_event(GuestEvent::kDisconnected);
+  ASSERT_TRUE(simulation->run_for(3s));
+  end_faults();
+  EXPECT_EQ(&get_owner(), owner);
+  EXPECT_TRUE(write_block(*owner));
+}
+
 // W5
 TEST_P(FailedHandoverTest, FailedAbortLeavesTheVolumeWithTheDestination) {
   ASSERT_NO_FATAL_FAILURE(fail_abort_after_switchover());

@@ -28,6 +28,11 @@ enum class GuestEvent : uint8_t {
   kDisconnected,  // The connection has closed, after kStarted.
 };
 
+struct AbandonedWrite {
+  Buffer data;                   // Empty for zeros.
+  bool may_await_reply = false;  // The client has only announced its disconnection.
+};
+
 // Ranges are non-empty, sector-aligned and inside the device: the frontend checks that, and bounds
 // the requests in flight. A completed write is durable, so there is no flush. Overlapping requests
 // that are in flight together take effect in any order. A request waits for as long as the volume
@@ -51,9 +56,10 @@ class BlockDevice {
   virtual void handle_guest_event(GuestEvent event) = 0;
   // The guest is stopped until the requests in flight complete, so no I/O limit may delay them.
   virtual void expedite_requests() {}
-  // The client of the write in flight with `data` has disconnected. Instead of waiting for space,
-  // the write may now fail with kNoSpace, and have a partial effect. Completes nothing at once.
-  virtual void abandon_write(const Buffer& /*data*/) {}
+  // Call it once for each write in flight whose client has disconnected. The write may now fail
+  // instead of waiting for space or for a switchover, and have a partial effect. Completes nothing
+  // at once.
+  virtual void abandon_write(const AbandonedWrite& /*write*/) {}
 };
 
 struct ExportAddresses {

@@ -24,19 +24,20 @@ absl::Status convert_owner_error(const absl::Status& status) {
   return absl::IsAborted(status) ? absl::UnavailableError(status.message()) : status;
 }
 
-void prepare_handover(Owner& owner, const proto::PrepareHandoverRequest& request, Instant deadline,
-                      rpc::Responder responder) {
+void prepare_handover(const HostContext& host, Owner& owner,
+                      const proto::PrepareHandoverRequest& request, rpc::Responder responder) {
   owner.get_closer().prepare_handover(
-      request, deadline,
-      [&owner, responder = std::move(responder)](const absl::Status& status) mutable {
+      request, get_deadline(host, request),
+      [&host, &owner, responder = std::move(responder)](const absl::Status& status) mutable {
         if (!status.ok()) return responder.fail(convert_owner_error(status));
         proto::PrepareHandoverResponse response;
         response.set_record_revision(owner.get_record_revision());
+        *response.mutable_time() = get_host_time(host);
         responder.reply(response);
       });
 }
 
-void release_volume(AttachmentTable& attachments, Owner& owner,
+void release_volume(const HostContext& host, AttachmentTable& attachments, Owner& owner,
                     const proto::ReleaseRequest& request, rpc::Responder responder) {
   // A guest's request has no deadline, and may arrive after its migration has failed. A destination
   // whose guest still waits takes over instead.
@@ -45,6 +46,10 @@ void release_volume(AttachmentTable& attachments, Owner& owner,
   if (is_for_guest &&
       attachments.find_attachment(AttachmentId(request.source_id()))->has_resumed_guest())
     return responder.fail(absl::FailedPreconditionError("the guest has resumed on the source"));
+  const proto::HostTime now = get_host_time(host);
+  if (request.expiry_time().boot_count() == now.boot_count() &&
+      request.expiry_time().clock_ns() <= now.clock_ns())
+    return responder.fail(absl::DeadlineExceededError("the request for the release has expired"));
   owner.get_closer().release_to_successor(
       request,
       [responder = std::move(responder)](absl::StatusOr<proto::ReleaseResponse> response) mutable {
@@ -73,7 +78,7 @@ void add_handover_handlers(const HostContext& host, AttachmentTable& attachments
   server.add_handler(rpc::kPrepareHandover, [&](const auto& request, rpc::Responder responder) {
     if (Owner* owner = find_source(attachments, request.successor().source().id(),
                                    request.successor().attachment().id(), responder)) {
-      prepare_handover(*owner, request, get_deadline(host, request), std::move(responder));
+      prepare_handover(host, *owner, request, std::move(responder));
     }
   });
   const auto add_handler = [&](const auto& method, auto handler) {
@@ -85,7 +90,8 @@ void add_handover_handlers(const HostContext& host, AttachmentTable& attachments
                          }
                        });
   };
-  add_handler(rpc::kRelease, std::bind_front(release_volume, std::ref(attachments)));
+  add_handler(rpc::kRelease,
+              std::bind_front(release_volume, std::cref(host), std::ref(attachments)));
   add_handler(rpc::kForwardRead, forward_read);
   server.add_handler(rpc::kCheckServing, [&](const auto& request, rpc::Responder responder) {
     if (find_source(attachments, request.attachment_id(), 0, responder) != nullptr)

@@ -3,6 +3,7 @@
 #include "metadata/report_digest.h"
 #include "node/volume_loads.h"
 #include "proto/maintenance.pb.h"
+#include "replication/protocol/command_deadline.h"
 
 namespace remora {
 
@@ -57,8 +58,7 @@ void HostReporter::send_report(uint64_t known_digest, rpc::Responder responder) 
 proto::HostReport HostReporter::join_reports(std::vector<std::optional<proto::HostReport>> parts) {
   proto::HostReport report;
   report.set_uptime_ms((host_.loop.get_time() - start_time_) / 1ms);
-  report.mutable_time()->set_boot_count(host_.boot_count);
-  report.mutable_time()->set_clock_ns(host_.loop.get_time().time_since_epoch().count());
+  *report.mutable_time() = get_host_time(host_);
   std::vector<proto::StoreReport> stores = stores_.make_reports();
   for (proto::StoreReport& store : stores) {
     const auto index = workers_.find_worker(rpc::Route::to_store(StoreId(store.id())));

@@ -32,7 +32,7 @@ class MeteredDevice final : public BlockDevice {
   }
   void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
   void expedite_requests() override { device_.expedite_requests(); }
-  void abandon_write(const Buffer& data) override { device_.abandon_write(data); }
+  void abandon_write(const AbandonedWrite& write) override { device_.abandon_write(write); }
 
  private:
   struct Sampler {

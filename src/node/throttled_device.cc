@@ -58,15 +58,15 @@ void ThrottledDevice::expedite_requests() {
   forward_abandoned_writes();
 }
 
-void ThrottledDevice::abandon_write(const Buffer& data) {
-  abandoned_writes_.push_back(data);
+void ThrottledDevice::abandon_write(const AbandonedWrite& write) {
+  abandoned_writes_.push_back(write);
   forward_abandoned_writes();
 }
 
 // `device_` must have received the writes. Frontends submit nothing until those have completed.
 void ThrottledDevice::forward_abandoned_writes() {
   if (!waiting_requests_.empty()) return;
-  for (const Buffer& data : std::exchange(abandoned_writes_, {})) device_.abandon_write(data);
+  for (const auto& write : std::exchange(abandoned_writes_, {})) device_.abandon_write(write);
 }
 
 void ThrottledDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {

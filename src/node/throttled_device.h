@@ -33,7 +33,7 @@ class ThrottledDevice final : public BlockDevice {
   void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
   // The waiting requests are still charged, which delays later ones.
   void expedite_requests() override;
-  void abandon_write(const Buffer& data) override;
+  void abandon_write(const AbandonedWrite& write) override;
 
  private:
   // A token bucket, as the time until which the admitted requests have used up the rate. A request
@@ -62,7 +62,7 @@ class ThrottledDevice final : public BlockDevice {
   Bucket operations_;
   Bucket bytes_;
   std::deque<Request> waiting_requests_;
-  std::vector<Buffer> abandoned_writes_;
+  std::vector<AbandonedWrite> abandoned_writes_;
   Timer timer_;
 };
 

@@ -1,8 +1,6 @@
 """Open bugs that remain after the fixes of related ones."""
 
-import os
 import shutil
-import socket
 import time
 from contextlib import ExitStack, suppress
 
@@ -13,8 +11,7 @@ from tests.integration.test_devices import run_or_skip
 from tests.integration.test_partial_recovery import list_member_hosts, recover_metadata
 from tests.integration.test_vhost_user import start_source, wait_for_owner
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import (BLOCK_BYTES, connect_nbd, create_filled_guest, is_command_complete,
-                                 run_tool)
+from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete, run_tool
 from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
@@ -29,21 +26,6 @@ def wait_for_symptom(has_symptom):
     with suppress(TimeoutError):
         return wait_until(has_symptom, timeout_s=SYMPTOM_TIMEOUT_S)
     return False
-
-
-def test_write_of_a_disconnected_destination_client_is_dropped(cluster, firewall):
-    guest = create_filled_guest(cluster, MIB)
-    destination_uri = guest.volume.prepare_migration("host4")
-    destination = connect_nbd(destination_uri)
-    with firewall.separate_processes(["host4"]):
-        destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
-        with socket.socket(fileno=os.dup(destination.aio_get_fd())) as client_socket:
-            client_socket.shutdown(socket.SHUT_RDWR)
-        guest.write()
-    if wait_for_symptom(lambda: guest.volume.get_status()["owner"] == "host4"):
-        guest.connect(destination_uri)
-    with expect_bug("L45", is_deterministic=False):
-        guest.check_range(0, BLOCK_BYTES)
 
 
 def test_fence_includes_an_unrecorded_destination_after_a_placement_restart(cluster, firewall):

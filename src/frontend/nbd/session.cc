@@ -123,7 +123,7 @@ bool Session::consume_header(Bytes& input) {
     // libnbd now shuts down its sending side and waits for the outstanding replies. Reading that
     // end of input would close the stream.
     stream_->pause_input();
-    stop_reading();
+    stop_reading(/*may_await_replies=*/true);
     close_if_drained();
     return false;
   }
@@ -259,13 +259,14 @@ void Session::send_reply(const RequestHeader& header, const Buffer& data, IoErro
 }
 
 // Requests that have not reached the device are dropped; mutations that have become orphans.
-void Session::stop_reading() {
+void Session::stop_reading(bool may_await_replies) {
   if (std::exchange(phase_, Phase::kDisconnected) == Phase::kDisconnected) return;
   incoming_ = {};
   context_.orphaned_mutation_count += mutations_in_flight_;
   for (const auto slot : requests_.list_slots()) {
     const Request& request = requests_[slot];
-    if (request.header.command == Command::kWrite) context_.device.abandon_write(request.data);
+    if (is_mutation(request.header.command))
+      context_.device.abandon_write({request.data, may_await_replies});
   }
 }
 
@@ -281,7 +282,7 @@ void Session::close_with_error(std::string_view cause) {
 }
 
 void Session::close_stream() {
-  stop_reading();
+  stop_reading(/*may_await_replies=*/false);
   stream_.reset();
   account_.stop_waiting();
   update_usage();

@@ -72,7 +72,7 @@ class Session final : private StreamHandler {
   void send_reply(const RequestHeader& header, const Buffer& data, IoError error,
                   std::span<const AllocationExtent> extents);
 
-  void stop_reading();
+  void stop_reading(bool may_await_replies);
   void close_if_drained();
   void close_with_error(std::string_view cause);
   void close_stream();

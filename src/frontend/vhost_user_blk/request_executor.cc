@@ -163,7 +163,9 @@ void RequestExecutor::abandon_requests() {
   if (std::exchange(is_abandoned_, true)) return;
   context_.orphaned_mutation_count += mutations_in_flight_;
   for (const auto slot : parts_.list_slots()) {
-    if (parts_[slot].write_data.size() > 0) context_.device.abandon_write(parts_[slot].write_data);
+    const Part& part = parts_[slot];
+    if (requests_[part.request_slot].block.is_mutation())
+      context_.device.abandon_write({part.write_data});
   }
 }
 

@@ -18,6 +18,8 @@ constexpr Duration kReleaseRetryDelay = 10ms;
 // A direct successor that stays unrecorded for this long may have crashed, or missed the reply.
 constexpr Duration kSuccessorRecordTimeout = 2s;
 constexpr Duration kSuccessorProbeTimeout = 1s;
+// A source whose clock is faster by more than this may refuse a release, which causes a takeover.
+constexpr int kClockDriftPerMille = 1;
 
 }  // namespace
 
@@ -32,7 +34,8 @@ Attachment::Attachment(HostContext& host, proto::Attachment identity,
       request_record_(std::move(request_record)),
       on_handover_(std::move(on_handover)),
       queue_(host.loop),
-      retry_timer_(host.loop) {}
+      retry_timer_(host.loop),
+      disconnection_timer_(host.loop) {}
 
 void Attachment::read(uint64_t offset_bytes, Buffer destination, BlockDevice::Completion done) {
   queue_.read(offset_bytes, destination, std::move(done));
@@ -53,12 +56,34 @@ void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, Extents
   queue_.get_extents(offset_bytes, size_bytes, std::move(done));
 }
 
+void Attachment::abandon_write(const AbandonedWrite& write) {
+  queue_.abandon_write(write.data);
+  disconnection_timer_.start(write.may_await_reply ? kReleaseTimeout : Duration::zero(),
+                             [this] { handle_disconnection(); });
+}
+
+// The source's guest may overwrite a destination's abandoned writes before this host reaches the
+// source or etcd.
+void Attachment::handle_disconnection() {
+  if (!has_served_ && successor_.has_source() && queue_.has_only_abandoned_writes())
+    queue_.fail_writes();
+  if (started_guest_count_ > 0 || queue_.has_waiting_writes() ||
+      !std::exchange(is_handover_requested_by_guest_, false)) {
+    return;
+  }
+  // A claim for the guest has no deadline, and may be waiting for etcd.
+  if (has_source_failed_ && owner_ && owner_->get_epoch() == Epoch()) {
+    set_state(State::kResolving);
+    request_record_();
+  }
+}
+
 void Attachment::handle_guest_event(GuestEvent event) {
   resume_time_.reset();
   if (event == GuestEvent::kStarted) ++started_guest_count_;
   if (event == GuestEvent::kDisconnected) {
-    if (--started_guest_count_ == 0 && !queue_.has_waiting_writes())
-      is_handover_requested_by_guest_ = false;
+    --started_guest_count_;
+    disconnection_timer_.start(Duration::zero(), [this] { handle_disconnection(); });
   } else if (event == GuestEvent::kPaused) {
     was_paused_as_owner_ = get_serving_owner({}).ok();
   } else if (event == GuestEvent::kStarted || !was_paused_as_owner_) {
@@ -292,6 +317,8 @@ void Attachment::handle_preparation(
     return request_record_();
   }
   set_state(State::kPrepared);
+  source_preparation_time_ = response->time();
+  preparation_time_ = host_.loop.get_time();
   known_revision_ = std::max(known_revision_, response->record_revision());
   request_record_();  // Changes of the record were ignored while preparing.
   if (successor_.is_abort() || is_handover_requested()) return send_release_request();
@@ -359,6 +386,11 @@ void Attachment::call_release(proto::ReleaseRequest request,
   // The owner has the deadline of an abort from its preparation.
   if (source_deadline_ && !is_handover_requested_by_guest_ && !successor_.is_abort())
     *request.mutable_deadline() = *source_deadline_;
+  if (is_handover_requested_by_guest_ && !successor_.is_abort() && !request.has_direct()) {
+    const Duration delay = host_.loop.get_time() + kReleaseTimeout - preparation_time_;
+    proto::HostTime& expiry = *request.mutable_expiry_time() = source_preparation_time_;
+    expiry.set_clock_ns(expiry.clock_ns() + (delay + delay / 1000 * kClockDriftPerMille).count());
+  }
   request.set_volume_id(volume_id_.value());
   request.set_source_id(successor_.source().id());
   request.set_successor_id(identity_.id());
@@ -411,6 +443,7 @@ void Attachment::handle_serving_change() {
   Owner* owner = owner_->is_serving() ? owner_.get() : nullptr;
   queue_.set_owner(owner);
   if (owner == nullptr) return;
+  has_served_ = true;
   last_failure_ = absl::OkStatus();
   facts_.may_claim |= Epoch(facts_.last_handover.reserved_epoch()) == owner->get_epoch();
   facts_.is_return_requested = false;

@@ -33,7 +33,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // the owner and resumes after the switchover aborts the migration; its requests wait for the
   // result.
   void handle_guest_event(GuestEvent event) override;
-  void abandon_write(const Buffer& data) override { queue_.abandon_write(data); }
+  // A destination drops the writes of disconnected clients, and does not switch over for them.
+  void abandon_write(const AbandonedWrite& write) override;
 
   // These two start a new or ended attachment. A nonzero `store_id` receives a local replica.
   void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,
@@ -90,6 +91,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void handle_epoch_end(const absl::Status& status, const proto::Successor& successor) override;
 
   void request_handover_for_guest();
+  void handle_disconnection();
   void start_handover();
   bool is_handover_requested() const;
   void check_resumed_guest();
@@ -129,6 +131,10 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // Of the last command that requested the handover, on this host's clock and on the source's.
   Instant command_deadline_ = Instant::min();
   std::optional<proto::HostTime> source_deadline_;
+  // The source's clock in its last reply to a preparation, and this host's when that arrived.
+  proto::HostTime source_preparation_time_;
+  Instant preparation_time_;
+  bool has_served_ = false;
   bool has_source_failed_ = false;  // In the last attempt at a requested handover.
   bool is_renewing_ = false;        // Only in kPreparing.
   Instant release_start_time_;
@@ -149,6 +155,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   std::vector<StatusCallback> preparation_waiters_;
   std::vector<StatusCallback> serving_waiters_;
   Timer retry_timer_;
+  Timer disconnection_timer_;
   Lifetime state_lifetime_;  // Guards the request that the current state waits for.
 };
 

@@ -24,6 +24,8 @@ class GuestQueue {
   void handle_write_progress(Sequence commit_point) { writes_.handle_progress(commit_point); }
   // See WritePath.
   void abandon_write(const Buffer& data) { writes_.abandon_write(data); }
+  bool has_only_abandoned_writes() const { return writes_.has_only_abandoned_writes(); }
+  void fail_writes() { writes_.fail_requests(); }
   void end_epoch(Sequence end) { writes_.end_epoch(end); }
   bool has_waiting_writes() const { return writes_.has_waiting_writes(); }
   // False until a request can first be served.

@@ -12,6 +12,7 @@ class GuestRequests {
 
   // The request starts with one part, which keeps it open while the caller adds the others.
   Id start_request(BlockDevice::Completion done) { return requests_.insert({std::move(done)}); }
+  size_t get_count() const { return requests_.size(); }
   void add_part(Id id) { ++requests_[id].part_count; }
 
   void finish_part(Id id, IoError error) {

@@ -46,6 +46,7 @@ void WritePath::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& 
 }
 
 void WritePath::abandon_write(const Buffer& data) {
+  if (owner_ == nullptr) ++abandoned_write_count_;
   const auto mark_part = [&](Part& part) {
     part.is_abandoned |= std::less_equal()(data.data(), part.data.data()) &&
                          std::less()(part.data.data(), data.data() + data.size());
@@ -115,6 +116,7 @@ void WritePath::enqueue_part(Part part) {
 }
 
 void WritePath::requeue_parts() {
+  abandoned_write_count_ = 0;
   while (!sequenced_.empty()) enqueue_part(sequenced_.pop_front().part);
   for (Merge& merge : std::exchange(merges_, {})) enqueue_part(std::move(merge.part));
 }

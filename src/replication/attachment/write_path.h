@@ -20,6 +20,8 @@ class WritePath {
              BlockDevice::Completion done);
   // See BlockDevice.
   void abandon_write(const Buffer& data);
+  // True if every write has been abandoned while there was no owner.
+  bool has_only_abandoned_writes() const { return abandoned_write_count_ == requests_.get_count(); }
 
   // `owner` is null or has just started to serve. Without one, new writes wait. If another
   // attachment may have appended to the stream since the last owner, end_epoch() must come first.
@@ -73,6 +75,7 @@ class WritePath {
 
   Owner* owner_ = nullptr;
   GuestRequests requests_;
+  size_t abandoned_write_count_ = 0;  // Since a write could last complete.
   // Discards have their own queues, since they may proceed while the members are full.
   RingBuffer<Part> waiting_zeros_;
   RingBuffer<Part> waiting_partial_zeros_;

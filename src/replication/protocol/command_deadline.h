@@ -6,6 +6,13 @@
 
 namespace remora {
 
+inline proto::HostTime get_host_time(const HostContext& host) {
+  proto::HostTime time;
+  time.set_boot_count(host.boot_count);
+  time.set_clock_ns(host.loop.get_time().time_since_epoch().count());
+  return time;
+}
+
 // A request without a deadline never expires. One for an earlier boot has expired.
 template <class Request>
 Instant get_deadline(const HostContext& host, const Request& request) {

@@ -1,0 +1,37 @@
+"""A prepared destination whose client disconnects during the switchover (L45)."""
+
+import os
+import socket
+
+import pytest
+
+from tests.support.cluster import MIB
+from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("is_discard", [False, True])
+def test_write_of_a_disconnected_client_is_dropped(cluster, firewall, is_discard):
+    guest = create_filled_guest(cluster, MIB)
+    destination_uri = guest.volume.prepare_migration("host4")
+    destination = connect_nbd(destination_uri)
+    with firewall.separate_processes(["host4"]):
+        if is_discard:
+            destination.aio_trim(BLOCK_BYTES, 0)
+        else:
+            destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
+        wait_until(lambda: "handover from host0 failed" in cluster.read_log("host4"))
+        with socket.socket(fileno=os.dup(destination.aio_get_fd())) as client_socket:
+            client_socket.shutdown(socket.SHUT_RDWR)
+        connect_nbd(destination_uri)  # The daemon handles the close before this handshake ends.
+        guest.write()
+    guest.connect(destination_uri)
+    guest.check_content()
+
+
+def test_first_write_completes_after_a_request_to_disconnect(cluster):
+    volume = create_filled_guest(cluster, MIB).volume
+    destination = connect_nbd(volume.prepare_migration("host4"))
+    cookie = destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
+    destination.shutdown()
+    assert destination.aio_command_completed(cookie)
