@@ -64,6 +64,12 @@ groups:
         annotations:
           summary: Host {{ $labels.host }} has been in maintenance for four hours.
           runbook: docs/monitoring.md#remoramaintenancenotended
+      - alert: RemoraWritesLost
+        expr: max by (host) (remora_cluster_host_condition{code="writes_lost"})
+        labels: {severity: critical}
+        annotations:
+          summary: Host {{ $labels.host }} has acknowledged writes that their volume lacks.
+          runbook: docs/monitoring.md#remorawriteslost
       - alert: RemoraMaintenanceUnsafe
         expr: max by (host) (remora_cluster_host_condition{code="maintenance_unsafe"})
         for: 1m

@@ -336,6 +336,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'remora_cluster_host_condition{code="writes_lost",host="h"}', values: 1x1}
+      - {series: 'remora_cluster_host_condition{code="host_down",host="other"}', values: 1x1}
+    alert_rule_test:
+      - alertname: RemoraWritesLost
+        eval_time: 0m
+        exp_alerts:
+          - exp_labels: {severity: critical, host: h}
+            exp_annotations:
+              summary: "Host h has acknowledged writes that their volume lacks."
+              runbook: docs/monitoring.md#remorawriteslost
+
+  - interval: 1m
+    input_series:
       - {series: 'remora_cluster_conditions{code="planning_paused"}', values: 1x2}
       - {series: 'remora_cluster_conditions{code="host_down"}', values: 1x2}
     alert_rule_test:

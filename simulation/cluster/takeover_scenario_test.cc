@@ -1,5 +1,4 @@
 // Takeovers that meet dead, restarted and rolled-back members, and prepared migrations.
-#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster/idle_cluster_fixture.h"
 
@@ -37,22 +36,6 @@ class TakeoverScenarioTest : public IdleClusterFixture {
     second_peer->start_daemon();
   }
 };
-
-class AbandonedMemberTest : public TakeoverScenarioTest {
- protected:
-  void TearDown() override {}
-};
-
-// An expected failure: known issue N2.
-TEST_P(AbandonedMemberTest, ReturningMemberBringsItsWriteBack) {
-  ASSERT_NO_FATAL_FAILURE(leave_last_write_only_on_absent_spare());
-  std::ignore = simulation->run_for(cluster->parameters.host_replacement_delay + 1min);
-  spare->start_daemon();
-  std::ignore = simulation->check_recovery();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation->get_result().violation, ""), "volume=volume0");
-}
-
-INSTANTIATE_TEST_SUITE_P(Seed, AbandonedMemberTest, ::testing::Values(1));
 
 TEST_P(TakeoverScenarioTest, TwoHostsAreDestroyedWhileADeadMemberIsListed) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));

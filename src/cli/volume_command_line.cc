@@ -101,6 +101,8 @@ void add_salvage_command(CLI::App& group, CommonArguments& common, SalvageArgume
       ->type_name("FILE")
       ->excludes(target);
   command.add_flag("--dry-run", salvage.is_dry_run, "Read and report, but create nothing");
+  command.add_flag("--lost-writes", salvage.reads_lost_writes,
+                   "Read only the replicas with writes that the volume lacks");
 }
 
 }  // namespace

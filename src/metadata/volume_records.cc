@@ -14,6 +14,10 @@ void add_tombstones(const proto::VolumeRecord& current, const proto::VolumeRecor
                     Transaction& transaction) {
   proto::Tombstone tombstone;
   tombstone.set_volume_id(current.id());
+  if (next.id() != 0) {
+    tombstone.mutable_last_record()->set_opened_epoch(current.opened_epoch());
+    *tombstone.mutable_last_record()->mutable_ends() = current.ends();
+  }
   for (const proto::Member& member : current.members()) {
     const ReplicaId replica(member.replica_id());
     if (find_member(next, replica) != nullptr) continue;

@@ -471,7 +471,9 @@ void StoreBoot::raise_promise(const ReplicaInfo& replica) {
     store_->run_task(
         [id = replica.id, volume](Store& store, StatusCallback finish) {
           store.find_replica(id)->raise_promised_epoch(Epoch(volume->record.epoch()));
-          store_record(*store.find_replica(id), volume->record, volume->revision);
+          // A removed replica keeps the record of the epoch that its writes belong to.
+          if (metadata::find_member(volume->record, id) != nullptr)
+            store_record(*store.find_replica(id), volume->record, volume->revision);
           finish(absl::OkStatus());
         },
         count_replica);

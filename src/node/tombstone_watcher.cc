@@ -1,5 +1,8 @@
 #include "node/tombstone_watcher.h"
 
+#include <spdlog/spdlog.h>
+
+#include "metadata/encoding.h"
 #include "metadata/keys.h"
 
 namespace remora {
@@ -13,18 +16,20 @@ TombstoneWatcher::TombstoneWatcher(const HostContext& host, WorkerSet& workers,
                                      for (const KeyValue& entry : update.changes) {
                                        const auto id = metadata::parse_trailing_id(entry.key);
                                        if (id && entry.revision != 0)
-                                         delete_replica(ReplicaId(*id), entry.revision);
+                                         delete_replica(ReplicaId(*id), entry);
                                      }
                                    })) {}
 
 void TombstoneWatcher::retry_deletions() {
-  for (const auto& [id, revision] : std::exchange(tombstones_, {})) delete_replica(id, revision);
+  for (const auto& [id, entry] : std::exchange(tombstones_, {})) delete_replica(id, entry);
 }
 
 // Unless an open store had the replica, any may: a missing one, or one whose deletion is not
 // durable. So on a missing or failed store the tombstone stays, until that returns or is lost.
-void TombstoneWatcher::delete_replica(ReplicaId id, Revision revision) {
-  tombstones_[id] = revision;
+void TombstoneWatcher::delete_replica(ReplicaId id, const KeyValue& entry) {
+  const auto tombstone = metadata::decode_value<proto::Tombstone>(entry);
+  if (!tombstone.ok()) return spdlog::error("{}", tombstone.status().ToString());
+  tombstones_[id] = entry;
   const auto remaining_count = std::make_shared<size_t>(workers_.get_stores().size());
   const auto count_deletion =
       lifetime_.guard([this, id, remaining_count](const absl::Status& status) {
@@ -36,7 +41,7 @@ void TombstoneWatcher::delete_replica(ReplicaId id, Revision revision) {
     workers_.run_on_members(
         store_id,
         [=](MemberService& members, StatusCallback finish) {
-          members.delete_member(id, revision, std::move(finish));
+          members.handle_tombstone(id, *tombstone, entry.revision, std::move(finish));
         },
         count_deletion);
   }

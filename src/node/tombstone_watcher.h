@@ -15,11 +15,11 @@ class TombstoneWatcher {
   void retry_deletions();
 
  private:
-  void delete_replica(ReplicaId id, Revision revision);
+  void delete_replica(ReplicaId id, const KeyValue& entry);
 
   WorkerSet& workers_;
   Callback<void(ReplicaId)> delete_tombstone_;
-  std::map<ReplicaId, Revision> tombstones_;  // Whose replicas may still exist.
+  std::map<ReplicaId, KeyValue> tombstones_;  // Whose replicas may still exist.
   Lifetime lifetime_;
   std::unique_ptr<KeyValueStore::Watch> watch_;
 };

@@ -16,6 +16,11 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                     [this](VolumeId volume, bool is_newly_suspect) {
                       if (is_elected_) reconciler_.handle_volume_report(volume, is_newly_suspect);
                     },
+                .on_stored_handover =
+                    [this](const proto::StoredHandover& handover) {
+                      catalog_.add_direct_handover(VolumeId(handover.volume_id()),
+                                                   handover.source_epoch(), handover.destination());
+                    },
                 .get_leader_revision =
                     [this, &election] {
                       return is_elected_ ? std::optional(election.get_leased_revision())

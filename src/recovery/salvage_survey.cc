@@ -7,6 +7,7 @@
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
+#include "replication/owner/record_changes.h"
 #include "replication/owner/stream_end.h"
 #include "replication/protocol/wire.h"
 
@@ -163,6 +164,40 @@ absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::Volum
     REMORA_RETURN_IF_ERROR(fetch_tails(reader, survivor, survey));
   }
   survey.outdated_chunks = find_outdated_chunks(survey);
+  return survey;
+}
+
+absl::StatusOr<SalvageSurvey> survey_sources(ReplicaReader& reader,
+                                             const proto::VolumeSources& sources) {
+  proto::VolumeRecord record = sources.record();
+  for (const proto::RetainedReplica& replica : sources.retained_replicas()) {
+    const ReplicaId id(replica.member().replica_id());
+    const bool is_listed = metadata::find_member(record, id) != nullptr;
+    // The versions of a truncated epoch's last writes have been reused.
+    if (replica.truncated_epoch() != 0 && is_listed) remove_member(record, id);
+    if (replica.truncated_epoch() == 0 && !is_listed) *record.add_members() = replica.member();
+  }
+  return survey_members(reader, std::move(record));
+}
+
+absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
+                                                 const proto::VolumeSources& sources) {
+  proto::VolumeRecord record;
+  record.set_id(sources.record().id());
+  record.set_name(sources.record().name());
+  record.set_size_bytes(sources.record().size_bytes());
+  for (const proto::RetainedReplica& replica : sources.retained_replicas())
+    record.set_opened_epoch(std::max(record.opened_epoch(), replica.truncated_epoch()));
+  if (record.opened_epoch() == 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("no host reports lost writes of volume '{}'", record.name()));
+  }
+  for (const proto::RetainedReplica& replica : sources.retained_replicas()) {
+    if (replica.truncated_epoch() == record.opened_epoch())
+      *record.add_members() = replica.member();
+  }
+  REMORA_ASSIGN_OR_RETURN(SalvageSurvey survey, survey_members(reader, std::move(record)));
+  survey.may_lack_later_writes = true;
   return survey;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/backup.pb.h"
 #include "proto/peer.pb.h"
 #include "replication/protocol/replica_report.h"
 
@@ -61,6 +62,12 @@ struct SalvageSurvey {
 
 // Fails with kFailedPrecondition if no member answers.
 absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record);
+// Also reads the removed members that their hosts retain.
+absl::StatusOr<SalvageSurvey> survey_sources(ReplicaReader& reader,
+                                             const proto::VolumeSources& sources);
+// Reads only the replicas of the last epoch that a takeover has truncated.
+absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
+                                                 const proto::VolumeSources& sources);
 
 // Fails with kAborted if an owner has since written to a survivor or trimmed it, so that blocks
 // that were read meanwhile may not match the survey.

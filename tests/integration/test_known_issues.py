@@ -1,24 +1,19 @@
 """Open bugs that remain after the fixes of related ones."""
 
 import shutil
-import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 
 import pytest
 
-from tests.integration.test_device_isolation import freeze_file_system
-from tests.integration.test_devices import run_or_skip
-from tests.integration.test_partial_recovery import list_member_hosts, recover_metadata
+from tests.integration.test_partial_recovery import recover_metadata
 from tests.integration.test_vhost_user import start_source, wait_for_owner
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete, run_tool
+from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete
 from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 # Bounds the wait for an event that occurs only because of a bug.
 SYMPTOM_TIMEOUT_S = 15
-# The members' reports justify a removal for this duration.
-REPORT_VALIDITY_S = 2
 
 
 def wait_for_symptom(has_symptom):
@@ -26,69 +21,6 @@ def wait_for_symptom(has_symptom):
     with suppress(TimeoutError):
         return wait_until(has_symptom, timeout_s=SYMPTOM_TIMEOUT_S)
     return False
-
-
-def test_fence_includes_an_unrecorded_destination_after_a_placement_restart(cluster, firewall):
-    guest = create_filled_guest(cluster, MIB)
-    guest.volume.wait_until_converged()
-    with firewall.separate_processes(["host0", "host4"], ["etcd"]):
-        guest.connect(guest.volume.migrate("host4"))
-        guest.write()
-        cluster.restart("placement")
-        guest.volume.wait_for_status(lambda status: status["migration_destination"] == "host4",
-                                     "the unrecorded destination")
-        try:
-            detached_volumes = cluster.run("host fence host4 --force")["detached_volumes"]
-        except CommandError:
-            return  # A fence that fails guarantees nothing.
-    with expect_bug("W47", is_deterministic=False):
-        assert detached_volumes == ["db"]
-
-
-def is_cluster_healthy(cluster):
-    with suppress(CommandError):
-        return cluster.run("status")["health"] == "ok"
-    return False
-
-
-@pytest.fixture
-def etcd_mount_point(cluster, firewall, tmp_path):
-    """Moves etcd's data directory to a dedicated ext4 file system."""
-    mount_point, image_path = cluster.get_data_directory("etcd"), tmp_path / "etcd.image"
-    cluster.kill("etcd")
-    run_or_skip("mkfs.ext4", "-q", "-d", mount_point, image_path, "400M")
-    run_or_skip("mount", "--options", "loop", image_path, mount_point)
-    try:
-        mount_point.chmod(0o700)
-        cluster.restart("etcd")
-        wait_until(lambda: is_cluster_healthy(cluster), description="health ok")
-        yield mount_point
-    finally:
-        run_tool("umount", "--lazy", mount_point)
-        image_path.unlink()
-
-
-@pytest.mark.cluster(nodes=7, copy_rate="2MiB")
-def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firewall,
-                                                                  etcd_mount_point):
-    volume = create_filled_guest(cluster, 8 * MIB).volume
-    drained_host, other_host = volume.get_remote_hosts()
-    destination_host = volume.get_hosts_without_copy()[0]
-    volume.prepare_migration(destination_host)
-    wait_until(lambda: len(list_member_hosts(volume, "full")) == 4, description="four full copies")
-    # No command reports a pending removal, so its phases are timed.
-    with ExitStack() as disk_stall:
-        with firewall.block_links([("host0", "etcd")]):
-            cluster.run(f"host drain {drained_host}")
-            time.sleep(REPORT_VALIDITY_S / 2)
-            disk_stall.enter_context(freeze_file_system(etcd_mount_point))
-        time.sleep(REPORT_VALIDITY_S)
-        cluster.kill(other_host, destination_host)
-        time.sleep(REPORT_VALIDITY_S)
-    has_single_copy = wait_for_symptom(lambda: "deleting replica" in cluster.read_log(drained_host)
-                                       and volume.get_status()["min_durable_copies"] == 1)
-    with expect_bug("L46", is_deterministic=False):
-        assert not has_single_copy
 
 
 @pytest.mark.cluster(nodes=3)

@@ -114,3 +114,19 @@ def test_command_that_failed_on_a_paused_host_has_no_effect(cluster, verb, optio
     time.sleep(LATE_EFFECT_WAIT_S)
     guest.write()
     assert guest.volume.get_status()["owner"] == "host0"
+
+
+@pytest.mark.parametrize("is_source_killed", [False, True])
+def test_fence_includes_an_unrecorded_destination_after_a_placement_restart(cluster, firewall,
+                                                                            is_source_killed):
+    """W47"""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    with firewall.separate_processes(["host0", "host4"], ["etcd"]):
+        guest.connect(guest.volume.migrate("host4"))
+        guest.write()
+        if is_source_killed:
+            cluster.kill("host0")
+        cluster.restart("placement")
+        assert cluster.run("host fence host4 --force")["detached_volumes"] == ["db"]
+    assert_fenced(guest.handle, guest.uri)

@@ -185,6 +185,18 @@ class Salvage {
   uint64_t salvaged_bytes_ = 0;
 };
 
+absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client, const SalvageArguments& arguments) {
+  // No owner changes a replica with lost writes, so its volume may be served.
+  if (arguments.reads_lost_writes) {
+    proto::VolumeSourcesRequest request;
+    request.set_name(arguments.name);
+    return client.call_idempotent(rpc::kFindVolumeSources, request);
+  }
+  proto::NamedVolumeRequest request;
+  request.set_name(arguments.name);
+  return client.call_idempotent(rpc::kFindSalvageSources, request);
+}
+
 }  // namespace
 
 CommandResult salvage_volume(PlacementClient& client,
@@ -193,17 +205,16 @@ CommandResult salvage_volume(PlacementClient& client,
   if (!arguments.is_dry_run && arguments.target_name.empty() && arguments.output_path.empty()) {
     return absl::InvalidArgumentError("expected --to, --output or --dry-run");
   }
-  proto::NamedVolumeRequest request;
-  request.set_name(arguments.name);
-  REMORA_ASSIGN_OR_RETURN(const auto sources,
-                          client.call_idempotent(rpc::kFindSalvageSources, request));
+  REMORA_ASSIGN_OR_RETURN(const auto sources, find_sources(client, arguments));
 
   REMORA_ASSIGN_OR_RETURN(const auto config,
                           load_client_config(cluster_directory / kClientConfigName));
   REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
   REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, config.tls));
   HostReplicaReader reader(*reactor, *network, sources);
-  REMORA_ASSIGN_OR_RETURN(const auto survey, survey_members(reader, sources.record()));
+  REMORA_ASSIGN_OR_RETURN(const auto survey, arguments.reads_lost_writes
+                                                 ? survey_lost_writes(reader, sources)
+                                                 : survey_sources(reader, sources));
 
   Salvage salvage(reader, survey);
   if (arguments.is_dry_run) {
@@ -215,7 +226,7 @@ CommandResult salvage_volume(PlacementClient& client,
     REMORA_RETURN_IF_ERROR(salvage.copy_to_volume(client, arguments));
   }
   // Without this, `volume delete --force` is refused and names the remedy. The copy is unaffected.
-  if (!arguments.is_dry_run)
+  if (!arguments.is_dry_run && !arguments.reads_lost_writes)
     client.call_idempotent(rpc::kFinishSalvage, sources.record()).IgnoreError();
   return salvage.describe_result(arguments);
 }

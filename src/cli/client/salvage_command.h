@@ -17,6 +17,7 @@ struct SalvageArguments {
   std::string host;  // To which the target volume is attached.
   std::string output_path;
   bool is_dry_run = false;
+  bool reads_lost_writes = false;
 };
 
 CommandResult salvage_volume(PlacementClient& client,

@@ -173,7 +173,12 @@ void HostCommands::describe_hosts(std::vector<std::string> names, bool awaits_re
         },
         [response, done = std::move(done)]() mutable { done(std::move(*response)); });
   };
-  awaits_reports ? context_.monitor.await_reports(std::move(names), std::move(reply)) : reply();
+  if (!awaits_reports) return reply();
+  // A new leader learns of unrecorded destinations from the other hosts' first reports.
+  reconciler_.call_when_planned(
+      [this, names = std::move(names), reply = std::move(reply)]() mutable {
+        context_.monitor.await_reports(std::move(names), std::move(reply));
+      });
 }
 
 proto::HostStatus HostCommands::make_host_status(const HostView& host) const {

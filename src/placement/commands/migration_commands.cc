@@ -30,7 +30,7 @@ ResultCallback<proto::AttachmentInfo> await_direct_outcome(
     ResultCallback<proto::AttachmentInfo> done) {
   return [=, done = std::move(done)](absl::StatusOr<proto::AttachmentInfo> result) mutable {
     if (result.ok()) {
-      context.catalog.add_direct_handover(record, host);
+      context.catalog.add_direct_handover(VolumeId(record.id()), record.epoch(), host);
       return done(std::move(result));
     }
     proto::VolumeRequest request;

@@ -15,6 +15,13 @@ void find_volume_sources(Context context, const std::string& name,
     *sources.mutable_record() = volume.record;
     std::set<std::string> hosts{metadata::get_owner(volume.record).host()};
     for (const proto::Member& member : volume.record.members()) hosts.insert(member.host());
+    for (const std::string& host : context.monitor.list_hosts()) {
+      for (const auto& replica : context.monitor.get_reported_state(host).get_retained_replicas()) {
+        if (replica.volume_id() != volume.record.id()) continue;
+        *sources.add_retained_replicas() = replica;
+        hosts.insert(host);
+      }
+    }
     for (const std::string& host : hosts) {
       if (!context.monitor.is_registered(host)) continue;
       *sources.add_hosts() = context.monitor.get_record(host);

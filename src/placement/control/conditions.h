@@ -19,6 +19,7 @@ inline constexpr ConditionType kVolumeOwnerDown{"volume_owner_down", proto::SEVE
 inline constexpr ConditionType kVolumeStalled{"volume_stalled", proto::SEVERITY_CRITICAL};
 inline constexpr ConditionType kVolumeCopiesCritical{"volume_copies_critical",
                                                      proto::SEVERITY_CRITICAL};
+inline constexpr ConditionType kWritesLost{"writes_lost", proto::SEVERITY_CRITICAL};
 inline constexpr ConditionType kStoreNearlyFull{"store_nearly_full", proto::SEVERITY_CRITICAL};
 inline constexpr ConditionType kVolumeDegraded{"volume_degraded", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kVolumeStateUnknown{"volume_state_unknown", proto::SEVERITY_WARNING};
@@ -36,11 +37,11 @@ inline constexpr ConditionType kDrainStuck{"drain_stuck", proto::SEVERITY_INFO};
 
 // By descending severity.
 inline constexpr std::array kConditionTypes{
-    &kEtcdUnavailable, &kVolumeOwnerDown,   &kVolumeStalled,       &kVolumeCopiesCritical,
-    &kStoreNearlyFull, &kVolumeDegraded,    &kVolumeStateUnknown,  &kVolumeDomainShared,
-    &kHostDown,        &kMaintenanceUnsafe, &kStoreFailed,         &kStoreUnresponsive,
-    &kStoreSpaceLow,   &kPlanningPaused,    &kVolumeInMaintenance, &kHostInMaintenance,
-    &kCopyingPaused,   &kDrainStuck};
+    &kEtcdUnavailable,    &kVolumeOwnerDown, &kVolumeStalled,     &kVolumeCopiesCritical,
+    &kWritesLost,         &kStoreNearlyFull, &kVolumeDegraded,    &kVolumeStateUnknown,
+    &kVolumeDomainShared, &kHostDown,        &kMaintenanceUnsafe, &kStoreFailed,
+    &kStoreUnresponsive,  &kStoreSpaceLow,   &kPlanningPaused,    &kVolumeInMaintenance,
+    &kHostInMaintenance,  &kCopyingPaused,   &kDrainStuck};
 
 // The caller sets the subject.
 proto::Condition make_condition(const ConditionType& type, std::string message);

@@ -97,6 +97,16 @@ void add_host(Context context, const Reconciler& reconciler, const HostView& hos
   for (const auto& store : context.monitor.get_reported_state(host.name).get_stores()) {
     add_store_conditions(host, store, status);
   }
+  for (const auto& replica :
+       context.monitor.get_reported_state(host.name).get_retained_replicas()) {
+    const VersionedVolume* volume = context.catalog.find_volume(VolumeId(replica.volume_id()));
+    if (replica.truncated_epoch() == 0 || volume == nullptr) continue;
+    add_condition(status, kWritesLost,
+                  fmt::format("it has acknowledged writes that volume {0} lacks; copy them with "
+                              "`remora volume salvage {0} --lost-writes`",
+                              volume->record.name()))
+        .set_host(host.name);
+  }
 }
 
 void add_volumes(Context context, const Reconciler& reconciler, const ConditionType& type,

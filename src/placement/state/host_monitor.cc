@@ -303,6 +303,8 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
     spdlog::warn("host {} is down: {}", name, status.ToString());
     host.down_since = loop_.get_time();
   }
+  for (const auto& handover : parsed_report_.stored_handovers())
+    events_.on_stored_handover(handover);
   host.state.apply_report(parsed_report_, events_.on_volume_report);
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;

@@ -28,6 +28,7 @@ class HostMonitor {
     // A property that plans depend on, other than the load, has changed.
     Callback<void(const HostView&)> on_host_change;
     ReportedState::ChangeCallback on_volume_report;
+    Callback<void(const proto::StoredHandover&)> on_stored_handover;
     // The request and the reply of kExchangeLeaderRevision. Without a request, none is sent.
     Callback<std::optional<Revision>()> get_leader_revision;
     Callback<void(Revision)> on_leader_revision;

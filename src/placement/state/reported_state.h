@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/callback.h"
 #include "base/types.h"
@@ -26,6 +27,9 @@ class ReportedState {
   uint64_t get_digest() const { return digest_; }
   const proto::OwnedVolumeReport* find_owned_volume(VolumeId volume) const;
   bool has_owned_volume() const { return !owned_volumes_.empty(); }
+  const std::vector<proto::RetainedReplica>& get_retained_replicas() const {
+    return retained_replicas_;
+  }
   bool is_suspect(VolumeId volume) const { return suspect_volumes_.contains(volume); }
 
  private:
@@ -40,6 +44,7 @@ class ReportedState {
   uint64_t digest_ = 0;
   std::map<VolumeId, OwnedVolume> owned_volumes_;
   std::set<VolumeId> suspect_volumes_;
+  std::vector<proto::RetainedReplica> retained_replicas_;
 };
 
 }  // namespace remora::placement

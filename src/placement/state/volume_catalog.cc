@@ -82,12 +82,14 @@ void VolumeCatalog::merge_volume(const VersionedVolume& volume) {
   records_.merge(metadata::get_volume_key(VolumeId(volume.record.id())), volume);
 }
 
-void VolumeCatalog::add_direct_handover(const proto::VolumeRecord& record,
+void VolumeCatalog::add_direct_handover(VolumeId volume, uint64_t source_epoch,
                                         const std::string& host) {
-  const VersionedVolume* cached = find_volume(VolumeId(record.id()));
-  if (cached == nullptr || cached->record.opened_epoch() > record.epoch()) return;
+  const VersionedVolume* cached = find_volume(volume);
+  if (cached == nullptr || cached->record.opened_epoch() > source_epoch) return;
+  const auto known = direct_destinations_.find(volume);
+  if (known != direct_destinations_.end() && known->second.source_epoch >= source_epoch) return;
   remove_from_indexes(cached->record);
-  direct_destinations_[VolumeId(record.id())] = {host, record.epoch()};
+  direct_destinations_[volume] = {host, source_epoch};
   add_to_indexes(*cached);
 }
 

@@ -46,8 +46,9 @@ class VolumeCatalog {
   // Records a volume that the caller has just written.
   void merge_volume(const VersionedVolume& volume);
 
-  // Notes that `host` has taken the volume from the owner of `record`, and has yet to record that.
-  void add_direct_handover(const proto::VolumeRecord& record, const std::string& host);
+  // Notes that `host` has taken the volume from the owner of `source_epoch`, and has yet to record
+  // that.
+  void add_direct_handover(VolumeId volume, uint64_t source_epoch, const std::string& host);
   // Returns the host of such a handover, or else of the prepared successor, or an empty string.
   const std::string& get_destination(const proto::VolumeRecord& record) const;
   // Returns the hosts that have a member of the volume, or may have an attachment.

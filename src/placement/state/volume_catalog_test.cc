@@ -26,7 +26,7 @@ TEST(VolumeCatalogTest, ForgetsADirectDestinationThatWasForcedOutBeforeItsRecord
     scheduler.run_for(1s);
   };
   record_owner("source", 1);
-  catalog.add_direct_handover(record, "destination");
+  catalog.add_direct_handover(VolumeId(record.id()), record.epoch(), "destination");
   EXPECT_EQ(catalog.get_volumes_on("destination").size(), 1);
   record_owner("claimant", 3);
   EXPECT_TRUE(catalog.get_volumes_on("destination").empty());

@@ -29,6 +29,10 @@ bool has_valid_sequences(const proto::HeartbeatRequest& request) {
   return Sequence(highest) <= kMaxSequence;
 }
 
+absl::Status make_lost_writes_error() {
+  return absl::FailedPreconditionError("the replica has acknowledged writes that the volume lacks");
+}
+
 }  // namespace
 
 Member::Member(MemberContext& context, Replica& replica, bool is_unconfirmed)
@@ -45,7 +49,7 @@ absl::Status Member::admit_sender(Epoch sender_epoch) {
                                           replica_.get_promised_epoch()));
   }
   replica_.raise_promised_epoch(sender_epoch);
-  return absl::OkStatus();
+  return has_lost_writes_ ? make_lost_writes_error() : absl::OkStatus();
 }
 
 void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
@@ -182,6 +186,12 @@ void Member::handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Respo
           absl::UnavailableError("the sender's record is older than an opened epoch"));
     }
     outdated_heartbeat_count_ = 0;
+    has_lost_writes_ =
+        remora::has_lost_writes(load_record(replica_), replica_.get_commit_point(), record);
+    if (has_lost_writes_) {
+      fill_target_.set_order({}, request.role());
+      return responder.fail(make_lost_writes_error());
+    }
     store_record(replica_, request.record());
     direct_successor_ = load_record(replica_).direct_successor();
   }

@@ -31,8 +31,11 @@ class Member {
   const ReplicaInfo& get_info() const { return replica_.get_info(); }
   uint64_t estimate_live_bytes() const { return replica_.estimate_live_bytes(); }
   uint64_t get_filled_bytes() const { return fill_target_.get_totals().byte_count; }
+  const proto::Successor& get_direct_successor() const { return direct_successor_; }
   // True while the replica is unconfirmed or damaged, which only an owner can resolve.
   bool needs_owner() const { return is_unconfirmed_ || !replica_.get_damaged_blocks().empty(); }
+  // True once a heartbeat's record has lacked writes of the replica, which then admits no sender.
+  bool has_lost_writes() const { return has_lost_writes_; }
 
   // Fails with kAborted if `sender_epoch` is fenced. Otherwise fences every lower epoch.
   absl::Status admit_sender(Epoch sender_epoch);
@@ -61,6 +64,7 @@ class Member {
   Replica& replica_;
   // The store may have been rolled back unnoticed, so a takeover does not trust this replica alone.
   bool is_unconfirmed_;
+  bool has_lost_writes_ = false;
   proto::Successor direct_successor_;  // Of the stored record.
   Instant last_heartbeat_time_ = context_.host.loop.get_time();
   Sequence trimmed_through_;

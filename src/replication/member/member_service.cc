@@ -20,14 +20,11 @@ MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rat
     : host_(host),
       store_id_(store.get_watermark().store_id),
       context_{host, store, {host.loop, copy_rates}},
-      orphans_(host, [this](ReplicaId id, Revision revision) {
-        delete_member(id, revision, [](const absl::Status&) {});
-      }) {
+      orphans_(host, store, std::bind_front(&MemberService::delete_member, this)) {
   for (Replica* replica : store.get_replicas()) {
     members_[replica->get_info().id] =
         std::make_unique<Member>(context_, *replica, /*is_unconfirmed=*/true);
-    orphans_.add_candidate({replica->get_info(), load_record(*replica),
-                            replica->get_coverage().get_highest_sequence()});
+    orphans_.add_candidate(*replica);
   }
   add_handlers();
 }
@@ -118,7 +115,7 @@ void MemberService::handle_heartbeat(const proto::HeartbeatRequest& request,
   const ReplicaAddress address = decode_address(request.replica());
   if (address.store_id != store_id_ || members_.contains(address.replica_id)) {
     if (Member* member = admit_request(address, Epoch(request.sender_epoch()), responder)) {
-      orphans_.remove_candidate(address.replica_id);
+      orphans_.handle_heartbeat(address.replica_id);
       member->handle_heartbeat(request, std::move(responder));
     }
     return;
@@ -190,6 +187,14 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
   return absl::OkStatus();
 }
 
+void MemberService::handle_tombstone(ReplicaId id, const proto::Tombstone& tombstone,
+                                     Revision revision, StatusCallback done) {
+  if (!tombstone.has_last_record() || !members_.contains(id))
+    return delete_member(id, revision, std::move(done));
+  orphans_.add_removed_replica(*context_.store.find_replica(id), tombstone.last_record(), revision,
+                               std::move(done));
+}
+
 void MemberService::delete_member(ReplicaId id, Revision revision, StatusCallback done) {
   // A running creation may have read the record before the tombstone was written.
   creations_.erase(id);
@@ -211,7 +216,33 @@ void MemberService::fill_report(proto::HostReport& report) const {
     report.add_replica_bytes(member->estimate_live_bytes());
     report.add_replica_filled_bytes(member->get_filled_bytes());
     if (member->needs_owner()) report.add_suspect_volume_ids(member->get_info().volume_id.value());
+    if (const proto::Successor& successor = member->get_direct_successor();
+        successor.has_attachment()) {
+      proto::StoredHandover& handover = *report.add_stored_handovers();
+      handover.set_volume_id(member->get_info().volume_id.value());
+      handover.set_destination(successor.attachment().host());
+      handover.set_source_epoch(successor.reserved_epoch() - 1);
+    }
+    report_retention(*member, report);
   }
+}
+
+void MemberService::report_retention(const Member& member, proto::HostReport& report) const {
+  using enum OrphanCollector::Retention;
+  const ReplicaInfo& info = member.get_info();
+  const auto retention =
+      member.has_lost_writes() ? kHasLostWrites : orphans_.get_retention(info.id);
+  if (retention == kNone) return;
+  const Replica& replica = *context_.store.find_replica(info.id);
+  proto::RetainedReplica& retained = *report.add_retained_replicas();
+  retained.set_volume_id(info.volume_id.value());
+  retained.mutable_member()->set_replica_id(info.id.value());
+  retained.mutable_member()->set_host(host_.host_name);
+  retained.mutable_member()->set_store_id(store_id_.value());
+  retained.mutable_member()->set_role(replica.is_promoted() ? proto::ROLE_FULL : proto::ROLE_SPARE);
+  retained.mutable_member()->set_is_excluded(true);
+  if (retention == kHasLostWrites)
+    retained.set_truncated_epoch(load_record(replica).record().opened_epoch());
 }
 
 }  // namespace remora

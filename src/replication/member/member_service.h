@@ -24,8 +24,9 @@ class MemberService {
   MemberContext& get_context() { return context_; }
   const MemberContext& get_context() const { return context_; }
   // `revision` is the tombstone's. `done` runs when the replica is durably absent, with kNotFound
-  // if the store did not have it.
-  void delete_member(ReplicaId id, Revision revision, StatusCallback done);
+  // if the store did not have it. A removed member stays until OrphanCollector has its proof.
+  void handle_tombstone(ReplicaId id, const proto::Tombstone& tombstone, Revision revision,
+                        StatusCallback done);
   // Adds the replicas and the volumes that need an owner.
   void fill_report(proto::HostReport& report) const;
 
@@ -40,6 +41,8 @@ class MemberService {
   };
 
   void add_handlers();
+  void delete_member(ReplicaId id, Revision revision, StatusCallback done);
+  void report_retention(const Member& member, proto::HostReport& report) const;
   // These three fail `responder` if they return null.
   Member* find_member(const ReplicaAddress& address, rpc::Responder& responder);
   Member* admit_request(const ReplicaAddress& address, Epoch sender_epoch,

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "replication/protocol/replica_report.h"
+#include "replication/protocol/stored_record.h"
 
 namespace remora {
 namespace {
@@ -15,33 +16,88 @@ constexpr Duration kMaxCheckDelay = 60s;
 constexpr Duration kProbeTimeout = 2s;
 // The first check collects the replicas of a deleted volume.
 constexpr int kUnrecordedWarningCount = 2;
+// The placement service admits no copy beyond this share of a store.
+constexpr uint64_t kMaxRetentionPercent = 80;
 
 }  // namespace
 
-void OrphanCollector::add_candidate(Candidate candidate) {
-  const ReplicaId id = candidate.info.id;
-  candidates_.insert_or_assign(id, std::move(candidate));
-  check_delay_ = kFirstCheckDelay;
-  timer_.start(check_delay_, [this] { check_candidates(); });
+void OrphanCollector::add_candidate(const Replica& replica) {
+  candidates_.insert_or_assign(
+      replica.get_info().id,
+      Candidate{replica.get_info(), load_record(replica), replica.get_commit_point(),
+                replica.get_coverage().get_highest_sequence()});
+  if (std::exchange(check_delay_, kFirstCheckDelay) != kFirstCheckDelay || !timer_.is_running())
+    timer_.start(check_delay_, [this] { check_candidates(); });
+}
+
+void OrphanCollector::add_removed_replica(const Replica& replica,
+                                          const proto::VolumeRecord& last_record, Revision revision,
+                                          StatusCallback done) {
+  const ReplicaId id = replica.get_info().id;
+  add_candidate(replica);
+  Candidate& candidate = candidates_.at(id);
+  candidate.has_lost_writes =
+      has_lost_writes(candidate.stored_record, candidate.commit_point, last_record);
+  candidate.tombstone_revision = revision;
+  candidate.on_deletion = std::move(done);
+  // An owner may remove a partial copy although no three members are complete.
+  candidate.required_sequence = replica.get_coverage().get_complete_through();
+  if (candidate.required_sequence == Sequence() && !candidate.has_lost_writes)
+    return delete_candidate(id, revision);
+  check_candidate(candidate);
+}
+
+void OrphanCollector::handle_heartbeat(ReplicaId id) {
+  const auto entry = candidates_.find(id);
+  if (entry != candidates_.end() && entry->second.tombstone_revision == 0) candidates_.erase(entry);
+}
+
+OrphanCollector::Retention OrphanCollector::get_retention(ReplicaId id) const {
+  const auto entry = candidates_.find(id);
+  if (entry == candidates_.end()) return Retention::kNone;
+  if (entry->second.has_lost_writes) return Retention::kHasLostWrites;
+  return entry->second.tombstone_revision == 0 ? Retention::kNone : Retention::kAwaitsCopies;
 }
 
 void OrphanCollector::check_candidates() {
   if (candidates_.empty()) return;
-  for (const auto& [id, candidate] : candidates_) {
-    metadata::read_volume(host_.key_values, candidate.info.volume_id,
-                          lifetime_.guard([this, id](const auto& volume) {
-                            if (candidates_.contains(id)) handle_record(candidates_.at(id), volume);
-                          }));
-  }
+  for (const auto& [id, candidate] : candidates_) check_candidate(candidate);
   timer_.start(check_delay_, [this] { check_candidates(); });
   check_delay_ = std::min(2 * check_delay_, kMaxCheckDelay);
+}
+
+void OrphanCollector::check_candidate(const Candidate& candidate) {
+  metadata::read_volume(
+      host_.key_values, candidate.info.volume_id,
+      lifetime_.guard([this, id = candidate.info.id,
+                       revision = candidate.tombstone_revision](const auto& volume) {
+        // A record that was read before the tombstone still lists the replica.
+        if (candidates_.contains(id) && candidates_.at(id).tombstone_revision == revision)
+          handle_record(candidates_.at(id), volume);
+      }));
+}
+
+bool OrphanCollector::has_space_for_another_copy(ReplicaId id) const {
+  const StoreUsage usage = store_.get_usage();
+  const uint64_t live_bytes = usage.live_bytes + store_.find_replica(id)->estimate_live_bytes();
+  return usage.has_space_for_copies() &&
+         live_bytes <= usage.capacity_bytes / 100 * kMaxRetentionPercent;
+}
+
+void OrphanCollector::delete_candidate(ReplicaId id, Revision revision) {
+  Candidate candidate = std::move(candidates_.extract(id).mapped());
+  if (candidate.tombstone_revision == 0) spdlog::warn("no volume lists replica {:016x}", id);
+  delete_replica_(id, candidate.tombstone_revision == 0 ? revision : candidate.tombstone_revision,
+                  std::move(candidate.on_deletion));
 }
 
 void OrphanCollector::handle_record(Candidate& candidate,
                                     const absl::StatusOr<metadata::VersionedVolume>& volume) {
   const ReplicaId id = candidate.info.id;
   const proto::VersionedRecord& stored = candidate.stored_record;
+  const bool has_tombstone = candidate.tombstone_revision != 0;
   if (absl::IsNotFound(volume.status())) {
+    if (has_tombstone) return delete_candidate(id, candidate.tombstone_revision);
     if (++candidate.unrecorded_count == kUnrecordedWarningCount) {
       spdlog::warn(
           "volume {}: etcd has no record of it, but no deletion is confirmed, so replica {:016x} "
@@ -54,13 +110,18 @@ void OrphanCollector::handle_record(Candidate& candidate,
         [](const auto& response) { return response.ok() && response->is_deleted(); });
   }
   if (!volume.ok() || volume->record.has_missing_proof()) return;
+  candidate.has_lost_writes |= has_lost_writes(stored, candidate.commit_point, volume->record);
+  if (candidate.has_lost_writes) return;
   if (metadata::find_member(volume->record, id) != nullptr) return remove_candidate(id);
+  // The replica must not occupy the space for the repair that it waits for.
+  if (has_tombstone && !has_space_for_another_copy(id))
+    return delete_candidate(id, volume->revision);
   if (volume->revision < stored.revision() ||
       volume->record.opened_epoch() < stored.record().opened_epoch()) {
     return;
   }
   collect_proofs(id, volume->record, volume->revision, kCopyCount,
-                 [through = candidate.highest_sequence](const auto& response) {
+                 [through = candidate.required_sequence](const auto& response) {
                    if (!response.ok() || response->is_deleted()) return false;
                    const auto report = ReplicaReport::decode(response->report());
                    return report.ok() && report->get_complete_through() >= through;
@@ -82,9 +143,10 @@ void OrphanCollector::collect_proofs(ReplicaId id, const proto::VolumeRecord& re
         ->call(rpc::kProbeReplica, request, kProbeTimeout,
                lifetime_.guard([=, this, host = member.host()](const auto& response) {
                  if (state->proof(response)) state->hosts.insert(host);
-                 if (state->hosts.size() < host_count || candidates_.erase(id) == 0) return;
-                 spdlog::warn("no volume lists replica {:016x}", id);
-                 delete_replica_(id, revision);
+                 if (state->hosts.size() >= host_count && candidates_.contains(id) &&
+                     !candidates_.at(id).has_lost_writes) {
+                   delete_candidate(id, revision);
+                 }
                }));
   }
 }

@@ -53,6 +53,25 @@ proto::VersionedRecord decode_label(const std::string& label) {
   return copy;
 }
 
+bool has_lost_writes(const proto::VersionedRecord& stored, Sequence commit_point,
+                     const proto::VolumeRecord& record) {
+  const uint64_t epoch = stored.record().opened_epoch();
+  // The epoch of a direct successor that the takeover did not find ends with its source's.
+  const proto::EpochEnd* last_end = nullptr;
+  uint64_t next_epoch = record.opened_epoch();
+  for (const proto::EpochEnd& end : record.ends()) {
+    if (end.epoch() <= epoch) {
+      last_end = &end;
+    } else {
+      next_epoch = std::min(next_epoch, end.epoch());
+    }
+  }
+  // A replica that has answered a claim may get that epoch's commit points before its record.
+  const uint64_t claimed_epoch = std::max(stored.record().epoch(), stored.claim().epoch());
+  return claimed_epoch < next_epoch && last_end != nullptr &&
+         Sequence(last_end->sequence()) < commit_point;
+}
+
 proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
                                      const proto::VersionedRecord& copy) {
   const bool is_newer = is_newer_record(copy, stored);
@@ -67,9 +86,13 @@ proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
 }
 
 void store_record(Replica& replica, const proto::VersionedRecord& copy) {
-  if (copy.record().has_missing_proof()) return;
+  const proto::VersionedRecord stored = load_record(replica);
+  if (copy.record().has_missing_proof() ||
+      has_lost_writes(stored, replica.get_commit_point(), copy.record())) {
+    return;
+  }
   replica.grow(get_chunk_count(copy.record().size_bytes()));
-  const std::string label = merge_records(load_record(replica), copy).SerializeAsString();
+  const std::string label = merge_records(stored, copy).SerializeAsString();
   if (!label.empty() && label != replica.get_label()) replica.set_label(label);
 }
 

@@ -15,6 +15,11 @@ Epoch get_last_writable_epoch(const proto::VolumeRecord& record);
 // True if `stored` shows an opened epoch that a takeover from `record` would miss.
 bool is_outdated_record(const proto::VolumeRecord& record, const proto::VersionedRecord& stored);
 
+// True if a replica with `stored` knows of a commit beyond the end that `record` has for its epoch.
+// A takeover has then missed acknowledged writes, and later epochs reuse their sequences.
+bool has_lost_writes(const proto::VersionedRecord& stored, Sequence commit_point,
+                     const proto::VolumeRecord& record);
+
 // Has revision zero if the replica has no copy.
 proto::VersionedRecord decode_label(const std::string& label);
 inline proto::VersionedRecord load_record(const Replica& replica) {
@@ -25,7 +30,8 @@ inline proto::VersionedRecord load_record(const Replica& replica) {
 proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
                                      const proto::VersionedRecord& copy);
 // Merges `copy` into the label, and grows the replica to the record's size. Ignores a record with
-// `missing_proof`, which may be older than the stored one whatever its revision.
+// `missing_proof`, which may be older than the stored one whatever its revision, and one that has
+// lost writes of the replica.
 void store_record(Replica& replica, const proto::VersionedRecord& copy);
 void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
 

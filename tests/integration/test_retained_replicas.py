@@ -1,0 +1,124 @@
+"""Replicas that a host keeps although their volume no longer uses them."""
+
+import time
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from tests.integration.test_device_isolation import freeze_file_system
+from tests.integration.test_devices import run_or_skip
+from tests.integration.test_partial_recovery import list_member_hosts
+from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import BLOCK_BYTES, create_filled_guest, run_tool
+from tests.support.waiting import wait_until
+
+# The members' reports justify a removal for this duration.
+REPORT_VALIDITY_S = 2
+
+
+def is_cluster_healthy(cluster):
+    with suppress(CommandError):
+        return cluster.run("status")["health"] == "ok"
+    return False
+
+
+@pytest.fixture
+def etcd_mount_point(cluster, firewall, tmp_path):
+    """Moves etcd's data directory to a dedicated ext4 file system."""
+    mount_point, image_path = cluster.get_data_directory("etcd"), tmp_path / "etcd.image"
+    cluster.kill("etcd")
+    run_or_skip("mkfs.ext4", "-q", "-d", mount_point, image_path, "400M")
+    run_or_skip("mount", "--options", "loop", image_path, mount_point)
+    try:
+        mount_point.chmod(0o700)
+        cluster.restart("etcd")
+        wait_until(lambda: is_cluster_healthy(cluster), description="health ok")
+        yield mount_point
+    finally:
+        run_tool("umount", "--lazy", mount_point)
+        image_path.unlink()
+
+
+@pytest.mark.cluster(nodes=7, copy_rate="2MiB")
+def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firewall,
+                                                                  etcd_mount_point, tmp_path):
+    guest = create_filled_guest(cluster, 8 * MIB)
+    volume = guest.volume
+    drained_host, other_host = volume.get_remote_hosts()
+    destination_host = volume.get_hosts_without_copy()[0]
+    volume.prepare_migration(destination_host)
+    wait_until(lambda: len(list_member_hosts(volume, "full")) == 4, description="four full copies")
+    # No command reports a pending removal, so its phases are timed.
+    with ExitStack() as disk_stall:
+        with firewall.block_links([("host0", "etcd")]):
+            cluster.run(f"host drain {drained_host}")
+            time.sleep(REPORT_VALIDITY_S / 2)
+            disk_stall.enter_context(freeze_file_system(etcd_mount_point))
+        time.sleep(REPORT_VALIDITY_S)
+        cluster.kill(other_host, destination_host)
+        time.sleep(REPORT_VALIDITY_S)
+    # A later replica on the same host shows that it has handled the removal.
+    cluster.run(f"host undrain {drained_host}")
+    cluster.run(f"volume create other --size 1MiB --host {drained_host}")
+    cluster.run(f"host drain {drained_host}")
+    kill_hosts(cluster, *set(cluster.get_host_names())
+               - {drained_host, other_host, destination_host})
+    run_incomplete_salvage(volume, f"--output {tmp_path}/db.raw")
+    assert (tmp_path / "db.raw").read_bytes() == guest.expected
+    cluster.restart(*set(cluster.get_host_names()) - {drained_host})
+    cluster.wait_until_empty(drained_host)
+
+
+def list_hosts_with_lost_writes(cluster):
+    return [condition["host"] for condition in cluster.run("status")["conditions"]
+            if condition["code"] == "writes_lost"]
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("is_replaced", [
+    pytest.param(True, marks=pytest.mark.cluster(nodes=5, replacement_delay=3)),
+    pytest.param(False, marks=pytest.mark.cluster(nodes=3, replacement_delay=3))])
+def test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost(cluster, firewall, tmp_path,
+                                                                   is_replaced):
+    """N2"""
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    volume.wait_until_converged()
+    absent_host, other_host = volume.get_remote_hosts()
+    rolled_back_hosts = ["host0", other_host]
+    # A spare that knew the commit point would make the volume wait for the write.
+    crashed_hosts = [*rolled_back_hosts, *list_member_hosts(volume, "spare")]
+    # Their watermarks in etcd would expose the rollback.
+    with firewall.separate_processes(rolled_back_hosts, ["etcd"]):
+        for host in rolled_back_hosts:
+            cluster.run(f"dev pause {host}")
+            run_tool("cp", "--archive", cluster.get_data_directory(host), tmp_path / host)
+            cluster.run(f"dev resume {host}")
+        for spare_host in crashed_hosts[2:]:
+            cluster.kill(spare_host)
+        guest.write()
+        guest.write()  # It carries the commit point of the first.
+        cluster.terminate(absent_host)
+        cluster.kill(*rolled_back_hosts)
+    for host in rolled_back_hosts:
+        cluster.run(f"dev wipe {host}")
+        run_tool("mv", "--no-target-directory", tmp_path / host, cluster.get_data_directory(host))
+    cluster.restart(*crashed_hosts)
+    guest.connect(guest.uri)
+    old_block = guest.handle.pread(BLOCK_BYTES, 0)
+    assert old_block != guest.expected[:BLOCK_BYTES]
+    if is_replaced:
+        volume.wait_until_converged(excluded_host=absent_host)
+
+    cluster.restart(absent_host)
+    assert wait_until(lambda: list_hosts_with_lost_writes(cluster)) == [absent_host]
+    kill_hosts(cluster, absent_host)
+    cluster.restart(absent_host)
+    wait_until(lambda: list_hosts_with_lost_writes(cluster))
+    run_incomplete_salvage(volume, f"--lost-writes --output {tmp_path}/db.raw")
+    assert (tmp_path / "db.raw").read_bytes() == guest.expected
+    if is_replaced:
+        volume.run("detach")
+        volume.run("delete")
+        cluster.wait_until_empty(absent_host)
