@@ -93,6 +93,21 @@ TEST_P(FailedHandoverTest, RequestForTheReleaseExpiresWithItsCall) {
   EXPECT_TRUE(write_block(*owner));
 }
 
+// G55
+TEST_P(FailedHandoverTest, ReleaseThatOutlastsARenewalIsRefused) {
+  stop_placement();
+  for (Host* host : {first_peer, second_peer, spare}) host->get_process().crash();
+  ASSERT_TRUE(simulation->run_for(1s));
+  cluster->find_guest(*volume)->schedule_event(GuestEvent::kPaused);
+  send_destination_event(GuestEvent::kStarted);  // The release waits for a quorum.
+  send_destination_event(GuestEvent::kDisconnected);
+  ASSERT_TRUE(simulation->run_for(5s));
+  for (Host* host : {first_peer, second_peer, spare}) host->start_daemon();
+  end_faults();
+  EXPECT_EQ(&get_owner(), owner);
+  EXPECT_TRUE(write_block(*owner));
+}
+
 // W5
 TEST_P(FailedHandoverTest, FailedAbortLeavesTheVolumeWithTheDestination) {
   ASSERT_NO_FATAL_FAILURE(fail_abort_after_switchover());

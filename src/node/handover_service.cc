@@ -37,19 +37,7 @@ void prepare_handover(const HostContext& host, Owner& owner,
       });
 }
 
-void release_volume(const HostContext& host, AttachmentTable& attachments, Owner& owner,
-                    const proto::ReleaseRequest& request, rpc::Responder responder) {
-  // A guest's request has no deadline, and may arrive after its migration has failed. A destination
-  // whose guest still waits takes over instead.
-  const bool is_for_guest = !request.has_deadline() && !request.has_direct() &&
-                            !owner.get_record().successor().is_abort();
-  if (is_for_guest &&
-      attachments.find_attachment(AttachmentId(request.source_id()))->has_resumed_guest())
-    return responder.fail(absl::FailedPreconditionError("the guest has resumed on the source"));
-  const proto::HostTime now = get_host_time(host);
-  if (request.expiry_time().boot_count() == now.boot_count() &&
-      request.expiry_time().clock_ns() <= now.clock_ns())
-    return responder.fail(absl::DeadlineExceededError("the request for the release has expired"));
+void release_volume(Owner& owner, const proto::ReleaseRequest& request, rpc::Responder responder) {
   owner.get_closer().release_to_successor(
       request,
       [responder = std::move(responder)](absl::StatusOr<proto::ReleaseResponse> response) mutable {
@@ -90,8 +78,7 @@ void add_handover_handlers(const HostContext& host, AttachmentTable& attachments
                          }
                        });
   };
-  add_handler(rpc::kRelease,
-              std::bind_front(release_volume, std::cref(host), std::ref(attachments)));
+  add_handler(rpc::kRelease, release_volume);
   add_handler(rpc::kForwardRead, forward_read);
   server.add_handler(rpc::kCheckServing, [&](const auto& request, rpc::Responder responder) {
     if (find_source(attachments, request.attachment_id(), 0, responder) != nullptr)

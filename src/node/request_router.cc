@@ -70,9 +70,10 @@ void RequestRouter::add_volume_handlers(rpc::Server& server) {
     (add_forwarder(server, methods, forward), ...);
   };
   add_methods(rpc::kHostAttach, rpc::kHostDetach, rpc::kHostPrepareMigration, rpc::kHostSwitchOver,
-              rpc::kHostCancelMigration, rpc::kAwaitSwitchover, rpc::kHostUpdateVolume,
-              rpc::kChangeMembers, rpc::kCountConnections, rpc::kPrepareHandover, rpc::kRelease,
-              rpc::kForwardRead, rpc::kCheckServing, rpc::kReadTap, rpc::kInspectDomain);
+              rpc::kHostCancelMigration, rpc::kHostFenceSource, rpc::kAwaitSwitchover,
+              rpc::kHostUpdateVolume, rpc::kChangeMembers, rpc::kCountConnections,
+              rpc::kPrepareHandover, rpc::kRelease, rpc::kForwardRead, rpc::kCheckServing,
+              rpc::kReadTap, rpc::kInspectDomain);
 }
 
 Network::AcceptCallback RequestRouter::find_destination(const rpc::Route& route) {

@@ -52,6 +52,14 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
   };
 }
 
+StatusCallback fence_source_before(Attachment& attachment, StatusCallback done) {
+  return [&attachment, done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok() || !attachment.get_owner()->get_record().has_predecessor())
+      return done(status);
+    attachment.get_owner()->get_closer().fence_source(std::move(done));
+  };
+}
+
 }  // namespace
 
 VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, rpc::Server& server)
@@ -65,6 +73,7 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
   add_handler(rpc::kHostDetach, &VolumeCommands::detach_volume);
   add_handler(rpc::kHostPrepareMigration, &VolumeCommands::prepare_migration);
   add_handler(rpc::kHostCancelMigration, &VolumeCommands::cancel_migration);
+  add_handler(rpc::kHostFenceSource, &VolumeCommands::fence_source);
   add_handler(rpc::kAwaitSwitchover, &VolumeCommands::await_switchover);
   add_handler(rpc::kHostUpdateVolume, &VolumeCommands::update_volume);
   server.add_handler(rpc::kHostSwitchOver, [this](const auto& request, rpc::Responder responder) {
@@ -138,6 +147,7 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
   }
   StatusCallback done = make_attachment_reply(*attachment, std::move(responder));
   if (request.has_vm()) done = record_vm_before(*attachment, request.vm(), std::move(done));
+  if (request.is_forced()) done = fence_source_before(*attachment, std::move(done));
   attachment->await_serving(std::move(done));
 }
 
@@ -259,6 +269,17 @@ void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
         if (host_.loop.get_time() >= deadline) return done(make_expired_error());
         attachment->get_owner()->get_closer().cancel_handover(successor_id, std::move(done));
       });
+}
+
+void VolumeCommands::fence_source(const proto::HostCancelRequest& request,
+                                  const metadata::VersionedVolume& volume,
+                                  rpc::Responder responder) {
+  Attachment* attachment = find_live_attachment(volume.record.attachment());
+  if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
+  const absl::Status status = check_command_is_current(host_, request, volume.record);
+  if (!status.ok()) return responder.fail(status);
+  attachment->await_serving(
+      fence_source_before(*attachment, rpc::make_status_reply(std::move(responder))));
 }
 
 void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,

@@ -26,6 +26,8 @@ class VolumeCommands {
                          const metadata::VersionedVolume& volume, rpc::Responder responder);
   void handle_switchover(const proto::HostMigrationRequest& request,
                          const metadata::VersionedVolume& volume, rpc::Responder responder);
+  void fence_source(const proto::HostCancelRequest& request,
+                    const metadata::VersionedVolume& volume, rpc::Responder responder);
   void cancel_migration(const proto::HostCancelRequest& request,
                         const metadata::VersionedVolume& volume, rpc::Responder responder);
   void await_switchover(const proto::VolumeRequest& request,

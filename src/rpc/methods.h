@@ -132,6 +132,7 @@ inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHos
 inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostSwitchOver{{37, "commit migration", kAdministrators}};
 // To the owner: revokes the preparation. Fails with kAborted if the owner has already released.
 inline constexpr Method<proto::HostCancelRequest, proto::Empty> kHostCancelMigration{{38, "cancel migration", kAdministrators}};
+inline constexpr Method<proto::HostCancelRequest, proto::Empty> kHostFenceSource{{41, "fence source", kAdministrators}};
 // To the successor: returns once the record shows any switchover that has begun.
 inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39, "await switchover", kAdministrators}};
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};

@@ -67,6 +67,29 @@ def test_spare_repairs_its_damaged_block(cluster):
 
 
 @pytest.mark.cluster(nodes=4)
+@pytest.mark.cluster(nodes=4)
+def test_read_waits_for_the_repair_from_a_spare_that_has_returned(cluster):
+    """W67"""
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    volume.wait_until_converged()
+    lagging_host, other_host = volume.get_remote_hosts()
+    spare_host, = volume.get_hosts_without_copy()
+    cluster.kill(lagging_host)
+    guest.write()
+    guest.write(BLOCK_BYTES)  # It carries the commit point of the first.
+    cluster.kill(spare_host)
+    for host in "host0", other_host:
+        corrupt_block(guest, host, 0)
+    cluster.restart(lagging_host)
+    wait_until(lambda: volume.get_member(lagging_host)["damaged_chunk_count"])
+    buffer = bytearray(BLOCK_BYTES)
+    cookie = guest.handle.aio_pread(buffer, 0)
+    cluster.restart(spare_host)
+    wait_until(lambda: is_command_complete(guest.handle, cookie), description="the read")
+    assert buffer == guest.expected[:BLOCK_BYTES]
+
+
 def test_read_waits_for_a_spare_that_may_have_the_block(cluster):
     """G26"""
     guest = create_filled_guest(cluster, MIB)

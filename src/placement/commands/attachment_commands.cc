@@ -1,6 +1,7 @@
 #include "placement/commands/attachment_commands.h"
 
 #include "placement/commands/attachment_listing.h"
+#include "placement/commands/source_fence.h"
 #include "placement/planning/planner.h"
 #include "placement/state/continuation.h"
 
@@ -87,7 +88,21 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
       return fence_destination(volume.record, deadline, std::move(done));
     detach_with_retries(volume.record, *action, deadline, std::move(done));
   };
-  read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), detach));
+  auto read_and_detach = [this, name = request.name(), limits, detach](const proto::Empty&,
+                                                                       DetachCallback done) {
+    read_permitted_volume(context_, name, limits, on_success(std::move(done), detach));
+  };
+  auto fence_and_detach = [=, this](const VersionedVolume& volume, DetachCallback done) {
+    const proto::VolumeRecord& record = volume.record;
+    if (!request.is_forced() || request.host().empty() || !has_guest(record) ||
+        request.host() == record.attachment().host() ||
+        request.host() != record.predecessor().attachment().host()) {
+      return detach(volume, std::move(done));
+    }
+    fence_source(context_, record, limits.deadline, on_success(std::move(done), read_and_detach));
+  };
+  read_permitted_volume(context_, request.name(), limits,
+                        on_success(std::move(done), fence_and_detach));
 }
 
 // Only the source knows whether its prepared destination has switched over.

@@ -213,6 +213,10 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
       status.add_drain_wait_reasons(fmt::format("volume {}: {}", record->name(), reason));
     }
   }
+  for (const auto& [volume, record] : context_.catalog.get_volumes_migrated_from(host.name)) {
+    if (!may_be_used_on(*record, context_.catalog.get_destination(*record), host.name))
+      status.add_unsettled_volumes(record->name());
+  }
   std::ranges::sort(*status.mutable_attached_volumes());
   return status;
 }

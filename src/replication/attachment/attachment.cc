@@ -82,7 +82,8 @@ void Attachment::handle_guest_event(GuestEvent event) {
   resume_time_.reset();
   if (event == GuestEvent::kStarted) ++started_guest_count_;
   if (event == GuestEvent::kDisconnected) {
-    --started_guest_count_;
+    if (--started_guest_count_ == 0 && std::exchange(facts_.is_return_requested, false))
+      request_record_();
     disconnection_timer_.start(Duration::zero(), [this] { handle_disconnection(); });
   } else if (event == GuestEvent::kPaused) {
     was_paused_as_owner_ = get_serving_owner({}).ok();
@@ -317,7 +318,7 @@ void Attachment::handle_preparation(
     return request_record_();
   }
   set_state(State::kPrepared);
-  source_preparation_time_ = response->time();
+  preparation_ = *response;
   preparation_time_ = host_.loop.get_time();
   known_revision_ = std::max(known_revision_, response->record_revision());
   request_record_();  // Changes of the record were ignored while preparing.
@@ -388,10 +389,11 @@ void Attachment::call_release(proto::ReleaseRequest request,
     *request.mutable_deadline() = *source_deadline_;
   if (is_handover_requested_by_guest_ && !successor_.is_abort() && !request.has_direct()) {
     const Duration delay = host_.loop.get_time() + kReleaseTimeout - preparation_time_;
-    proto::HostTime& expiry = *request.mutable_expiry_time() = source_preparation_time_;
+    proto::HostTime& expiry = *request.mutable_expiry_time() = preparation_.time();
     expiry.set_clock_ns(expiry.clock_ns() + (delay + delay / 1000 * kClockDriftPerMille).count());
   }
   request.set_volume_id(volume_id_.value());
+  request.set_preparation_revision(preparation_.record_revision());
   request.set_source_id(successor_.source().id());
   request.set_successor_id(identity_.id());
   request.set_boot_count(host_.boot_count);
@@ -412,7 +414,10 @@ void Attachment::handle_release(const absl::StatusOr<proto::ReleaseResponse>& re
         host_.loop.get_time() >= release_start_time_ + kReleaseRetryPeriod) {
       return handle_source_failure(response.status());
     }
-    return retry_timer_.start(kReleaseRetryDelay, [this] { call_release({}, nullptr); });
+    return retry_timer_.start(kReleaseRetryDelay, [this, status = response.status()] {
+      successor_.is_abort() || is_handover_requested() ? call_release({}, nullptr)
+                                                       : handle_source_failure(status);
+    });
   }
   set_state(State::kOwning);
   // If this epoch is fenced, it is never opened again. A direct successor must have served first.

@@ -70,8 +70,6 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool is_direct_successor_of(const proto::VolumeRecord& record) const;
   // The host of a direct handover from this attachment, until the record shows the outcome.
   const std::string& get_unrecorded_destination() const { return unrecorded_destination_; }
-  // True from a guest's resume on the serving owner until its next pause.
-  bool has_resumed_guest() const { return resume_time_.has_value(); }
   bool is_ended() const { return facts_.state == State::kEnded; }
   // True if the attachment has ended and no peer or record can refer to it any more.
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
@@ -86,6 +84,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   using State = AttachmentState;
 
   bool has_started_guest() const override { return started_guest_count_ > 0; }
+  bool has_resumed_guest() const override { return resume_time_.has_value(); }
   void handle_serving_change() override;
   void handle_write_progress() override;
   void handle_epoch_end(const absl::Status& status, const proto::Successor& successor) override;
@@ -131,9 +130,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // Of the last command that requested the handover, on this host's clock and on the source's.
   Instant command_deadline_ = Instant::min();
   std::optional<proto::HostTime> source_deadline_;
-  // The source's clock in its last reply to a preparation, and this host's when that arrived.
-  proto::HostTime source_preparation_time_;
-  Instant preparation_time_;
+  proto::PrepareHandoverResponse preparation_;
+  Instant preparation_time_;  // When that reply arrived.
   bool has_served_ = false;
   bool has_source_failed_ = false;  // In the last attempt at a requested handover.
   bool is_renewing_ = false;        // Only in kPreparing.

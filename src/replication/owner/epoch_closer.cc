@@ -117,6 +117,7 @@ void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
               [status, done = std::move(done)](const absl::Status&) mutable { done(status); });
         }
         adopt_preparation();
+        last_request_revision_ = preparation_revision_;
         if (deadline != Instant::max() && writer_.get_volume().record.successor().is_abort()) {
           abort_timer_.start(deadline - loop_.get_time(),
                              [this] { withdraw_refused_abort([](const absl::Status&) {}); });
@@ -145,6 +146,38 @@ void EpochCloser::cancel_handover(AttachmentId successor_id, StatusCallback done
       std::move(done));
 }
 
+void EpochCloser::fence_source(StatusCallback done) {
+  writer_.submit_change(
+      [this](proto::VolumeRecord& record) {
+        if (release_) return make_released_error();
+        if (stream_.get_commit_point() > Sequence(record.predecessor().release_sequence()))
+          return absl::OkStatus();
+        record.clear_predecessor();
+        if (record.successor().is_abort()) {
+          successor_.reset();
+          record.clear_successor();
+        }
+        return absl::OkStatus();
+      },
+      std::move(done));
+}
+
+absl::Status EpochCloser::check_release_is_awaited(const proto::ReleaseRequest& request) const {
+  // After a renewal, the destination would never learn of this release.
+  const bool is_superseded = request.preparation_revision() != 0 &&
+                             request.preparation_revision() < last_request_revision_;
+  const proto::HostTime now = get_host_time(host_);
+  const bool has_timed_out = request.has_expiry_time() &&
+                             request.expiry_time().boot_count() == now.boot_count() &&
+                             request.expiry_time().clock_ns() <= now.clock_ns();
+  if (is_superseded || has_timed_out || loop_.get_time() >= get_deadline(host_, request))
+    return make_expired_error();
+  // A destination whose guest still waits takes over instead.
+  if (!request.has_deadline() && !successor_->is_abort() && listener_.has_resumed_guest())
+    return absl::FailedPreconditionError("the guest has resumed on the source");
+  return absl::OkStatus();
+}
+
 void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
                                        ResultCallback<proto::ReleaseResponse> done) {
   if (release_) return done(absl::UnavailableError(make_released_error().message()));
@@ -154,7 +187,7 @@ void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
       successor_->boot_count() != request.boot_count()) {
     return done(absl::FailedPreconditionError("the migration is no longer prepared"));
   }
-  if (loop_.get_time() >= get_deadline(host_, request)) return done(make_expired_error());
+  if (absl::Status status = check_release_is_awaited(request); !status.ok()) return done(status);
   if (absl::Status status = check_recorded_abort(writer_.get_volume().record); !status.ok()) {
     return withdraw_refused_abort(
         [status, done = std::move(done)](const absl::Status&) mutable { done(status); });

@@ -13,6 +13,7 @@ class EpochCloser {
    public:
     virtual ~Listener() = default;
     virtual bool has_started_guest() const = 0;
+    virtual bool has_resumed_guest() const = 0;
     // All I/O must stop now: the release record is appended when this call returns.
     virtual void handle_release_start() = 0;
     // The owner has nothing left to do. `successor` is empty after a detach.
@@ -37,6 +38,8 @@ class EpochCloser {
   void adopt_preparation();
   // Fails with kAborted once a release has begun, or if another successor is recorded.
   void cancel_handover(AttachmentId successor_id, StatusCallback done);
+  // Makes it impossible to abort the migration that brought the volume here.
+  void fence_source(StatusCallback done);
   // The owner keeps serving until three hosts have stored the preparation, if there is one.
   void release_to_successor(const proto::ReleaseRequest& request,
                             ResultCallback<proto::ReleaseResponse> done);
@@ -62,6 +65,7 @@ class EpochCloser {
   absl::Status check_abort(const proto::Successor& successor,
                            const proto::VolumeRecord& record) const;
   absl::Status check_recorded_abort(const proto::VolumeRecord& record) const;
+  absl::Status check_release_is_awaited(const proto::ReleaseRequest& request) const;
   absl::Status check_release_can_commit() const;
   void withdraw_refused_abort(StatusCallback done);
   void release_directly(const proto::ReleaseRequest& request,
@@ -81,6 +85,8 @@ class EpochCloser {
   // Set only while the record certainly names it: cleared before a swap that replaces it is sent.
   std::optional<proto::Successor> successor_;
   Revision preparation_revision_ = 0;
+  Revision last_request_revision_ =
+      0;  // That of the last preparation that a destination requested.
   std::optional<WaitingRelease> waiting_release_;  // A later request replaces it.
   std::optional<WaitingDetach> waiting_detach_;    // Likewise.
   std::optional<Release> release_;

@@ -138,6 +138,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
                               ReplicaReport report) {
   MemberLink::Session& session = link.session;
   const bool is_first_report = !session.report;
+  if (is_first_report) session.first_report_time = loop_.get_time();
   if (!session.has_applied_ends || session.report->boot_count != report.boot_count) {
     session.confirm_through = stream_.get_last_sequence();
   }

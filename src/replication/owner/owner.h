@@ -23,6 +23,8 @@ class Owner final : public BlockReader,
     virtual ~Listener() = default;
     // Whether a guest that has run on this attachment is still connected.
     virtual bool has_started_guest() const = 0;
+    // True from a guest's resume on the serving owner until its next pause.
+    virtual bool has_resumed_guest() const = 0;
     // is_serving() has changed.
     virtual void handle_serving_change() = 0;
     // The commit point advanced, or can_append() may have become true.
@@ -92,6 +94,7 @@ class Owner final : public BlockReader,
   void handle_report() override;
   void handle_link_failure(MemberLink& link, const absl::Status& status) override;
   bool has_started_guest() const override { return listener_.has_started_guest(); }
+  bool has_resumed_guest() const override { return listener_.has_resumed_guest(); }
   void handle_release_start() override;
   void handle_release_end(const proto::Successor& successor) override;
 

@@ -10,6 +10,8 @@ namespace {
 // Local reads of holes complete without I/O, so a limit in flight does not bound an iteration.
 constexpr uint64_t kMaxIterationReadBytes = 256 * kKiB;
 constexpr Duration kReadRetryDelay = 20ms;
+// Covers three attempts of a fill at a damaged block.
+constexpr Duration kSpareRepairTimeout = 10s;
 
 uint64_t get_cost_bytes(const ReadQuery& query) {
   return (query.kind == ReadKind::kData ? query.block_count : 1) * kBlockBytes;
@@ -177,14 +179,17 @@ bool ReadRouter::is_damaged_everywhere(const Read& read) const {
   const MemberMask lost = links_.select(
       [](const MemberLink& link) { return link.is_reported_lost && !link.is_streaming(); });
   const MemberMask full = links_.select([](const MemberLink& link) { return link.is_full(); });
-  // A lost member's replacement may have copied the block before it became unreachable.
-  const MemberMask candidates = links_.select([&](const MemberLink& link) {
-    return is_readable(link) || ((full & lost) != 0 && !link.is_spare());
-  });
+  // An incoming member that is unreachable may have the only intact copy.
+  const MemberMask candidates =
+      links_.select([](const MemberLink& link) { return !link.is_spare(); });
   // A spare answers no read, but a fill can copy the block from it.
-  const MemberMask absent_spares =
-      links_.select([](const MemberLink& link) { return link.is_spare() && !link.is_streaming(); });
-  return (absent_spares & ~lost) == 0 && (full & ~lost & ~read.damaged) == 0 &&
+  const MemberMask awaited_spares = links_.select([this](const MemberLink& link) {
+    const MemberLink::Session& session = link.session;
+    return link.is_spare() && (!session.report || (!session.report->is_empty() &&
+                                                   loop_.get_time() < session.first_report_time +
+                                                                          kSpareRepairTimeout));
+  });
+  return (awaited_spares & ~lost) == 0 && (full & ~lost & ~read.damaged) == 0 &&
          (candidates & ~lost & ~read.failed) == 0;
 }
 

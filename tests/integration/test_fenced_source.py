@@ -1,0 +1,38 @@
+"""A fence includes the right of a migration's source to take its volume back (L53)."""
+
+import pytest
+
+from tests.integration.test_salvage import kill_hosts
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import create_filled_guest
+
+
+@pytest.fixture
+def migrated_guest(cluster):
+    """Has moved from host0 to host4, and has not written there."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.connect(guest.volume.migrate("host4"))
+    guest.volume.wait_until_converged()
+    return guest
+
+
+@pytest.mark.parametrize("command",
+                         ["host fence host0 --force", "volume attach db --host host4 --force"])
+def test_fenced_source_cannot_take_its_volume_back(cluster, migrated_guest, command):
+    cluster.run(command)
+    with pytest.raises(CommandError, match="has no migration to abort"):
+        migrated_guest.volume.run("abort-migration")
+    migrated_guest.write()
+
+
+def test_fence_of_the_source_fails_while_an_unwritten_destination_is_down(cluster, migrated_guest):
+    kill_hosts(cluster, "host0", "host4")
+    with pytest.raises(CommandError, match="may still take the volume back from host 'host4'"):
+        cluster.run("host fence host0")
+
+
+def test_fence_of_the_source_needs_no_destination_that_has_written(cluster, migrated_guest):
+    for _ in range(3):
+        migrated_guest.write()
+    kill_hosts(cluster, "host0", "host4")
+    assert cluster.run("host fence host0")["detached_volumes"] == []
