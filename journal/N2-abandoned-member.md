@@ -13,7 +13,8 @@ volume is deleted. The tombstone carries the ends, which the record drops after 
 **Limit.** The takeover still proceeds after the delay, which G14 needs. A replica that holds the lost writes only in its
 tail cannot tell them from unacknowledged ones. Commit points reach it with the next write, or within 250 ms.
 
-**Wrong guess.** The stored record's epoch does not bound the commit point: a member that answers a seal can receive the
-new epoch's commit points before its record. A scenario showed that, and the rule now exempts a member that knows the claim.
+**Wrong guesses.** The commit point need not belong to the stored record's epoch: a member that answers a seal can receive
+the new epoch's commit points before its record. Exempting members that know the claim then failed in the simulator, where one
+was rolled back between two requests. The label now names the last epoch that sent a commit point.
 
 **Test.** `test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost`.

@@ -52,9 +52,14 @@ absl::Status Member::admit_sender(Epoch sender_epoch) {
   return has_lost_writes_ ? make_lost_writes_error() : absl::OkStatus();
 }
 
+void Member::note_commit_epoch(Epoch epoch) {
+  if (std::exchange(commit_epoch_, epoch) != epoch) store_commit_epoch(replica_, epoch);
+}
+
 void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
                            rpc::Responder responder) {
   // The commit point becomes durable with the records, which bounds the tail that a takeover reads.
+  note_commit_epoch(header.sender_epoch);
   replica_.commit(header.sender_epoch, header.commit_point);
   const auto slot = pending_appends_.insert(std::move(responder));
   for (bool is_last = false; !is_last;) {
@@ -111,6 +116,7 @@ void Member::handle_read(const RequestHeader& header, Bytes encoded_query,
                          rpc::Responder responder) {
   const auto query = ReadQuery::decode(encoded_query, get_info().chunk_count);
   if (!query.ok()) return responder.fail(query.status());
+  note_commit_epoch(header.sender_epoch);
   replica_.commit(header.sender_epoch, header.commit_point);
   if (query->kind == ReadKind::kData) {
     read_data(*query, header.commit_point, std::move(responder));
@@ -196,6 +202,7 @@ void Member::handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Respo
     direct_successor_ = load_record(replica_).direct_successor();
   }
   last_heartbeat_time_ = context_.host.loop.get_time();
+  if (request.commit_point() != 0) note_commit_epoch(Epoch(request.sender_epoch()));
   close_epochs(request);
   replica_.commit(Epoch(request.sender_epoch()), Sequence(request.commit_point()));
   // Once promoted, the replica's reports count toward removals, so a delayed trim must not apply.

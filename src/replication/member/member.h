@@ -51,6 +51,7 @@ class Member {
   void finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error, Instant now);
   // Returns whether another replica of the store is active too.
   bool record_activity(Instant now);
+  void note_commit_epoch(Epoch epoch);
   bool lacks_space() const;
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
@@ -67,6 +68,7 @@ class Member {
   bool has_lost_writes_ = false;
   proto::Successor direct_successor_;  // Of the stored record.
   Instant last_heartbeat_time_ = context_.host.loop.get_time();
+  Epoch commit_epoch_;  // Of the last commit point in this boot.
   Sequence trimmed_through_;
   int outdated_heartbeat_count_ = 0;  // Consecutive ones.
   SlotPool<rpc::Responder> pending_appends_;

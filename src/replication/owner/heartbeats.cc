@@ -142,6 +142,9 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   if (!session.has_applied_ends || session.report->boot_count != report.boot_count) {
     session.confirm_through = stream_.get_last_sequence();
   }
+  // The member may have restarted between two requests, with a store that was rolled back.
+  if (session.report && session.report->boot_count != report.boot_count)
+    session.stored_revision = 0;
   session.has_applied_ends = request.opened_epoch() == request.sender_epoch();
   // Only a request with a fill order shows that the member has durably stopped accepting trims.
   session.is_complete =

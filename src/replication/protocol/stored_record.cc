@@ -55,20 +55,13 @@ proto::VersionedRecord decode_label(const std::string& label) {
 
 bool has_lost_writes(const proto::VersionedRecord& stored, Sequence commit_point,
                      const proto::VolumeRecord& record) {
-  const uint64_t epoch = stored.record().opened_epoch();
+  const uint64_t epoch = std::max(stored.record().opened_epoch(), stored.commit_epoch());
   // The epoch of a direct successor that the takeover did not find ends with its source's.
   const proto::EpochEnd* last_end = nullptr;
-  uint64_t next_epoch = record.opened_epoch();
   for (const proto::EpochEnd& end : record.ends()) {
-    if (end.epoch() <= epoch) {
-      last_end = &end;
-    } else {
-      next_epoch = std::min(next_epoch, end.epoch());
-    }
+    if (end.epoch() <= epoch) last_end = &end;
   }
-  // A replica that has answered a claim may get that epoch's commit points before its record.
-  const uint64_t claimed_epoch = std::max(stored.record().epoch(), stored.claim().epoch());
-  return claimed_epoch < next_epoch && last_end != nullptr &&
+  return epoch < record.opened_epoch() && last_end != nullptr &&
          Sequence(last_end->sequence()) < commit_point;
 }
 
@@ -82,6 +75,7 @@ proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
   }
   keep_latest_claim(older.record(), merged);
   keep_latest_claim(older.claim(), merged);
+  merged.set_commit_epoch(stored.commit_epoch());
   return merged;
 }
 
@@ -101,6 +95,15 @@ void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t r
   *copy.mutable_record() = record;
   copy.set_revision(revision);
   store_record(replica, copy);
+}
+
+void store_commit_epoch(Replica& replica, Epoch epoch) {
+  proto::VersionedRecord stored = load_record(replica);
+  if (!stored.has_record() ||
+      epoch.value() <= std::max(stored.record().opened_epoch(), stored.commit_epoch()))
+    return;
+  stored.set_commit_epoch(epoch.value());
+  replica.set_label(stored.SerializeAsString());
 }
 
 }  // namespace remora

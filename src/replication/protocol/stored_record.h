@@ -34,5 +34,7 @@ proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
 // lost writes of the replica.
 void store_record(Replica& replica, const proto::VersionedRecord& copy);
 void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
+// Call before applying a commit point of `epoch`, so that has_lost_writes() can attribute it.
+void store_commit_epoch(Replica& replica, Epoch epoch);
 
 }  // namespace remora
