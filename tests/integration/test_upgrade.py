@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from bench.commands import Guest, run_interactive_loads
+from tests.integration.test_patch_cycles import MIGRATE_SCRIPT, run_cycle
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
 from tests.support.guest import create_filled_guest
 from tests.support.volume import Volume
@@ -146,3 +147,16 @@ def test_guests_stay_connected_and_no_request_fails(cluster, tmp_path, switch_da
     guest.connect(guest.volume.migrate(guest.volume.get_hosts_without_copy()[0]))
     guest.check_content()
     guest.volume.wait_until_converged()
+
+
+@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
+@pytest.mark.parametrize("option", ["", "--drain"])
+def test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader(cluster, option):
+    """G51"""
+    volume = create_filled_guest(cluster, MIB).volume
+    install_current_program(cluster)
+    run_cycle(cluster, f"host0 {option} --timeout {TIMEOUT_S}",
+              MIGRATE_SCRIPT + "remora dev restart placement host0")
+    host = cluster.get_host("host0")
+    assert (host["maintenance"], host["is_draining"]) == (None, False)
+    assert (volume.get_status()["owner"] == "host0") == (option == "")

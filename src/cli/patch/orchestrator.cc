@@ -89,6 +89,7 @@ void Orchestrator::load_hosts(StatusCallback done) {
   client_.call_idempotent(rpc::kListHosts, {},
                           [this, done = std::move(done)](const auto& response) mutable {
                             if (!response.ok()) return done(response.status());
+                            leader_records_cycle_ids_ = response->records_cycle_ids();
                             host_statuses_.clear();
                             for (const proto::HostStatus& host : response->hosts())
                               host_statuses_[host.name()] = host;
@@ -126,7 +127,9 @@ absl::Status Orchestrator::add_moves(const proto::MaintenancePlan::Batch& batch)
   for (const proto::MaintenancePlan::Move& move : batch.moves()) {
     if (move.destination().empty()) {
       return absl::FailedPreconditionError(
-          fmt::format("no host can take volume {} from {}", move.volume(), move.source()));
+          fmt::format("no host can take volume {} from {}: each other host is out of service, "
+                      "is in this batch, lacks space, or would exceed --max-volumes-per-host",
+                      move.volume(), move.source()));
     }
     moves_[move.source()][move.volume()] = move.destination();
   }
@@ -142,6 +145,7 @@ absl::Status Orchestrator::start_batch(const proto::MaintenancePlan::Batch& batc
   for (const std::string& host : batch_hosts_) {
     state_.pending_hosts.erase(host);
     state_.started_hosts.insert(host);
+    if (!leader_records_cycle_ids_) state_.hosts_without_cycle_id.insert(host);
     if (state_.drains_hosts && !host_statuses_[host].is_draining()) {
       state_.drained_hosts.insert(host);
     }
@@ -282,7 +286,7 @@ void Orchestrator::await_grant(const std::string& host, StatusCallback done) {
   for (const std::string& address : client_.get_endpoints()) {
     request.add_placement_endpoints(address);
   }
-  request.set_cycle_id(state_.cycle_id);
+  request.set_cycle_id(state_.get_holder_id(host));
   request.set_allows_control_plane_outage(options_.allows_control_plane_outage);
   poll_leader(rpc::kStartMaintenance, request, make_readiness_describer("must not go down yet"),
               start_evacuation_wait(host, std::move(done)));
@@ -302,7 +306,7 @@ void Orchestrator::reboot_host(const std::string& host, StatusCallback done) {
 void Orchestrator::end_maintenance(const std::string& host, StatusCallback done) {
   proto::NamedHostRequest request;
   request.set_host(host);
-  request.set_cycle_id(state_.cycle_id);
+  request.set_cycle_id(state_.get_holder_id(host));
   if (std::ranges::any_of(state_.return_hosts,
                           [&](const auto& move) { return move.second == host; })) {
     request.set_reservation_seconds(kReservationDuration / 1s);
@@ -354,7 +358,7 @@ void Orchestrator::set_draining(const std::string& host, bool is_draining, Statu
   proto::SetHostDrainingRequest request;
   request.set_host(host);
   request.set_is_draining(is_draining);
-  request.set_cycle_id(state_.cycle_id);
+  request.set_cycle_id(state_.get_holder_id(host));
   client_.call_idempotent(
       rpc::kSetHostDraining, request,
       [done = std::move(done)](const auto& response) mutable { done(response.status()); });

@@ -105,6 +105,7 @@ class Orchestrator {
   PatchState state_;
   Options options_;
   std::map<std::string, proto::HostStatus> host_statuses_;  // From the last load_hosts().
+  bool leader_records_cycle_ids_ = true;                    // From the last load_hosts().
   HostSet batch_hosts_;
   HostSet return_sources_;
   std::map<std::string, Destinations> moves_;  // By source.

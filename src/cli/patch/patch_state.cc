@@ -13,7 +13,7 @@ namespace remora::cli {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchState, drains_hosts, max_batch_size, max_volumes_per_host,
                                    pending_hosts, started_hosts, rebooted_hosts,
                                    finished_host_count, drained_hosts, return_hosts, batch_count,
-                                   move_count, cycle_id)
+                                   move_count, cycle_id, hosts_without_cycle_id)
 
 HostSet PatchState::list_unfinished_hosts() const {
   HostSet hosts = pending_hosts;
@@ -35,6 +35,7 @@ absl::StatusOr<PatchState> load_patch_state(const std::filesystem::path& path) {
   try {
     nlohmann::json json = nlohmann::json::parse(content);
     json.emplace("cycle_id", 0);
+    json.emplace("hosts_without_cycle_id", HostSet());
     return json.get<PatchState>();
   } catch (const nlohmann::json::exception& error) {
     return absl::InvalidArgumentError(

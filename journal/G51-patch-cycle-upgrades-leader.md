@@ -1,0 +1,14 @@
+# G51: a patch cycle that upgraded the placement leader kept its own grant and drain
+
+**Found by** an independent model tester of the operator's tools. The VMs did not return, and the next host waited for that grant.
+
+**Cause.** A leader of 0.4.0 stores a grant or a drain without its `cycle_id`. Its successor took those for an operator's,
+and ignored the cycle's release.
+
+**Fix.** The list of hosts says whether the leader records cycle ids. If it does not, the cycle requests and releases that
+batch's hosts as an operator does, and its state file lists them. The new leader cannot decide this, because an operator's entry is identical.
+
+**Limits.** For such a batch, the cycle also ends an operator's maintenance of the same host, as 0.4.0 does. If the leadership
+passes from a newer instance to one of 0.4.0 and back within one batch, a grant or drain can still remain.
+
+**Test.** `test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader`.
