@@ -10,6 +10,7 @@ volumes had 8 MiB in flight.
 **Fix.** Tails count as used. A thin store accepts appends into its reserved segments after it has reported the full
 file system. Members divide the margin among their replicas and report the share, and owners stay within it:
 see [Appends in flight](../docs/store.md#appends-in-flight).
+After a restart, all reads also waited for the repeated writes, which waited for space. Now only overlapping ones do.
 
 **Cost.** A thin store with a replica reserves three more segments. A volume may have less than 8 MiB in flight on a thin
 store with more than two replicas, or on a store with about 4 GiB or less available, and 256 KiB for one round trip after a
@@ -19,5 +20,6 @@ handover. The effect on throughput was not measured.
 member and can use up its margin, as can the map. An idle owner learns of that only with its next heartbeat.
 
 **Rejected.** Ending the epoch before the refused record: a takeover cannot prove that a record was never committed.
+Sending a nearly full member no more data: it would become incomplete sooner, and its catch-up may use the same margin. Neither was built.
 
 **Tests.** `test_full_cluster.py`, and `SegmentPoolTest.FullFileSystemAcceptsTheAppendWindow`.

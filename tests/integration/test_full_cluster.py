@@ -11,7 +11,6 @@ from tests.integration.test_space import (fill_file_systems, mount_small_file_sy
 from tests.support.cluster import CHUNK_BYTES, KIB, MIB, Cluster
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -194,6 +193,7 @@ def test_new_connection_reads_and_discards_in_a_full_cluster(cluster):
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_read_passes_a_write_that_is_repeated_in_a_full_cluster(cluster):
+    """G1: all reads waited for that write, not only those that overlap it."""
     guest = Guest(Volume(cluster, "db", 128 * MIB))
     offset, _ = write_until_stalled(guest)
     cluster.kill(*cluster.get_host_names())
@@ -202,6 +202,4 @@ def test_read_passes_a_write_that_is_repeated_in_a_full_cluster(cluster):
     guest.start_write(offset, BLOCK_BYTES)  # It arrives before the takeover can finish.
     cluster.restart("host1", "host2")
     discard_range(guest, offset + MIB, BLOCK_BYTES)
-    cookie = guest.handle.aio_pread(bytearray(BLOCK_BYTES), 0)
-    with expect_bug("G1", TimeoutError, is_deterministic=False):
-        wait_until(lambda: is_command_complete(guest.handle, cookie), timeout_s=5)
+    check_range(guest, 0, BLOCK_BYTES)

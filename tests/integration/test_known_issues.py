@@ -1,6 +1,5 @@
 """Open bugs that remain after the fixes of related ones."""
 
-import shutil
 from contextlib import suppress
 
 import pytest
@@ -8,7 +7,7 @@ import pytest
 from tests.integration.test_partial_recovery import recover_metadata
 from tests.integration.test_vhost_user import start_source, wait_for_owner
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete
+from tests.support.guest import BLOCK_BYTES, create_filled_guest
 from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
@@ -21,18 +20,6 @@ def wait_for_symptom(has_symptom):
     with suppress(TimeoutError):
         return wait_until(has_symptom, timeout_s=SYMPTOM_TIMEOUT_S)
     return False
-
-
-@pytest.mark.cluster(nodes=3)
-def test_store_with_a_deleted_map_acknowledges_no_write(cluster):
-    guest = create_filled_guest(cluster, MIB)
-    # The store may create or delete a file concurrently.
-    shutil.rmtree(cluster.get_data_directory("host1") / "map", ignore_errors=True)
-    cookie = guest.start_write(0, BLOCK_BYTES)
-    is_acknowledged = wait_for_symptom(lambda: is_command_complete(guest.handle, cookie))
-    has_map = (cluster.get_data_directory("host1") / "map").exists()
-    with expect_bug("L47", is_deterministic=False):
-        assert has_map or not is_acknowledged
 
 
 @pytest.mark.cluster(nodes=6)

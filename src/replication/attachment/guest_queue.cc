@@ -10,7 +10,8 @@ void GuestQueue::read(uint64_t offset_bytes, const Buffer& destination,
 
 void GuestQueue::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
                        BlockDevice::Completion done) {
-  writes_.write(offset_bytes, size_bytes, data, track_initial_write(std::move(done)));
+  writes_.write(offset_bytes, size_bytes, data,
+                track_initial_write(offset_bytes, size_bytes, std::move(done)));
   schedule_failures();
 }
 
@@ -21,12 +22,13 @@ void GuestQueue::get_extents(uint64_t offset_bytes, uint64_t size_bytes,
 }
 
 // After a restart of the daemon, frontends repeat the unanswered writes, which the takeover may
-// also have adopted. Reads wait for them, so that none sees a write take effect twice.
-BlockDevice::Completion GuestQueue::track_initial_write(BlockDevice::Completion done) {
+// also have adopted. Overlapping reads wait for them, so that none sees a write take effect twice.
+BlockDevice::Completion GuestQueue::track_initial_write(uint64_t offset_bytes, uint64_t size_bytes,
+                                                        BlockDevice::Completion done) {
   if (has_started_) return done;
-  ++initial_write_count_;
-  return [this, done = std::move(done)](IoError error) mutable {
-    if (--initial_write_count_ == 0 && owner_ != nullptr) reads_.set_reader(owner_);
+  reads_.block_range(offset_bytes, size_bytes);
+  return [=, this, done = std::move(done)](IoError error) mutable {
+    reads_.unblock_range(offset_bytes, size_bytes);
     done(error);
   };
 }
@@ -40,7 +42,7 @@ void GuestQueue::set_owner(Owner* owner) {
   is_closed_ = false;
   owner_ = owner;
   has_started_ |= owner != nullptr;
-  reads_.set_reader(initial_write_count_ == 0 ? owner : nullptr);
+  reads_.set_reader(owner);
   writes_.set_owner(owner);
 }
 

@@ -32,14 +32,14 @@ class GuestQueue {
   bool has_started() const { return has_started_; }
 
  private:
-  BlockDevice::Completion track_initial_write(BlockDevice::Completion done);
+  BlockDevice::Completion track_initial_write(uint64_t offset_bytes, uint64_t size_bytes,
+                                              BlockDevice::Completion done);
   void schedule_failures();
   void fail_requests();
 
   Owner* owner_ = nullptr;
   bool is_closed_ = false;
   bool has_started_ = false;
-  size_t initial_write_count_ = 0;  // Pending writes that arrived before the start.
   ReadPath reads_;
   WritePath writes_;
   Timer failure_timer_;

@@ -54,10 +54,27 @@ void ReadPath::get_extents(uint64_t offset_bytes, uint64_t size_bytes,
   start_waiting_parts();
 }
 
+void ReadPath::block_range(uint64_t offset_bytes, uint64_t size_bytes) {
+  blocked_ranges_.emplace(offset_bytes, offset_bytes + size_bytes);
+}
+
+void ReadPath::unblock_range(uint64_t offset_bytes, uint64_t size_bytes) {
+  blocked_ranges_.erase(blocked_ranges_.find({offset_bytes, offset_bytes + size_bytes}));
+  for (const Slot slot : std::exchange(blocked_parts_, {})) waiting_parts_.push_back(slot);
+  start_waiting_parts();
+}
+
+bool ReadPath::is_blocked(const Part& part) const {
+  return std::ranges::any_of(blocked_ranges_, [&](const auto& range) {
+    return range.first < part.offset_bytes + part.size_bytes && part.offset_bytes < range.second;
+  });
+}
+
 void ReadPath::set_reader(BlockReader* reader) {
   reader_ = reader;
   reader_lifetime_.reset();
   waiting_parts_ = {};
+  blocked_parts_.clear();
   started_bytes_ = 0;
   for (const Slot slot : parts_.list_slots()) waiting_parts_.push_back(slot);
   start_waiting_parts();
@@ -65,12 +82,14 @@ void ReadPath::set_reader(BlockReader* reader) {
 
 void ReadPath::fail_requests() {
   waiting_parts_ = {};
+  blocked_parts_.clear();
   for (const Slot slot : parts_.list_slots()) finish_part(slot, IoError::kNotOwner, {});
 }
 
 void ReadPath::start_waiting_parts() {
   while (reader_ != nullptr && !waiting_parts_.empty() && started_bytes_ < kMaxStartedBytes) {
-    start_part(waiting_parts_.pop_front());
+    const Slot slot = waiting_parts_.pop_front();
+    is_blocked(parts_[slot]) ? blocked_parts_.push_back(slot) : start_part(slot);
   }
 }
 

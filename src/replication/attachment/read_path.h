@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/ring_buffer.h"
 #include "replication/attachment/guest_requests.h"
 #include "replication/owner/block_reader.h"
@@ -16,6 +18,9 @@ class ReadPath {
   void read(uint64_t offset_bytes, const Buffer& destination, BlockDevice::Completion done);
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, BlockDevice::ExtentsCompletion done);
 
+  // No part that overlaps the range starts between these two calls. Ranges may repeat.
+  void block_range(uint64_t offset_bytes, uint64_t size_bytes);
+  void unblock_range(uint64_t offset_bytes, uint64_t size_bytes);
   // `reader` may be null, and must be replaced before it is destroyed or drops its reads.
   void set_reader(BlockReader* reader);
   // Fails every request with kNotOwner. There must be no reader.
@@ -36,6 +41,7 @@ class ReadPath {
   // Replaces one part of `request` with those that cover the range.
   void add_parts(GuestRequests::Id request, uint64_t offset_bytes, const Buffer& destination,
                  uint64_t max_block_count);
+  bool is_blocked(const Part& part) const;
   void split_part(Slot slot);
   void start_waiting_parts();
   void start_part(Slot slot);
@@ -45,6 +51,8 @@ class ReadPath {
   GuestRequests requests_;
   SlotPool<Part> parts_;
   RingBuffer<Slot> waiting_parts_;
+  std::vector<Slot> blocked_parts_;
+  std::multiset<std::pair<uint64_t, uint64_t>> blocked_ranges_;  // Begin and end, in bytes.
   uint64_t started_bytes_ = 0;
   Lifetime reader_lifetime_;
 };
