@@ -26,9 +26,11 @@ struct LoadResult {
 class LatencyScenarioTest : public ScenarioFixture {
  protected:
   // Attaches two volumes to one host.
-  void start_idle_volumes(const DiskOptions& disk, size_t host_count = kCopyCount) {
+  void start_idle_volumes(const DiskOptions& disk, size_t host_count = kCopyCount,
+                          size_t hosts_per_domain = 1) {
     ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [&](Parameters& parameters) {
       parameters.volume_count = 2;
+      parameters.domain_count = host_count / hosts_per_domain;
       remove_random_delays(parameters);
       parameters.store = {.is_thin = false, .segment_bytes = 8 * kMiB};
       parameters.disk_bytes = 4 * kGiB;
@@ -125,6 +127,20 @@ TEST_P(LatencyScenarioTest, StatisticsNameTwoSlowMembersUntilTheyRecover) {
       EXPECT_EQ(Duration(store.write_latency().recent_mean_ns()) > 20ms, is_slow);
     }
   }
+}
+
+// P7.
+TEST_P(LatencyScenarioTest, SlowMemberGetsASpareInAClusterOfThreeDomains) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_volumes({}, 6, /*hosts_per_domain=*/2));
+  ASSERT_TRUE(list_hosts(proto::ROLE_SPARE).empty());
+  SimulatedDisk& slow_disk = get_disk(*list_hosts(proto::ROLE_FULL).at(0));
+  slow_disk.get_options() = {.latency = {200ms, 200ms}};
+  const Load load{.volume = volume, .mean_interval = 50ms};
+  run_load(load, 10s);
+  EXPECT_LT(run_load(load, 5s).get_percentile(50), 10ms);
+  slow_disk.get_options() = {};
+  run_load(load, 75s);
+  EXPECT_TRUE(list_hosts(proto::ROLE_SPARE).empty());
 }
 
 TEST_P(LatencyScenarioTest, ReadsAvoidASlowLocalDiskAndReturnToItLater) {

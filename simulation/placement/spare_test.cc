@@ -42,6 +42,20 @@ TEST_F(SpareTest, FullSpareOfADetachedVolumeBlocksAGrant) {
   expect_no_change();
 }
 
+// P17. Each fault doubles the period for which the volume avoids the host.
+TEST_F(SpareTest, SpareReturnsWithinAMinuteAfterRepeatedLinkFaults) {
+  add_hosts(4);
+  add_guest("db", "host0");
+  for (int fault_index = 0; fault_index < 6; ++fault_index) {
+    isolated_hosts = {"host3"};
+    scheduler.run_for(kReplacementDelay + 3s);
+    ASSERT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre());
+    isolated_hosts.clear();
+    scheduler.run_for(60s);
+    ASSERT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3")) << fault_index;
+  }
+}
+
 // W36.
 TEST_F(SpareTest, OfflineSpareDegradesAVolumeInMaintenance) {
   add_hosts(6);

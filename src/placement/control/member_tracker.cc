@@ -35,6 +35,7 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
   update_exclusions(hosts, has_passed, result.history);
   result.history.unverified_members = update_verifications(record, report, now, has_passed);
   result.history.overdue_members = update_awaited_members(report, now, has_passed);
+  result.history.slow_members = update_slow_members(report, now, has_passed);
 
   std::map<ReplicaId, Observation> previous = std::exchange(observations_, {});
   if (report == nullptr) return result;
@@ -87,7 +88,10 @@ void MemberTracker::update_exclusions(const HostTable& hosts, DeadlineCheck has_
     return hosts.get_host(entry.first).boot_count != entry.second.boot_count ||
            has_passed(entry.second.deadline);
   });
-  for (const auto& [host, exclusion] : failing_hosts_) history.failing_hosts.insert(host);
+  for (const auto& [host, exclusion] : failing_hosts_) {
+    history.failing_hosts.insert(host);
+    if (has_passed(exclusion.spare_deadline)) history.retryable_hosts.insert(host);
+  }
 }
 
 // A new owner knows nothing about its members until their first heartbeats. Meanwhile they keep
@@ -131,6 +135,22 @@ std::set<ReplicaId> MemberTracker::update_awaited_members(const proto::OwnedVolu
   return overdue_members;
 }
 
+std::set<ReplicaId> MemberTracker::update_slow_members(const proto::OwnedVolumeReport* report,
+                                                       Instant now, DeadlineCheck has_passed) {
+  for (auto& [id, deadline] : slow_deadlines_) deadline = std::min(deadline, now + kSlowPeriod);
+  if (report != nullptr) {
+    for (const auto& state : report->members()) {
+      if (state.delays_commits()) slow_deadlines_[ReplicaId(state.replica_id())] = Instant::max();
+    }
+  }
+  std::erase_if(slow_deadlines_, [&](const auto& entry) {
+    return entry.second != Instant::max() && has_passed(entry.second);
+  });
+  std::set<ReplicaId> slow_members;
+  for (const auto& [id, deadline] : slow_deadlines_) slow_members.insert(id);
+  return slow_members;
+}
+
 void MemberTracker::exclude_host(const std::string& host, Instant now) {
   // A removal that is repeated because it failed is not another overflow.
   if (exclusion_deadlines_.contains(host)) return;
@@ -138,9 +158,12 @@ void MemberTracker::exclude_host(const std::string& host, Instant now) {
 }
 
 void MemberTracker::exclude_failing_host(const HostView& host, Instant now) {
-  if (failing_hosts_.contains(host.name)) return;
-  failing_hosts_[host.name] = {std::max(start_exclusion(now), now + kMinFailingHostExclusion),
-                               host.boot_count};
+  const auto [entry, is_new] = failing_hosts_.try_emplace(host.name);
+  FailingHost& exclusion = entry->second;
+  exclusion.spare_deadline = now + kMinFailingHostExclusion;
+  exclusion.deadline =
+      std::max(is_new ? start_exclusion(now) : exclusion.deadline, exclusion.spare_deadline);
+  exclusion.boot_count = host.boot_count;
 }
 
 Instant MemberTracker::start_exclusion(Instant now) {

@@ -19,6 +19,9 @@ class MemberTracker {
   static constexpr Duration kProgressTimeout = 15s;
   // An offline spare gets a substitute after this. A restart of its daemon takes less.
   static constexpr Duration kOfflineTimeout = 5s;
+  // A member counts as slow for this long after its last such report, because an idle guest or a
+  // new owner has no measurement.
+  static constexpr Duration kSlowPeriod = 60s;
 
   struct Result {
     MemberHistory history;
@@ -55,6 +58,7 @@ class MemberTracker {
 
   struct FailingHost {
     Instant deadline;
+    Instant spare_deadline;
     uint64_t boot_count = 0;
   };
 
@@ -66,11 +70,14 @@ class MemberTracker {
                                            DeadlineCheck has_passed);
   std::set<ReplicaId> update_awaited_members(const proto::OwnedVolumeReport* report, Instant now,
                                              DeadlineCheck has_passed);
+  std::set<ReplicaId> update_slow_members(const proto::OwnedVolumeReport* report, Instant now,
+                                          DeadlineCheck has_passed);
   Instant start_exclusion(Instant now);
 
   Duration replacement_delay_;
   std::map<ReplicaId, Observation> observations_;
   std::map<ReplicaId, Instant> await_start_times_;
+  std::map<ReplicaId, Instant> slow_deadlines_;  // Instant::max() while it is reported.
   std::map<std::string, Instant> exclusion_deadlines_;
   std::map<ReplicaId, Verification> verifications_;
   std::map<std::string, FailingHost> failing_hosts_;

@@ -114,6 +114,16 @@ class Planner {
                                 : hosts_.find_least_loaded(excluded_domains, is_candidate);
   }
 
+  // Unlike a copy, a spare that fails again has cost nothing.
+  const HostView* find_or_retry_spare_host(const DomainSet& excluded_domains) const {
+    if (const HostView* host = find_spare_host(excluded_domains)) return host;
+    const std::set<std::string>& retryable_hosts = layout_.get_history().retryable_hosts;
+    if (retryable_hosts.empty()) return nullptr;
+    return hosts_.find_least_loaded(excluded_domains, [&](const HostView& host) {
+      return retryable_hosts.contains(host.name) && is_unused(host) && host.has_space();
+    });
+  }
+
   // Resuming writes outranks domains, drains, maintenance and the admission limit. A spare never
   // goes to a store that has only the margin for its full members left.
   const HostView* find_emergency_host() const {
@@ -238,11 +248,14 @@ class Planner {
                        condition, (layout_.get_copy_bytes() + kMiB - 1) / kMiB);
   }
 
-  void plan_spare() {
-    const bool has_spare = std::ranges::any_of(members_, [this](const MemberView& member) {
+  bool has_standing_spare() const {
+    return std::ranges::any_of(members_, [this](const MemberView& member) {
       return member.is_kept_spare() && !layout_.get_history().offline_spares.contains(member.id);
     });
-    if (has_spare || !has_room()) return;
+  }
+
+  void plan_spare() {
+    if (has_standing_spare() || !has_room()) return;
     DomainSet domains = layout_.collect_domains(&MemberView::is_live_copy);
     // A surplus copy stops counting before its removal, so the spare must not wait for its domain.
     if (!hosts_.has_other_domain(domains) &&
@@ -251,8 +264,37 @@ class Planner {
     }
     // With three domains this holds for every volume, which must not run at each host's change.
     plan_.needs_domain = !hosts_.has_other_domain(domains);
-    if (plan_.needs_domain) return;
-    const HostView* host = find_spare_host(domains);
+    if (plan_.needs_domain) return plan_slow_member_spare();
+    const HostView* host = find_or_retry_spare_host(domains);
+    plan_.needs_host |= host == nullptr;
+    if (host != nullptr) add_spare(*host);
+  }
+
+  const MemberView* find_slow_copy() const {
+    const auto found = std::ranges::find_if(members_, [this](const MemberView& member) {
+      return member.is_kept_copy() && layout_.get_history().slow_members.contains(member.id);
+    });
+    return found == members_.end() ? nullptr : &*found;
+  }
+
+  // Returns the spare that takes a slow copy's writes for lack of one in a fourth domain, or null.
+  const MemberView* find_slow_member_spare() const {
+    if (find_slow_copy() == nullptr || has_standing_spare()) return nullptr;
+    const auto found = std::ranges::find_if(members_, [](const MemberView& member) {
+      return member.is_spare() && !member.is_dead && member.is_reachable &&
+             member.host->is_in_service();
+    });
+    return found == members_.end() ? nullptr : &*found;
+  }
+
+  // In the slow copy's domain, it keeps each write in three domains.
+  void plan_slow_member_spare() {
+    const MemberView* slow_copy = find_slow_copy();
+    if (slow_copy == nullptr || find_slow_member_spare() != nullptr) return;
+    const HostView* host = hosts_.find_least_loaded({}, [&](const HostView& candidate) {
+      return candidate.domain == slow_copy->host->domain && accepts_spare(candidate);
+    });
+    if (host == nullptr) host = find_or_retry_spare_host({});
     plan_.needs_host |= host == nullptr;
     if (host != nullptr) add_spare(*host);
   }
@@ -261,7 +303,7 @@ class Planner {
   void plan_maintenance_spare() {
     if (layout_.count_maintenance_deficit(/*counts_draining=*/false) == 0 || !has_room()) return;
     const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_reachable));
-    if (host == nullptr) host = find_spare_host({});
+    if (host == nullptr) host = find_or_retry_spare_host({});
     plan_.needs_host |= host == nullptr;
     if (host != nullptr) add_spare(*host);
   }
@@ -271,6 +313,7 @@ class Planner {
     std::vector<const MemberView*> surplus;
     for (const MemberView& member : members_) {
       if (member.is_kept || (member.is_destination && !member.is_dead)) continue;
+      if (&member == find_slow_member_spare()) continue;
       if (!layout_.is_needed_for_maintenance(member)) {
         surplus.push_back(&member);
       } else if (member.host->is_draining) {

@@ -101,6 +101,7 @@ struct Inputs {
       hosts.update_host(host.name, [&](HostView& view) { view.replicas = {{id, {}, live_bytes}}; });
     }
     if (has(":unwritable")) history.unwritable_members.insert(id);
+    if (has(":slow")) history.slow_members.insert(id);
     if (has(":connecting")) history.connecting_members.insert(id);
     auto& state = *report.add_members();
     state.set_replica_id(id.value());
@@ -137,6 +138,14 @@ const std::vector<Scenario> kScenarios = {
     {"AddsSpareInFourthDomain", "A B C D=A E", "A B C", "A", "?E"},
     {"ReplacesSpareInUsedDomain", "A B C D=A E", "A B C D?", "A", "?E"},
     {"RemovesSecondSpare", "A B C D E", "A B C D? E?", "A", "-E"},
+    // P7.
+    {"ThreeDomainsHaveNoStandingSpare", "A B C D=A", "A B C", "A", ""},
+    {"SlowCopyGetsASpareInItsDomain", "A B C D=A E=B", "A B:slow C", "A", "?E"},
+    {"SlowCopyGetsASpareOnAnyFourthHost", "A B C D=A", "A B:slow C", "A", "?D"},
+    {"SlowCopyKeepsItsSpare", "A B C D=A E=B", "A B:slow C E?", "A", ""},
+    {"SlowCopyKeepsOnlyOneSpare", "A B C D=B E=B", "A B:slow C D? E?", "A", "-E"},
+    {"SpareOfASlowCopyLeavesADrainingHost", "A B C D=B:draining", "A B:slow C D?", "A", "-D"},
+    {"SlowCopyPrefersTheSpareInAFourthDomain", "A B C D=B E", "A B:slow C D? E?", "A", "-D"},
 
     {"AddsCopyOnGuestHost", "A B C D E", "A B C D?", "E", "+E"},
     {"PromotesSpareOnGuestHost", "A B C D E", "A B C D?", "D", "+D"},
@@ -333,13 +342,6 @@ TEST(PlannerTest, StalledVolumeHasAStepIfSparesFillEveryTarget) {
                        .guest = "A"});
   const bool has_step = inputs.make_plan().has_step();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_step) << "G2", "G2");
-}
-
-// Known issue P7.
-TEST(PlannerTest, ThreeDomainsHaveASpareOnAFourthHost) {
-  const Inputs inputs({.hosts = "A B C D=A", .members = "A B C", .guest = "A"});
-  const std::string step = describe_step(inputs.record, inputs.make_plan());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(step, "?D") << "P7", "P7");
 }
 
 TEST(PlannerTest, AvoidsHostThatOverflowed) {

@@ -18,12 +18,15 @@ struct MemberHistory {
   std::set<ReplicaId> unwritable_members;  // Accepted no writes or fills for the replacement delay.
   std::set<std::string> overflowed_hosts;  // Recently ran out of space with this volume on them.
   std::set<std::string> failing_hosts;     // Were recently up, yet took no writes or fills for it.
+  // Those of `failing_hosts` that may receive a spare again, if no other host can.
+  std::set<std::string> retryable_hosts;
   // The owner does not report them as complete, and is not so new that this is expected.
   std::set<ReplicaId> unverified_members;
   std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
   std::set<ReplicaId> overdue_members;  // A takeover has awaited them for the replacement delay.
   std::set<ReplicaId> offline_spares;   // Out of service for some seconds, without a grant.
+  std::set<ReplicaId> slow_members;     // The owner has recently reported that they delay commits.
   uint64_t partial_removal_count = 0;   // Refused removals with counts_partial_copies, in a row.
 };
 

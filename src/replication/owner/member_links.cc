@@ -60,6 +60,19 @@ MemberLink* MemberLinks::find_link(ReplicaId id) const {
   return entry == links_.end() ? nullptr : entry->get();
 }
 
+bool MemberLinks::delays_commits(const MemberLink& link) const {
+  constexpr uint64_t kMinLatencyNs = 10ms / 1ns;
+  constexpr uint64_t kMinLatencyFactor = 4;
+  const Instant now = host_.loop.get_time();
+  const uint64_t latency_ns = link.append_latency.make_summary(now).recent_mean_ns();
+  const auto is_faster = [&](const MemberLink& other) {
+    const proto::LatencySummary latency = other.append_latency.make_summary(now);
+    return latency.has_recent_mean_ns() &&
+           kMinLatencyFactor * latency.recent_mean_ns() < latency_ns;
+  };
+  return latency_ns > kMinLatencyNs && std::popcount(select(is_faster)) >= kCopyCount - 1;
+}
+
 bool MemberLinks::is_within_append_window(uint64_t uncommitted_bytes) const {
   const bool has_writable_quorum = has_quorum(std::mem_fn(&MemberLink::is_accepting_writes));
   return has_quorum([&](const MemberLink& link) {

@@ -90,6 +90,8 @@ class MemberLinks {
   // Returns whether three hosts keep space for more than `uncommitted_bytes`. Nearly full members
   // count only if the others are no quorum.
   bool is_within_append_window(uint64_t uncommitted_bytes) const;
+  // Returns whether `link` is so much slower than two other members that a spare would help.
+  bool delays_commits(const MemberLink& link) const;
 
   auto begin() const { return links_.begin(); }
   auto end() const { return links_.end(); }
