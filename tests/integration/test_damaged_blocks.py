@@ -100,3 +100,13 @@ def test_read_waits_for_a_spare_that_may_have_the_block(cluster):
     cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 5 * BLOCK_BYTES)
     wait_until(lambda: all(guest.volume.get_member(host)["damaged_chunk_count"] for host in hosts))
     assert not is_command_complete(guest.handle, cookie)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_damaged_partial_last_block_can_be_overwritten(cluster):
+    """G56"""
+    guest = create_filled_guest(cluster, MIB + KIB)
+    for host in guest.volume.wait_until_converged()["replica_hosts"]:
+        corrupt_block(guest, host, MIB // BLOCK_BYTES)
+    guest.write(MIB, KIB)
+    guest.check_content()

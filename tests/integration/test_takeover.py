@@ -130,3 +130,12 @@ def test_fence_includes_an_unrecorded_destination_after_a_placement_restart(clus
         cluster.restart("placement")
         assert cluster.run("host fence host4 --force")["detached_volumes"] == ["db"]
     assert_fenced(guest.handle, guest.uri)
+
+
+def test_fence_uses_a_member_that_reaches_etcd(cluster, firewall):
+    """G39"""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    with firewall.separate_processes([min(guest.volume.get_remote_hosts())], ["etcd"]):
+        cluster.kill("host0")
+        assert cluster.run("host fence host0 --force")["detached_volumes"] == ["db"]

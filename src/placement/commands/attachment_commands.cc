@@ -1,5 +1,6 @@
 #include "placement/commands/attachment_commands.h"
 
+#include "base/parallel.h"
 #include "placement/commands/attachment_listing.h"
 #include "placement/commands/source_fence.h"
 #include "placement/planning/planner.h"
@@ -11,6 +12,7 @@ namespace {
 // A takeover waits for unreachable members and for the previous owner's lease.
 constexpr Duration kAttachTimeout = 30s;
 constexpr Duration kDetachRetryDelay = 100ms;
+constexpr Duration kFenceProbeTimeout = 500ms;
 
 void call_detach(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
                  Duration timeout, AttachmentCommands::DetachCallback done) {
@@ -178,11 +180,31 @@ void AttachmentCommands::attempt_detach(const proto::VolumeRecord& record, Owner
               });
 }
 
-// The guest is detached once the forced attachment is open. If that attachment does not end here,
-// the reconciler ends it.
+// The call makes each host read the record, which shows whether it can reach etcd.
 void AttachmentCommands::fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline,
                                      DetachCallback done) {
-  const HostView* host = choose_internal_owner(record, context_.hosts);
+  const auto failure_counts = std::make_shared<AttemptCounts>();
+  proto::VolumeRequest request;
+  request.set_volume_id(record.id());
+  const auto probe_host = [&](const proto::Member& member, const auto& finish) {
+    const std::string& host = member.host();
+    if (host == record.attachment().host() || !context_.hosts.get_host(host).is_up) return finish();
+    context_.monitor.call_host(host, rpc::kAwaitSwitchover, request, kFenceProbeTimeout,
+                               [failure_counts, host, finish](const auto& result) {
+                                 if (!result.ok()) ++(*failure_counts)[host];
+                                 finish();
+                               });
+  };
+  run_in_parallel(record.members(), probe_host, [=, this, done = std::move(done)]() mutable {
+    fence_from_host(choose_internal_owner(record, context_.hosts, *failure_counts), record,
+                    deadline, std::move(done));
+  });
+}
+
+// The guest is detached once the forced attachment is open. If that attachment does not end here,
+// the reconciler ends it.
+void AttachmentCommands::fence_from_host(const HostView* host, const proto::VolumeRecord& record,
+                                         CommandDeadline deadline, DetachCallback done) {
   if (host == nullptr) {
     return done(absl::FailedPreconditionError(
         fmt::format("cannot fence host '{}': no other member of volume '{}' is up",

@@ -37,6 +37,9 @@ class AttachmentCommands {
                            CommandDeadline deadline, DetachCallback done);
   void attempt_detach(const proto::VolumeRecord& record, OwnershipAction action,
                       CommandDeadline deadline, DetachCallback done);
+  // `host` is null if no member can fence.
+  void fence_from_host(const HostView* host, const proto::VolumeRecord& record,
+                       CommandDeadline deadline, DetachCallback done);
   void fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline,
                    DetachCallback done);
 

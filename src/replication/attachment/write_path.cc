@@ -159,6 +159,10 @@ void WritePath::start_merge(Part part) {
       append_merged_block(std::move(finished.part), finished.newer_content->bytes());
     } else if (error == IoError::kNone) {
       append_merged_block(std::move(finished.part), content);
+    } else if (finished.part.offset_bytes % kBlockBytes == 0 &&
+               finished.part.offset_bytes + finished.part.size_bytes ==
+                   owner_->get_record().size_bytes()) {
+      append_merged_block(std::move(finished.part), {});  // The rest is beyond the volume's end.
     } else {
       requests_.finish_part(finished.part.request, error);
     }
