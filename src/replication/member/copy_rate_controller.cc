@@ -18,6 +18,11 @@ constexpr Duration kToleratedLatency = 300us;
 constexpr size_t kMaxWindowLatencyCount = 1000;
 // A queue this long outlasts the windows without copies, which then look no better.
 constexpr Duration kOverloadLatency = kWindowDuration / 4;
+// The device cannot serve both its guests and the minimum rate, which then falls. It recovers
+// slowly, so that the guests' backlog empties.
+constexpr Duration kBacklogLatency = kWindowDuration / 2;
+constexpr double kLowestMinRateShare = 1.0 / 8;
+constexpr double kMinRateRecoveryFactor = 1.01;
 // Of one window, so that one stall does not end the copies.
 constexpr double kMaxRateFactor = 1.4;
 // A limit far above what the device or network delivers would only fill their queues, and would
@@ -28,15 +33,17 @@ constexpr double kReachedRateFactor = 1.25;
 
 }  // namespace
 
+bool CopyRateController::Signal::has_median_above(Duration latency) const {
+  return 2 * std::ranges::count_if(latencies, [=](Duration sample) { return sample >= latency; }) >
+         std::ssize(latencies);
+}
+
 std::optional<double> CopyRateController::Signal::finish_window(bool has_copied) {
   if (latencies.empty()) return std::nullopt;
   const auto p99 = latencies.begin() + (std::ssize(latencies) * 99 / 100);
   std::ranges::nth_element(latencies, p99);
   const double log_p99 = std::log(p99->count());
-  const bool is_overloaded =
-      2 * std::ranges::count_if(latencies,
-                                [](Duration latency) { return latency >= kOverloadLatency; }) >
-      std::ssize(latencies);
+  const bool is_overloaded = has_median_above(kOverloadLatency);
   latencies.clear();
   if (!has_copied) {
     reference_log_p99 = std::lerp(reference_log_p99.value_or(log_p99), log_p99, kReferenceWeight);
@@ -91,6 +98,11 @@ void CopyRateController::advance_window(Instant now) {
     if (last_request_time_ + kIdleDelay < now) bytes_per_second_ = rates_.max_bytes_per_second;
     return;
   }
+  const bool has_backlog =
+      device_.has_median_above(kBacklogLatency) || commits_.has_median_above(kBacklogLatency);
+  min_rate_share_ =
+      std::clamp(min_rate_share_ * (has_backlog ? 1 / kMaxRateFactor : kMinRateRecoveryFactor),
+                 kLowestMinRateShare, 1.0);
   double factor = kMaxRateFactor;
   bool needs_reference = wall_time / kWindowDuration % kWindowsPerPause == 0;
   for (Signal* signal : {&device_, &commits_}) {
@@ -112,8 +124,8 @@ void CopyRateController::advance_window(Instant now) {
 
 void CopyRateController::set_rate(double bytes_per_second, bool needs_reference) {
   if (rates_.min_bytes_per_second >= rates_.max_bytes_per_second) return;
-  bytes_per_second_ = std::clamp<double>(bytes_per_second, rates_.min_bytes_per_second,
-                                         rates_.max_bytes_per_second);
+  bytes_per_second_ = std::clamp<double>(
+      bytes_per_second, min_rate_share_ * rates_.min_bytes_per_second, rates_.max_bytes_per_second);
   if (needs_reference) resume_time_ = window_end_time_;
 }
 

@@ -8,7 +8,8 @@
 namespace remora {
 
 struct CopyRates {
-  uint64_t min_bytes_per_second = 0;  // Guarantees progress, whatever it costs the guests.
+  uint64_t min_bytes_per_second =
+      0;  // Of a repair, and of other copies unless guests have a backlog.
   uint64_t max_bytes_per_second = 0;
 };
 
@@ -44,6 +45,9 @@ class CopyRateController {
   Instant get_last_copy_time() const { return last_copy_time_; }
 
   uint64_t get_bytes_per_second();
+  uint64_t get_min_bytes_per_second() const {
+    return std::min(rates_.min_bytes_per_second, rates_.max_bytes_per_second);
+  }
   // The last result of get_bytes_per_second(). Changes nothing.
   double get_last_bytes_per_second() const { return bytes_per_second_; }
   // No copy may start before this time, which is usually past.
@@ -55,6 +59,7 @@ class CopyRateController {
     std::vector<Duration> latencies;  // Of the current window.
     std::optional<double> reference_log_p99;
 
+    bool has_median_above(Duration latency) const;
     // Returns the factor by which the rate should change, or nothing without requests.
     std::optional<double> finish_window(bool has_copied);
   };
@@ -66,6 +71,7 @@ class CopyRateController {
   EventLoop& loop_;
   const CopyRates rates_;
   double bytes_per_second_;
+  double min_rate_share_ = 1;  // Of the configured minimum.
   std::optional<uint64_t> limit_;
   double achieved_bytes_per_second_ = 0;  // A moving average of the windows with copies.
   Bottleneck slowest_signal_ = Bottleneck::kDeviceLatency;

@@ -12,6 +12,8 @@ constexpr Duration kMaxBurst = 250us;
 // Guests' requests run between iterations of the event loop.
 constexpr int kMaxStartsPerIteration = 2;
 constexpr Duration kPausePollInterval = 10ms;
+// A switchover makes up to three synced writes, and each can wait this long behind copies.
+constexpr Duration kTargetStoreLatency = 8ms;
 
 Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
   return Duration(1s) * size_bytes / bytes_per_second;
@@ -58,7 +60,9 @@ std::optional<uint64_t> CopyThrottle::get_limit() const {
 }
 
 uint64_t CopyThrottle::get_bytes_per_second() {
-  const uint64_t rate = controller_.get_bytes_per_second();
+  uint64_t rate = controller_.get_bytes_per_second();
+  if (!queues_[proto::FILL_PURPOSE_REPAIR].waiters.empty())
+    rate = std::max(rate, controller_.get_min_bytes_per_second());
   const uint64_t limit = get_limit().value_or(0);
   return limit == 0 ? rate : std::min(rate, limit);
 }
@@ -75,14 +79,21 @@ CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
   return chosen;
 }
 
-void CopyThrottle::finish_store_request() {
+void CopyThrottle::finish_store_request(Instant start_time) {
   REMORA_CHECK(store_request_count_ > 0);
+  if (loop_.get_time() - start_time > kTargetStoreLatency) {
+    store_request_limit_ -= 0.5;
+  } else if (store_request_count_ >= store_request_limit_) {
+    store_request_limit_ += 0.5;
+  }
+  store_request_limit_ =
+      std::clamp<double>(store_request_limit_, kMinStoreRequestCount, kMaxStoreRequestCount);
   --store_request_count_;
   if (!timer_.is_running()) schedule_waiters();
 }
 
 void CopyThrottle::schedule_waiters() {
-  if (store_request_count_ >= kMaxStoreRequestCount || get_waiter_count() == 0) return;
+  if (store_request_count_ >= store_request_limit_ || get_waiter_count() == 0) return;
   const Instant now = loop_.get_time();
   const Duration min_delay = choose_queue(now) == nullptr ? kPausePollInterval : Duration::zero();
   timer_.start(std::max(next_start_time_ - now, min_delay), [this] { start_waiters(); });
@@ -94,7 +105,7 @@ void CopyThrottle::start_waiters() {
   next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time()});
   for (int count = 0; count < kMaxStartsPerIteration && next_start_time_ <= now; ++count) {
     Queue* queue = choose_queue(now);
-    if (queue == nullptr || store_request_count_ >= kMaxStoreRequestCount) break;
+    if (queue == nullptr || store_request_count_ >= store_request_limit_) break;
     queue->wait_start_time = now;
     Waiter waiter = std::move(queue->waiters.front());
     queue->waiters.pop_front();

@@ -13,7 +13,8 @@ class CopyThrottle {
  public:
   // A lower purpose still gets one slice in this time.
   static constexpr Duration kMaxStarvation = 100ms;
-  // No slice starts while the store reads or writes this many.
+  // Bounds of the slices that the store may read or write at once.
+  static constexpr int kMinStoreRequestCount = 4;
   static constexpr int kMaxStoreRequestCount = 32;
 
   struct Priority {
@@ -40,7 +41,8 @@ class CopyThrottle {
   template <class Function>
   auto track_store_request(Function done) {
     ++store_request_count_;
-    return [finish = lifetime_.guard([this] { finish_store_request(); }),
+    return [finish = lifetime_.guard(
+                [this, start_time = loop_.get_time()] { finish_store_request(start_time); }),
             done = std::move(done)](const auto&... results) mutable {
       finish();
       done(results...);
@@ -60,10 +62,11 @@ class CopyThrottle {
   };
 
   std::optional<uint64_t> get_limit() const;
+  // A waiting repair gets at least the minimum rate.
   uint64_t get_bytes_per_second();
   // Returns null if nothing may start.
   Queue* choose_queue(Instant now);
-  void finish_store_request();
+  void finish_store_request(Instant start_time);
   void schedule_waiters();
   void start_waiters();
 
@@ -73,6 +76,7 @@ class CopyThrottle {
   std::array<Queue, proto::FillPurpose_ARRAYSIZE> queues_;  // By purpose.
   Instant next_start_time_;
   int store_request_count_ = 0;
+  double store_request_limit_ = kMinStoreRequestCount;
   Timer timer_;
   Lifetime lifetime_;
 };

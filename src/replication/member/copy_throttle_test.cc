@@ -1,7 +1,6 @@
 #include "replication/member/copy_throttle.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -15,7 +14,7 @@ namespace {
 class CopyThrottleTest : public testing::Test {
  protected:
   void copy_continuously() {
-    throttle.acquire(128 * kKiB, {proto::FILL_PURPOSE_REPAIR}, [this] {
+    throttle.acquire(128 * kKiB, {copy_purpose}, [this] {
       copied_bytes += 128 * kKiB;
       copy_continuously();
     });
@@ -54,6 +53,7 @@ class CopyThrottleTest : public testing::Test {
   sim::Process process{scheduler, "host"};
   CopyRateController controller{process, {50 * kMiB, 1000 * kMiB}};
   CopyThrottle throttle{process, controller};
+  proto::FillPurpose copy_purpose = proto::FILL_PURPOSE_REPAIR;
   bool is_network_limiting = false;
   int requests_per_step = 1;
   uint64_t copied_bytes = 0;
@@ -64,13 +64,17 @@ TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
   EXPECT_NEAR(measure_steady_rate({}), 1000, 10);
 }
 
-// An expected failure: known issue P10.
+// P10
 TEST_F(CopyThrottleTest, YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) {
-  const double rate = measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rate, 25), "rate");
+  copy_purpose = proto::FILL_PURPOSE_OTHER;
+  EXPECT_LT(measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; }), 25);
 }
 
-// An expected failure: known issue P16.
+TEST_F(CopyThrottleTest, RepairKeepsTheMinimumRateWhileGuestsHaveABacklog) {
+  EXPECT_GT(measure_steady_rate([](double) { return Duration(100ms); }), 44);
+}
+
+// P16
 TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
   // The device completes 64 MiB/s, and the fills keep 256 slices requested.
   constexpr Duration kSliceTime = 2ms;
@@ -84,7 +88,7 @@ TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
   for (int index = 0; index < 256; ++index) copy_slice();
   scheduler.run_for(2s);
   const int64_t first_write_delay_ms = (queue_end_time - process.get_time()) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(first_write_delay_ms, 25), "first_write_delay_ms");
+  EXPECT_LT(first_write_delay_ms, 25);
 }
 
 TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {
