@@ -185,7 +185,8 @@ class Salvage {
   uint64_t salvaged_bytes_ = 0;
 };
 
-absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client, const SalvageArguments& arguments) {
+absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client,
+                                                  const SalvageArguments& arguments) {
   // No owner changes a replica with lost writes, so its volume may be served.
   if (arguments.reads_lost_writes) {
     proto::VolumeSourcesRequest request;
