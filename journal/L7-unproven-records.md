@@ -30,4 +30,12 @@ that it wrote for an absent host hid that host's address from every later one.
 **Rejected.** Letting the takeover wait for the absent members: its heartbeats create replicas and close epochs from
 the outdated record, and within one epoch no member refuses it.
 
-**Remains.** A host that no list and no `--lost` names cannot be counted; docs/recovery.md says so.
+**Hosts that nothing names.** The daemons' lists were lost in a restart, and a repeated recovery forgot the hosts that
+the first one knew. Each data directory's label now records the number of hosts, and the generation does while data is
+unproven. With fewer named hosts, only "all members seen" is a proof. Tests: `test_host_that_nobody_names_is_counted`,
+`RepetitionThatNamesFewerHostsProvesNothing`.
+
+**Remains.** A host that joined while every surveyed host was down or cut off from etcd
+(`HostThatNobodyNamesMayHoldANewerRecord`). No fix is possible. Take hosts A, B and C. C stops, D joins, and A, B and D
+acknowledge a write, as the replacement of a failed host requires. etcd is lost, and only C returns. C's disk, the backup
+and `--lost A,B` are the same as if D had never joined, and that recovery must succeed. Only the operator knows of D.

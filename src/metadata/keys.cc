@@ -41,6 +41,10 @@ std::string get_tombstone_prefix(std::string_view host) {
   return fmt::format("{}{}/tombstones/", kOrderPrefix, host);
 }
 
+std::string get_unsurveyed_store_key(StoreId store) {
+  return append_id("/remora/v1/unsurveyed-stores/", store.value());
+}
+
 std::string get_tombstone_key(std::string_view host, ReplicaId replica) {
   return append_id(get_tombstone_prefix(host), replica.value());
 }

@@ -12,6 +12,7 @@
 //   orders/.raft-index                   (decimal)       placement, any host
 //   hosts/HOST                           HostRecord      that host
 //   watermarks/HOST                      HostWatermark   that host
+//   unsurveyed-stores/STORE_ID           (empty)         a recovery
 //   names/NAME                           VolumeName      placement
 //   policies/HOST                        HostPolicy      placement
 //   maintenance                          MaintenanceRecord  placement
@@ -59,6 +60,8 @@ std::string get_volume_name_key(std::string_view name);
 std::string get_host_key(std::string_view host);
 std::string get_host_policy_key(std::string_view host);
 std::string get_watermark_key(std::string_view host);
+// Exists if a recovery has found the store listed, but could not read its cluster id.
+std::string get_unsurveyed_store_key(StoreId store);
 std::string get_address_key(std::string_view host);
 // Exists if the last recovery may have omitted volumes that `host` serves.
 std::string get_omitted_volumes_key(std::string_view host);

@@ -3,8 +3,14 @@
 #include <memory>
 
 #include "io/key_value_store.h"
+#include "node/data_directory.h"
 
 namespace remora {
+
+// Reads the value of metadata::kClusterIdKey. If it lacks the id in `label`, and a recovery has
+// recorded the label's store as an unsurveyed one of this cluster, adds that id first.
+void read_cluster_ids(KeyValueStore& key_values, const DirectoryLabel& label,
+                      ResultCallback<KeyValue> done);
 
 // Follows the cluster's id in etcd, which the host's directories record.
 //

@@ -14,7 +14,8 @@ struct DirectoryLabel {
   Revision watermark_revision = 0;
   uint64_t generation_id = 0;  // Of `watermark_revision`.
   uint64_t cluster_id = 0;
-  StoreId store_id;  // Of the store that last served from the directory.
+  StoreId store_id;         // Of the store that last served from the directory.
+  uint32_t host_count = 0;  // Of the cluster, so that a recovery notices hosts that nothing names.
 
   bool operator==(const DirectoryLabel&) const = default;
 };

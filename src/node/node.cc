@@ -76,7 +76,11 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
       batching_store_(loop_, key_values),
       key_values_(loop_, batching_store_, "host " + options_.host_name,
                   [this] { handle_metadata_disruption(); }),
-      hosts_(key_values_, [this] { notify_if_ready(); }),
+      hosts_(key_values_,
+             [this] {
+               stores_.set_host_count(hosts_.get_hosts().size());
+               notify_if_ready();
+             }),
       stores_(loop_, key_values_, options_.host_name, directories,
               [this] { handle_store_change(); }),
       recovery_(key_values, key_values_, hosts_, stores_, [this] { return make_host_record(); }),

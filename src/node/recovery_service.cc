@@ -38,6 +38,8 @@ void add_identity(const StoreHandle& handle, bool is_rolled_back, proto::Invento
   for (const auto& replica : handle.get_summary().replicas) {
     store.add_volume_ids(replica.info.volume_id.value());
   }
+  inventory.set_recorded_host_count(
+      std::max(inventory.recorded_host_count(), handle.get_label().host_count));
   inventory.set_generation(std::max(
       inventory.generation(), metadata::get_generation(handle.get_label().watermark_revision)));
 }

@@ -7,6 +7,7 @@
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
 #include "metadata/watermarks.h"
+#include "node/cluster_id_watcher.h"
 #include "node/erase_check.h"
 #include "replication/protocol/host_context.h"
 #include "replication/protocol/stored_record.h"
@@ -79,8 +80,8 @@ void StoreBoot::check_directory(StatusCallback done) {
 }
 
 StoreBoot::LabelInputs StoreBoot::get_label_inputs(uint64_t cluster_id) const {
-  return {context_.key_values.get_generation(), cluster_id, store_->get_summary().replicas.size(),
-          store_->get_summary().deleted_count};
+  return {context_.key_values.get_generation(), cluster_id, context_.host_count,
+          store_->get_summary().replicas.size(), store_->get_summary().deleted_count};
 }
 
 bool StoreBoot::is_label_outdated(uint64_t cluster_id) const {
@@ -97,6 +98,7 @@ void StoreBoot::renew_label(Revision watermark_revision, uint64_t cluster_id, St
   DirectoryLabel label = get_label();
   label.store_id = store_->get_summary().watermark.store_id;
   if (label.cluster_id == 0) label.cluster_id = cluster_id;
+  if (context_.host_count != 0) label.host_count = context_.host_count;
   needs_another_save_ = has_missed_recovery();
   if (!needs_another_save_) {
     has_saved_revision_ = true;
@@ -157,7 +159,7 @@ void StoreBoot::check_cluster_id(Callback<void()> on_passed) {
                         "directory is mounted",
                         get_label().cluster_id, identity->ids(0))));
       };
-  context_.key_values.read(metadata::kClusterIdKey, lifetime_.guard(std::move(compare_ids)));
+  read_cluster_ids(context_.key_values, get_label(), lifetime_.guard(std::move(compare_ids)));
 }
 
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {

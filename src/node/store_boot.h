@@ -23,6 +23,7 @@ struct BootContext {
   metadata::Versioned<proto::HostWatermark> previous;  // As the previous boot left it in etcd.
   std::set<StoreId> lost_ids;                          // Declared lost in this boot.
   std::vector<StoreBoot*> boots;                       // One for each directory.
+  uint32_t host_count = 0;  // Of the cluster. Zero until etcd has listed the hosts.
 };
 
 // Opens the store of one data directory and decides whether it can be trusted. Erases data only in
@@ -88,8 +89,8 @@ class StoreBoot {
   absl::Status check_volumes_are_listed() const;
 
  private:
-  // The generation, the cluster's id, and the numbers of replicas and deleted ones.
-  using LabelInputs = std::array<uint64_t, 4>;
+  // The generation, the cluster's id, and the numbers of hosts, replicas and deleted ones.
+  using LabelInputs = std::array<uint64_t, 5>;
 
   absl::Status check_mount_point() const;
   const proto::StoreWatermark* find_last_watermark(StoreId id) const;

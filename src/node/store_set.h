@@ -49,6 +49,9 @@ class StoreSet final : private StoreSlot::Listener {
   // `on_change` runs inside the call, and never afterwards. `done` may run inside it too.
   void close_stores(Callback<void()> done);
 
+  // The labels record it after the next refresh.
+  void set_host_count(uint32_t count) { context_.host_count = count; }
+
   size_t get_directory_count() const { return slots_.size(); }
   uint64_t get_boot_count() const { return watermark_.boot_count(); }
   // Changes only just before `on_change`. A store that is removed stays valid during that call.

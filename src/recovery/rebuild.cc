@@ -201,9 +201,17 @@ class Rebuild {
         if (!key.starts_with(metadata::kHostPrefix)) continue;
         // A record without an address is from add_host(), so it shows no list to be complete.
         const auto host = metadata::decode_value<proto::HostRecord>(entry);
-        if (host.ok() && !host->address().empty()) scope_.add_registered_host(host->name());
+        if (!host.ok() || host->address().empty()) continue;
+        scope_.add_registered_host(host->name());
+        if (!scope_.get_unsurveyed_hosts().contains(host->name())) continue;
+        for (const uint64_t id : host->store_ids()) add_unsurveyed_store(id);
       }
     }
+  }
+
+  // Its cluster id may be on no surveyed store. The key lets it add that id when it returns.
+  void add_unsurveyed_store(uint64_t id) {
+    result_.values.try_emplace(metadata::get_unsurveyed_store_key(StoreId(id)));
   }
 
   void add_record(const proto::VersionedRecord& copy) {
@@ -383,7 +391,10 @@ class Rebuild {
     for (Transaction::Put& put : metadata::make_volume_transaction({}, &record).puts) {
       result_.values[put.key] = std::move(put.value);
     }
-    for (const proto::Member& member : record.members()) add_host(member.host());
+    for (const proto::Member& member : record.members()) {
+      add_host(member.host());
+      if (!scope_.has_store(member)) add_unsurveyed_store(member.store_id());
+    }
     add_host(record.attachment().host());
     add_host(record.successor().attachment().host());
   }

@@ -2,12 +2,9 @@
 
 from contextlib import suppress
 
-import pytest
-
-from tests.integration.test_partial_recovery import recover_metadata
 from tests.integration.test_vhost_user import start_source, wait_for_owner
-from tests.support.cluster import MIB, CommandError
-from tests.support.guest import BLOCK_BYTES, create_filled_guest
+from tests.support.cluster import CommandError
+from tests.support.guest import BLOCK_BYTES
 from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
@@ -20,18 +17,6 @@ def wait_for_symptom(has_symptom):
     with suppress(TimeoutError):
         return wait_until(has_symptom, timeout_s=SYMPTOM_TIMEOUT_S)
     return False
-
-
-@pytest.mark.cluster(nodes=6)
-def test_recovery_with_an_intact_etcd_accepts_a_volume_with_three_online_copies(cluster):
-    guest = create_filled_guest(cluster, MIB)
-    guest.volume.wait_until_converged()
-    lost_hosts = guest.volume.get_hosts_without_copy()
-    cluster.kill(*lost_hosts)
-    guest.write()
-    report = recover_metadata(cluster, lost_hosts)
-    with expect_bug("G43", is_deterministic=False):
-        assert not report["unproven_volumes"]
 
 
 def test_drain_waits_while_a_source_can_resume(cluster):

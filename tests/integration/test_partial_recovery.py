@@ -9,10 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from tests.integration.test_recovery import erase_etcd
+from tests.integration.test_recovery import erase_etcd, wait_until_frozen
 from tests.integration.test_salvage import run_incomplete_salvage
-from tests.integration.test_store_identity import copy_store
+from tests.integration.test_store_identity import copy_store, read_label
 from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
+from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import Guest, connect_nbd, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -296,3 +297,60 @@ def test_recovery_outlasts_its_terminal(cluster):
         process.stderr.close()
         assert process.wait(TIMEOUT_S) == 0
     guest.write()
+
+
+@pytest.mark.cluster(nodes=4)
+def test_host_returns_with_the_only_copy_of_the_cluster_id(cluster, tmp_path):
+    """G42: the other hosts have the labels of release 0.4.0."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.run("detach")
+    host, *other_hosts = cluster.get_host_names()
+    cluster.kill(host, *other_hosts)
+    for directory in map(cluster.get_data_directory, other_hosts):
+        (directory / "watermark-revision").write_text(read_label(directory)[0] + "\n")
+    replace_etcd(cluster)
+    recover_metadata(cluster, [host], started_hosts=other_hosts)
+    wait_until(lambda: read_label(directory)[2:3], lambda ids: ids and int(ids[0], 16),
+               "a second cluster id")
+
+    cluster.restart(host)
+    assert recover_metadata(cluster)["unsurveyed_hosts"] == []
+    guest.connect(guest.volume.attach(host))
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=6)
+def test_host_that_nobody_names_is_counted(cluster, tmp_path):
+    """L7: the backup lacks that host, and every daemon has restarted."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.run("detach")
+    hosts = set(cluster.get_host_names())
+    lost_hosts = list_member_hosts(guest.volume, "full")[:2]
+    unnamed_host = max(hosts - set(list_member_hosts(guest.volume)))
+    cluster.kill("placement", *hosts)
+    run_dev_etcdctl(cluster, "administrator",
+                    f"del /remora/v1/hosts/{unnamed_host}").check_returncode()
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    replace_etcd(cluster)
+    cluster.restart("placement")
+    started_hosts = hosts - {unnamed_host, *lost_hosts}
+    with ThreadPoolExecutor() as executor:
+        restarts = executor.map(cluster.restart, started_hosts)
+        for host in started_hosts:
+            wait_until_frozen(cluster, host)
+        report = cluster.run(
+            f"metadata recover --backup {tmp_path}/backup --lost {','.join(lost_hosts)}")
+        list(restarts)
+    assert [volume["may_lack_later_writes"] for volume in report["unproven_volumes"]] == [True]
+
+
+@pytest.mark.cluster(nodes=6)
+def test_recovery_with_an_intact_etcd_accepts_a_volume_with_three_online_copies(cluster):
+    """G43."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    lost_hosts = guest.volume.get_hosts_without_copy()
+    cluster.kill(*lost_hosts)
+    guest.write()
+    report = recover_metadata(cluster, lost_hosts)
+    assert not report["unproven_volumes"]
