@@ -44,6 +44,7 @@ class Injector:
         self._process_locks = {name: threading.Lock() for name in self._names}
         self._disk_loss_budget = threading.Semaphore(MAX_LOST_DISK_COUNT)
         self._rollback_budget = threading.Semaphore(1)
+        self._damaged_hosts: set[str] = set()
 
     def run(self, seed: int) -> None:
         generator = random.Random(seed)
@@ -74,6 +75,12 @@ class Injector:
         self._record_fault(kind, description)
         self._is_finished.wait(generator.choice(FAULT_DURATIONS_S))
         logging.info("end of %s %s", kind, description)
+
+    def _reserve_disk_loss(self, host: str) -> bool:
+        is_reserved = self._disk_loss_budget.acquire(blocking=False)
+        if is_reserved:
+            self._damaged_hosts.add(host)
+        return is_reserved
 
     def _kill_process(self, name: str, generator: random.Random) -> None:
         self._cluster.kill(name)
@@ -109,14 +116,14 @@ class Injector:
         self._cluster.run(f"dev resume {name}")
 
     def _wipe_disk(self, host: str, generator: random.Random) -> None:
-        if self._disk_loss_budget.acquire(blocking=False):
+        if self._reserve_disk_loss(host):
             self._cluster.kill(host)
             self._cluster.run(f"dev wipe {host}")
             self._hold_fault("wipe", host, generator)
             self._cluster.restart(host)
 
     def _wipe_device(self, host: str, generator: random.Random) -> None:
-        if self._disk_loss_budget.acquire(blocking=False):
+        if self._reserve_disk_loss(host):
             self._cluster.kill(host)
             device = generator.choice(sorted(self._cluster.get_data_directory(host).iterdir()))
             shutil.rmtree(device)
@@ -134,7 +141,7 @@ class Injector:
         self._cluster.restart(host)
 
     def _fail_disk(self, host: str, generator: random.Random) -> None:
-        if self._disk_loss_budget.acquire(blocking=False):
+        if self._reserve_disk_loss(host):
             fail_disk_writes(self._cluster, host)
             self._hold_fault("disk error", host, generator)
             self._cluster.restart(host)
@@ -147,7 +154,7 @@ class Injector:
     def _roll_back_disk(self, host: str, generator: random.Random) -> None:
         """The snapshot is of the same boot, so a recent one is not behind the watermark."""
         if not (self._rollback_budget.acquire(blocking=False)
-                and self._disk_loss_budget.acquire(blocking=False)):
+                and self._reserve_disk_loss(host)):
             return
         data_directory = self._cluster.get_data_directory(host)
         snapshot_directory = data_directory.with_name("snapshot")
@@ -190,8 +197,9 @@ class Injector:
                 report = self._cluster.run(command)
                 logging.info("recovered: %s", report)
                 # Two lost disks can leave the attachment unproven, but never the data.
-                assert not any(volume["may_lack_later_writes"]
-                               for volume in report["unproven_volumes"]), report
+                for volume in report["unproven_volumes"]:
+                    assert not volume["may_lack_later_writes"], report
+                    assert set() < set(volume["awaited_hosts"]) <= self._damaged_hosts, report
                 if names := ",".join(volume["name"] for volume in report["unproven_volumes"]):
                     self._cluster.run(f"{command} --accept-unproven {names}")
             except CommandError as error:
