@@ -15,6 +15,10 @@ The destination computes that time on the source's clock, from the reply to the 
 and then fails. The expiry allows for a clock drift of 0.1%, so it is 3.6 s later for each hour of preparation. With
 more drift a switchover can become a takeover, which is slower but safe.
 
+**Corrections**, found by an independent model tester of the fix. An I/O limit hid queued writes from the destination, so
+writes before the first switchover now bypass it. Counting from the reply's arrival made every release expire after one
+delayed reply, so the time counts from the request.
+
 **Rejected.** Dropping the write at `NBD_CMD_DISC` fails a client that sends both at once to a healthy destination.
 
 **Tests.** `test_disconnected_destination.py`, `FailedHandoverTest.RequestForTheReleaseExpiresWithItsCall`.

@@ -13,4 +13,7 @@ ends the request.
 **Cost.** `host fence` calls the owner of each volume that last migrated from the host. If that owner is silent or runs
 0.4.0, a member must show that it has written, or the command fails.
 
+**Correction**, found by an independent model tester of the fix. That call came first, and failed for ever after an
+unrecorded abort. It now follows the fence of the host's attachments.
+
 **Test.** `test_fenced_source.py`.

@@ -93,6 +93,21 @@ TEST_P(FailedHandoverTest, RequestForTheReleaseExpiresWithItsCall) {
   EXPECT_TRUE(write_block(*owner));
 }
 
+// L45
+TEST_P(FailedHandoverTest, LateReplyToThePreparationDoesNotExpireTheRelease) {
+  ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
+  ASSERT_TRUE(simulation->run_for(20s));
+  simulation->get_operator().send_command(Command::kPrepareMigration, *volume,
+                                          destination->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_successor(); }, 1s));
+  get_fabric().block_link(owner->get_name(), destination->get_name());
+  ASSERT_TRUE(simulation->run_for(3s));
+  end_faults();
+  destination->get_key_values().set_reachable(false);  // That rules out a takeover.
+  send_destination_event(GuestEvent::kStarted);
+  EXPECT_TRUE(write_block(*destination));
+}
+
 // G55
 TEST_P(FailedHandoverTest, ReleaseThatOutlastsARenewalIsRefused) {
   stop_placement();

@@ -21,15 +21,15 @@ void ThrottledDevice::set_limits(const proto::IoLimits& limits) {
 }
 
 template <class Function>
-void ThrottledDevice::submit_request(uint64_t cost_bytes, Function start) {
-  if (waiting_requests_.empty() && try_admit(cost_bytes)) return start();
+void ThrottledDevice::submit_request(bool is_write, uint64_t cost_bytes, Function start) {
+  if (!has_started_(is_write) || (waiting_requests_.empty() && try_admit(cost_bytes)))
+    return start();
   waiting_requests_.push_back({cost_bytes, std::move(start)});
 }
 
 // Starts the timer if it returns false.
 bool ThrottledDevice::try_admit(uint64_t cost_bytes) {
   if (operations_.units_per_second == 0 && bytes_.units_per_second == 0) return true;
-  if (!has_started_()) return true;
   const Instant now = loop_.get_time();
   const Instant ready_time = std::max(operations_.ready_time, bytes_.ready_time);
   if (ready_time > now) {
@@ -65,30 +65,32 @@ void ThrottledDevice::abandon_write(const AbandonedWrite& write) {
 
 // `device_` must have received the writes. Frontends submit nothing until those have completed.
 void ThrottledDevice::forward_abandoned_writes() {
-  if (!waiting_requests_.empty()) return;
+  if (!waiting_requests_.empty() && has_started_(/*is_write=*/true)) return;
   for (const auto& write : std::exchange(abandoned_writes_, {})) device_.abandon_write(write);
 }
 
 void ThrottledDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {
   const uint64_t size_bytes = destination.size();
-  submit_request(size_bytes, [this, offset_bytes, destination = std::move(destination),
-                              done = std::move(done)]() mutable {
-    device_.read(offset_bytes, std::move(destination), std::move(done));
-  });
+  submit_request(
+      /*is_write=*/false, size_bytes,
+      [this, offset_bytes, destination = std::move(destination), done = std::move(done)]() mutable {
+        device_.read(offset_bytes, std::move(destination), std::move(done));
+      });
 }
 
 void ThrottledDevice::write(uint64_t offset_bytes, Buffer data, Completion done) {
   const uint64_t size_bytes = data.size();
-  submit_request(size_bytes,
+  submit_request(/*is_write=*/true, size_bytes,
                  [this, offset_bytes, data = std::move(data), done = std::move(done)]() mutable {
                    device_.write(offset_bytes, std::move(data), std::move(done));
                  });
 }
 
 void ThrottledDevice::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
-  submit_request(0, [this, offset_bytes, size_bytes, done = std::move(done)]() mutable {
-    device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
-  });
+  submit_request(/*is_write=*/true, 0,
+                 [this, offset_bytes, size_bytes, done = std::move(done)]() mutable {
+                   device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
+                 });
 }
 
 }  // namespace remora

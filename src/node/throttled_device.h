@@ -16,8 +16,9 @@ class ThrottledDevice final : public BlockDevice {
   static constexpr Duration kBurstDuration = 100ms;
 
   // `device` outlives this object. Requests pass without a charge until has_started() returns true,
-  // so that an attachment gets all the writes that are repeated after a restart before it serves.
-  ThrottledDevice(EventLoop& loop, BlockDevice& device, Callback<bool()> has_started)
+  // so that an attachment gets all the writes that are repeated after a restart before it serves,
+  // and a destination can drop those of a client that disconnects.
+  ThrottledDevice(EventLoop& loop, BlockDevice& device, Callback<bool(bool is_write)> has_started)
       : loop_(loop), device_(device), has_started_(std::move(has_started)), timer_(loop) {}
 
   // Also applies to the requests that wait.
@@ -51,14 +52,14 @@ class ThrottledDevice final : public BlockDevice {
   };
 
   template <class Function>
-  void submit_request(uint64_t cost_bytes, Function start);
+  void submit_request(bool is_write, uint64_t cost_bytes, Function start);
   bool try_admit(uint64_t cost_bytes);
   void start_waiting_requests();
   void forward_abandoned_writes();
 
   EventLoop& loop_;
   BlockDevice& device_;
-  Callback<bool()> has_started_;
+  Callback<bool(bool is_write)> has_started_;
   Bucket operations_;
   Bucket bytes_;
   std::deque<Request> waiting_requests_;

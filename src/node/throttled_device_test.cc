@@ -48,7 +48,7 @@ class ThrottledDeviceTest : public testing::Test {
   sim::Scheduler scheduler{1};
   sim::Process process{scheduler, "host"};
   RecordingDevice device;
-  ThrottledDevice throttled{process, device, [] { return true; }};
+  ThrottledDevice throttled{process, device, [](bool /*is_write*/) { return true; }};
   uint64_t next_offset = 0;
 };
 

@@ -10,6 +10,12 @@ from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
 from tests.support.waiting import wait_until
 
 
+def disconnect_client(handle, uri):
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as client_socket:
+        client_socket.shutdown(socket.SHUT_RDWR)
+    connect_nbd(uri)  # The daemon handles the close before this handshake ends.
+
+
 @pytest.mark.parametrize("is_discard", [False, True])
 def test_write_of_a_disconnected_client_is_dropped(cluster, firewall, is_discard):
     guest = create_filled_guest(cluster, MIB)
@@ -21,12 +27,26 @@ def test_write_of_a_disconnected_client_is_dropped(cluster, firewall, is_discard
         else:
             destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
         wait_until(lambda: "handover from host0 failed" in cluster.read_log("host4"))
-        with socket.socket(fileno=os.dup(destination.aio_get_fd())) as client_socket:
-            client_socket.shutdown(socket.SHUT_RDWR)
-        connect_nbd(destination_uri)  # The daemon handles the close before this handshake ends.
+        disconnect_client(destination, destination_uri)
         guest.write()
     guest.connect(destination_uri)
     guest.check_content()
+
+
+def test_write_behind_an_io_limit_is_dropped(cluster, firewall):
+    guest = create_filled_guest(cluster, 32 * MIB)
+    guest.volume.run("limit", "--bandwidth 1MiB")
+    destination_uri = guest.volume.prepare_migration("host4")
+    destination = connect_nbd(destination_uri)
+    with firewall.separate_processes(["host4"]):
+        destination.aio_pwrite(bytes(30 * MIB), MIB)
+        destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
+        while "handover from host0 failed" not in cluster.read_log("host4"):
+            destination.poll(10)
+        disconnect_client(destination, destination_uri)
+        guest.write()
+    guest.connect(destination_uri)
+    guest.check_range(0, BLOCK_BYTES)
 
 
 def test_first_write_completes_after_a_request_to_disconnect(cluster):

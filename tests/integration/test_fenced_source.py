@@ -1,5 +1,8 @@
 """A fence includes the right of a migration's source to take its volume back (L53)."""
 
+import os
+import signal
+
 import pytest
 
 from tests.integration.test_salvage import kill_hosts
@@ -36,3 +39,10 @@ def test_fence_of_the_source_needs_no_destination_that_has_written(cluster, migr
         migrated_guest.write()
     kill_hosts(cluster, "host0", "host4")
     assert cluster.run("host fence host0")["detached_volumes"] == []
+
+
+def test_fence_detaches_a_source_that_died_before_it_recorded_its_abort(cluster, migrated_guest):
+    source_process_id = cluster.get_processes()["host0"]["pid"]
+    migrated_guest.volume.run("abort-migration")
+    os.kill(source_process_id, signal.SIGSTOP)
+    assert cluster.run("host fence host0 --force")["detached_volumes"] == ["db"]

@@ -10,7 +10,8 @@ from tests.integration.test_devices import run_or_skip
 from tests.integration.test_partial_recovery import list_member_hosts
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import BLOCK_BYTES, create_filled_guest, run_tool
+from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, run_tool
+from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 # The members' reports justify a removal for this duration.
@@ -68,6 +69,22 @@ def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firew
     assert (tmp_path / "db.raw").read_bytes() == guest.expected
     cluster.restart(*set(cluster.get_host_names()) - {drained_host})
     cluster.wait_until_empty(drained_host)
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="512MiB")
+def test_retained_replica_yields_its_space_to_the_repair(cluster):
+    guest = Guest(Volume(cluster, "db", 320 * MIB))
+    for offset in range(0, 160 * MIB, 16 * MIB):
+        guest.write(offset, 16 * MIB)
+    guest.volume.wait_until_converged()
+    returning_host, lost_host = guest.volume.get_remote_hosts()
+    cluster.kill(returning_host)
+    guest.volume.wait_until_converged(excluded_host=returning_host)
+    for offset in range(160 * MIB, 320 * MIB, 16 * MIB):
+        guest.write(offset, 16 * MIB)
+    cluster.kill(lost_host)
+    cluster.restart(returning_host)
+    guest.volume.wait_until_converged(excluded_host=lost_host)
 
 
 def list_hosts_with_lost_writes(cluster):

@@ -90,21 +90,34 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
       return fence_destination(volume.record, deadline, std::move(done));
     detach_with_retries(volume.record, *action, deadline, std::move(done));
   };
-  auto read_and_detach = [this, name = request.name(), limits, detach](const proto::Empty&,
-                                                                       DetachCallback done) {
-    read_permitted_volume(context_, name, limits, on_success(std::move(done), detach));
-  };
-  auto fence_and_detach = [=, this](const VersionedVolume& volume, DetachCallback done) {
+  if (request.is_forced() && !request.host().empty()) {
+    done = on_success(
+        std::move(done),
+        [this, request, limits](const proto::DetachVolumeResponse& response, DetachCallback done) {
+          response.is_attachment_kept() ? fence_predecessor(request, limits, std::move(done))
+                                        : done(response);
+        });
+  }
+  read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), detach));
+}
+
+void AttachmentCommands::fence_predecessor(const proto::DetachVolumeRequest& request,
+                                           const CommandLimits& limits, DetachCallback done) {
+  auto fence = [this, host = request.host(), deadline = limits.deadline](
+                   const VersionedVolume& volume, DetachCallback done) {
     const proto::VolumeRecord& record = volume.record;
-    if (!request.is_forced() || request.host().empty() || !has_guest(record) ||
-        request.host() == record.attachment().host() ||
-        request.host() != record.predecessor().attachment().host()) {
-      return detach(volume, std::move(done));
+    if (has_guest(record) && record.attachment().host() == host) {
+      return done(absl::AbortedError(
+          fmt::format("host '{}' became the owner during the command; repeat it", host)));
     }
-    fence_source(context_, record, limits.deadline, on_success(std::move(done), read_and_detach));
+    if (!has_guest(record) || record.predecessor().attachment().host() != host)
+      return done(make_kept_response(true));
+    fence_source(context_, record, deadline,
+                 on_success(std::move(done), [](const proto::Empty&, DetachCallback done) {
+                   done(make_kept_response(true));
+                 }));
   };
-  read_permitted_volume(context_, request.name(), limits,
-                        on_success(std::move(done), fence_and_detach));
+  read_current_volume(context_, request.name(), on_success(std::move(done), fence));
 }
 
 // Only the source knows whether its prepared destination has switched over.

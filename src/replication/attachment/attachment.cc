@@ -293,6 +293,7 @@ void Attachment::send_preparation(const proto::VolumeRecord& record,
   request.mutable_successor()->set_boot_count(host_.boot_count);
   successor_ = request.successor();
   is_renewing_ = request.is_renewal();
+  preparation_time_ = host_.loop.get_time();
   has_source_failed_ = false;
   request.set_volume_id(volume_id_.value());
   host_.call_through_control(
@@ -319,7 +320,6 @@ void Attachment::handle_preparation(
   }
   set_state(State::kPrepared);
   preparation_ = *response;
-  preparation_time_ = host_.loop.get_time();
   known_revision_ = std::max(known_revision_, response->record_revision());
   request_record_();  // Changes of the record were ignored while preparing.
   if (successor_.is_abort() || is_handover_requested()) return send_release_request();

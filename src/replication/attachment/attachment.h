@@ -75,8 +75,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
   // Null unless an epoch is being claimed or is open.
   Owner* get_owner() { return owner_.get(); }
-  // False until it can first serve a request.
-  bool has_started() const { return queue_.has_started(); }
+  // False until it can first serve a write, or a read.
+  bool has_started(bool is_write) const { return is_write ? has_served_ : queue_.has_started(); }
   // Fails with kAborted if the volume was released to `successor_id`.
   absl::StatusOr<Owner*> get_serving_owner(AttachmentId successor_id);
 
@@ -131,7 +131,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   Instant command_deadline_ = Instant::min();
   std::optional<proto::HostTime> source_deadline_;
   proto::PrepareHandoverResponse preparation_;
-  Instant preparation_time_;  // When that reply arrived.
+  Instant preparation_time_;  // When its request was sent.
   bool has_served_ = false;
   bool has_source_failed_ = false;  // In the last attempt at a requested handover.
   bool is_renewing_ = false;        // Only in kPreparing.

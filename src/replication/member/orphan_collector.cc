@@ -77,9 +77,11 @@ void OrphanCollector::check_candidate(const Candidate& candidate) {
       }));
 }
 
-bool OrphanCollector::has_space_for_another_copy(ReplicaId id) const {
+bool OrphanCollector::has_space_for_another_copy(const Candidate& candidate) const {
   const StoreUsage usage = store_.get_usage();
-  const uint64_t live_bytes = usage.live_bytes + store_.find_replica(id)->estimate_live_bytes();
+  const uint64_t live_bytes =
+      usage.live_bytes + std::max(candidate.member_bytes,
+                                  store_.find_replica(candidate.info.id)->estimate_live_bytes());
   return usage.has_space_for_copies() &&
          live_bytes <= usage.capacity_bytes / 100 * kMaxRetentionPercent;
 }
@@ -114,18 +116,25 @@ void OrphanCollector::handle_record(Candidate& candidate,
   if (candidate.has_lost_writes) return;
   if (metadata::find_member(volume->record, id) != nullptr) return remove_candidate(id);
   // The replica must not occupy the space for the repair that it waits for.
-  if (has_tombstone && !has_space_for_another_copy(id))
+  if (has_tombstone && !has_space_for_another_copy(candidate))
     return delete_candidate(id, volume->revision);
   if (volume->revision < stored.revision() ||
       volume->record.opened_epoch() < stored.record().opened_epoch()) {
     return;
   }
-  collect_proofs(id, volume->record, volume->revision, kCopyCount,
-                 [through = candidate.required_sequence](const auto& response) {
-                   if (!response.ok() || response->is_deleted()) return false;
-                   const auto report = ReplicaReport::decode(response->report());
-                   return report.ok() && report->get_complete_through() >= through;
-                 });
+  collect_proofs(
+      id, volume->record, volume->revision, kCopyCount,
+      [this, id, through = candidate.required_sequence,
+       chunk_count = get_chunk_count(volume->record.size_bytes())](const auto& response) {
+        if (!response.ok() || response->is_deleted() || !candidates_.contains(id)) return false;
+        if (const auto chunks = ChunkBitmap::decode(response->data_chunks(), chunk_count);
+            chunks.ok()) {
+          uint64_t& member_bytes = candidates_.at(id).member_bytes;
+          member_bytes = std::max(member_bytes, chunks->get_count() * kChunkBytes);
+        }
+        const auto report = ReplicaReport::decode(response->report());
+        return report.ok() && report->get_complete_through() >= through;
+      });
 }
 
 void OrphanCollector::collect_proofs(ReplicaId id, const proto::VolumeRecord& record,

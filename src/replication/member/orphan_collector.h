@@ -44,6 +44,7 @@ class OrphanCollector {
     Sequence required_sequence;  // Three other hosts must be complete through it.
     int unrecorded_count = 0;    // Of the checks that found no record of the volume.
     bool has_lost_writes = false;
+    uint64_t member_bytes = 0;  // An upper bound of the largest member that has answered.
     Revision tombstone_revision = 0;
     StatusCallback on_deletion = [](const absl::Status&) {};
   };
@@ -52,7 +53,7 @@ class OrphanCollector {
   void check_candidates();
   void check_candidate(const Candidate& candidate);
   void handle_record(Candidate& candidate, const absl::StatusOr<metadata::VersionedVolume>& volume);
-  bool has_space_for_another_copy(ReplicaId id) const;
+  bool has_space_for_another_copy(const Candidate& candidate) const;
   // Deletes the replica once `host_count` hosts of the other members of `record` supply `proof`.
   void collect_proofs(ReplicaId id, const proto::VolumeRecord& record, Revision revision,
                       size_t host_count, Proof proof);
