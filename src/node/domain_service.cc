@@ -25,6 +25,7 @@ void add_domain_handler(const AttachmentTable& attachments, rpc::Server& server)
         Attachment* attachment = attachments.find_attachment(id);
         report.set_has_written(has_written_since_migration(attachment));
         report.set_is_unserved(attachment == nullptr || !attachment->get_serving_owner({}).ok());
+        report.set_has_started_guest(attachment != nullptr && attachment->has_started_guest());
         responder.reply(report);
       });
 }

@@ -2,7 +2,8 @@ import json
 
 import pytest
 
-from tests.support.cluster import BUILD_DIRECTORY, MIB
+from tests.integration.test_vhost_user import start_source, wait_for_owner
+from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
 from tests.support.guest import create_filled_guest, run_load, run_tool
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -32,6 +33,26 @@ def test_drained_host_holds_nothing_and_copies_never_drop(cluster):
     assert detached_guest.volume.get_status()["owner"] is None
     detached_guest.connect(detached_guest.volume.attach("host1"))
     detached_guest.check_content()
+
+
+@pytest.mark.parametrize("outcome", ["source_exits", "destination_writes"])
+def test_drain_waits_while_a_source_can_resume(cluster, outcome):
+    """W48."""
+    volume, source, destination = start_source(cluster)
+    source.stop_ring()
+    destination.start_ring()
+    wait_for_owner(volume, "host1")
+    cluster.run("host drain host0")
+    wait_until(lambda: "can still resume" in str(cluster.get_host("host0")["drain_wait_reasons"]))
+    with pytest.raises(CommandError, match="source can still resume"):
+        cluster.run("host drain host0 --wait --timeout 2")
+    assert [host["is_safe_to_reboot"] for host in cluster.run("status")["hosts"]
+            if host["name"] == "host0"] == [False]
+    if outcome == "source_exits":
+        source.close()
+    else:
+        destination.write(0, bytes(4096))
+    cluster.run("host drain host0 --wait")
 
 
 def test_draining_host_receives_no_new_member(cluster):

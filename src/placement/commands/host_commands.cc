@@ -30,6 +30,18 @@ proto::HostReadiness make_ready_result() {
   return readiness;
 }
 
+std::string format_wait_reason(const std::string& volume, const std::string& reason) {
+  return fmt::format("volume {}: {}", volume, reason);
+}
+
+// A host without volumes has only the reasons that confirm_drains() adds.
+void add_source_wait_reasons(proto::HostStatus& host) {
+  if (!host.drain_wait_reasons().empty()) return;
+  for (const proto::VolumeReason& entry : host.drain().stuck_volumes()) {
+    host.add_drain_wait_reasons(format_wait_reason(entry.volume(), entry.reason()));
+  }
+}
+
 }  // namespace
 
 void HostCommands::set_draining(const proto::SetHostDrainingRequest& request,
@@ -162,6 +174,24 @@ void HostCommands::list_hosts(const proto::ListHostsRequest& request,
   });
 }
 
+void HostCommands::confirm_drains(std::vector<proto::DrainStatus*> drains, Callback<void()> done) {
+  std::erase_if(drains, [this](const proto::DrainStatus* drain) {
+    return !drain->is_complete() ||
+           context_.catalog.get_volumes_migrated_from(drain->host()).empty();
+  });
+  const auto confirm_drain = [this](proto::DrainStatus* drain, const auto& finish) {
+    const HostView& host = context_.hosts.get_host(drain->host());
+    check_self_resuming_guests(context_, host, [=, this, &host](const auto& readiness) {
+      // An abort may have returned a volume meanwhile.
+      drain->set_is_complete(readiness.is_ready() && progress_.is_drained(host));
+      drain->set_stuck_volume_count(readiness.blocking_volume_count());
+      *drain->mutable_stuck_volumes() = readiness.blocking_volumes();
+      finish();
+    });
+  };
+  run_in_parallel(drains, confirm_drain, std::move(done));
+}
+
 void HostCommands::describe_hosts(std::vector<std::string> names, bool awaits_reports,
                                   ResultCallback<proto::ListHostsResponse> done) {
   auto reply = [this, names, done = std::move(done)]() mutable {
@@ -172,7 +202,16 @@ void HostCommands::describe_hosts(std::vector<std::string> names, bool awaits_re
         [this, response](const std::string& name) {
           *response->add_hosts() = make_host_status(context_.hosts.get_host(name));
         },
-        [response, done = std::move(done)]() mutable { done(std::move(*response)); });
+        [this, response, done = std::move(done)]() mutable {
+          std::vector<proto::DrainStatus*> drains;
+          for (proto::HostStatus& host : *response->mutable_hosts()) {
+            if (host.has_drain()) drains.push_back(host.mutable_drain());
+          }
+          confirm_drains(std::move(drains), [response, done = std::move(done)]() mutable {
+            std::ranges::for_each(*response->mutable_hosts(), add_source_wait_reasons);
+            done(std::move(*response));
+          });
+        });
   };
   if (!awaits_reports) return reply();
   // A new leader learns of unrecorded destinations from the other hosts' first reports.
@@ -211,7 +250,7 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
     if (!host.is_draining) continue;
     if (const std::string reason = progress_.get_drain_wait_reason(*record, host);
         !reason.empty()) {
-      status.add_drain_wait_reasons(fmt::format("volume {}: {}", record->name(), reason));
+      status.add_drain_wait_reasons(format_wait_reason(record->name(), reason));
     }
   }
   for (const auto& [volume, record] : context_.catalog.get_volumes_migrated_from(host.name)) {
@@ -248,19 +287,24 @@ void HostCommands::describe_cluster(const absl::Status& etcd_status,
     if (host.is_draining()) draining_hosts.push_back(host.name());
   }
   const bool uses_samples = draining_hosts.size() > kMaxVisitedDrainCount;
+  const auto drains = std::make_shared<google::protobuf::RepeatedPtrField<proto::DrainStatus>>();
+  auto reply = [status, drains, etcd_status, done = std::move(done)]() mutable {
+    for (const proto::DrainStatus& drain : *drains) add_drain(*status, drain);
+    // Without etcd, another leader may have ended a grant or a drain.
+    if (!etcd_status.ok()) {
+      for (auto& host : *status->mutable_hosts()) host.clear_is_safe_to_reboot();
+    }
+    done(std::move(*status));
+  };
   visit_in_slices(
       context_.loop, lifetime_, std::move(draining_hosts), 1,
-      [this, status, uses_samples](const std::string& name) {
+      [this, drains, uses_samples](const std::string& name) {
         const HostView& host = context_.hosts.get_host(name);
-        add_drain(*status, uses_samples ? progress_.describe_sampled_drain(host)
-                                        : progress_.describe_drain(host));
+        *drains->Add() =
+            uses_samples ? progress_.describe_sampled_drain(host) : progress_.describe_drain(host);
       },
-      [status, etcd_status, done = std::move(done)]() mutable {
-        // Without etcd, another leader may have ended a grant or a drain.
-        if (!etcd_status.ok()) {
-          for (auto& host : *status->mutable_hosts()) host.clear_is_safe_to_reboot();
-        }
-        done(std::move(*status));
+      [this, drains, reply = std::move(reply)]() mutable {
+        confirm_drains({drains->pointer_begin(), drains->pointer_end()}, std::move(reply));
       });
 }
 

@@ -72,6 +72,9 @@ class HostCommands {
   proto::HostReadiness check_removal(const HostView& host) const;
   void unregister_if_empty(const HostView& host, Revision policy_revision, CommandDeadline deadline,
                            ResultCallback<proto::HostReadiness> done);
+  // Marks each of `drains` as incomplete if a guest on its host can take a volume back. They must
+  // last until `done` runs.
+  void confirm_drains(std::vector<proto::DrainStatus*> drains, Callback<void()> done);
   void describe_hosts(std::vector<std::string> names, bool awaits_reports,
                       ResultCallback<proto::ListHostsResponse> done);
   void describe_cluster(const absl::Status& etcd_status, ResultCallback<proto::ClusterStatus> done);

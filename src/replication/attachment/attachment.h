@@ -70,6 +70,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool is_direct_successor_of(const proto::VolumeRecord& record) const;
   // The host of a direct handover from this attachment, until the record shows the outcome.
   const std::string& get_unrecorded_destination() const { return unrecorded_destination_; }
+  bool has_started_guest() const override { return started_guest_count_ > 0; }
   bool is_ended() const { return facts_.state == State::kEnded; }
   // True if the attachment has ended and no peer or record can refer to it any more.
   bool is_obsolete() const { return is_ended() && !is_recorded_; }
@@ -83,7 +84,6 @@ class Attachment final : public BlockDevice, private Owner::Listener {
  private:
   using State = AttachmentState;
 
-  bool has_started_guest() const override { return started_guest_count_ > 0; }
   bool has_resumed_guest() const override { return resume_time_.has_value(); }
   void handle_serving_change() override;
   void handle_write_progress() override;
