@@ -97,12 +97,14 @@ TEST_P(FailedHandoverTest, RequestForTheReleaseExpiresWithItsCall) {
 TEST_P(FailedHandoverTest, LateReplyToThePreparationDoesNotExpireTheRelease) {
   ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
   ASSERT_TRUE(simulation->run_for(20s));
+  destination = first_peer;  // The former one still has its guest.
   simulation->get_operator().send_command(Command::kPrepareMigration, *volume,
                                           destination->get_name());
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_successor(); }, 1s));
   get_fabric().block_link(owner->get_name(), destination->get_name());
   ASSERT_TRUE(simulation->run_for(3s));
-  end_faults();
+  get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation->run_for(5s));
   destination->get_key_values().set_reachable(false);  // That rules out a takeover.
   send_destination_event(GuestEvent::kStarted);
   EXPECT_TRUE(write_block(*destination));

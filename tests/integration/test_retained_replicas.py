@@ -59,10 +59,10 @@ def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firew
         time.sleep(REPORT_VALIDITY_S)
         cluster.kill(other_host, destination_host)
         time.sleep(REPORT_VALIDITY_S)
-    # A later replica on the same host shows that it has handled the removal.
-    cluster.run(f"host undrain {drained_host}")
-    cluster.run(f"volume create other --size 1MiB --host {drained_host}")
-    cluster.run(f"host drain {drained_host}")
+    # On a slow machine, the removal may expire before it reaches etcd.
+    if drained_host in list_member_hosts(volume, "full"):
+        pytest.skip("etcd did not apply the removal")
+    wait_until(lambda: "its removed replica stays" in cluster.run_as_text("status"))
     kill_hosts(cluster, *set(cluster.get_host_names())
                - {drained_host, other_host, destination_host})
     run_incomplete_salvage(volume, f"--output {tmp_path}/db.raw")

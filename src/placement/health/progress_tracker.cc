@@ -82,6 +82,17 @@ proto::DrainStatus ProgressTracker::make_drain_status(const HostView& host,
     status.set_stuck_volume_count(status.stuck_volume_count() + 1);
     add_volume_reason(*status.mutable_stuck_volumes(), record->name(), reason);
   }
+  for (const auto& replica :
+       context_.monitor.get_reported_state(host.name).get_retained_replicas()) {
+    const VersionedVolume* volume = context_.catalog.find_volume(VolumeId(replica.volume_id()));
+    if (volume == nullptr) continue;
+    status.set_stuck_volume_count(status.stuck_volume_count() + 1);
+    add_volume_reason(
+        *status.mutable_stuck_volumes(), volume->record.name(),
+        replica.truncated_epoch() != 0
+            ? "its replica has writes that the volume lacks"
+            : "its removed replica stays until the host reaches three complete copies");
+  }
   const bool is_copying = std::ranges::any_of(
       remaining, [](const auto& entry) { return entry.second.target != ReplicaId(); });
   if (!is_copying && status.stuck_volume_count() == remaining.size()) {

@@ -40,6 +40,7 @@ void OrphanCollector::add_removed_replica(const Replica& replica,
       has_lost_writes(candidate.stored_record, candidate.commit_point, last_record);
   candidate.tombstone_revision = revision;
   candidate.on_deletion = std::move(done);
+  candidate.report_time = host_.loop.get_time() + kProbeTimeout;
   // An owner may remove a partial copy although no three members are complete.
   candidate.required_sequence = replica.get_coverage().get_complete_through();
   if (candidate.required_sequence == Sequence() && !candidate.has_lost_writes)
@@ -56,7 +57,8 @@ OrphanCollector::Retention OrphanCollector::get_retention(ReplicaId id) const {
   const auto entry = candidates_.find(id);
   if (entry == candidates_.end()) return Retention::kNone;
   if (entry->second.has_lost_writes) return Retention::kHasLostWrites;
-  return entry->second.tombstone_revision == 0 ? Retention::kNone : Retention::kAwaitsCopies;
+  return host_.loop.get_time() < entry->second.report_time ? Retention::kNone
+                                                           : Retention::kAwaitsCopies;
 }
 
 void OrphanCollector::check_candidates() {

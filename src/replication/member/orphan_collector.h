@@ -46,6 +46,7 @@ class OrphanCollector {
     bool has_lost_writes = false;
     uint64_t member_bytes = 0;  // An upper bound of the largest member that has answered.
     Revision tombstone_revision = 0;
+    Instant report_time = Instant::max();  // An ordinary removal has finished by then.
     StatusCallback on_deletion = [](const absl::Status&) {};
   };
   using Proof = Callback<bool(const absl::StatusOr<proto::InspectReplicaResponse>&)>;
