@@ -63,8 +63,9 @@ void DurabilityChecker::observe_record(const RecordView& record) {
 
   Sequence& first = first_sequences_.try_emplace(header.epoch, header.sequence).first->second;
   first = std::min(first, header.sequence);
-  if (header.epoch == first_sequences_.rbegin()->first && header.sequence <= commit_point_ &&
-      header.epoch >= Epoch(record_.opened_epoch())) {
+  // A deleted volume that a recovery has rebuilt may have lost any write.
+  if (!record_.members().empty() && header.epoch == first_sequences_.rbegin()->first &&
+      header.sequence <= commit_point_ && header.epoch >= Epoch(record_.opened_epoch())) {
     environment_.report_violation(
         "committed sequence reused: volume={} epoch={} sequence={} commit_point={}", record_.name(),
         header.epoch, header.sequence, commit_point_);

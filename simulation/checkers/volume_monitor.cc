@@ -54,6 +54,14 @@ std::vector<MonitoredVolume*> VolumeMonitor::list_live_volumes() {
   return volumes;
 }
 
+std::vector<MonitoredVolume*> VolumeMonitor::list_revived_volumes() {
+  std::vector<MonitoredVolume*> volumes;
+  for (const auto& [id, volume] : volumes_) {
+    if (volume->is_deleted() && read_key(*volume).revision != 0) volumes.push_back(volume.get());
+  }
+  return volumes;
+}
+
 void VolumeMonitor::observe_release(MonitoredVolume& volume, const RecordHeader& release) {
   volume.ownership.observe_release(release);
   if (on_change_ && (volume.record.has_successor() || release.successor_id != AttachmentId()))
@@ -66,10 +74,13 @@ void VolumeMonitor::handle_restore() {
   }
 }
 
-void VolumeMonitor::handle_recovery() {
+void VolumeMonitor::handle_recovery(bool is_partial) {
   environment_.etcd.set_restored(false);
+  is_restore_detectable_ = false;
   for (MonitoredVolume* volume : list_live_volumes()) {
     if (read_key(*volume).revision != 0) continue;
+    volume->is_rolled_back = true;
+    if (is_partial) continue;
     if (volume->durability.get_commit_point() != Sequence()) {
       environment_.report_violation("volume not recovered: volume={}", volume->record.name());
     }
@@ -78,18 +89,32 @@ void VolumeMonitor::handle_recovery() {
   }
 }
 
+bool VolumeMonitor::has_rollback_hidden(const MonitoredVolume& volume, AttachmentId id) const {
+  if (!is_restore_detectable_ || !volume.is_rolled_back) return false;
+  const auto outdated = metadata::decode_value<proto::VolumeRecord>(read_key(volume));
+  return volume.record.attachment().id() == id.value() &&
+         (!outdated.ok() || outdated->attachment().id() != id.value());
+}
+
+bool VolumeMonitor::is_metadata_frozen() const {
+  return metadata::decode_generation(environment_.etcd.read(metadata::kGenerationKey))
+      .record.is_frozen();
+}
+
 KeyValue VolumeMonitor::read_key(const MonitoredVolume& volume) const {
   return environment_.etcd.read(metadata::get_volume_key(VolumeId(volume.record.id())));
 }
 
 void VolumeMonitor::handle_change(const KeyValue& change) {
   // Only a recovery writes while the metadata is frozen.
-  const bool is_rebuilt =
-      metadata::decode_generation(environment_.etcd.read(metadata::kGenerationKey))
-          .record.is_frozen();
+  const bool is_rebuilt = is_metadata_frozen();
   if (is_rebuilt && change.revision == 0) return;
   std::unique_ptr<MonitoredVolume>& volume =
       volumes_[VolumeId(*metadata::parse_trailing_id(change.key))];
+  if (volume != nullptr && volume->is_deleted()) {
+    if (is_rebuilt) ++environment_.counters["record: deleted volume rebuilt"];
+    return;
+  }
   proto::VolumeRecord next = change.revision != 0
                                  ? *metadata::decode_value<proto::VolumeRecord>(change)
                                  : make_deleted_record(*volume);
@@ -103,18 +128,21 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   }
   if (volume->is_rolled_back && !is_rebuilt) {
     if (is_claim_by_owner(next)) return;  // It has no effect until members accept it.
-    if (!is_restore_detectable_) {
+    if (!is_restore_detectable_ || environment_.etcd.is_rollback_known()) {
       return environment_.report_violation("an outdated record changed before the freeze");
     }
-    ++environment_.counters["record: outdated change revealed a restore"];
-    return environment_.etcd.set_restored(true);
+    ++environment_.counters["record: unnoticed rollback (known issue L19)"];
+    environment_.etcd.set_restored(true);
+    if (change.revision != 0) return;  // A deletion's tombstones outlast the recovery.
+    volume->record.clear_attachment();
   }
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
   apply_record(*volume, std::move(next), is_rebuilt);
 }
 
 proto::VolumeRecord VolumeMonitor::make_deleted_record(const MonitoredVolume& volume) {
-  if (volume.has_guest()) {
+  if (volume.has_guest() &&
+      !has_rollback_hidden(volume, AttachmentId(volume.record.attachment().id()))) {
     environment_.report_violation("attached volume deleted: volume={}", volume.record.name());
   }
   proto::VolumeRecord record;
@@ -153,6 +181,7 @@ void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,
   count_if(next.epoch() > previous.epoch() && previous.opened_epoch() < previous.epoch(),
            "record: claim over a running takeover");
   count_if(next.size_bytes() > previous.size_bytes(), "record: resize");
+  count_if(next.size_bytes() < previous.size_bytes(), "record: resize undone (known issue W23)");
   count_if(next.members_size() > previous.members_size(), "record: member added");
   count_if(next.members_size() < previous.members_size(), "record: member removed");
 }

@@ -45,18 +45,24 @@ class VolumeMonitor {
 
   void observe_release(MonitoredVolume& volume, const RecordHeader& release);
 
-  // The production client reports a restored snapshot with every reply. The simulated etcd then
-  // does so only from the first change of an outdated record, which leaves work for the other
-  // detectors. Otherwise that change is a violation.
+  // The change of an outdated record is a violation. After this call and until a recovery, one
+  // case is exempt: its writer has not seen the revision decrease (known issue L19). The simulated
+  // etcd then reports a restore, so that the seed continues.
   void enable_restore_detection() { is_restore_detectable_ = true; }
-  // A recovery has finished. A volume that it has not rebuilt must not have had data.
-  void handle_recovery();
+  // True under that exemption if `id` is the volume's attachment, but not in etcd's record.
+  bool has_rollback_hidden(const MonitoredVolume& volume, AttachmentId id) const;
+  bool is_metadata_frozen() const;
+  // A recovery has finished. A volume that it has not rebuilt must not have had data, unless the
+  // recovery `is_partial`: it lacked hosts that will return.
+  void handle_recovery(bool is_partial);
 
   // The volume must have existed.
   MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }
   // Returns the newest volume of that name.
   MonitoredVolume& get_volume(const std::string& name) { return *volumes_by_name_.at(name); }
   std::vector<MonitoredVolume*> list_live_volumes();
+  // Deleted volumes that a recovery has rebuilt. Their records are not followed.
+  std::vector<MonitoredVolume*> list_revived_volumes();
 
  private:
   void handle_restore();

@@ -19,7 +19,11 @@ Store* find_store(Cluster& cluster, const proto::Member& member) {
 
 std::string describe_host_divergence(Cluster& cluster, Host& host) {
   if (!host.is_in_service()) return "host or store is not in service";
+  // A recovery that lacks a store cannot tell a deleted volume from an omitted one.
+  const bool may_be_omitted = cluster.parameters.loses_metadata &&
+                              std::ranges::any_of(cluster.hosts, &Host::is_storage_damaged);
   for (const auto& [id, guest] : host.get_guests()) {
+    if (may_be_omitted && guest->get_volume().is_deleted()) continue;
     if (!guest->is_idle()) return fmt::format("guest request is pending: attachment={:016x}", id);
   }
   for (const auto& device : host.get_devices()) {

@@ -17,6 +17,10 @@ Device::Device(Environment& environment, VolumeMonitor& monitor, const Parameter
 
 void Device::inspect(ResultCallback<State> done) {
   process_.defer([this, done = std::move(done)]() mutable {
+    // Without a watermark, only /etc/fstab shows that a mount is absent (docs/recovery.md).
+    if (!is_mounted_ && parameters_.loses_metadata) {
+      return done(absl::NotFoundError("/etc/fstab lists a file system that is not mounted"));
+    }
     if (!is_mounted_) return done(State{.mount_point = "/", .is_empty = true});
     std::vector<std::byte> slots(store::kSuperblockSlotCount * kBlockBytes);
     disk_.get_image().read(0, slots);
@@ -58,6 +62,7 @@ void Device::open_store(OpenMode mode, ResultCallback<Store*> done) {
         [this, done = std::move(done)](absl::Status status) mutable {
           was_missing_ |= !status.ok();
           if (!status.ok()) return done(std::move(status));
+          open_time_ = environment_.scheduler.get_time();
           check_recovery();
           tracked_store_ = std::make_unique<TrackedStore>(process_, *store_, monitor_, is_full_);
           done(tracked_store_.get());
@@ -102,6 +107,7 @@ void Device::set_failure_probability(double probability) {
   Random& random = environment_.get_random();
   disk_.get_options().write_failure_probability = random.draw_boolean() ? probability : 0;
   disk_.get_options().sync_failure_probability = probability;
+  write_fault_end_time_ = probability > 0 ? Duration::max() : environment_.scheduler.get_time();
   map_state_.fails_updates = random.draw_boolean(probability);
 }
 

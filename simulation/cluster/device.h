@@ -39,6 +39,11 @@ class Device final : public DataDirectory {
   SimulatedMapState& get_map_state() { return map_state_; }
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_failure_probability(double probability);
+  bool has_write_fault_since(Duration time) const { return write_fault_end_time_ >= time; }
+  // True if the store is unusable, or has been opened after `time`.
+  bool has_failed_since(Duration time) {
+    return get_store() == nullptr || !store_->get_health().ok() || open_time_ > time;
+  }
   // The daemon is stopped, unless the device is being mounted.
   void set_mounted(bool is_mounted) {
     is_mounted_ = is_mounted;
@@ -82,6 +87,8 @@ class Device final : public DataDirectory {
   bool is_configured_ = true;
   bool was_missing_ = false;
   size_t damage_count_ = 0;
+  Duration open_time_{};
+  Duration write_fault_end_time_ = Duration::min();
   std::set<StoreId> used_store_ids_;  // Of the stores that have held replicas.
   std::unique_ptr<Store> store_;
   std::unique_ptr<TrackedStore> tracked_store_;

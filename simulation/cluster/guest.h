@@ -42,6 +42,7 @@ class Guest final : public Export {
   void schedule_request(RequestKind kind, SectorRange sectors, Callback<void()> on_success = {});
   // Writes one sector and reads every window.
   void schedule_full_check();
+  const MonitoredVolume& get_volume() const { return volume_; }
   bool is_idle() const { return pending_requests_.empty() && !is_full_check_scheduled_; }
 
  private:

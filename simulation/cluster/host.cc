@@ -44,7 +44,7 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
 Host::~Host() { process_.crash(); }
 
 void Host::start_daemon() {
-  if (node_ != nullptr || is_lost_) return;
+  if (node_ != nullptr || is_lost_ || is_absent_) return;
   spdlog::info("{} starts in {}", get_name(), domain_);
   process_.restart();
   last_start_status_ = absl::OkStatus();
@@ -132,6 +132,11 @@ void Host::lose_host() {
   is_lost_ = true;
   environment_.fabric.isolate_process(get_name());
   process_.crash(CrashKind::kPowerLoss);
+}
+
+void Host::set_absent(bool is_absent) {
+  is_absent_ = is_absent;
+  is_absent ? process_.crash() : start_daemon();
 }
 
 void Host::replace_host() {

@@ -27,6 +27,8 @@ class Host {
   void lose_host();
   // A lost host returns with empty devices.
   void replace_host();
+  // An absent host is down, and keeps its devices.
+  void set_absent(bool is_absent);
   bool is_lost() const { return is_lost_; }
   // True if the daemon answers requests, and has a store in service on every device and no other.
   bool is_in_service() const;
@@ -70,6 +72,7 @@ class Host {
   GuestExporter exporter_;
   ProcessIds process_ids_;
   bool is_lost_ = false;
+  bool is_absent_ = false;
   bool is_ready_ = false;
   absl::Status last_start_status_;
   Node::StartKind next_start_kind_ = Node::StartKind::kBoot;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
+#include "metadata/watermarks.h"
 
 namespace remora::sim {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 // A run that meets no fault surveys for a second, and then freezes, seals and writes.
 constexpr Duration kMaxRunDuration = 1100ms;
+// Exceeds the delay of two checks of the orphan collector.
+constexpr Duration kMaxOperatorDelay = 10s;
 constexpr const char* kUnusedAddress = "10.0.0.2:7000";
 
 }  // namespace
@@ -23,6 +26,7 @@ MetadataLoss::MetadataLoss(Cluster& cluster)
       observer_id_(environment_.etcd.add_observer([this](const std::vector<KeyValue>& changes) {
         for (const KeyValue& change : changes) check_generation(change);
       })),
+      backup_reader_(process_, key_values_),
       timer_(process_) {}
 
 MetadataLoss::~MetadataLoss() { environment_.etcd.remove_observer(observer_id_); }
@@ -31,9 +35,27 @@ void MetadataLoss::check_generation(const KeyValue& change) {
   if (change.key != metadata::kGenerationKey) return;
   const proto::Generation generation = metadata::decode_generation(change).record;
   spdlog::info("generation: {}", generation.ShortDebugString());
-  if (!generation.is_frozen()) return cluster_.monitor.handle_recovery();
+  if (!generation.is_frozen()) return check_rebuilt_records();
+  freeze_time_ = environment_.scheduler.get_time();
+  is_partial_ = !absent_hosts_.empty();
   if (is_pending_) return;
   environment_.report_violation("intact metadata frozen: cause={}", generation.cause());
+}
+
+void MetadataLoss::check_rebuilt_records() {
+  for (const auto& host : cluster_.hosts) {
+    for (const auto& device : host->get_devices()) {
+      is_partial_ |= device->has_write_fault_since(freeze_time_);
+    }
+  }
+  cluster_.monitor.handle_recovery(is_partial_);
+  for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (!is_partial_ && volume->record.has_missing_proof() &&
+        count_intact_hosts(volume->record) >= kCopyCount) {
+      environment_.report_violation("unproven despite three intact members: volume={}",
+                                    volume->record.name());
+    }
+  }
 }
 
 void MetadataLoss::schedule_loss(Duration duration) {
@@ -43,9 +65,52 @@ void MetadataLoss::schedule_loss(Duration duration) {
     process_.post(random.draw_duration(0s, loss_delay),
                   [this] { backup_ = environment_.etcd.take_backup(); });
   }
+  if (random.draw_boolean()) {
+    process_.post(random.draw_duration(0s, loss_delay), [this] { back_up_metadata(); });
+  }
+  if (random.draw_boolean(0.4)) schedule_absences(loss_delay);
+  repetition_count_ = random.draw_element({0, 0, 0, 1, 2});
   process_.post(loss_delay, [this] { restore_backup(backup_); });
   process_.post(loss_delay + random.draw_duration(1ms, duration / 3),
                 [this, is_killed = random.draw_boolean(0.3)] { start_recovery(is_killed); });
+}
+
+void MetadataLoss::back_up_metadata() {
+  backup_reader_.read_snapshot([this](const absl::StatusOr<recovery::Snapshot>& snapshot) {
+    if (!snapshot.ok() || !recovery::encode_backup(*snapshot).ok()) return;
+    ++environment_.counters["command: metadata backup"];
+    metadata_backup_ = *snapshot;
+  });
+}
+
+// The hosts of the first recovery may have been down before the loss, and so have outdated records.
+void MetadataLoss::schedule_absences(Duration loss_delay) {
+  Random& random = environment_.get_random();
+  const Host* present_host = random.draw_element(cluster_.hosts).get();
+  for (const auto& entry : cluster_.hosts) {
+    Host& host = *entry;
+    if (&host != present_host && random.draw_boolean(0.6)) {
+      absent_hosts_.insert(host.get_name());
+      process_.post(loss_delay - std::min(loss_delay, random.draw_log_uniform(10us, 2s)),
+                    [&host] { host.set_absent(true); });
+    } else if (random.draw_boolean()) {
+      process_.post(random.draw_duration(0s, loss_delay), [&host] { host.set_absent(true); });
+      process_.post(loss_delay + 1ms, [&host] { host.set_absent(false); });
+    }
+  }
+}
+
+void MetadataLoss::end_absences() {
+  const bool do_all_return = environment_.get_random().draw_boolean(0.7);
+  do {
+    cluster_.get_host(absent_hosts_.extract(absent_hosts_.begin()).value()).set_absent(false);
+  } while (do_all_return && !absent_hosts_.empty());
+  schedule_repetition();
+}
+
+void MetadataLoss::schedule_repetition() {
+  timer_.start(environment_.get_random().draw_log_uniform(1ms, kMaxOperatorDelay),
+               [this] { start_recovery(environment_.get_random().draw_boolean(0.2)); });
 }
 
 void MetadataLoss::restore_backup(const KeyValueService::Backup& backup) {
@@ -59,16 +124,16 @@ void MetadataLoss::restore_backup(const KeyValueService::Backup& backup) {
 
 void MetadataLoss::start_recovery(bool is_killed) {
   is_pending_ = true;
-  recovery::RecoveryOptions options;
-  options.declarations.accepted_volumes = accepted_volumes_;
+  recovery::RecoveryOptions options{.backup = metadata_backup_};
+  options.declarations = {.lost_hosts = absent_hosts_, .accepted_volumes = accepted_volumes_};
   for (const auto& host : cluster_.hosts) {
     if (host->is_lost()) options.declarations.lost_hosts.insert(host->get_name());
-    // The backup has only the hosts' names, so that the recovery waits for all of them.
+    // The backup always has the hosts' names, so that the recovery waits for all of them.
     proto::HostRecord record;
     record.set_name(host->get_name());
     record.set_address(kUnusedAddress);
     const std::string key = metadata::get_host_key(host->get_name());
-    options.backup[key] = {key, metadata::encode_value(record), 1};
+    options.backup.try_emplace(key, KeyValue{key, metadata::encode_value(record), 1});
   }
   key_values_.get_options() = cluster_.placements.front()->get_key_values().get_options();
   recovery_.emplace(process_, network_, key_values_, std::move(options));
@@ -89,9 +154,9 @@ void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
     ++environment_.counters[is_damaged ? "host: unseen store discarded"
                                        : "host: store readmitted after a recovery"];
     has_readmitted_store_ |= !is_damaged;
-    return administrator.send_store_command(is_damaged ? rpc::kDiscardStore : rpc::kReadmitStore,
-                                            host->get_name(), report->path(),
-                                            /*is_forced=*/true);
+    return administrator.send_store_command(
+        is_damaged ? rpc::kDiscardStore : rpc::kReadmitStore, host->get_name(), report->path(),
+        is_damaged || !is_store_verifiable(*host, report->path()));
   }
   if (std::exchange(has_readmitted_store_, false)) return start_recovery();
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
@@ -100,6 +165,44 @@ void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
     if (host.is_lost() || host.get_name() == volume->record.attachment().host()) continue;
     administrator.send_command(Command::kForcedAttach, *volume, host.get_name());
   }
+  // These may fail until the caller, which waits for pending commands, has replaced a lost owner.
+  const auto is_due = [this] { return environment_.get_random().draw_boolean(); };
+  for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (volume->record.size_bytes() < volume->max_size_bytes && is_due()) {
+      administrator.repeat_resize(*volume);
+    }
+  }
+  for (const MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
+    if (is_due()) administrator.force_deletion(*volume);
+  }
+}
+
+bool MetadataLoss::is_store_verifiable(const Host& host, const std::string& path) const {
+  const auto watermark = metadata::decode_watermark(
+      environment_.etcd.read(metadata::get_watermark_key(host.get_name())));
+  return watermark.ok() && std::ranges::any_of(host.get_devices(), [&](const auto& device) {
+           if (device->get_path() != path || device->is_damaged() ||
+               device->get_store() == nullptr) {
+             return false;
+           }
+           const uint64_t store_id = device->get_store()->get_watermark().store_id.value();
+           const proto::StoreWatermark* entry = metadata::find_store(*watermark, store_id);
+           if (entry == nullptr) entry = metadata::find_lost_store(*watermark, store_id);
+           return entry != nullptr && entry->boot_count() != 0;
+         });
+}
+
+size_t MetadataLoss::count_intact_hosts(const proto::VolumeRecord& record) const {
+  std::set<std::string> hosts;
+  for (const proto::Member& member : record.members()) {
+    Device* device = cluster_.get_host(member.host()).find_device(StoreId(member.store_id()));
+    if (!member.is_excluded() && device != nullptr && !device->is_damaged() &&
+        !device->has_failed_since(freeze_time_) &&
+        device->get_store()->find_replica(ReplicaId(member.replica_id())) != nullptr) {
+      hosts.insert(member.host());
+    }
+  }
+  return hosts.size();
 }
 
 // The operator knows which attachments its commands have fenced.
@@ -109,7 +212,7 @@ bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& repor
     const bool is_data_current = entry.missing_proof().is_data_current();
     ++environment_.counters[is_data_current ? "record: unproven attachment" : "record: unproven"];
     const MonitoredVolume& volume = cluster_.monitor.get_volume(entry.name());
-    if (is_data_current &&
+    if (!is_partial_ && is_data_current &&
         !volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
       accepted_volumes_.insert(entry.name());
     }
@@ -121,9 +224,20 @@ void MetadataLoss::finish_recovery(const absl::StatusOr<proto::RecoveryReport>& 
   spdlog::info("recovery returned {}",
                report.ok() ? report->ShortDebugString() : report.status().ToString());
   ++environment_.counters[report.ok() ? "command: recover" : "command: recover failed"];
-  is_pending_ = !report.ok() || accept_current_attachments(*report);
   timer_.cancel();
-  if (is_pending_) timer_.start(kRetryInterval, [this] { start_recovery(); });
+  const bool needs_retry = !report.ok() || accept_current_attachments(*report) || is_partial_;
+  if (!absent_hosts_.empty()) {
+    if (report.ok()) ++environment_.counters["command: recover without hosts that return"];
+    timer_.start(environment_.get_random().draw_log_uniform(1ms, kMaxOperatorDelay),
+                 [this] { end_absences(); });
+  } else if (needs_retry) {
+    timer_.start(kRetryInterval, [this] { start_recovery(); });
+  } else if (repetition_count_ > 0) {
+    --repetition_count_;
+    schedule_repetition();
+  } else {
+    is_pending_ = false;
+  }
 }
 
 }  // namespace remora::sim

@@ -17,7 +17,8 @@ class MetadataLoss {
   MetadataLoss& operator=(const MetadataLoss&) = delete;
   ~MetadataLoss();
 
-  // Schedules a backup, its restore and the recovery, all within `duration`.
+  // Schedules backups, the loss and a recovery, all within `duration`. That recovery may lack any
+  // number of hosts, and is repeated until all have returned.
   void schedule_loss(Duration duration);
   void restore_backup(const KeyValueService::Backup& backup);
   // Repeats the recovery until it succeeds. With `is_killed`, the first run is killed midway.
@@ -30,7 +31,16 @@ class MetadataLoss {
   bool is_pending() const { return is_pending_; }
 
  private:
+  void back_up_metadata();
+  void schedule_absences(Duration loss_delay);
+  void end_absences();
+  void schedule_repetition();
   void check_generation(const KeyValue& change);
+  void check_rebuilt_records();
+  // True if the store is undamaged and etcd has its watermark, so that it needs no --force.
+  bool is_store_verifiable(const Host& host, const std::string& path) const;
+  // Counts the hosts with a counted member that the last recovery must have surveyed.
+  size_t count_intact_hosts(const proto::VolumeRecord& record) const;
   // Returns whether the next recovery accepts a further volume.
   bool accept_current_attachments(const proto::RecoveryReport& report);
   void finish_recovery(const absl::StatusOr<proto::RecoveryReport>& report);
@@ -42,9 +52,15 @@ class MetadataLoss {
   SimulatedKeyValueStore key_values_;
   uint64_t observer_id_;
   KeyValueService::Backup backup_;
+  std::set<std::string> absent_hosts_;  // Recoveries declare them lost, and accept no volume.
   std::set<std::string> accepted_volumes_;
+  Duration freeze_time_{};
+  bool is_partial_ = false;  // The last recovery has lacked hosts or devices that will return.
   bool is_pending_ = false;
   bool has_readmitted_store_ = false;
+  int repetition_count_ = 0;  // Of further recoveries after one with all hosts.
+  recovery::Snapshot metadata_backup_;
+  recovery::SnapshotReader backup_reader_;
   Timer timer_;
   std::optional<recovery::MetadataRecovery> recovery_;
 };

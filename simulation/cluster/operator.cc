@@ -206,10 +206,16 @@ void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
                                              : OwnershipCommand::kDetach);
   const AttachmentId id(volume.record.attachment().id());
   const bool is_open = volume.has_guest() && volume.ownership.can_read(id);
-  call_leader(rpc::kDetachVolume, request,
-              [&volume, id, is_open](const proto::DetachVolumeResponse& /*response*/) {
-                if (is_open) volume.ownership.confirm_detach(id);
-              });
+  const bool was_frozen = cluster_.monitor.is_metadata_frozen();
+  call_leader(
+      rpc::kDetachVolume, request,
+      [=, this, &volume](const proto::DetachVolumeResponse& /*response*/) {
+        if (!was_frozen && cluster_.monitor.has_rollback_hidden(volume, id)) {
+          ++cluster_.environment.counters["command: detach missed a guest (known issue L19)"];
+          return;
+        }
+        if (is_open) volume.ownership.confirm_detach(id);
+      });
 }
 
 void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,

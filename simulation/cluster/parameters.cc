@@ -122,17 +122,6 @@ void focus_on_one_volume(Random& random, Parameters& parameters) {
       parameters);
 }
 
-void enable_metadata_loss(Parameters& parameters) {
-  parameters.loses_metadata = true;
-  // A recovery may undo these two for a detached volume, which the checkers do not model.
-  std::erase(parameters.commands, Command::kDelete);
-  std::erase(parameters.commands, Command::kResize);
-  // Without its watermark, a host takes a store that it cannot open for lost (docs/recovery.md).
-  // Unlike read errors, these faults are not limited to two stores.
-  std::erase(parameters.faults, Fault::kFailingDisk);
-  std::erase(parameters.faults, Fault::kMissingMount);
-}
-
 void draw_cluster_size(Random& random, Parameters& parameters) {
   parameters.host_count = random.draw_element<size_t>({3, 4, 4, 4, 5, 5, 5, 6, 7});
   parameters.domain_count = random.draw_boolean(0.2)
@@ -197,7 +186,7 @@ Parameters draw_parameters(Random& random) {
   } else if (random.draw_boolean(0.06)) {
     focus_on_many_chunks(random, parameters);
   }
-  if (random.draw_boolean(0.1)) enable_metadata_loss(parameters);
+  parameters.loses_metadata = random.draw_boolean(0.1);
   return parameters;
 }
 

@@ -45,6 +45,10 @@ class KeyValueService {
   // Sets TransactionResult::is_restored, also for a transaction whose observer calls this.
   void set_restored(bool is_restored) { is_restored_ = is_restored; }
 
+  // Whether the client of the running transaction had seen the revision decrease when it sent it.
+  void set_rollback_known(bool is_known) { is_rollback_known_ = is_known; }
+  bool is_rollback_known() const { return is_rollback_known_; }
+
   // `observer` runs inside each later modification until it is removed, and must not modify keys.
   // A restore calls it with no changes. Modifications of no key under `prefix` are omitted.
   uint64_t add_observer(Observer observer, const std::string& prefix = "");
@@ -76,6 +80,7 @@ class KeyValueService {
   uint64_t last_observer_id_ = 0;
   bool is_available_ = true;
   bool is_restored_ = false;
+  bool is_rollback_known_ = false;
   Lifetime lifetime_;
 };
 

@@ -72,6 +72,7 @@ void Process::resume() {
 }
 
 void Process::crash(CrashKind kind) {
+  ++crash_count_;
   REMORA_CHECK(scheduler_.get_running_process() != this);
   is_crashed_ = true;
   for (Callback<void(CrashKind)>& handler : crash_handlers_) handler(kind);

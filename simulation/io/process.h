@@ -50,6 +50,7 @@ class Process final : public EventLoop {
   void crash(CrashKind kind = CrashKind::kProcess);
   void restart() { is_crashed_ = false; }
   bool is_crashed() const { return is_crashed_; }
+  uint64_t get_crash_count() const { return crash_count_; }
 
   const std::string& get_name() const { return name_; }
   Scheduler& get_scheduler() const { return scheduler_; }
@@ -82,6 +83,7 @@ class Process final : public EventLoop {
   Duration last_message_time_{};
   bool is_paused_ = false;
   bool is_crashed_ = false;
+  uint64_t crash_count_ = 0;
   bool is_iteration_open_ = false;
   std::vector<Scheduler::EventId> suspended_events_;  // Became due during a pause.
   std::vector<Callback<void()>> deferred_;

@@ -123,9 +123,22 @@ void SimulatedKeyValueStore::execute(Transaction transaction,
                                      ResultCallback<TransactionResult> done) {
   const bool is_read_only = transaction.puts.empty() && transaction.deletes.empty();
   KeyValueService* source = is_read_only && stale_source_ != nullptr ? stale_source_ : &service_;
-  send_request([source, transaction = std::move(transaction)](
-                   KeyValueService&) { return source->execute(transaction); },
-               std::move(done));
+  if (history_.crash_count != process_.get_crash_count()) history_ = {process_.get_crash_count()};
+  send_request(
+      [source, is_known = history_.has_seen_rollback,
+       transaction = std::move(transaction)](KeyValueService&) {
+        source->set_rollback_known(is_known);
+        return source->execute(transaction);
+      },
+      ResultCallback<TransactionResult>(
+          [this, is_read_only, min_revision = history_.max_revision,
+           done = std::move(done)](absl::StatusOr<TransactionResult> result) mutable {
+            if (result.ok()) {
+              history_.has_seen_rollback |= !is_read_only && result->revision < min_revision;
+              history_.max_revision = std::max(history_.max_revision, result->revision);
+            }
+            done(std::move(result));
+          }));
 }
 
 std::unique_ptr<KeyValueStore::Watch> SimulatedKeyValueStore::watch(

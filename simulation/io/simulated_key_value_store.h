@@ -46,6 +46,12 @@ class SimulatedKeyValueStore final : public KeyValueStore {
 
  private:
   class PrefixWatch;
+  // What the replies to transactions have shown since the process's last crash.
+  struct ReplyHistory {
+    uint64_t crash_count = 0;
+    Revision max_revision = 0;
+    bool has_seen_rollback = false;
+  };
 
   bool is_connected() const { return is_reachable_ && service_.is_available(); }
   template <class Result, class Operation>
@@ -57,6 +63,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   bool is_reachable_ = true;
   KeyValueService* stale_source_ = nullptr;
   uint64_t request_count_ = 0;
+  ReplyHistory history_;
   Lifetime lifetime_;
 };
 
