@@ -8,4 +8,6 @@ The detach succeeded while the volume went to the source, and the hook ended.
 **Fix.** If there is a stale source, the hook lists the volume again after the detach. It retries while its own
 attachment is still the owner, and detaches the stale one.
 
-**Test.** None reaches the window of a few milliseconds reliably.
+Only a source of 0.4.0 still makes that abort; a newer one [waits for the hook](L39-stale-source-keeps-disk.md).
+
+**Test.** `test_resumed_source_waits_for_the_hook_of_the_destination`. None reaches the second listing's window.

@@ -8,6 +8,13 @@ source's automatic abort came first.
 
 **Fix.** After a write on the destination, the hook detaches every volume of the domain that the source has.
 
-**Remains.** The source can write to that disk until the destination's hook has run.
+The source could still write until that hook ran. Three rules close that window:
 
-**Test.** `test_stale_source_loses_a_volume_that_it_took_back_by_itself`.
+- A resumed source takes no volume of a libvirt domain back by itself. Its requests wait for the destination's hook.
+- The domain's first NBD write on the destination waits for the switchover of all its volumes that have a client.
+- The hook returns no volume while one of the others does not serve, and so cannot say whether it was written.
+
+**Cost.** After a failed migration, such a source waits while the placement service is down. If the destination's host has
+rebooted, it waits for `volume abort-migration`.
+
+**Tests.** `test_stale_source.py`, `test_stale_source_loses_a_volume_that_it_took_back_by_itself`.

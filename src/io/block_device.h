@@ -31,6 +31,7 @@ enum class GuestEvent : uint8_t {
 struct AbandonedWrite {
   Buffer data;                   // Empty for zeros.
   bool may_await_reply = false;  // The client has only announced its disconnection.
+  bool is_repeated = false;      // The connection has closed after that announcement.
 };
 
 // Ranges are non-empty, sector-aligned and inside the device: the frontend checks that, and bounds
@@ -56,7 +57,7 @@ class BlockDevice {
   virtual void handle_guest_event(GuestEvent event) = 0;
   // The guest is stopped until the requests in flight complete, so no I/O limit may delay them.
   virtual void expedite_requests() {}
-  // Call it once for each write in flight whose client has disconnected. The write may now fail
+  // Call it for each write in flight whose client has disconnected. The write may now fail
   // instead of waiting for space or for a switchover, and have a partial effect. Completes nothing
   // at once.
   virtual void abandon_write(const AbandonedWrite& /*write*/) {}

@@ -28,8 +28,12 @@ struct ExportContext {
   // that yet. A session calls it between receiving a request and executing it. If it is true, the
   // request may be newer than the close or belong to that connection, and waits for an update.
   Callback<bool()> has_unhandled_close = [] { return false; };
+  Callback<void()> on_first_mutation{};  // May set a barrier.
 
   bool has_current_size() const { return executes_requests && !is_awaiting_switchover; }
+  void announce_mutation() {
+    if (on_first_mutation) std::exchange(on_first_mutation, {})();
+  }
 
   // A barrier delays new requests, and counts as one orphaned mutation. The caller keeps `is_set`.
   void update_barrier(bool& is_set, bool should_be_set) {

@@ -24,6 +24,7 @@ void report_guest_start(const std::string& vhost_user_socket, GuestStart start) 
 
 SocketExport::SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id,
                            BlockDevice& device, KeeperChannel* keeper,
+                           IncomingVolume::Registry& incoming_volumes,
                            std::atomic<size_t>& total_connection_count,
                            Callback<void(SocketExport&)> on_destruction)
     : reactor_(reactor),
@@ -34,6 +35,7 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, Attachment
       context_{
           std::move(volume_name), device, [this] { schedule_update(); },
           [this](GuestStart start) { report_guest_start(vhost_listener_->get_address(), start); }},
+      incoming_volume_(incoming_volumes, reactor, id, context_),
       nbd_server_(context_),
       vhost_server_(reactor, context_, keeper != nullptr ? this : nullptr) {
   context_.has_unhandled_close = [this] { return has_unhandled_close(); };
@@ -70,8 +72,9 @@ absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
                                           std::move(accept_if_permitted));
 }
 
-void SocketExport::handle_preparation(const std::string& /*domain_uuid*/) {
+void SocketExport::handle_preparation(const std::string& domain_uuid) {
   context_.is_awaiting_switchover = true;
+  if (!domain_uuid.empty()) incoming_volume_.set_domain_uuid(domain_uuid);
 }
 
 void SocketExport::handle_preparation_end() {
@@ -121,6 +124,7 @@ void SocketExport::resume_connections(SuspendedExport suspended) {
 
 void SocketExport::update_connection_count() {
   const size_t count = get_connection_count();
+  incoming_volume_.update_state(count);
   if (count == added_connection_count_) return;
   total_connection_count_ += count;
   total_connection_count_ -= std::exchange(added_connection_count_, count);

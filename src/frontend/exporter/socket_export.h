@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "frontend/exporter/incoming_volume.h"
 #include "frontend/exporter/keeper_channel.h"
 #include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
@@ -32,7 +33,8 @@ class SocketExport final : public Export,
   // The export adds its connections to `total_connection_count`. `on_destruction` may call
   // suspend_connections(). `keeper` may be null.
   SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id, BlockDevice& device,
-               KeeperChannel* keeper, std::atomic<size_t>& total_connection_count,
+               KeeperChannel* keeper, IncomingVolume::Registry& incoming_volumes,
+               std::atomic<size_t>& total_connection_count,
                Callback<void(SocketExport&)> on_destruction);
   ~SocketExport() override {
     total_connection_count_ -= added_connection_count_;
@@ -75,6 +77,7 @@ class SocketExport final : public Export,
   Callback<void(SocketExport&)> on_destruction_;
   SuspendedAttachment attachment_;
   ExportContext context_;
+  IncomingVolume incoming_volume_;
   StreamQuotas nbd_quotas_;
   nbd::Server nbd_server_;
   vhost::Server vhost_server_;

@@ -61,7 +61,7 @@ absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
     BlockDevice& device) {
   auto result = std::make_unique<SocketExport>(
       dynamic_cast<Reactor&>(loop), volume_name, attachment_id, device,
-      KeeperChannel::is_enabled ? &keeper_ : nullptr, connection_count_,
+      KeeperChannel::is_enabled ? &keeper_ : nullptr, incoming_volumes_, connection_count_,
       [this, attachment_id](SocketExport& destroyed) {
         if (keeps_connections_ && destroyed.get_connection_count() > 0) {
           add_suspended_export(attachment_id, destroyed.suspend_connections());

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "frontend/exporter/incoming_volume.h"
 #include "frontend/exporter/keeper_channel.h"
 #include "frontend/exporter/suspended_exports.h"
 #include "io/block_device.h"
@@ -46,6 +47,7 @@ class SocketExporter final : public Exporter {
 
   const std::string socket_directory_;
   KeeperChannel keeper_;
+  IncomingVolume::Registry incoming_volumes_;
   mutable std::mutex mutex_;
   SuspendedExports suspended_;
   std::multimap<AttachmentId, vhost::ConnectionHold> saved_states_;  // The keeper's copies.

@@ -131,6 +131,7 @@ bool Session::consume_header(Bytes& input) {
   incoming_.header = *header;
   incoming_error_ = validate_request(*header, features_, context_.device.get_size_bytes());
   const size_t buffer_bytes = incoming_error_ ? 0 : get_buffer_bytes(*header);
+  if (!incoming_error_ && is_mutation(header->command)) context_.announce_mutation();
   if (must_wait_for_orphans() || !admit_request(buffer_bytes)) return pause_input();
 
   input = remaining;
@@ -260,13 +261,13 @@ void Session::send_reply(const RequestHeader& header, const Buffer& data, IoErro
 
 // Requests that have not reached the device are dropped; mutations that have become orphans.
 void Session::stop_reading(bool may_await_replies) {
-  if (std::exchange(phase_, Phase::kDisconnected) == Phase::kDisconnected) return;
+  const bool is_repeated = std::exchange(phase_, Phase::kDisconnected) == Phase::kDisconnected;
   incoming_ = {};
-  context_.orphaned_mutation_count += mutations_in_flight_;
+  if (!is_repeated) context_.orphaned_mutation_count += mutations_in_flight_;
   for (const auto slot : requests_.list_slots()) {
     const Request& request = requests_[slot];
     if (is_mutation(request.header.command))
-      context_.device.abandon_write({request.data, may_await_replies});
+      context_.device.abandon_write({request.data, may_await_replies, is_repeated});
   }
 }
 

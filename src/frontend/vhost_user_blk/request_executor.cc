@@ -109,7 +109,10 @@ void RequestExecutor::submit_part(Part part, Buffer write_data) {
   const BlockRequest block = requests_[part.request_slot].block;
   const uint64_t offset_bytes = block.offset_bytes + part.offset_bytes;
   if (block.has_payload()) bytes_in_flight_ += part.length_bytes;
-  if (block.is_mutation()) ++mutations_in_flight_;
+  if (block.is_mutation()) {
+    ++mutations_in_flight_;
+    context_.announce_mutation();
+  }
   part.write_data = write_data;
   const auto slot = parts_.insert(std::move(part));
   auto done =

@@ -57,7 +57,7 @@ void Attachment::get_extents(uint64_t offset_bytes, uint64_t size_bytes, Extents
 }
 
 void Attachment::abandon_write(const AbandonedWrite& write) {
-  queue_.abandon_write(write.data);
+  queue_.abandon_write(write);
   disconnection_timer_.start(write.may_await_reply ? kReleaseTimeout : Duration::zero(),
                              [this] { handle_disconnection(); });
 }
@@ -272,6 +272,7 @@ void Attachment::start_preparation(const proto::VolumeRecord& record,
   request.mutable_successor()->set_is_abort(command.is_abort());
   if (command.has_source_deadline()) *request.mutable_deadline() = command.source_deadline();
   request.mutable_successor()->set_is_automatic(facts_.is_return_requested);
+  request.set_is_without_command(command.volume_id() == 0);
   if (store_id != StoreId()) {
     proto::Member& member = *request.mutable_member();
     member.set_replica_id(host_.loop.draw_random() | 1);

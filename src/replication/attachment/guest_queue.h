@@ -23,7 +23,7 @@ class GuestQueue {
 
   void handle_write_progress(Sequence commit_point) { writes_.handle_progress(commit_point); }
   // See WritePath.
-  void abandon_write(const Buffer& data) { writes_.abandon_write(data); }
+  void abandon_write(const AbandonedWrite& write) { writes_.abandon_write(write); }
   bool has_only_abandoned_writes() const { return writes_.has_only_abandoned_writes(); }
   void fail_writes() { writes_.fail_requests(); }
   void end_epoch(Sequence end) { writes_.end_epoch(end); }

@@ -38,15 +38,17 @@ void WritePath::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& 
         get_part_bytes(offset_bytes + position, size_bytes - position, is_zero);
     requests_.add_part(request);
     enqueue_part({offset_bytes + position, part_bytes,
-                  is_zero ? Buffer() : data.slice(position, part_bytes), request});
+                  is_zero ? Buffer() : data.slice(position, part_bytes), request, offset_bytes});
     position += part_bytes;
   }
   requests_.finish_part(request, IoError::kNone);
   append_waiting_parts();
 }
 
-void WritePath::abandon_write(const Buffer& data) {
-  if (owner_ == nullptr) ++abandoned_write_count_;
+void WritePath::abandon_write(const AbandonedWrite& write) {
+  if (owner_ == nullptr && !write.is_repeated) ++abandoned_write_count_;
+  if (write.may_await_reply) return;
+  const Buffer& data = write.data;
   const auto mark_part = [&](Part& part) {
     part.is_abandoned |= std::less_equal()(data.data(), part.data.data()) &&
                          std::less()(part.data.data(), data.data() + data.size());
@@ -57,14 +59,23 @@ void WritePath::abandon_write(const Buffer& data) {
   for (Merge& merge : merges_) mark_part(merge.part);
 }
 
+bool WritePath::is_waiting_for_space() const {
+  const MemberLinks& links = owner_->get_links();
+  return !links.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)) &&
+         links.select(std::mem_fn(&MemberLink::is_nearly_full)) != 0;
+}
+
+// Data is appended in order, so only the first waiting write has begun.
+bool WritePath::overlaps_started_write(const Part& part) {
+  if (waiting_data_.empty()) return false;
+  const Part& next = waiting_data_.front();
+  return std::max(part.offset_bytes, next.request_offset_bytes) <
+         std::min(part.offset_bytes + part.size_bytes, next.offset_bytes);
+}
+
 // All connections wait for these parts, so none could free the space that they wait for.
 void WritePath::fail_abandoned_parts() {
-  if (owner_ == nullptr || waiting_data_.empty()) return;
-  const MemberLinks& links = owner_->get_links();
-  if (links.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)) ||
-      links.select(std::mem_fn(&MemberLink::is_nearly_full)) == 0) {
-    return;
-  }
+  if (owner_ == nullptr || waiting_data_.empty() || !is_waiting_for_space()) return;
   std::vector<GuestRequests::Id> failed_requests;
   for (size_t count = waiting_data_.size(); count > 0; --count) {
     Part part = waiting_data_.pop_front();
@@ -124,6 +135,8 @@ void WritePath::requeue_parts() {
 // Zeroing a part of a block adds no live data, so nearly full members accept it within the window.
 bool WritePath::can_append(const Part& part) {
   if (part.is_partial() && merges_.size() >= kMaxMergeCount) return false;
+  // After a restart, NBD repeats all of an unfinished write, which would undo the zeroing.
+  if (part.is_zero() && overlaps_started_write(part) && !is_waiting_for_space()) return false;
   const bool needs_space = !part.is_zero() || part.is_partial();
   const uint64_t uncommitted_bytes =
       owner_->get_stream().get_uncommitted_bytes() + (merges_.size() * kBlockBytes);

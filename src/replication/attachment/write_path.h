@@ -19,7 +19,7 @@ class WritePath {
   void write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
              BlockDevice::Completion done);
   // See BlockDevice.
-  void abandon_write(const Buffer& data);
+  void abandon_write(const AbandonedWrite& write);
   // True if every write has been abandoned while there was no owner.
   bool has_only_abandoned_writes() const { return abandoned_write_count_ == requests_.get_count(); }
 
@@ -44,6 +44,7 @@ class WritePath {
     uint64_t size_bytes = 0;
     Buffer data;
     GuestRequests::Id request = 0;
+    uint64_t request_offset_bytes = 0;
     bool is_abandoned = false;
 
     BlockIndex get_first_block() const { return BlockIndex(offset_bytes / kBlockBytes); }
@@ -65,6 +66,8 @@ class WritePath {
   std::array<RingBuffer<Part>*, 3> get_queues() {
     return {&waiting_zeros_, &waiting_partial_zeros_, &waiting_data_};
   }
+  bool is_waiting_for_space() const;
+  bool overlaps_started_write(const Part& part);
   bool can_append(const Part& part);
   void append_waiting_parts();
   void start_merge(Part part);

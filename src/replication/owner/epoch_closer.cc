@@ -85,8 +85,15 @@ absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest&
   if (request.is_renewal() && record.successor().attachment().id() != attachment.id()) {
     return absl::FailedPreconditionError("the migration is no longer prepared");
   }
-  return request.is_renewal() ? check_recorded_abort(record)
-                              : check_abort(request.successor(), record);
+  if (request.is_renewal()) return check_recorded_abort(record);
+  REMORA_RETURN_IF_ERROR(check_abort(request.successor(), record));
+  // Only the hook knows whether the domain has written to its other volumes.
+  if (request.is_without_command() && record.attachment().has_vm()) {
+    return absl::UnavailableError(fmt::format(
+        "volume {} waits for the libvirt hook of host {}, or for `volume abort-migration`",
+        record.name(), host_.host_name));
+  }
+  return absl::OkStatus();
 }
 
 void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,

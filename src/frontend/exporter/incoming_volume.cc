@@ -1,0 +1,72 @@
+#include "frontend/exporter/incoming_volume.h"
+
+namespace remora {
+
+IncomingVolume::~IncomingVolume() {
+  for (const Address requester : requesters_) post_reply(registry_, requester);
+  const std::scoped_lock lock(registry_.mutex_);
+  registry_.volumes_.erase(id_);
+}
+
+void IncomingVolume::set_domain_uuid(const std::string& uuid) {
+  const std::scoped_lock lock(registry_.mutex_);
+  domain_uuid_ = uuid;
+  registry_.volumes_[id_] = this;
+  context_.on_first_mutation = [this] { request_switchovers(); };
+}
+
+void IncomingVolume::update_state(size_t connection_count) {
+  connection_count_ = connection_count;
+  if (connection_count == 0 && std::exchange(has_started_guest_, false))
+    context_.device.handle_guest_event(GuestEvent::kDisconnected);
+  if (connection_count == 0 || !context_.is_awaiting_switchover) {
+    for (const Address requester : std::exchange(requesters_, {})) post_reply(registry_, requester);
+  } else if (!requesters_.empty() && !std::exchange(has_started_guest_, true)) {
+    context_.device.handle_guest_event(GuestEvent::kStarted);
+  }
+}
+
+void IncomingVolume::post_task(Registry& registry, Address address,
+                               Callback<void(IncomingVolume*)> task) {
+  address.loop->post([&registry, id = address.id, task = std::move(task)]() mutable {
+    std::unique_lock lock(registry.mutex_);
+    IncomingVolume* volume = registry.volumes_.contains(id) ? registry.volumes_.at(id) : nullptr;
+    lock.unlock();
+    task(volume);
+  });
+}
+
+void IncomingVolume::post_reply(Registry& registry, Address requester) {
+  post_task(registry, requester, [](IncomingVolume* volume) {
+    if (volume != nullptr)
+      volume->context_.update_barrier(volume->has_barrier_, --volume->missing_reply_count_ > 0);
+  });
+}
+
+// Includes this volume, so that the switchovers run in parallel.
+void IncomingVolume::request_switchovers() {
+  std::vector<Address> addresses;
+  {
+    const std::scoped_lock lock(registry_.mutex_);
+    for (const auto& [id, volume] : registry_.volumes_) {
+      if (volume->domain_uuid_ == domain_uuid_) addresses.push_back({&volume->loop_, id});
+    }
+  }
+  if (addresses.size() < 2) return;
+  missing_reply_count_ += addresses.size();
+  context_.update_barrier(has_barrier_, true);
+  for (const Address address : addresses) {
+    post_task(registry_, address,
+              [&registry = registry_, requester = Address{&loop_, id_}](IncomingVolume* volume) {
+                volume != nullptr ? volume->handle_request(requester)
+                                  : post_reply(registry, requester);
+              });
+  }
+}
+
+void IncomingVolume::handle_request(Address requester) {
+  requesters_.push_back(requester);
+  update_state(connection_count_);
+}
+
+}  // namespace remora

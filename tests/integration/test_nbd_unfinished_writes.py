@@ -1,0 +1,68 @@
+"""Requests and disconnections that follow an unfinished NBD write."""
+
+import pytest
+
+from tests.integration.test_space import write_until_stalled
+from tests.support.cluster import MIB
+from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
+                                 is_command_complete)
+from tests.support.known_bugs import expect_bug
+from tests.support.volume import Volume
+from tests.support.waiting import wait_until
+
+
+def send_requests(handle):
+    while not handle.aio_is_ready():
+        handle.poll(-1)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_zeroing_does_not_pass_the_write_that_it_overwrites(cluster):
+    """L55: a planned restart would repeat the unfinished write."""
+    handle = connect_nbd(Volume(cluster, "db", 32 * MIB).attach("host0"))
+    completions = []
+    cluster.run("dev pause host2")
+    handle.aio_pwrite(b"x" * 24 * MIB, 0, lambda _: completions.append("write") or 1)
+    handle.aio_zero(BLOCK_BYTES, 0, lambda _: completions.append("zero") or 1)
+    send_requests(handle)
+    cluster.run("dev resume host2")
+    while handle.aio_in_flight() > 0:
+        handle.poll(-1)
+    assert completions == ["write", "zero"] or handle.pread(512, 0) == b"x" * 512
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
+    other_guest = create_filled_guest(cluster, 88 * MIB, "other")
+    volume = Volume(cluster, "db", 32 * MIB)
+    writer, observer = (connect_nbd(volume.attach("host0")) for _ in range(2))
+    cookie = writer.aio_pwrite(b"x" * 32 * MIB, 0)
+    send_requests(writer)
+    volume.wait_for_status(lambda status: status["wait_reason"], "a full cluster")
+    assert observer.pread(512, 0) == b"x" * 512
+    observer.zero(BLOCK_BYTES, 0)
+    cluster.reload("host0")
+    other_guest.handle.trim(88 * MIB, 0)
+    wait_until(lambda: is_command_complete(writer, cookie), description="the write")
+    with expect_bug("L55", is_deterministic=False):
+        assert observer.pread(512, 0) == bytes(512)
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+@pytest.mark.parametrize("awaits_reply", [True, False])
+def test_write_waits_for_space_after_disc_until_the_connection_closes(cluster, awaits_reply):
+    """W70"""
+    other_guest = create_filled_guest(cluster, 32 * MIB, "other")
+    guest = Guest(Volume(cluster, "db", 128 * MIB))
+    _, cookie = write_until_stalled(guest)
+    guest.handle.aio_disconnect()
+    # A cancellation would follow the next heartbeat.
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: is_command_complete(guest.handle, cookie), timeout_s=3)
+    if awaits_reply:
+        other_guest.handle.trim(32 * MIB, 0)
+        wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")
+    else:
+        guest.handle = None
+        guest.connect(guest.uri)
+        guest.check_range(0, MIB)

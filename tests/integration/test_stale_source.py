@@ -1,0 +1,60 @@
+"""L39: once a domain has written on its destination, its source can write to no volume."""
+
+import nbd
+import pytest
+
+from tests.integration import test_libvirt_hook
+from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
+from tests.support.vhost_user import VhostUserClient
+from tests.support.waiting import wait_until
+
+deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
+
+
+def test_first_nbd_write_takes_all_volumes_from_the_source(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    destination.handles["data"].pwrite(BLOCK, 0)
+    destination.disconnect()
+    with pytest.raises(nbd.Error, match="not permitted"):
+        source.handles["log"].pwrite(BLOCK, 0)
+
+
+def test_first_nbd_write_does_not_wait_for_an_unused_or_aborted_volume(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    destination.handles.pop("log").shutdown()
+    destination.write_all()
+    for domain in (destination, source):
+        domain.stop()
+    source.start()
+    destination.receive_migration()
+    volumes[1].run("abort-migration")
+    destination.handles["data"].pwrite(BLOCK, 0)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_resumed_source_waits_for_the_hook_of_the_destination(deployment, volumes, has_written):
+    """The source repeats its abort during the hook, so this also covers their race."""
+    source = Domain(deployment, "host0").start()
+    client = VhostUserClient(str(source.link_directory / "log/vhost-user"))
+    client.start_ring()
+    destination = Domain(deployment, "host1").receive_migration()
+    client.stop_ring()
+    for volume in volumes:
+        volume.run("migrate", "--to host1 --force")
+    if has_written:
+        destination.handles["data"].pwrite(BLOCK, 0)
+    destination.disconnect()
+    client.start_ring()
+    client.start_write(0, BLOCK)
+    wait_until(lambda: "waits for the libvirt hook" in deployment.read_log("host0")
+               or volumes[1].get_status()["owner"] == "host0", description="the source's abort")
+    assert get_hosts(volumes) == {("host1", None)}
+    destination.stop()
+    assert get_hosts(volumes) == {(None if has_written else "host0", None)}
+    if has_written:
+        with pytest.raises(OSError, match="status=1"):
+            client.wait_for_completion()
+    else:
+        client.wait_for_completion()
