@@ -86,7 +86,7 @@ void Attachment::handle_guest_event(GuestEvent event) {
       request_record_();
     disconnection_timer_.start(Duration::zero(), [this] { handle_disconnection(); });
   } else if (event == GuestEvent::kPaused) {
-    was_paused_as_owner_ = get_serving_owner({}).ok();
+    was_paused_as_owner_ = !is_ended();  // It may be in a takeover of its own.
   } else if (event == GuestEvent::kStarted || !was_paused_as_owner_) {
     request_handover_for_guest();
   } else if (get_serving_owner({}).ok()) {
