@@ -26,13 +26,9 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
     owner.can_write |= owner.is_published;
   }
   if (!is_rebuilt && record_.is_forced() && record_.epoch() > previous.epoch()) {
-    last_forced_epoch_ = Epoch(record_.epoch());
-    // It also ends a successor that the record had not named as the attachment yet.
-    if (record_.has_successor())
-      add_attachment(record_.successor().attachment()).was_superseded = true;
+    handle_forced_claim(previous);
   }
-  // No surviving member has stored the claim, so its command cannot have succeeded with them.
-  if (is_rebuilt && !record_.is_forced() && last_forced_epoch_ > Epoch(record_.opened_epoch())) {
+  if (is_rebuilt && is_displaced_by_lost_claim(record_.successor().attachment())) {
     restore_attachment(record_.successor().attachment());
   }
   if (record_.attachment().id() == previous.attachment().id()) return;
@@ -47,14 +43,35 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
   if (superseded != attachments_.end()) superseded->second.was_superseded = true;
 }
 
+// The claim also ends a successor that the record had not named as the attachment yet.
+void OwnershipChecker::handle_forced_claim(const proto::VolumeRecord& previous) {
+  last_forced_claim_ = record_;
+  for (const proto::Attachment& attachment :
+       {previous.attachment(), record_.successor().attachment()}) {
+    displacing_epochs_[AttachmentId(attachment.id())] = Epoch(record_.epoch());
+  }
+  mark_displaced_direct_successor();
+}
+
+// A member may store the successor before or after the claim.
+void OwnershipChecker::mark_displaced_direct_successor() {
+  if (last_forced_claim_.opened_epoch() + 1 != direct_successor_.reserved_epoch()) return;
+  displacing_epochs_[AttachmentId(direct_successor_.attachment().id())] =
+      Epoch(last_forced_claim_.epoch());
+}
+
+bool OwnershipChecker::is_displaced_by_lost_claim(const proto::Attachment& attachment) const {
+  const auto entry = displacing_epochs_.find(AttachmentId(attachment.id()));
+  return entry != displacing_epochs_.end() && !record_.is_forced() &&
+         entry->second > Epoch(record_.opened_epoch());
+}
+
 void OwnershipChecker::restore_attachment(const proto::Attachment& attachment) {
   const auto entry = attachments_.find(AttachmentId(attachment.id()));
   if (entry == attachments_.end()) return;
-  const bool is_displaced_direct_successor =
-      attachment.id() == direct_successor_.attachment().id() &&
-      last_forced_epoch_ > Epoch(direct_successor_.reserved_epoch());
-  if (!entry->second.was_superseded && !is_displaced_direct_successor) return;
-  entry->second.has_failed = false;
+  if (!entry->second.was_superseded && !is_displaced_by_lost_claim(attachment)) return;
+  ++environment_.counters["record: attachment restored by a recovery"];
+  entry->second.has_failed &= is_fenced_by_command(entry->first);
   entry->second.is_claim_undone = true;
 }
 
@@ -72,13 +89,16 @@ bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) co
   // A direct successor that reaches etcd but no member. Epoch 0 has no release.
   if (previous.epoch() != 0 && record_.opened_epoch() == previous.epoch() + 1 &&
       last_release_epoch_ == Epoch(previous.epoch())) {
-    return has_command(kMigrate, next.host());
+    return AttachmentId(next.id()) == last_release_successor_id_ && !previous.is_forced() &&
+           has_command(kMigrate, next.host());
   }
   return has_command(kForcedAttach, next.host()) || (is_free && has_command(kAttach, next.host()));
 }
 
 void OwnershipChecker::observe_release(const RecordHeader& release) {
-  last_release_epoch_ = std::max(last_release_epoch_, release.epoch);
+  if (release.epoch < last_release_epoch_) return;
+  last_release_epoch_ = release.epoch;
+  last_release_successor_id_ = release.successor_id;
 }
 
 void OwnershipChecker::observe_direct_successor(const proto::Successor& successor) {
@@ -88,6 +108,7 @@ void OwnershipChecker::observe_direct_successor(const proto::Successor& successo
     environment_.report_violation("direct handover without a command: volume={}", record_.name());
   }
   direct_successor_ = successor;
+  mark_displaced_direct_successor();
   // A later attachment that has opened its epoch keeps the higher rank.
   const size_t rank = successor.reserved_epoch() > record_.opened_epoch()
                           ? attachments_.size()
@@ -140,6 +161,7 @@ void OwnershipChecker::handle_success(AttachmentId id, bool is_write, bool was_f
   }
   if (!is_write) return;
   attachment.is_running = true;
+  attachment.is_claim_undone = false;
   min_reader_rank_ = std::max(min_reader_rank_, attachment.rank);
   min_writer_rank_ = std::max(min_writer_rank_, attachment.rank);
 }

@@ -69,13 +69,18 @@ class OwnershipChecker {
     bool is_running = false;  // It has written, or a command returned it as the owner.
     bool was_superseded = false;
     bool has_failed = false;
-    bool is_claim_undone = false;  // The claim that superseded it is lost with etcd's data.
+    // The claim that superseded it is lost with etcd's data, and it has not written since.
+    bool is_claim_undone = false;
   };
 
   bool has_command(OwnershipCommand command, const std::string& host = "") const {
     return commands_.contains({command, host});
   }
   bool is_direct_successor(AttachmentId id, const proto::VolumeRecord& record) const;
+  void handle_forced_claim(const proto::VolumeRecord& previous);
+  void mark_displaced_direct_successor();
+  // True if the rebuilt record lacks the forced claim that has ended `attachment`.
+  bool is_displaced_by_lost_claim(const proto::Attachment& attachment) const;
   void restore_attachment(const proto::Attachment& attachment);
   bool is_change_allowed(const proto::VolumeRecord& previous) const;
 
@@ -85,9 +90,11 @@ class OwnershipChecker {
   std::map<AttachmentId, AttachmentState> attachments_;
   proto::Successor direct_successor_;  // The latest.
   Epoch last_release_epoch_;
+  AttachmentId last_release_successor_id_;
   size_t min_reader_rank_ = 0;
   size_t min_writer_rank_ = 0;
-  Epoch last_forced_epoch_;
+  proto::VolumeRecord last_forced_claim_;
+  std::map<AttachmentId, Epoch> displacing_epochs_;  // Of the last forced claim against each.
 };
 
 }  // namespace remora::sim
