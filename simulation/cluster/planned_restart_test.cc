@@ -1,24 +1,11 @@
 // What guests and peers observe while a host stops cleanly and starts again.
 #include "metadata/volume_records.h"
 #include "replication/protocol/wire.h"
-#include "rpc/channel.h"
+#include "simulation/cluster/host_client.h"
 #include "simulation/cluster/scenario_fixture.h"
 
 namespace remora::sim {
 namespace {
-
-// A connection to `host` from outside the cluster.
-struct Client {
-  Client(Environment& environment, const Host& host, PeerRole role)
-      : process(environment.scheduler, "client"),
-        network(environment.fabric, process, role),
-        channel(process, host.get_name(),
-                [this, &host] { return network.connect(host.get_address(), host.get_name()); }) {}
-
-  Process process;
-  SimulatedNetwork network;
-  rpc::Channel channel;
-};
 
 class PlannedRestartTest : public ScenarioFixture {
  protected:
@@ -49,14 +36,14 @@ class PlannedRestartTest : public ScenarioFixture {
     EXPECT_TRUE(simulation->check_recovery());
   }
 
-  Client& connect_client(const Host& host, PeerRole role) {
+  HostClient& connect_client(const Host& host, PeerRole role) {
     return client_.emplace(cluster->environment, host, role);
   }
 
   std::optional<absl::Status> reply_status;
 
  private:
-  std::optional<Client> client_;
+  std::optional<HostClient> client_;
 };
 
 TEST_P(PlannedRestartTest, GuestWritesWhileASlowStoreCloses) {
@@ -116,6 +103,8 @@ TEST_P(PlannedRestartTest, ReadThatOutlastsItsMemberFails) {
           rpc::kRead, {view_struct(request), {}}, rpc::kNoTimeout,
           [this](const absl::Status& status, rpc::Payload) { reply_status = status; });
   host.shut_down_daemon();
+  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_FALSE(reply_status.has_value());
   // The member ends just before the store closes, so its failure may reach the client first.
   ASSERT_TRUE(cluster->run_until([&] { return reply_status.has_value(); }, 10s));
   ASSERT_TRUE(wait_until_store_closes(host, 5ms));
