@@ -65,5 +65,6 @@ def test_every_volume_is_checked_after_a_restart_and_a_drain(root):
     assert "drained_s" in drain
     verification = run_step(root, "verify")
     assert verification[f"vm_count_suspended_at_{start_time}"] == HOST_COUNT
+    assert verification["equal_copy_count"] >= 3 * volume_count
     assert verification["vm_count_suspended_at_1"] == volume_count - HOST_COUNT
     assert run_step(root, "measure --duration 0.1")["node_socket_count"] > 0

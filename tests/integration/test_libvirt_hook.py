@@ -192,6 +192,27 @@ def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes, ha
     assert get_hosts(volumes) == {(None, None)}
 
 
+def test_forced_detach_lets_a_domain_start_while_its_former_source_is_down(deployment, volumes):
+    """W10: the pending release must not detach the running domain when the source returns."""
+    deployment.add_host("host3")
+    source = Domain(deployment, "host3").start()
+    destination = Domain(deployment, "host0").receive_migration()
+    source.stop()
+    deployment.kill("host3")
+    with pytest.raises(CommandError, match="host3, which does not answer.*detach --force"):
+        destination.stop()
+    assert list(destination.link_directory.glob(".release-*"))
+    for volume in volumes:
+        volume.run("detach", "--force")
+    destination.start()
+    deployment.start("host3")
+    deployment.wait_until_up("host3")
+    wait_until(lambda: not list(destination.link_directory.glob(".release-*")),
+               description="the end of the pending release")
+    destination.write_all()
+    assert get_hosts(volumes) == {("host0", None)}
+
+
 def test_domain_that_stops_without_the_placement_service_can_start_again(deployment, volumes):
     domain = Domain(deployment, "host0", ["data"]).start()
     deployment.kill("placement0")
