@@ -40,5 +40,6 @@ def firewall(cluster: Cluster) -> Firewall:
     process_firewall = Firewall(names)
     cluster.group_ids = process_firewall.group_ids
     cluster.restart(*names)
+    cluster.wait_for_leader()
     wait_until(lambda: bool(cluster.run("status")["health"] == "ok"), description="health ok")
     return process_firewall

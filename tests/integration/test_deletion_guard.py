@@ -22,9 +22,11 @@ def test_forced_deletion_is_refused_while_the_hosts_are_silent(cluster, firewall
 
 def test_forced_deletion_is_refused_while_a_direct_successor_is_unrecorded(cluster, firewall):
     guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
     with firewall.separate_processes(["host0", "host4"], ["etcd"]):
         guest.connect(guest.volume.migrate("host4"))
         cluster.restart("placement")  # Only the leader knew the destination.
+        cluster.wait_for_leader()
         with pytest.raises(CommandError, match="served by host"):
             guest.volume.run("delete", "--force")
     guest.check_content()

@@ -28,6 +28,7 @@ def test_read_waits_for_readmitted_stores_that_are_offline(cluster):
         directory.with_suffix(".unmounted").rename(directory)
     cluster.restart(*directories)
     cluster.restart("placement")
+    cluster.wait_for_leader()
     for host in directories:
         wait_for_failure(cluster, host, "It is kept because")
     # With two other copies online, a lost store would be formatted.

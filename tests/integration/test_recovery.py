@@ -5,7 +5,7 @@ import nbd
 import pytest
 
 from tests.support.cluster import MIB, CommandError
-from tests.support.disk_faults import enable_disk_faults, inject_disk_fault
+from tests.support.disk_faults import enable_disk_faults, inject_disk_fault, wait_for_disk_fault
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import (BLOCK_BYTES, Guest, assert_fenced, create_filled_guest,
                                  is_command_complete, run_load, run_tool)
@@ -299,6 +299,7 @@ def test_device_that_cannot_be_sealed_fails_the_recovery_before_the_seal(cluster
     other.fill()
     other.volume.run("detach")
     with inject_disk_fault(cluster, host, "hung"):
+        wait_for_disk_fault(cluster, host)
         with pytest.raises(CommandError, match=f"\n  {host}:") as failure:
             cluster.run("metadata recover")
         assert "sealing" not in str(failure.value)

@@ -70,6 +70,7 @@ def test_removed_host_loses_its_open_connections_and_its_etcd_user(deployment):
         administrator.run("cluster renew host3")
     assert "host3" not in administrator.run("cluster grant-etcd-access")["hosts"]
     update_etcd(deployment)
+    administrator.wait_for_leader()
     assert administrator.run("host remove host3")["is_refused_by_etcd"]
     guest.write()
     guest.check_content()
@@ -122,6 +123,7 @@ def test_superseded_certificates_of_all_daemons_are_revoked_under_load(deploymen
             administrator.run("cluster revoke --superseded")
         wait_until_refused(client)
         update_etcd(deployment)
+        administrator.wait_for_leader()
         administrator.run("cluster revoke --superseded")
         client.run(f"cluster install {deployment.export('alice')}")
         client.run("host list")

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB
-from tests.support.disk_faults import enable_disk_faults, inject_disk_fault
+from tests.support.disk_faults import enable_disk_faults, inject_disk_fault, wait_for_disk_fault
 from tests.support.guest import create_filled_guest
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -96,7 +96,7 @@ def test_reload_is_refused_while_an_idle_device_hangs(cluster):
     """G12."""
     enable_disk_faults(cluster)
     with inject_disk_fault(cluster, "host0", "hung"):
-        time.sleep(1)  # The daemon polls the fault file.
+        wait_for_disk_fault(cluster, "host0")
         os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
         wait_until(lambda: "reload" in cluster.read_log("host0"), description="a decision")
         assert "refusing to reload" in cluster.read_log("host0")
@@ -107,7 +107,7 @@ def test_restart_serves_guests_until_a_hung_device_answers(cluster):
     enable_disk_faults(cluster)
     guest = create_filled_guest(cluster, MIB)
     with ThreadPoolExecutor(1) as executor, inject_disk_fault(cluster, "host0", "hung"):
-        time.sleep(1)  # The daemon polls the fault file.
+        wait_for_disk_fault(cluster, "host0")
         restart = executor.submit(cluster.restart, "host0")
         wait_until(lambda: restart.done() or "postponing the stop" in cluster.read_log("host0"))
         guest.fill()

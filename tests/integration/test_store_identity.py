@@ -81,6 +81,7 @@ def test_store_of_another_cluster_is_refused_unchanged(cluster, guest, foreign_d
     erase_etcd(cluster)
     cluster.run("metadata recover")
     cluster.restart("host1")
+    cluster.wait_for_leader()
     wait_for_store_failure(cluster, "host1", "store", "belongs to cluster")
     assert hash_files(foreign_directory) == expected_hashes
     guest.check_content()

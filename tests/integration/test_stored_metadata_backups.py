@@ -38,6 +38,7 @@ def test_recovers_from_a_stored_backup(stopped_cluster):
                    description="the freeze")
         report = cluster.run(f"metadata recover --backup {cluster.directory}/expected/metadata")
         start.result()
+    cluster.wait_for_leader()
     paths = list((cluster.directory / "expected/volumes").iterdir())
     assert (report["generation"], report["volume_count"]) == (2, len(paths))
     assert report["deleted_volumes"] == ["deleted"]

@@ -112,6 +112,16 @@ class Cluster:
         self._stopped_names.update(names)
         self.run("dev down")
 
+    def wait_for_leader(self) -> None:
+        """After a start of etcd or placement, an election may outlast a command's retry period."""
+        def get_error() -> str:
+            try:
+                self.run("volume list")
+            except CommandError as error:
+                return str(error)
+            return ""
+        wait_until(get_error, lambda error: not error, "a placement leader")
+
     def wait_until_empty(self, name: str) -> None:
         def is_empty(host: Json) -> bool:
             return bool(host["is_up"] and host["replica_count"] == host["live_bytes"] == 0)

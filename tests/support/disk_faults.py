@@ -1,13 +1,18 @@
 """Faults of a running host's disk."""
 
+import ctypes
 import errno
 import os
+import select
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from tests.support.cluster import MIB, Cluster
+from tests.support.waiting import TIMEOUT_S
+
+IN_ACCESS = 1
 
 
 def enable_disk_faults(cluster: Cluster) -> None:
@@ -27,6 +32,16 @@ def inject_disk_fault(cluster: Cluster, host: str, fault: str) -> Iterator[None]
         yield
     finally:
         path.unlink()
+
+
+def wait_for_disk_fault(cluster: Cluster, host: str) -> None:
+    """Returns once the host's only store, which polls the fault file, has read it."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as events:
+        if libc.inotify_add_watch(events.fileno(), bytes(_get_fault_path(cluster, host)),
+                                  IN_ACCESS) < 0:
+            raise OSError(ctypes.get_errno(), "inotify_add_watch failed")
+        assert select.select([events], [], [], TIMEOUT_S)[0], f"{host} did not read its fault file"
 
 
 def fail_disk_writes(cluster: Cluster, host: str) -> None:
