@@ -27,12 +27,13 @@ def test_read_waits_for_readmitted_stores_that_are_offline(cluster):
         shutil.rmtree(directory)
         directory.with_suffix(".unmounted").rename(directory)
     cluster.restart(*directories)
+    cluster.kill(*directories)
     cluster.restart("placement")
     cluster.wait_for_leader()
-    for host in directories:
-        wait_for_failure(cluster, host, "It is kept because")
     # With two other copies online, a lost store would be formatted.
     for host, directory in directories.items():
+        cluster.restart(host)
+        wait_for_failure(cluster, host, "It is kept because")
         cluster.run(f"host readmit-store {host} {directory}")
         wait_until(lambda: not cluster.get_host(host)["store_failure"])
         cluster.kill(host)

@@ -1,5 +1,7 @@
 """Changes of owner that meet lost hosts, restarts and late commands."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +9,7 @@ import pytest
 
 from tests.support.cluster import MIB, Cluster, CommandError
 from tests.support.guest import assert_fenced, connect_nbd, create_filled_guest
+from tests.support.waiting import wait_until
 
 # Long enough for a command that was wrongly kept to take effect. A shorter one only misses faults.
 LATE_EFFECT_WAIT_S = 3
@@ -66,18 +69,37 @@ def test_migration_from_a_dead_source_is_aborted_once_it_returns(cluster):
     assert guest.volume.get_status()["owner"] == "host0"
 
 
+def pause_placement_during_command(cluster, client, verb, options=""):
+    """The command waits a second for a paused destination, and then fails. Returns the volume's
+    guest and the destination's URI. An attempt that misses that second is repeated.
+    """
+    pids = {name: process["pid"] for name, process in cluster.get_processes().items()}
+    for index in range(20):
+        wait_until(lambda: cluster.run("status")["up_host_count"] == 5)
+        guest = create_filled_guest(cluster, MIB, f"db{index}")
+        uri = guest.volume.prepare_migration("host4")
+        start_time = time.monotonic()
+        os.kill(pids["host4"], signal.SIGSTOP)
+        with ThreadPoolExecutor() as executor:
+            command = executor.submit(client.run, f"volume {verb} db{index} {options}")
+            time.sleep(0.6)
+            os.kill(pids["placement"], signal.SIGSTOP)
+            elapsed_s = time.monotonic() - start_time
+            os.kill(pids["host4"], signal.SIGCONT)
+        if elapsed_s < 0.9 and "may have been applied" in str(command.exception()):
+            return guest, uri
+        os.kill(pids["placement"], signal.SIGCONT)
+        cluster.wait_for_leader()
+    pytest.fail(f"no pause within the command: {elapsed_s=}, error={command.exception()}")
+
+
+@pytest.mark.parametrize("switches_over", [False, True])
 @pytest.mark.parametrize("verb, options", [("detach", ""), ("attach", "--host host1 --force")])
-def test_command_that_failed_in_a_paused_placement_service_has_no_effect(cluster, verb, options):
-    guest = create_filled_guest(cluster, MIB)
-    guest.connect(guest.volume.prepare_migration("host4"))
-    cluster.run("dev pause host4")
-    with ThreadPoolExecutor() as executor:
-        command = executor.submit(guest.volume.run, verb, options)
-        time.sleep(0.4)  # The command waits a second for the destination.
-        cluster.run("dev pause placement")
-        cluster.run("dev resume host4")
-        if command.exception() is None:
-            pytest.skip("the command finished before the pause")
+def test_command_that_failed_in_a_paused_placement_service_has_no_effect(cluster, verb, options,
+                                                                         switches_over):
+    guest, destination_uri = pause_placement_during_command(cluster, cluster, verb, options)
+    if switches_over:
+        guest.connect(destination_uri)
     guest.write()
     cluster.run("dev resume placement")
     time.sleep(LATE_EFFECT_WAIT_S)
@@ -87,16 +109,8 @@ def test_command_that_failed_in_a_paused_placement_service_has_no_effect(cluster
 
 def test_hypervisor_command_that_failed_during_its_authorization_has_no_effect(cluster):
     """W6"""
-    guest = create_filled_guest(cluster, MIB)
-    guest.volume.prepare_migration("host4")
-    cluster.run("dev pause host4")
     hypervisor = Cluster(cluster.directory / "clients" / "hypervisor")
-    with ThreadPoolExecutor() as executor:
-        command = executor.submit(hypervisor.run, "volume detach db")
-        time.sleep(0.4)  # The authorization and the command each wait a second for the destination.
-        cluster.run("dev pause placement")
-        cluster.run("dev resume host4")
-        assert isinstance(command.exception(), CommandError)
+    guest, _ = pause_placement_during_command(cluster, hypervisor, "detach")
     cluster.run("dev resume placement")
     time.sleep(LATE_EFFECT_WAIT_S)
     guest.write()
