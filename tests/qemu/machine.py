@@ -100,7 +100,7 @@ class Machine(GuestShell):
         self.wait_for_run_state("postmigrate")  # Until then, QEMU refuses `cont`.
 
     def wait_for_run_state(self, expected_state: str) -> None:
-        wait_until(lambda: self.monitor.call("query-status")["status"],
+        wait_until(lambda: str(self.monitor.call("query-status")["status"]),
                    lambda state: state == expected_state, f"the run state {expected_state}")
 
     def migrate_to(self, destination: "Machine") -> float:
