@@ -261,6 +261,7 @@ def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated
     host = outdated_guest.absent_hosts[0]
     with pytest.raises(CommandError, match="may not be fenced: .* 'db' is unproven"):
         cluster.run(f"host fence {outdated_guest.remaining_host} --force")
+    run_incomplete_salvage(outdated_guest.volume, f"--output {cluster.directory}/db.raw")
     outdated_guest.volume.run("delete", "--force")
     with pytest.raises(CommandError, match="volumes that etcd does not list"):
         cluster.run(f"host fence {host}")

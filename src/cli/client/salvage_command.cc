@@ -227,8 +227,11 @@ CommandResult salvage_volume(PlacementClient& client,
     REMORA_RETURN_IF_ERROR(salvage.copy_to_volume(client, arguments));
   }
   // Without this, `volume delete --force` is refused and names the remedy. The copy is unaffected.
-  if (!arguments.is_dry_run && !arguments.reads_lost_writes)
-    client.call_idempotent(rpc::kFinishSalvage, sources.record()).IgnoreError();
+  if (!arguments.is_dry_run && !arguments.reads_lost_writes) {
+    proto::VolumeRecord record = sources.record();
+    record.set_committed_sequence(survey.end.value());
+    client.call_idempotent(rpc::kFinishSalvage, record).IgnoreError();
+  }
   return salvage.describe_result(arguments);
 }
 

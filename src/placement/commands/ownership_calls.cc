@@ -1,5 +1,6 @@
 #include "placement/commands/ownership_calls.h"
 
+#include "base/parallel.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -37,6 +38,23 @@ void read_permitted_volume(Context context, const std::string& name, const Comma
     status.ok() ? done(std::move(volume)) : done(status);
   };
   read_current_volume(context, name, on_success(std::move(done), check_permission));
+}
+
+void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
+                       Callback<void(bool)> done) {
+  const auto has_commit = std::make_shared<bool>();
+  const auto inspect_member = [&](const proto::Member& member, const auto& finish) {
+    proto::InspectReplicaRequest request;
+    *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
+    context.monitor.call_host(member.host(), rpc::kInspectReplica, request, kOptionalCallTimeout,
+                              [has_commit, sequence, finish](const auto& response) {
+                                *has_commit |=
+                                    response.ok() && response->report().commit_point() > sequence;
+                                finish();
+                              });
+  };
+  run_in_parallel(record.members(), inspect_member,
+                  [has_commit, done = std::move(done)]() mutable { done(*has_commit); });
 }
 
 void call_cancel(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/unproven_records.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/volume_sources.h"
 #include "placement/state/continuation.h"
@@ -15,7 +16,7 @@ constexpr Duration kReportTimeout = 2s;
 using Reports = std::map<std::string, absl::StatusOr<proto::HostReport>>;  // By host.
 
 bool may_have_guest(const proto::VolumeRecord& record) {
-  // No host acts on an unproven record, and the claim that ends that state changes it.
+  // No sealed host acts on an unproven record, and the claim that ends that state changes it.
   if (record.has_missing_proof()) return false;
   const bool is_epoch_closed =
       record.opened_epoch() == 0 ||
@@ -104,6 +105,15 @@ class Survey {
 
 void check_unserved(Context context, const proto::VolumeRecord& record,
                     std::optional<Instant> salvage_time, StatusCallback done) {
+  for (const std::string& name : record.missing_proof().awaited_hosts()) {
+    const HostView& host = context.hosts.get_host(name);
+    if (salvage_time || metadata::is_data_proven(record) || host.is_up || host.is_retiring)
+      continue;
+    return done(absl::FailedPreconditionError(fmt::format(
+        "the recovery did not reach host '{}', so volume '{}' may still be served; first salvage "
+        "the volume, or run `host remove` for the hosts that cannot return",
+        name, record.name())));
+  }
   if (!may_have_guest(record)) return done(absl::OkStatus());
   const auto reports = std::make_shared<Reports>();
   const auto request_report = [&](const std::string& host, const auto& finish) {

@@ -185,12 +185,17 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
       execute_deletion(*current, deletion, std::move(done));
     };
     const auto salvage = salvages_.find(VolumeId(record.id()));
-    const bool is_salvaged =
-        salvage != salvages_.end() && salvage->second.opened_epoch == record.opened_epoch();
-    check_unserved(
-        context_, record,
-        deletion.is_forced && is_salvaged ? std::optional(salvage->second.time) : std::nullopt,
-        std::move(delete_if_unserved));
+    if (!deletion.is_forced || salvage == salvages_.end() ||
+        salvage->second.opened_epoch != record.opened_epoch())
+      return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
+    // The silent hosts may have returned to the owner only.
+    find_commit_above(context_, record, salvage->second.end_sequence,
+                      [this, record, time = salvage->second.time,
+                       done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
+                        check_unserved(context_, record,
+                                       has_later_commit ? std::nullopt : std::optional(time),
+                                       std::move(done));
+                      });
   });
 }
 
@@ -287,7 +292,8 @@ void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCa
 }
 
 void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, EmptyCallback done) {
-  salvages_[VolumeId(record.id())] = {record.opened_epoch(), context_.loop.get_time()};
+  salvages_[VolumeId(record.id())] = {record.opened_epoch(), record.committed_sequence(),
+                                      context_.loop.get_time()};
   done(proto::Empty());
 }
 

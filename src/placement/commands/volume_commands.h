@@ -47,6 +47,7 @@ class VolumeCommands {
  private:
   struct Salvage {
     uint64_t opened_epoch = 0;
+    uint64_t end_sequence = 0;
     Instant time;
   };
   struct Deletion {

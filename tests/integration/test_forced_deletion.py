@@ -1,0 +1,34 @@
+"""`volume delete --force` beside hosts that are silent, but not lost."""
+
+import pytest
+
+from tests.integration.test_partial_recovery import list_member_hosts, recover_metadata
+from tests.integration.test_salvage import kill_hosts
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import create_filled_guest
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.cluster(nodes=6)
+def test_unproven_volume_is_kept_while_its_hosts_are_silent(cluster):
+    """L58"""
+    volume = create_filled_guest(cluster, MIB).volume
+    volume.wait_until_converged()
+    silent_hosts = list_member_hosts(volume, "full")
+    kill_hosts(cluster, *silent_hosts)
+    assert recover_metadata(cluster, silent_hosts)["unproven_volumes"]
+    with pytest.raises(CommandError, match="may still be served"):
+        volume.run("delete", "--force")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_salvage_permits_no_deletion_of_later_writes(cluster, firewall):
+    """L59"""
+    guest = create_filled_guest(cluster, MIB)
+    with firewall.separate_processes(["host0", "host1"], ["placement"]):
+        wait_until(lambda: not any(cluster.get_host(host)["is_up"] for host in ("host0", "host1")))
+        guest.volume.run("salvage", f"--output {cluster.directory}/db.raw")
+        guest.write()
+        guest.write()  # It carries the commit point of the first.
+        with pytest.raises(CommandError, match="may be served by host 'host0'"):
+            guest.volume.run("delete", "--force")
