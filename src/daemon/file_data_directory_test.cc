@@ -48,6 +48,7 @@ class FileDataDirectoryTest : public testing::Test {
 
 // A6. StoreSlot retries after kResourceExhausted.
 TEST_F(FileDataDirectoryTest, OpeningAtTheDescriptorLimitFailsWithARetriedCode) {
+  if (__has_feature(undefined_behavior_sanitizer)) GTEST_SKIP() << "the vptr check opens a pipe";
   constexpr int kSufficientFreeCount = 256;
   for (int free_count = 0; free_count < 24; ++free_count) {
     std::filesystem::remove_all(parent.get_path("store"));
@@ -62,6 +63,7 @@ TEST_F(FileDataDirectoryTest, OpeningAtTheDescriptorLimitFailsWithARetriedCode) 
 
 // A6. The state would lack the label, and the mount points of /etc/fstab.
 TEST_F(FileDataDirectoryTest, InspectionFailsAtTheDescriptorLimit) {
+  if (__has_feature(undefined_behavior_sanitizer)) GTEST_SKIP() << "the vptr check opens a pipe";
   const absl::Status status = run_with_descriptor_limit(
       0, [](DataDirectory& directory, auto done) { directory.inspect(done); });
   EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
