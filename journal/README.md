@@ -106,64 +106,103 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
 
 - **Lost or wrong data:** [L1-cleaner-read-error](L1-cleaner-read-error.md), [L2-write-lost-in-automatic-abort](L2-write-lost-in-automatic-abort.md),
   [L3-closed-connection-order](L3-closed-connection-order.md), [L4-activation-revives-fenced-domain](L4-activation-revives-fenced-domain.md),
-  [L5-outdated-detached-record](L5-outdated-detached-record.md), [L6-orphan-deleted-without-marker](L6-orphan-deleted-without-marker.md), [L7-unproven-records](L7-unproven-records.md),
-  [L8-deletion-of-a-served-volume](L8-deletion-of-a-served-volume.md), [L9-foreign-store](L9-foreign-store.md), [L10-dead-owner-is-not-repaired](L10-dead-owner-is-not-repaired.md),
-  [L11-write-past-used-ring](L11-write-past-used-ring.md), [L12-log-mark-after-reconnection](L12-log-mark-after-reconnection.md), [L13-connection-keeper](L13-connection-keeper.md),
-  [L14-unfinished-libvirt-migration](L14-unfinished-libvirt-migration.md), [L15-export-checksums](L15-export-checksums.md), [L16-long-export-chain](L16-long-export-chain.md),
-  [L17-damage-per-block](L17-damage-per-block.md), [L18-old-copy](L18-old-copy.md), [L19-restored-snapshot](L19-restored-snapshot.md), [L20-lost-rolled-back-store](L20-lost-rolled-back-store.md),
-  [L21-split-write-repeated](L21-split-write-repeated.md), [L22-export-from-fenced-owner](L22-export-from-fenced-owner.md), [L23-overwrite-before-verification](L23-overwrite-before-verification.md),
-  [L24-suspended-restore](L24-suspended-restore.md), [L25-truncated-base](L25-truncated-base.md), [L26-base-from-another-history](L26-base-from-another-history.md),
-  [L27-stale-permission-to-claim](L27-stale-permission-to-claim.md), [L28-fenced-owner-returns](L28-fenced-owner-returns.md), [L29-late-discard](L29-late-discard.md),
-  [L30-refused-copy](L30-refused-copy.md), [L31-repeated-generation](L31-repeated-generation.md), [L32-deleted-log](L32-deleted-log.md),
-  [L33-salvage-omits-successor-write](L33-salvage-omits-successor-write.md), [L34-takeover-abandons-missing-stores](L34-takeover-abandons-missing-stores.md),
+  [L5-outdated-detached-record](L5-outdated-detached-record.md), [L6-orphan-deleted-without-marker](L6-orphan-deleted-without-marker.md),
+  [L7-unproven-records](L7-unproven-records.md), [L8-deletion-of-a-served-volume](L8-deletion-of-a-served-volume.md), [L9-foreign-store](L9-foreign-store.md),
+  [L10-dead-owner-is-not-repaired](L10-dead-owner-is-not-repaired.md), [L11-write-past-used-ring](L11-write-past-used-ring.md),
+  [L12-log-mark-after-reconnection](L12-log-mark-after-reconnection.md), [L13-connection-keeper](L13-connection-keeper.md),
+  [L14-unfinished-libvirt-migration](L14-unfinished-libvirt-migration.md), [L15-export-checksums](L15-export-checksums.md),
+  [L16-long-export-chain](L16-long-export-chain.md), [L17-damage-per-block](L17-damage-per-block.md), [L18-old-copy](L18-old-copy.md),
+  [L19-restored-snapshot](L19-restored-snapshot.md), [L20-lost-rolled-back-store](L20-lost-rolled-back-store.md),
+  [L21-split-write-repeated](L21-split-write-repeated.md), [L22-export-from-fenced-owner](L22-export-from-fenced-owner.md),
+  [L23-overwrite-before-verification](L23-overwrite-before-verification.md), [L24-suspended-restore](L24-suspended-restore.md),
+  [L25-truncated-base](L25-truncated-base.md), [L26-base-from-another-history](L26-base-from-another-history.md),
+  [L27-stale-permission-to-claim](L27-stale-permission-to-claim.md), [L28-fenced-owner-returns](L28-fenced-owner-returns.md),
+  [L29-late-discard](L29-late-discard.md), [L30-refused-copy](L30-refused-copy.md), [L31-repeated-generation](L31-repeated-generation.md),
+  [L32-deleted-log](L32-deleted-log.md), [L33-salvage-omits-successor-write](L33-salvage-omits-successor-write.md),
+  [L34-takeover-abandons-missing-stores](L34-takeover-abandons-missing-stores.md),
   [L35-cleanup-deletes-restored-volume](L35-cleanup-deletes-restored-volume.md), [L36-base-replaced-during-restore](L36-base-replaced-during-restore.md),
   [L37-fenced-domain-migrates](L37-fenced-domain-migrates.md), [L38-nbd-destination-after-failed-migration](L38-nbd-destination-after-failed-migration.md),
-  [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md), [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md), [L41-late-removal](L41-late-removal.md),
-  [L39-abort-during-detach](L39-abort-during-detach.md), [L42-restore-reopened-image](L42-restore-reopened-image.md),
-  [L43-restore-holds-volume](L43-restore-holds-volume.md), [L44-unopened-store-is-unsurveyed](L44-unopened-store-is-unsurveyed.md),
-  [L45-write-of-a-disconnected-client](L45-write-of-a-disconnected-client.md), [L46-removal-during-an-etcd-disk-stall](L46-removal-during-an-etcd-disk-stall.md),
-  [L47-deleted-map](L47-deleted-map.md), [L48-outdated-tombstone](L48-outdated-tombstone.md).
-- **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md), [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md),
-  [W3-repeated-fence](W3-repeated-fence.md), [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
-  [W6-deadline-after-authorization](W6-deadline-after-authorization.md), [W7-unknown-outcome-of-a-direct-migration](W7-unknown-outcome-of-a-direct-migration.md),
-  [W8-resume-after-a-takeover](W8-resume-after-a-takeover.md), [W9-hook-infers-vm-state](W9-hook-infers-vm-state.md), [W12-refused-start-takes-boot-disk](W12-refused-start-takes-boot-disk.md),
+  [L39-abort-during-detach](L39-abort-during-detach.md), [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md),
+  [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md), [L41-late-removal](L41-late-removal.md),
+  [L42-restore-reopened-image](L42-restore-reopened-image.md), [L43-restore-holds-volume](L43-restore-holds-volume.md),
+  [L44-unopened-store-is-unsurveyed](L44-unopened-store-is-unsurveyed.md), [L45-write-of-a-disconnected-client](L45-write-of-a-disconnected-client.md),
+  [L46-removal-during-an-etcd-disk-stall](L46-removal-during-an-etcd-disk-stall.md), [L47-deleted-map](L47-deleted-map.md),
+  [L48-outdated-tombstone](L48-outdated-tombstone.md), [L49-rolled-back-store-surveyed](L49-rolled-back-store-surveyed.md),
+  [L50-outdated-salvage](L50-outdated-salvage.md), [L52-import-signature-variants](L52-import-signature-variants.md),
+  [L53-fenced-source-takes-volume-back](L53-fenced-source-takes-volume-back.md),
+  [L55-nbd-write-repeated-over-a-zeroing](L55-nbd-write-repeated-over-a-zeroing.md),
+  [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md).
+- **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
+  [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
+  [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
+  [W6-deadline-after-authorization](W6-deadline-after-authorization.md),
+  [W7-unknown-outcome-of-a-direct-migration](W7-unknown-outcome-of-a-direct-migration.md), [W8-resume-after-a-takeover](W8-resume-after-a-takeover.md),
+  [W9-hook-infers-vm-state](W9-hook-infers-vm-state.md), [W12-refused-start-takes-boot-disk](W12-refused-start-takes-boot-disk.md),
   [W14-deposed-leader-keeps-serving](W14-deposed-leader-keeps-serving.md), [W15-safe-to-reboot-without-spare](W15-safe-to-reboot-without-spare.md),
-  [W16-grant-misses-migration](W16-grant-misses-migration.md), [W17-resumed-source-ignores-grant](W17-resumed-source-ignores-grant.md), [W18-hook-outlives-cycle](W18-hook-outlives-cycle.md),
-  [W19-grant-without-holder](W19-grant-without-holder.md), [W20-W22-deleted-volumes-return](W20-W22-deleted-volumes-return.md), [W21-foreign-backup](W21-foreign-backup.md),
-  [W24-revived-policies](W24-revived-policies.md), [W25-two-hosts-fence-one-owner](W25-two-hosts-fence-one-owner.md), [W26-fence-of-an-older-release](W26-fence-of-an-older-release.md),
-  [W27-damage-marks-after-a-crash](W27-damage-marks-after-a-crash.md), [W28-lazy-unmount](W28-lazy-unmount.md), [W29-read-state-of-a-removed-member](W29-read-state-of-a-removed-member.md),
-  [W32-discard-exit-code](W32-discard-exit-code.md), [W33-outdated-status-figures](W33-outdated-status-figures.md), [W34-plan-misses-direct-handover](W34-plan-misses-direct-handover.md),
+  [W16-grant-misses-migration](W16-grant-misses-migration.md), [W17-resumed-source-ignores-grant](W17-resumed-source-ignores-grant.md),
+  [W18-hook-outlives-cycle](W18-hook-outlives-cycle.md), [W19-grant-without-holder](W19-grant-without-holder.md),
+  [W20-W22-deleted-volumes-return](W20-W22-deleted-volumes-return.md), [W21-foreign-backup](W21-foreign-backup.md),
+  [W24-revived-policies](W24-revived-policies.md), [W25-two-hosts-fence-one-owner](W25-two-hosts-fence-one-owner.md),
+  [W26-fence-of-an-older-release](W26-fence-of-an-older-release.md), [W27-damage-marks-after-a-crash](W27-damage-marks-after-a-crash.md),
+  [W28-lazy-unmount](W28-lazy-unmount.md), [W29-read-state-of-a-removed-member](W29-read-state-of-a-removed-member.md),
+  [W30-resize-of-a-saved-guest](W30-resize-of-a-saved-guest.md), [W32-discard-exit-code](W32-discard-exit-code.md),
+  [W33-outdated-status-figures](W33-outdated-status-figures.md), [W34-plan-misses-direct-handover](W34-plan-misses-direct-handover.md),
   [W35-partial-publication](W35-partial-publication.md), [W36-spare-lost-during-maintenance](W36-spare-lost-during-maintenance.md),
   [W37-outdated-size-on-a-destination](W37-outdated-size-on-a-destination.md), [W39-command-during-precopy](W39-command-during-precopy.md),
   [W40-preparation-before-the-domain](W40-preparation-before-the-domain.md), [W42-release-of-another-attachment](W42-release-of-another-attachment.md),
   [W43-failed-preparation-cancels-a-later-one](W43-failed-preparation-cancels-a-later-one.md), [W44-resent-migration](W44-resent-migration.md),
   [W45-release-without-a-quorum](W45-release-without-a-quorum.md), [W46-late-host-command](W46-late-host-command.md),
   [W47-fence-after-a-placement-restart](W47-fence-after-a-placement-restart.md), [W48-drain-with-a-resumable-source](W48-drain-with-a-resumable-source.md),
-  [W49-return-migration-detach](W49-return-migration-detach.md), [W50-restored-paused-domain](W50-restored-paused-domain.md).
+  [W49-return-migration-detach](W49-return-migration-detach.md), [W50-restored-paused-domain](W50-restored-paused-domain.md),
+  [W51-readmitted-member](W51-readmitted-member.md), [W52-fence-after-a-partial-recovery](W52-fence-after-a-partial-recovery.md),
+  [W53-pause-during-a-takeover](W53-pause-during-a-takeover.md), [W59-keeper-causes-a-refusal](W59-keeper-causes-a-refusal.md),
+  [W61-grant-with-a-full-spare](W61-grant-with-a-full-spare.md), [W62-fstab-symbolic-link](W62-fstab-symbolic-link.md),
+  [W63-mistyped-host-alias](W63-mistyped-host-alias.md), [W64-lost-block-called-catching-up](W64-lost-block-called-catching-up.md),
+  [W65-only-device](W65-only-device.md), [W66-export-leaves-volume-attached](W66-export-leaves-volume-attached.md),
+  [W67-read-fails-before-repair](W67-read-fails-before-repair.md), [W70-enospc-after-disc](W70-enospc-after-disc.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
-  [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md), [A6-http-connections](A6-http-connections.md),
-  [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md), [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md).
-- **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md), [G3-saturated-network](G3-saturated-network.md),
-  [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md), [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md),
-  [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md), [G7-takeover-beside-a-slow-disk](G7-takeover-beside-a-slow-disk.md), [G8-map-outgrows-its-share](G8-map-outgrows-its-share.md),
+  [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
+  [A6-http-connections](A6-http-connections.md), [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md),
+  [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md).
+- **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md),
+  [G3-saturated-network](G3-saturated-network.md), [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md),
+  [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md), [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md),
+  [G7-takeover-beside-a-slow-disk](G7-takeover-beside-a-slow-disk.md), [G8-map-outgrows-its-share](G8-map-outgrows-its-share.md),
   [G9-cleaning-on-a-full-file-system](G9-cleaning-on-a-full-file-system.md), [G10-stop-with-pending-etcd-request](G10-stop-with-pending-etcd-request.md),
-  [G11-large-restart-state](G11-large-restart-state.md), [G12-stop-beside-hung-device](G12-stop-beside-hung-device.md), [G13-reply-lost-in-move](G13-reply-lost-in-move.md),
-  [G14-takeover-waits-for-maintenance](G14-takeover-waits-for-maintenance.md), [G15-power-loss-with-a-dead-spare](G15-power-loss-with-a-dead-spare.md),
-  [G17-rotation-with-existing-etcd](G17-rotation-with-existing-etcd.md), [G18-unreachable-daemon-in-probe](G18-unreachable-daemon-in-probe.md), [G19-duplicate-host](G19-duplicate-host.md),
-  [G20-survey-passes-hung-device](G20-survey-passes-hung-device.md), [G21-first-watermark](G21-first-watermark.md), [G22-reconnection-in-a-full-cluster](G22-reconnection-in-a-full-cluster.md),
-  [G23-unaligned-discard](G23-unaligned-discard.md), [G24-another-writer-takes-the-reserve](G24-another-writer-takes-the-reserve.md), [G25-no-free-inode](G25-no-free-inode.md),
-  [G26-read-of-a-lost-block](G26-read-of-a-lost-block.md), [G27-read-after-an-etcd-outage](G27-read-after-an-etcd-outage.md), [G28-reload-while-stores-open](G28-reload-while-stores-open.md),
-  [G29-thread-limit](G29-thread-limit.md), [G30-reload-closes-unrecorded-successor](G30-reload-closes-unrecorded-successor.md), [G31-restart-during-reload](G31-restart-during-reload.md),
-  [G32-restart-inside-a-message](G32-restart-inside-a-message.md), [G33-socket-creation](G33-socket-creation.md), [G34-closed-connections-exhaust-limit](G34-closed-connections-exhaust-limit.md),
-  [G35-resume-waits-for-own-grant](G35-resume-waits-for-own-grant.md), [G36-journaled-timestamps](G36-journaled-timestamps.md), [G37-patch-misses-new-vm](G37-patch-misses-new-vm.md),
-  [G38-reload-closes-predecessor](G38-reload-closes-predecessor.md),
+  [G11-large-restart-state](G11-large-restart-state.md), [G12-stop-beside-hung-device](G12-stop-beside-hung-device.md),
+  [G13-reply-lost-in-move](G13-reply-lost-in-move.md), [G14-takeover-waits-for-maintenance](G14-takeover-waits-for-maintenance.md),
+  [G15-power-loss-with-a-dead-spare](G15-power-loss-with-a-dead-spare.md), [G16-crash-under-a-running-guest](G16-crash-under-a-running-guest.md),
+  [G17-rotation-with-existing-etcd](G17-rotation-with-existing-etcd.md), [G18-unreachable-daemon-in-probe](G18-unreachable-daemon-in-probe.md),
+  [G19-duplicate-host](G19-duplicate-host.md), [G20-survey-passes-hung-device](G20-survey-passes-hung-device.md), [G21-first-watermark](G21-first-watermark.md),
+  [G22-reconnection-in-a-full-cluster](G22-reconnection-in-a-full-cluster.md), [G23-unaligned-discard](G23-unaligned-discard.md),
+  [G24-another-writer-takes-the-reserve](G24-another-writer-takes-the-reserve.md), [G25-no-free-inode](G25-no-free-inode.md),
+  [G26-read-of-a-lost-block](G26-read-of-a-lost-block.md), [G27-read-after-an-etcd-outage](G27-read-after-an-etcd-outage.md),
+  [G28-reload-while-stores-open](G28-reload-while-stores-open.md), [G29-thread-limit](G29-thread-limit.md),
+  [G30-reload-closes-unrecorded-successor](G30-reload-closes-unrecorded-successor.md), [G31-restart-during-reload](G31-restart-during-reload.md),
+  [G32-restart-inside-a-message](G32-restart-inside-a-message.md), [G33-socket-creation](G33-socket-creation.md),
+  [G34-closed-connections-exhaust-limit](G34-closed-connections-exhaust-limit.md), [G35-resume-waits-for-own-grant](G35-resume-waits-for-own-grant.md),
+  [G36-journaled-timestamps](G36-journaled-timestamps.md), [G37-patch-misses-new-vm](G37-patch-misses-new-vm.md),
+  [G38-reload-closes-predecessor](G38-reload-closes-predecessor.md), [G39-partitioned-internal-owner](G39-partitioned-internal-owner.md),
   [G40-export-timeout-without-placement](G40-export-timeout-without-placement.md), [G41-restore-check-latency](G41-restore-check-latency.md),
-  [G43-recovery-with-an-intact-etcd](G43-recovery-with-an-intact-etcd.md), [G44-patch-migrates-a-restore](G44-patch-migrates-a-restore.md).
-- **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md), [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md),
-  [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md), [P4-abandoned-preparation](P4-abandoned-preparation.md), [P6-concurrent-verifications](P6-concurrent-verifications.md),
-  [P8-removal-without-a-spare](P8-removal-without-a-spare.md), [P9-offline-spare](P9-offline-spare.md), [P11-takeover-awaits-an-excluded-member](P11-takeover-awaits-an-excluded-member.md),
-  [P12-damage-on-a-spare](P12-damage-on-a-spare.md), [P13-scrub-in-a-crash-loop](P13-scrub-in-a-crash-loop.md), [P14-repeated-signals](P14-repeated-signals.md),
-  [P15-partly-stored-write](P15-partly-stored-write.md).
-- **Other:** [N15-lagging-copy](N15-lagging-copy.md), [N33-late-start-failure](N33-late-start-failure.md), [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md),
-  [N47-revoked-server-certificate](N47-revoked-server-certificate.md), [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md).
+  [G42-second-cluster-id](G42-second-cluster-id.md), [G43-recovery-with-an-intact-etcd](G43-recovery-with-an-intact-etcd.md),
+  [G44-patch-migrates-a-restore](G44-patch-migrates-a-restore.md), [G45-guest-of-a-deleted-volume](G45-guest-of-a-deleted-volume.md),
+  [G46-salvage-during-a-migration](G46-salvage-during-a-migration.md), [G47-http-port-in-use](G47-http-port-in-use.md),
+  [G48-stale-socket-files](G48-stale-socket-files.md), [G49-keeper-after-package-removal](G49-keeper-after-package-removal.md),
+  [G50-salvage-beside-the-owner](G50-salvage-beside-the-owner.md), [G51-patch-cycle-upgrades-leader](G51-patch-cycle-upgrades-leader.md),
+  [G52-removed-hosts-in-a-backup](G52-removed-hosts-in-a-backup.md), [G53-drain-of-whole-domain](G53-drain-of-whole-domain.md),
+  [G54-vm-exceeds-default-limit](G54-vm-exceeds-default-limit.md), [G55-late-release](G55-late-release.md),
+  [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md).
+- **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
+  [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
+  [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
+  [P6-concurrent-verifications](P6-concurrent-verifications.md), [P7-no-spare-in-three-domains](P7-no-spare-in-three-domains.md),
+  [P8-removal-without-a-spare](P8-removal-without-a-spare.md), [P9-offline-spare](P9-offline-spare.md), [P10-copies-delay-guests](P10-copies-delay-guests.md),
+  [P11-takeover-awaits-an-excluded-member](P11-takeover-awaits-an-excluded-member.md), [P12-damage-on-a-spare](P12-damage-on-a-spare.md),
+  [P13-scrub-in-a-crash-loop](P13-scrub-in-a-crash-loop.md), [P14-repeated-signals](P14-repeated-signals.md),
+  [P15-partly-stored-write](P15-partly-stored-write.md), [P17-no-spare-after-link-faults](P17-no-spare-after-link-faults.md).
+- **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [N2-abandoned-member](N2-abandoned-member.md),
+  [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
+  [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
+  [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
+  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md).
