@@ -6,7 +6,6 @@ previous host ran 0.4.0, or its daemon did not answer. The fix of L39 had introd
 **Cause.** The source's hook took the earlier migration's source for a stale instance, and remembered only its host. So
 it detached that host's new attachments.
 
-**Fix.** The hook remembers each volume's stale attachment id. A host that is the written volume's migration destination
-is not a stale source.
+**Fix.** The hook remembers each volume's stale attachment id. [W54](W54-unplugged-disk.md) replaced how it finds that id.
 
 **Test.** `test_migration_back_to_an_unreachable_previous_host_keeps_its_attachments`.

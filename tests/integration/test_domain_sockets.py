@@ -77,3 +77,12 @@ def test_process_of_the_domain_keeps_its_earlier_connection(deployment, volume):
         later_handle = connect_as_group_member(uri)
         deployment.reload_host("host0")
         assert can_read(handle) and can_read(later_handle)
+
+
+def test_start_of_a_domain_closes_the_socket_of_an_earlier_preparation(deployment, volume):
+    """A10"""
+    volume.attach("host1")
+    uri = volume.prepare_migration("host0")
+    Domain(deployment, "host1", ["db"]).start()
+    with pytest.raises(nbd.Error):
+        connect_as_group_member(uri).pread(4096, 0)

@@ -51,22 +51,35 @@ absl::StatusOr<AttachmentIds> read_previous_writer_ids(
 
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
                                    const proto::VolumeAttachments& attachments) {
-  // A host of 0.4.0 answers without a report of the domain, and does not update the metadata.
+  if (!domain.attachment_ids.contains(volume)) return absl::OkStatus();
   const auto& owner = attachments.owner();
-  if (!domain.attachment_ids.contains(volume) ||
-      (owner.has_connection_count() && !owner.has_domain())) {
-    return absl::OkStatus();
-  }
   const uint64_t id = domain.attachment_ids.at(volume);
-  // Right after a migration, the metadata still names its source.
+  // Right after a migration, and on a host of 0.4.0, the metadata still names the source.
   if (id == owner.attachment_id() ||
       (id == attachments.source().attachment_id() && !may_have_vm(attachments.source()))) {
     return absl::OkStatus();
   }
-  return absl::FailedPreconditionError(fmt::format(
-      "volume {} is attached to host {}, and the instance of domain {} with attachment_id={:#x} "
-      "was fenced; destroy it, or run remora-activate if it runs on that host",
-      volume, owner.host(), domain.name, id));
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} is attached to host {}, and the metadata of domain {} has another "
+                  "attachment_id={:#x}. "
+                  "If that instance runs on that host, upgrade remora and run remora-activate "
+                  "there; otherwise it was fenced, so destroy it",
+                  volume, owner.host(), domain.name, id));
+}
+
+AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_directory,
+                                         const LibvirtDomain& domain) {
+  AttachmentIds ids;
+  if (domain.attachment_ids.empty()) return ids;
+  auto client = PlacementClient::create(cluster_directory);
+  if (!client.ok()) return ids;
+  for (const std::string& volume : domain.volumes) {
+    const auto attachments = list_attachments(*client, volume);
+    if (!attachments.ok()) break;
+    if (attachments->has_owner() && check_sender_is_owner(domain, volume, *attachments).ok())
+      ids[volume] = attachments->owner().attachment_id();
+  }
+  return ids;
 }
 
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,

@@ -25,6 +25,10 @@ absl::StatusOr<AttachmentIds> read_previous_writer_ids(
 // Fails if the metadata shows that the instance which sent `domain` does not own the volume.
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
                                    const proto::VolumeAttachments& attachments);
+// Returns the owner's attachment id of each volume that passes that check, and ignores errors. The
+// metadata that the sender has received may be one migration old, and must not become older.
+AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_directory,
+                                         const LibvirtDomain& domain);
 // Fails if another attachment may have written to the volume since `domain`, which is from a saved
 // state, owned it. The metadata must have the volume's previous writer.
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "cli/client/volume_commands.h"
+#include "base/status_macros.h"
 #include "cli/libvirt/parallel_volumes.h"
 
 namespace remora::cli {
@@ -23,13 +23,22 @@ bool may_have_vm(const Entry& entry) {
 }
 
 absl::Status complete_migration(PlacementClient& client, const std::string& volume,
-                                const std::string& destination) {
+                                const std::string& host, uint64_t attachment_id) {
   proto::MigrateVolumeRequest request;
   request.set_name(volume);
-  request.set_host(destination);
+  request.set_host(host);
+  request.set_attachment_id(attachment_id);
   request.set_is_forced(true);
   request.set_requires_preparation(true);
   return client.call_idempotent(rpc::kMigrateVolume, request).status();
+}
+
+absl::Status cancel_migration(PlacementClient& client, const std::string& volume,
+                              uint64_t attachment_id) {
+  proto::NamedVolumeRequest request;
+  request.set_name(volume);
+  request.set_attachment_id(attachment_id);
+  return client.call_once(rpc::kAbortMigration, request).status();
 }
 
 absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& client,
@@ -39,11 +48,13 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
   return client.call_idempotent(rpc::kListAttachments, request);
 }
 
-absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
-                              const std::string& host, const std::string& domain_uuid) {
+absl::Status end_attachment(PlacementClient& client, const std::string& volume,
+                            const std::string& host, uint64_t attachment_id,
+                            const std::string& domain_uuid) {
   proto::DetachVolumeRequest request;
   request.set_name(volume);
   request.set_host(host);
+  request.set_attachment_id(attachment_id);
   request.set_ignores_vm(true);
   request.mutable_vm()->set_uuid(domain_uuid);
   return client.call_once(rpc::kDetachVolume, request).status();
@@ -64,7 +75,7 @@ absl::Status GuestExit::resolve_migrations(const std::set<std::string>& volumes)
     REMORA_RETURN_IF_ERROR(states_.at(volume).attachments.status());
     const proto::VolumeAttachments& attachments = *states_.at(volume).attachments;
     if (has_vm(attachments.owner())) return absl::OkStatus();
-    if (attachments.owner().host() == host_) return pass_to_vm_host(client, volume).status();
+    if (attachments.owner().host() == host_) return resolve_own_attachment(client, volume);
     const Entry& destination = attachments.destination();
     if (destination.host() == host_ || !may_have_vm(destination)) return absl::OkStatus();
     // A new preparation would end the attachment that the VM uses.
@@ -73,6 +84,15 @@ absl::Status GuestExit::resolve_migrations(const std::set<std::string>& volumes)
                     volume, attachments.owner().host(), destination.host()));
   };
   return run_for_each_volume(cluster_directory_, volumes, resolve_migration);
+}
+
+absl::Status GuestExit::resolve_own_attachment(PlacementClient& client, const std::string& volume) {
+  REMORA_ASSIGN_OR_RETURN(const bool is_passed, pass_to_vm_host(client, volume));
+  const Entry& owner = states_.at(volume).attachments->owner();
+  if (is_passed || !owner.is_for_domain()) return absl::OkStatus();
+  if (!owner.has_connection_count())
+    return absl::UnavailableError(fmt::format("host {} does not answer", host_));
+  return end_attachment(client, volume, host_, owner.attachment_id());
 }
 
 void GuestExit::refresh_states(const std::set<std::string>& volumes) {
@@ -87,24 +107,11 @@ void GuestExit::refresh_states(const std::set<std::string>& volumes) {
     return absl::OkStatus();
   };
   run_for_each_volume(cluster_directory_, volumes, refresh_state).IgnoreError();
-  std::string stale_host;
   for (const std::string& volume : volumes) {
     const auto& attachments = states_.at(volume).attachments;
     if (attachments.ok() && attachments->owner().host() == host_ &&
         attachments->owner().domain().has_written()) {
       has_written_ = true;
-      const Entry& source = attachments->source();
-      // In a migration back to the source, that host has the current VM.
-      if (may_have_vm(source) && source.host() != attachments->destination().host())
-        stale_host = source.host();
-    }
-  }
-  if (stale_host.empty()) return;
-  for (const std::string& volume : volumes) {
-    VolumeState& state = states_.at(volume);
-    if (!state.attachments.ok() || state.stale_attachment_id) continue;
-    for (const Entry* entry : {&state.attachments->source(), &state.attachments->owner()}) {
-      if (entry->host() == stale_host) state.stale_attachment_id = entry->attachment_id();
     }
   }
 }
@@ -117,7 +124,8 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   const bool is_prepared_here = attachments.destination().host() == host_;
   const Entry& local = is_prepared_here ? attachments.destination() : attachments.owner();
   if (local.host() != host_) return detach_from_unusable_host(client, volume);
-  if (state.attachment_id == 0 && attempt != Attempt::kDelayed) {
+  // A failed start has no link, but may have made an attachment, or cancelled a pending release.
+  if (state.attachment_id == 0 && local.is_for_domain() && !has_vm(local)) {
     state.attachment_id = local.attachment_id();
   }
   if (local.attachment_id() != state.attachment_id) return absl::OkStatus();
@@ -127,7 +135,7 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   }
 
   if (is_prepared_here) {
-    REMORA_RETURN_IF_ERROR(return_to_source(client, volume, attachments.owner().host()));
+    REMORA_RETURN_IF_ERROR(return_to_source(client, volume, attachments.owner(), local));
     return detach_from_unusable_host(client, volume);
   }
   REMORA_ASSIGN_OR_RETURN(const bool is_passed, pass_to_vm_host(client, volume));
@@ -140,7 +148,7 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   if (attachments.has_destination() && awaits_destination) {
     return absl::UnavailableError("the destination's VM may be reconnecting");
   }
-  REMORA_RETURN_IF_ERROR(detach_from_host(client, volume, host_));
+  REMORA_RETURN_IF_ERROR(end_attachment(client, volume, host_, state.attachment_id));
   // The source may have aborted the migration since the listing; the detach then changed nothing.
   return detach_from_unusable_host(client, volume);
 }
@@ -150,8 +158,9 @@ absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,
   VolumeState& state = states_.at(volume);
   const Entry& destination = state.attachments->destination();
   if (has_vm(destination)) {
-    state.migrated_to = destination.host();
-    REMORA_RETURN_IF_ERROR(complete_migration(client, volume, destination.host()));
+    state.recipient_attachment_id = destination.attachment_id();
+    REMORA_RETURN_IF_ERROR(
+        complete_migration(client, volume, destination.host(), destination.attachment_id()));
     return true;
   }
   if (may_have_vm(destination)) {
@@ -169,7 +178,7 @@ absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,
         volume, source.host()));
   }
   REMORA_RETURN_IF_ERROR(check_writes_are_known());
-  REMORA_RETURN_IF_ERROR(return_to_source(client, volume, source.host()));
+  REMORA_RETURN_IF_ERROR(return_to_source(client, volume, source, state.attachments->owner()));
   return true;
 }
 
@@ -185,32 +194,32 @@ absl::Status GuestExit::check_writes_are_known() const {
 }
 
 absl::Status GuestExit::return_to_source(PlacementClient& client, const std::string& volume,
-                                         const std::string& source) {
-  states_.at(volume).returned_to = source;
-  return abort_migration(client, {.name = volume}).status();
+                                         const Entry& source, const Entry& destination) {
+  VolumeState& state = states_.at(volume);
+  state.recipient_attachment_id = state.source_attachment_id = source.attachment_id();
+  return cancel_migration(client, volume, destination.attachment_id());
 }
 
 // The host that got the volume may have a stale VM, or may have released the domain meanwhile.
 absl::Status GuestExit::detach_from_unusable_host(PlacementClient& client,
                                                   const std::string& volume) const {
   const VolumeState& state = states_.at(volume);
-  if (state.returned_to.empty() && state.migrated_to.empty() && !state.stale_attachment_id)
-    return absl::OkStatus();
+  const bool has_stale_source = has_written_ && state.source_attachment_id != 0;
+  if (state.recipient_attachment_id == 0 && !has_stale_source) return absl::OkStatus();
   REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
   const Entry& owner = attachments.owner();
   if (!attachments.has_owner()) return absl::OkStatus();
   // A resumed source also takes volumes back by itself, and its abort may still be in progress.
-  if (state.stale_attachment_id && owner.attachment_id() == state.attachment_id) {
+  if (has_stale_source && owner.attachment_id() == state.attachment_id) {
     return absl::UnavailableError(
         fmt::format("volume {} is still attached to host {}", volume, host_));
   }
-  const bool is_stale = has_written_ && (owner.host() == state.returned_to ||
-                                         owner.attachment_id() == state.stale_attachment_id);
-  const bool is_released =
-      (owner.host() == state.returned_to || owner.host() == state.migrated_to) &&
-      !may_have_vm(owner) && !owner.domain().is_claimed() && !attachments.has_destination();
+  const bool is_stale = has_stale_source && owner.attachment_id() == state.source_attachment_id;
+  const bool is_released = owner.attachment_id() == state.recipient_attachment_id &&
+                           !may_have_vm(owner) && !owner.domain().is_claimed() &&
+                           !attachments.has_destination();
   if (!is_stale && !is_released) return absl::OkStatus();
-  return detach_from_host(client, volume, owner.host(), domain_uuid_);
+  return end_attachment(client, volume, owner.host(), owner.attachment_id(), domain_uuid_);
 }
 
 }  // namespace remora::cli

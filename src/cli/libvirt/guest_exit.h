@@ -6,7 +6,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 
@@ -19,12 +18,16 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
                                                           const std::string& volume);
 // False if the entry is absent, and true if its host has not answered.
 bool may_have_vm(const proto::VolumeAttachments::Entry& entry);
-// Fails unless `destination` is prepared, or is the owner.
+// Fails unless the attachment on `host` is prepared, or is the owner.
 absl::Status complete_migration(PlacementClient& client, const std::string& volume,
-                                const std::string& destination);
-// `domain_uuid` authorizes a detach from another host than this one.
-absl::Status detach_from_host(PlacementClient& client, const std::string& volume,
-                              const std::string& host, const std::string& domain_uuid = "");
+                                const std::string& host, uint64_t attachment_id);
+// Aborts the migration to `attachment_id`. Does nothing if that attachment has ended.
+absl::Status cancel_migration(PlacementClient& client, const std::string& volume,
+                              uint64_t attachment_id);
+// Leaves any other attachment alone. `domain_uuid` authorizes a detach from another host.
+absl::Status end_attachment(PlacementClient& client, const std::string& volume,
+                            const std::string& host, uint64_t attachment_id,
+                            const std::string& domain_uuid = "");
 
 // Each call handles its volumes in parallel, continues after an error, and returns the first one.
 // It may be repeated, and should be: the migration's other host changes the volumes concurrently.
@@ -41,9 +44,12 @@ class GuestExit {
         host_(std::move(host)),
         domain_uuid_(std::move(domain_uuid)) {}
 
-  // Any other attachment of the volume is left alone. By default it is the first that is listed.
-  void set_attachment_id(const std::string& volume, uint64_t id) {
+  // Any other attachment of the volume is left alone. If `id` is zero, it is the first listed one
+  // on this host that names a domain and is not in use. `source_id` is that of the attachment from
+  // which the domain migrated here, or zero if that is unknown.
+  void set_attachment_ids(const std::string& volume, uint64_t id, uint64_t source_id) {
     states_[volume].attachment_id = id;
+    states_[volume].source_attachment_id = source_id;
   }
 
   // Ends every attachment of `volumes` on this host:
@@ -56,17 +62,16 @@ class GuestExit {
   absl::Status release_volumes(const std::set<std::string>& volumes, Attempt attempt);
 
   // Precedes a domain's start, since an earlier release may have failed. Passes this host's volumes
-  // to a host that has their VM, and fails if one may have it. Detaches nothing.
+  // to a host that has their VM, and fails if one may have it. Otherwise ends the attachment of a
+  // stopped domain, so that no request for that instance applies to the new one.
   absl::Status resolve_migrations(const std::set<std::string>& volumes);
 
  private:
   struct VolumeState {
     absl::StatusOr<proto::VolumeAttachments> attachments;
     uint64_t attachment_id = 0;
-    std::string returned_to;  // The source of a migration that this object has tried to abort.
-    std::string migrated_to;  // The destination of one that it has tried to complete.
-    // Of a source that may still have the VM, although this host has written since the migration.
-    std::optional<uint64_t> stale_attachment_id;
+    uint64_t source_attachment_id = 0;
+    uint64_t recipient_attachment_id = 0;  // This object has tried to pass the volume to it.
   };
 
   void refresh_states(const std::set<std::string>& volumes);
@@ -76,7 +81,9 @@ class GuestExit {
   // For a volume that this host owns. Returns false if no other host has its VM.
   absl::StatusOr<bool> pass_to_vm_host(PlacementClient& client, const std::string& volume);
   absl::Status return_to_source(PlacementClient& client, const std::string& volume,
-                                const std::string& source);
+                                const proto::VolumeAttachments::Entry& source,
+                                const proto::VolumeAttachments::Entry& destination);
+  absl::Status resolve_own_attachment(PlacementClient& client, const std::string& volume);
   absl::Status detach_from_unusable_host(PlacementClient& client, const std::string& volume) const;
 
   const std::filesystem::path cluster_directory_;

@@ -7,11 +7,13 @@
 #include <iterator>
 #include <thread>
 
+#include "cli/client/nbd_writer.h"
 #include "cli/libvirt/background_process.h"
 #include "cli/libvirt/domain_metadata.h"
 #include "cli/libvirt/domain_release.h"
 #include "cli/libvirt/guest_exit.h"
 #include "cli/libvirt/hook_user.h"
+#include "cli/libvirt/incoming_migration.h"
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "cli/libvirt/parallel_volumes.h"
@@ -25,8 +27,6 @@ namespace fs = std::filesystem;
 
 using Deadline = std::chrono::steady_clock::time_point;
 using enum LibvirtLinks::IncomingMark;
-
-constexpr const char* kDefinitionDirectory = "/etc/libvirt/qemu";
 
 absl::StatusOr<std::string> load_host_name(const fs::path& cluster_directory) {
   REMORA_ASSIGN_OR_RETURN(const auto config, load_node_config(cluster_directory / "node.toml"));
@@ -77,27 +77,14 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
   const auto link_volume = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
     const auto attachment = request_attachment(client, method, volume, host, domain, deadline);
     // After any other error, the request may have been applied.
-    if (absl::IsFailedPrecondition(attachment.status()) || absl::IsNotFound(attachment.status())) {
+    const absl::Status& status = attachment.status();
+    if ((absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) &&
+        !is_transient_error(status, host)) {
       links.remove_claim(volume);
     }
-    return attachment.ok() ? links.link_sockets(volume, *attachment) : attachment.status();
+    return attachment.ok() ? links.link_sockets(volume, *attachment) : status;
   };
   return run_for_each_volume(cluster_directory, domain.volumes, link_volume);
-}
-
-// An offline migration also leaves the mark, but no VM on another host.
-absl::StatusOr<bool> is_migrating_here(const fs::path& cluster_directory, const std::string& host,
-                                       const LibvirtDomain& domain) {
-  std::atomic<bool> has_source = false;
-  const auto check_source = [&](PlacementClient& client,
-                                const std::string& volume) -> absl::Status {
-    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    if (!attachments.has_owner() || attachments.owner().host() == host) return absl::OkStatus();
-    has_source = true;
-    return check_sender_is_owner(domain, volume, attachments);
-  };
-  REMORA_RETURN_IF_ERROR(run_for_each_volume(cluster_directory, domain.volumes, check_source));
-  return has_source.load();
 }
 
 absl::Status check_saved_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
@@ -117,10 +104,18 @@ absl::Status check_saved_domain(const fs::path& cluster_directory, const Libvirt
   });
 }
 
+// A preparation from before the domain's start names no domain, so its sockets admit their group.
+absl::Status cancel_earlier_preparation(PlacementClient& client, const std::string& volume) {
+  REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+  if (!attachments.has_destination() || attachments.destination().is_for_domain())
+    return absl::OkStatus();
+  return cancel_migration(client, volume, attachments.destination().attachment_id());
+}
+
 absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
-                            const LibvirtLinks& links, bool has_incoming_mark,
-                            Duration start_timeout) {
+                            const LibvirtLinks& links, Duration start_timeout) {
   REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+  const bool has_incoming_mark = has_current_incoming_mark(domain, links);
   const Deadline start_time = Deadline::clock::now();
   for (const std::string& volume : domain.volumes)
     REMORA_RETURN_IF_ERROR(links.claim_volume(volume));
@@ -128,15 +123,18 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   REMORA_RETURN_IF_ERROR(
       retry_transient_errors(host, start_time + (has_incoming_mark ? 0s : start_timeout),
                              [&] { return earlier_exit.resolve_migrations(domain.volumes); }));
-  REMORA_ASSIGN_OR_RETURN(
-      const bool is_migration,
-      has_incoming_mark ? is_migrating_here(cluster_directory, host, domain) : false);
-  if (is_migration)
-    return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration, start_time);
+  REMORA_ASSIGN_OR_RETURN(const auto mark, classify_incoming_domain(cluster_directory, host, domain,
+                                                                    links, has_incoming_mark));
   links.remove_incoming_mark();
-  if (has_incoming_mark) REMORA_RETURN_IF_ERROR(links.mark_incoming(kWithoutSource));
-  return link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
-                      start_time + start_timeout);
+  if (mark != kAbsent) REMORA_RETURN_IF_ERROR(links.mark_incoming(mark));
+  if (mark == kWithSource)
+    return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration, start_time);
+  const Deadline deadline = start_time + start_timeout;
+  REMORA_RETURN_IF_ERROR(
+      link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume, deadline));
+  return retry_transient_errors(host, deadline, [&] {
+    return run_for_each_volume(cluster_directory, domain.volumes, cancel_earlier_preparation);
+  });
 }
 
 // A fenced domain may still run. Its links stay as they are, so it never reaches a new attachment.
@@ -158,7 +156,10 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
         request_attachment(client, rpc::kAttachVolume, volume, host, domain, Deadline()));
     absl::Status status = links.reserve_linked_sockets(volume, attachment);
     // The volume was detached between the two requests, so the second has attached it again.
-    if (absl::IsAborted(status)) status.Update(detach_from_host(client, volume, host));
+    if (absl::IsAborted(status)) {
+      status.Update(end_attachment(client, volume, host,
+                                   parse_attachment_id(get_nbd_socket(attachment.nbd_uri()))));
+    }
     return status;
   };
   const Deadline deadline = Deadline::clock::now() + start_timeout;
@@ -174,10 +175,11 @@ absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLink
   const std::vector<Process> processes = find_incoming_qemu_processes(domain.uuid);
   const LibvirtLinks::IncomingMark mark = links.remove_incoming_mark();
   if (mark == kWithoutSource && !processes.empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} is not attached to the migration's source: that instance of domain "
-                    "{} was fenced; destroy it",
-                    *domain.volumes.begin(), domain.name));
+    return absl::FailedPreconditionError(fmt::format(
+        "the volumes of domain {} are not attached to the migration's source. If it uses "
+        "them there, that instance was fenced; destroy it. A storage migration needs "
+        "volumes that were never attached",
+        domain.name));
   }
   if (mark != kWithSource || !processes.empty()) {
     return watch_guest_start(processes, domain.vhost_user_sockets);
@@ -211,11 +213,35 @@ absl::StatusOr<bool> owns_all_volumes(const fs::path& cluster_directory,
 }
 
 // Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
-absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt) {
-  for (Duration delay = 100ms;; delay = std::min<Duration>(delay * 2, 10s)) {
+absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
+                              Duration max_delay = 10s) {
+  for (Duration delay = 100ms;; delay = std::min(delay * 2, max_delay)) {
     absl::Status status = attempt();
     if (status.ok() || qemu.wait_for_exit(delay)) return status;
   }
+}
+
+// NBD does not show that the guest runs, and the source may die or resume instead of releasing.
+// Returns once none of `ids` is a prepared destination. A domain may arrive paused, and run later.
+absl::Status complete_incoming_migration(const fs::path& cluster_directory,
+                                         const LibvirtDomain& domain, const AttachmentIds& ids,
+                                         const Process& qemu, const VirshProxy& virsh,
+                                         bool has_run) {
+  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+  const auto complete_volume = [&](PlacementClient& client,
+                                   const std::string& volume) -> absl::Status {
+    if (has_run && complete_migration(client, volume, host, ids.at(volume)).ok())
+      return absl::OkStatus();
+    const auto attachments = list_attachments(client, volume);
+    if (attachments.ok() && attachments->destination().attachment_id() == ids.at(volume))
+      return absl::UnavailableError(fmt::format("volume {} has not switched over", volume));
+    return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+  };
+  const auto complete_volumes = [&] {
+    has_run = has_run || virsh.get_domain_state(domain.uuid).value_or("").starts_with("running");
+    return run_for_each_volume(cluster_directory, domain.volumes, complete_volume);
+  };
+  return retry_until_exit(qemu, complete_volumes, /*max_delay=*/1s);
 }
 
 // Runs in the background, since libvirt has no hook at the end of a start or incoming migration.
@@ -235,15 +261,9 @@ absl::Status follow_domain_start(const fs::path& cluster_directory,
     return virsh.set_metadata(domain.uuid, format_metadata(ids, writer_ids));
   };
   REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, [&] { return write_metadata({}); }));
-  // NBD does not show that the guest runs, and the source may die or resume instead of releasing.
-  if (is_incoming && is_running && domain.vhost_user_sockets.size() < domain.volumes.size()) {
-    REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
-    run_for_each_volume(cluster_directory, domain.volumes,
-                        [&](PlacementClient& client, const std::string& volume) {
-                          return qemu.wait_for_exit(0s) ? absl::OkStatus()
-                                                        : complete_migration(client, volume, host);
-                        })
-        .IgnoreError();
+  if (is_incoming && domain.vhost_user_sockets.size() < domain.volumes.size()) {
+    REMORA_RETURN_IF_ERROR(
+        complete_incoming_migration(cluster_directory, domain, ids, qemu, virsh, is_running));
   }
   return retry_until_exit(qemu, [&]() -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto writer_ids,
@@ -259,16 +279,12 @@ absl::Status dispatch_operation(const fs::path& cluster_directory,
   if (domain.volumes.empty()) return absl::OkStatus();
   // libvirt runs no `release` if it fails before `prepare`, so these two attach nothing.
   if (arguments.operation == "migrate") return links.mark_incoming(kWithSource);
-  if (arguments.operation == "restore")
+  if (arguments.operation == "restore") {
+    links.remove_incoming_mark();  // Of an earlier migration. A restored QEMU has `-incoming` too.
     return check_saved_domain(cluster_directory, domain, arguments.start_timeout);
-  if (arguments.operation == "prepare") {
-    // An offline migration writes the domain's definition after its `migrate`.
-    std::error_code ignored;  // The time is then the minimum.
-    const fs::file_time_type definition_time =
-        fs::last_write_time(fs::path(kDefinitionDirectory) / (domain.name + ".xml"), ignored);
-    return prepare_domain(cluster_directory, domain, links,
-                          links.has_recent_incoming_mark(definition_time), arguments.start_timeout);
   }
+  if (arguments.operation == "prepare")
+    return prepare_domain(cluster_directory, domain, links, arguments.start_timeout);
   if (arguments.operation == "record") {
     return record_domain(cluster_directory, domain, links, arguments.start_timeout);
   }
@@ -302,7 +318,8 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
   REMORA_RETURN_IF_ERROR(dispatch_operation(cluster_directory, arguments, domain, links));
   // The new instance may be saved or migrated before its background process has set the metadata.
   if (arguments.operation == "restore") return remove_metadata(xml);
-  return arguments.operation == "migrate" ? remove_previous_writer_ids(xml) : "";
+  if (arguments.operation != "migrate") return "";
+  return replace_attachment_ids(xml, read_sender_attachment_ids(cluster_directory, domain));
 }
 
 }  // namespace

@@ -14,8 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kClaimFileName = "domain";
-// libvirt runs `prepare` right after `migrate`, but other hooks may run in between.
-constexpr Duration kIncomingMarkLifetime = 10s;
+constexpr const char* kSourceFileName = "source";
 
 // QEMU's user must be able to follow the links. The daemon checks who connects.
 void create_searchable_directory(const fs::path& path) {
@@ -37,6 +36,10 @@ absl::Status replace_link(const fs::path& path, const std::string& socket_path,
 }
 
 }  // namespace
+
+uint64_t parse_attachment_id(const fs::path& socket_path) {
+  return std::strtoull(socket_path.stem().c_str(), nullptr, /*base=*/16);
+}
 
 absl::Status LibvirtLinks::claim_volume(const std::string& volume) const {
   REMORA_RETURN_IF_ERROR(create_claim(volume));
@@ -67,12 +70,18 @@ absl::Status LibvirtLinks::link_sockets(const std::string& volume,
                       pid_path_);
 }
 
-// A socket's name begins with its attachment's id.
 uint64_t LibvirtLinks::get_attachment_id(const std::string& volume) const {
   if (read_file(directory_ / volume / kClaimFileName).value_or("") != domain_uuid_) return 0;
   std::error_code ignored;
-  const fs::path socket_path = fs::read_symlink(directory_ / volume / kNbdLinkName, ignored);
-  return std::strtoull(socket_path.stem().c_str(), nullptr, /*base=*/16);
+  return parse_attachment_id(fs::read_symlink(directory_ / volume / kNbdLinkName, ignored));
+}
+
+absl::Status LibvirtLinks::set_source_attachment_id(const std::string& volume, uint64_t id) const {
+  return replace_file(directory_ / volume / kSourceFileName, fmt::format("{:016x}", id), 0600);
+}
+
+uint64_t LibvirtLinks::get_source_attachment_id(const std::string& volume) const {
+  return parse_attachment_id(read_file(directory_ / volume / kSourceFileName).value_or(""));
 }
 
 absl::Status LibvirtLinks::reserve_linked_sockets(const std::string& volume,
@@ -137,10 +146,9 @@ absl::Status LibvirtLinks::mark_incoming(IncomingMark mark) const {
   return create_file(get_mark_path(), mark == IncomingMark::kWithSource ? "" : "no source");
 }
 
-bool LibvirtLinks::has_recent_incoming_mark(fs::file_time_type min_time) const {
-  return fs::exists(get_mark_path()) && fs::last_write_time(get_mark_path()) >= min_time &&
-         fs::file_time_type::clock::now() - fs::last_write_time(get_mark_path()) <
-             kIncomingMarkLifetime;
+std::optional<fs::file_time_type> LibvirtLinks::get_incoming_mark_time() const {
+  if (!fs::exists(get_mark_path())) return std::nullopt;
+  return fs::last_write_time(get_mark_path());
 }
 
 LibvirtLinks::IncomingMark LibvirtLinks::remove_incoming_mark() const {

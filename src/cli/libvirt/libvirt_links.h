@@ -3,6 +3,7 @@
 //   DIRECTORY/VOLUME/domain      the UUID of the domain that has claimed the volume
 //   DIRECTORY/VOLUME/nbd         symbolic links to the attachment's sockets, which give a disk
 //   DIRECTORY/VOLUME/vhost-user    the same path on every host
+//   DIRECTORY/VOLUME/source      the id of the attachment from which the domain migrated here
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
 //   DIRECTORY/.release-VOLUME    a background process repeats the volume's failed release
 //
@@ -22,6 +23,9 @@
 
 namespace remora::cli {
 
+// Returns the attachment id with which the name of a socket begins, or zero.
+uint64_t parse_attachment_id(const std::filesystem::path& socket_path);
+
 // One domain's part of that state.
 class LibvirtLinks {
  public:
@@ -39,6 +43,9 @@ class LibvirtLinks {
                             const proto::AttachmentInfo& attachment) const;
   // Returns zero unless this domain has claimed the volume and has links to its sockets.
   uint64_t get_attachment_id(const std::string& volume) const;
+  // For a claimed volume. The id is zero unless it was set.
+  absl::Status set_source_attachment_id(const std::string& volume, uint64_t id) const;
+  uint64_t get_source_attachment_id(const std::string& volume) const;
   // Reserves the sockets, and changes no link. Fails with kAborted if the links name other ones.
   absl::Status reserve_linked_sockets(const std::string& volume,
                                       const proto::AttachmentInfo& attachment) const;
@@ -55,8 +62,7 @@ class LibvirtLinks {
 
   enum class IncomingMark : uint8_t { kAbsent, kWithSource, kWithoutSource };
   absl::Status mark_incoming(IncomingMark mark) const;
-  // Ignores a mark that is too old to belong to the current libvirt call, or precedes `min_time`.
-  bool has_recent_incoming_mark(std::filesystem::file_time_type min_time) const;
+  std::optional<std::filesystem::file_time_type> get_incoming_mark_time() const;
   IncomingMark remove_incoming_mark() const;
 
  private:

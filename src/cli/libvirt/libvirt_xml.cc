@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <pugixml.hpp>
 #include <sstream>
 
@@ -35,18 +36,23 @@ std::string make_metadata_query(std::string_view suffix) {
   return fmt::format("/domain/metadata/*[namespace-uri()='{}']{}", kMetadataNamespace, suffix);
 }
 
-std::string remove_nodes(const std::string& xml, const std::string& query) {
+std::string edit_nodes(const std::string& xml, const std::string& query,
+                       const std::function<void(const pugi::xpath_node&)>& edit_node) {
   pugi::xml_document document;
   if (!document.load_string(xml.c_str(), pugi::parse_full | pugi::parse_ws_pcdata)) return "";
   const pugi::xpath_node_set matches = document.select_nodes(query.c_str());
   if (matches.empty()) return "";
-  for (const pugi::xpath_node& match : matches) {
-    match.node().empty() ? match.parent().remove_attribute(match.attribute())
-                         : match.parent().remove_child(match.node());
-  }
+  for (const pugi::xpath_node& match : matches) edit_node(match);
   std::ostringstream output;
   document.save(output, "", pugi::format_raw | pugi::format_no_declaration);
   return output.str() + "\n";
+}
+
+std::string remove_nodes(const std::string& xml, const std::string& query) {
+  return edit_nodes(xml, query, [](const pugi::xpath_node& match) {
+    match.node().empty() ? match.parent().remove_attribute(match.attribute())
+                         : match.parent().remove_child(match.node());
+  });
 }
 
 }  // namespace
@@ -108,6 +114,16 @@ std::string remove_metadata(const std::string& xml) {
 
 std::string remove_previous_writer_ids(const std::string& xml) {
   return remove_nodes(xml, make_metadata_query("/*/@previous_writer_id"));
+}
+
+std::string replace_attachment_ids(const std::string& xml, const AttachmentIds& ids) {
+  const std::string filtered_xml = remove_previous_writer_ids(xml);
+  const auto replace_id = [&](const pugi::xpath_node& entry) {
+    if (const auto id = ids.find(entry.node().attribute("volume").value()); id != ids.end())
+      entry.node().attribute("id").set_value(fmt::format("{:#x}", id->second).c_str());
+  };
+  return edit_nodes(filtered_xml.empty() ? xml : filtered_xml, make_metadata_query("/*"),
+                    replace_id);
 }
 
 }  // namespace remora::cli

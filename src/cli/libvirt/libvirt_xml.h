@@ -41,5 +41,7 @@ std::string format_metadata(const AttachmentIds& attachment_ids,
 // Each takes a domain's XML, and returns the changed XML, or an empty string if there is no change.
 std::string remove_metadata(const std::string& xml);
 std::string remove_previous_writer_ids(const std::string& xml);
+// Also removes every previous writer id. A volume that is not in `ids` keeps its attachment id.
+std::string replace_attachment_ids(const std::string& xml, const AttachmentIds& ids);
 
 }  // namespace remora::cli

@@ -1,5 +1,6 @@
 #include "placement/commands/attachment_listing.h"
 
+#include "placement/commands/ownership_table.h"
 #include "placement/planning/planner.h"
 #include "placement/state/continuation.h"
 
@@ -21,6 +22,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   const auto result = std::make_shared<proto::VolumeAttachments>();
   result->set_last_writer_id(record.last_writer_id());
   result->set_has_running_takeover(record.opened_epoch() < record.epoch());
+  result->set_is_never_attached(record.epoch() == 0 && !record.has_missing_proof());
   if (!has_guest(record)) return done(*result);
   std::vector<Query> queries{{&record.attachment(), result->mutable_owner()}};
   // The successor of an abort is the source, which the predecessor names too.
@@ -37,6 +39,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
     const std::string& host = query.attachment->host();
     query.entry->set_host(host);
     query.entry->set_attachment_id(query.attachment->id());
+    query.entry->set_is_for_domain(query.attachment->has_vm());
     if (!context.monitor.is_registered(host)) return finish();
     proto::CountConnectionsRequest request;
     request.set_volume_id(record.id());
@@ -78,6 +81,27 @@ void check_destination_has_no_domain(Context context, const proto::VolumeRecord&
       destination.host(), rpc::kInspectDomain, request, kCountTimeout,
       [refusal, done = std::move(done)](const auto& report) mutable {
         done(report.ok() && report->is_running() ? refusal : absl::OkStatus());
+      });
+}
+
+void check_abort_affects_no_domain(Context context, const proto::VolumeRecord& record,
+                                   StatusCallback done) {
+  if (get_ownership_state(record) != OwnershipState::kMigrated || !record.attachment().has_vm())
+    return check_destination_has_no_domain(context, record, std::move(done));
+  const absl::Status refusal = absl::FailedPreconditionError(
+      fmt::format("volume '{}' has migrated to host '{}', which may still run the libvirt domain "
+                  "'{}'; stop or migrate that domain",
+                  record.name(), record.attachment().host(), record.attachment().vm().name()));
+  describe_attachments(
+      context, record, [refusal, done = std::move(done)](const auto& attachments) mutable {
+        if (!attachments.ok()) return done(attachments.status());
+        const auto& owner = attachments->owner();
+        const auto& source = attachments->source();
+        // Without the owner's report, only a VM on the source shows that the migration has failed.
+        const bool is_permitted =
+            owner.has_domain() ? !owner.domain().is_running()
+                               : source.domain().is_running() || source.connection_count() > 0;
+        done(is_permitted ? absl::OkStatus() : refusal);
       });
 }
 

@@ -14,5 +14,8 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
 // the call.
 void check_destination_has_no_domain(Context context, const proto::VolumeRecord& record,
                                      StatusCallback done);
+// The same, and also fails if the migration has switched over and its domain may run on the owner.
+void check_abort_affects_no_domain(Context context, const proto::VolumeRecord& record,
+                                   StatusCallback done);
 
 }  // namespace remora::placement

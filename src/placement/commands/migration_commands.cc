@@ -163,16 +163,17 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
 
 void MigrationCommands::abort_migration(const proto::NamedVolumeRequest& request,
                                         const CommandLimits& limits, EmptyCallback done) {
-  auto abort = [this, deadline = limits.deadline](const VersionedVolume& volume,
-                                                  EmptyCallback done) {
-    check_destination_has_no_domain(context_, volume.record,
-                                    [this, record = volume.record, deadline,
-                                     done = std::move(done)](const absl::Status& status) mutable {
-                                      if (!status.ok()) return done(status);
-                                      run_abort_action(
-                                          choose_action(OwnershipCommand::kAbort, record), record,
-                                          deadline, std::move(done));
-                                    });
+  auto abort = [this, id = request.attachment_id(), deadline = limits.deadline](
+                   const VersionedVolume& volume, EmptyCallback done) {
+    if (!matches_attachment_id(volume.record, id)) return done(proto::Empty());
+    check_abort_affects_no_domain(context_, volume.record,
+                                  [this, record = volume.record, deadline,
+                                   done = std::move(done)](const absl::Status& status) mutable {
+                                    if (!status.ok()) return done(status);
+                                    run_abort_action(
+                                        choose_action(OwnershipCommand::kAbort, record), record,
+                                        deadline, std::move(done));
+                                  });
   };
   read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), abort));
 }

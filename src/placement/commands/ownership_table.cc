@@ -78,6 +78,7 @@ absl::StatusOr<OwnershipAction> choose_detach_action(const proto::DetachVolumeRe
   REMORA_RETURN_IF_ERROR(metadata::check_record_is_claimable(record, request.is_forced()));
   const proto::Attachment& attachment = record.attachment();
   if (request.transfer_id() != 0 && request.transfer_id() != attachment.transfer_id()) return kNone;
+  if (request.attachment_id() != 0 && request.attachment_id() != attachment.id()) return kNone;
   if (!request.host().empty() && request.host() != attachment.host()) {
     if (!request.is_forced() || !may_be_used_on(record, destination, request.host())) return kNone;
     if (has_guest(record)) return choose_fence_beside_guest(record, request.host());
@@ -117,6 +118,11 @@ absl::StatusOr<OwnershipAction> choose_resumed_abort_action(const proto::VolumeR
                   current.name()));
 }
 
+bool matches_attachment_id(const proto::VolumeRecord& record, uint64_t attachment_id) {
+  return attachment_id == 0 || attachment_id == record.attachment().id() ||
+         attachment_id == record.successor().attachment().id();
+}
+
 bool has_guest_on(const proto::VolumeRecord& record, const std::string& host) {
   return (has_guest(record) && record.attachment().host() == host) ||
          record.successor().attachment().host() == host;
@@ -146,7 +152,8 @@ absl::Status check_attach(const proto::AttachVolumeRequest& request, const HostV
 
 absl::Status check_switchover(const proto::MigrateVolumeRequest& request,
                               const proto::VolumeRecord& record) {
-  if (request.requires_preparation() && !has_guest_on(record, request.host())) {
+  if ((request.requires_preparation() && !has_guest_on(record, request.host())) ||
+      !matches_attachment_id(record, request.attachment_id())) {
     return absl::FailedPreconditionError(
         fmt::format("volume '{}' has no migration to host '{}'", record.name(), request.host()));
   }

@@ -41,6 +41,8 @@ absl::StatusOr<OwnershipAction> choose_detach_action(const proto::DetachVolumeRe
 absl::StatusOr<OwnershipAction> choose_resumed_abort_action(const proto::VolumeRecord& observed,
                                                             const proto::VolumeRecord& current);
 
+// True if `attachment_id` is zero, or names the record's attachment or its successor.
+bool matches_attachment_id(const proto::VolumeRecord& record, uint64_t attachment_id);
 // True if the guest's attachment or its successor is on `host`.
 bool has_guest_on(const proto::VolumeRecord& record, const std::string& host);
 

@@ -64,6 +64,21 @@ TEST(OwnershipTableTest, DetachEndsOnlyTheNamedAttachmentAndNoRunningVm) {
   }
 }
 
+// W69
+TEST(OwnershipTableTest, RequestWithAnAttachmentIdAffectsNoOtherAttachment) {
+  const auto record =
+      parse_message("attachment {id: 1 host: 'a'} successor {attachment {id: 3 host: 'b'}}");
+  const auto choose_detach = [&](const std::string& text) {
+    return choose_detach_action(parse_message<proto::DetachVolumeRequest>(text), record);
+  };
+  expect_outcome(choose_detach("host: 'a' attachment_id: 1"), kRelease);
+  expect_outcome(choose_detach("host: 'a' attachment_id: 5"), kNone);
+  auto switchover = parse_message<proto::MigrateVolumeRequest>("host: 'b' attachment_id: 3");
+  EXPECT_TRUE(check_switchover(switchover, record).ok());
+  switchover.set_attachment_id(5);
+  EXPECT_TRUE(absl::IsFailedPrecondition(check_switchover(switchover, record)));
+}
+
 TEST(OwnershipTableTest, ResumedAbortAffectsOnlyTheMigrationThatItObserved) {
   const std::string observed = "attachment {id: 1} successor {attachment {id: 2}}";
   const std::map<std::string, Outcome> cases{

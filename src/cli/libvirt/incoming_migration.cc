@@ -1,0 +1,63 @@
+#include "cli/libvirt/incoming_migration.h"
+
+#include <fmt/core.h>
+
+#include <atomic>
+
+#include "cli/libvirt/domain_metadata.h"
+#include "cli/libvirt/guest_exit.h"
+#include "cli/libvirt/parallel_volumes.h"
+
+namespace remora::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+using enum LibvirtLinks::IncomingMark;
+
+constexpr const char* kDefinitionDirectory = "/etc/libvirt/qemu";
+// libvirt runs `prepare` right after `migrate`, but other hooks may run in between.
+constexpr Duration kIncomingMarkLifetime = 10s;
+
+}  // namespace
+
+absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
+    const fs::path& cluster_directory, const std::string& host, const LibvirtDomain& domain,
+    const LibvirtLinks& links, bool is_migration_expected) {
+  if (!links.get_incoming_mark_time()) return kAbsent;
+  std::atomic<bool> has_source = false;
+  std::atomic<bool> has_used_volume = false;
+  const auto check_source = [&](PlacementClient& client,
+                                const std::string& volume) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    if (!attachments.is_never_attached() || domain.attachment_ids.contains(volume))
+      has_used_volume = true;
+    if (!is_migration_expected || !attachments.has_owner()) return absl::OkStatus();
+    if (attachments.owner().host() == host) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume {} is attached to the migration's destination {}: if domain {} uses "
+                      "it on the source, that instance was fenced",
+                      volume, host, domain.name));
+    }
+    has_source = true;
+    REMORA_RETURN_IF_ERROR(check_sender_is_owner(domain, volume, attachments));
+    return links.set_source_attachment_id(volume, attachments.owner().attachment_id());
+  };
+  REMORA_RETURN_IF_ERROR(run_for_each_volume(cluster_directory, domain.volumes, check_source));
+  if (has_source) return kWithSource;
+  return has_used_volume ? kWithoutSource : kAbsent;
+}
+
+bool has_current_incoming_mark(const LibvirtDomain& domain, const LibvirtLinks& links) {
+  // An offline migration writes the domain's definition after its `migrate`.
+  std::error_code ignored;  // The time is then the minimum.
+  const fs::file_time_type definition_time =
+      fs::last_write_time(fs::path(kDefinitionDirectory) / (domain.name + ".xml"), ignored);
+  const auto mark_time = links.get_incoming_mark_time();
+  if (!mark_time || *mark_time < definition_time) return false;
+  // The hook writes attachment ids only to the XML of a running instance.
+  return !domain.attachment_ids.empty() ||
+         fs::file_time_type::clock::now() - *mark_time < kIncomingMarkLifetime;
+}
+
+}  // namespace remora::cli

@@ -1,0 +1,107 @@
+"""The libvirt hook, and an abort, change only the attachments of the instance that they concern."""
+
+import fcntl
+from contextlib import suppress
+
+import pytest
+
+from tests.integration import test_libvirt_hook
+from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
+from tests.integration.test_libvirt_hook_faults import lock_pid_file, restart_placement
+from tests.support.cluster import CommandError
+from tests.support.guest import connect_nbd
+
+deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
+
+
+def start_host(deployment, host):
+    deployment.start(host)
+    deployment.wait_until_up(host)
+
+
+def test_return_migration_without_an_unplugged_disk_keeps_the_other_disk(deployment, volumes):
+    """W54"""
+    deployment.add_host("host4")
+    previous = Domain(deployment, "host4").start()
+    current = Domain(deployment, "host0").receive_migration()
+    previous.stop()
+    current.write_all()
+    for operation in ("migrate", "prepare"):
+        Domain(deployment, "host4", ["log"]).run_hook(operation, "--pid-directory",
+                                                      deployment.directory)
+    with lock_pid_file(deployment):
+        volumes[1].run("migrate", "--to host4 --force")
+        volumes[1].wait_for_status(lambda status: status["owner"] == "host4", "the switchover")
+        deployment.kill("host4")
+        current.stop()
+        start_host(deployment, "host4")
+        current.wait_for_release()
+        assert [volume.get_status()["owner"] for volume in volumes] == [None, "host4"]
+
+
+@pytest.mark.parametrize("is_daemon_down", [False, True])
+def test_abort_keeps_the_volume_of_a_migrated_domain(deployment, volumes, is_daemon_down):
+    """W55"""
+    source = Domain(deployment, "host0").start()
+    for operation in ("migrate", "prepare"):
+        Domain(deployment, "host1").run_hook(operation, "--pid-directory", deployment.directory)
+    with lock_pid_file(deployment):
+        source.stop()
+        if is_daemon_down:
+            deployment.kill("host1")
+        with pytest.raises(CommandError, match="may still run the libvirt domain 'web'"):
+            volumes[0].run("abort-migration")
+        assert get_hosts(volumes) == {("host1", None)}
+
+
+@pytest.mark.parametrize("process_name", ["placement0", "host0"])
+def test_failed_start_continues_the_pending_release(deployment, volumes, process_name):
+    """W56"""
+    domain = Domain(deployment, "host0")
+    domain.run_hook("prepare")
+    deployment.kill(process_name)
+    for operation in ("release", "prepare"):
+        with pytest.raises(CommandError):
+            domain.run_hook(operation, "--start-timeout", "1")
+    with suppress(CommandError):  # As libvirt does.
+        domain.run_hook("release")
+    if process_name == "placement0":
+        restart_placement(deployment)
+    else:
+        start_host(deployment, process_name)
+    domain.wait_for_release()
+    assert get_hosts(volumes) == {(None, None)}
+
+
+def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, volumes):
+    """W57"""
+    Domain(deployment, "host0").start()
+    uris = [volume.attach("host1", is_forced=True) for volume in volumes]
+    handle = connect_nbd(uris[0])
+    with pytest.raises(CommandError, match="was fenced"):
+        Domain(deployment, "host1").receive_migration()
+    handle.pwrite(BLOCK, 0)
+    connect_nbd(uris[1]).pwrite(BLOCK, 0)
+
+
+def test_pending_release_keeps_the_disk_of_a_restarted_source(deployment, volumes):
+    """W60"""
+    deployment.add_host("host3")
+    source = Domain(deployment, "host3")
+    source.run_hook("prepare")
+    destination = Domain(deployment, "host0", ["data"]).receive_migration()
+    destination.write_all()
+    for operation in ("migrate", "prepare"):  # Later, or that write would switch `log` over too.
+        Domain(deployment, "host0", ["log"]).run_hook(operation)
+    assert get_hosts(volumes[1:]) == {("host3", "host0")}
+    deployment.kill("host3")
+    with pytest.raises(CommandError):
+        destination.stop()
+    volumes[0].wait_for_status(lambda status: status["owner"] is None, "the detach")
+    with (destination.link_directory / ".release-data").open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)  # Blocks the background process.
+        start_host(deployment, "host3")
+        source.start()
+    destination.wait_for_release()
+    assert get_hosts(volumes) == {("host3", None)}
+    source.write_all()
