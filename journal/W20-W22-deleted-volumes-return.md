@@ -8,7 +8,7 @@
 | A volume returned from a host that had missed its deletion. | Any replica counted as a live volume. | A proven record lacks at most one removal, so deletion markers on two hosts show the volume's deletion. | `RemovesASingleDeletedMemberIfThreeOthersRemain` |
 | It returned from a backup that predates its first attachment. | Markers were ignored for such a record. | They count. | `DeletionMarkerShowsThatABackupPredatesTheFirstAttachment` |
 | It returned after three disk replacements. | The markers were gone. | etcd lacks the record, and has deleted a volume since the backup. | `LaterDeletionInEtcdOutranksABackupWhoseStoresWereReplaced` |
-| The same with an empty etcd, as an unproven volume. | Replaced stores counted as unseen. | A volume that only the backup lists is omitted if its hosts were all surveyed. | `BackupWhoseStoresWereReplacedRevivesNoVolume` |
+| The same with an empty etcd, as an unproven volume. | Replaced stores counted as unseen. | A volume that only a backup or a restored etcd lists is omitted if it was ever attached, and its hosts were all surveyed. | `BackupWhoseStoresWereReplacedRevivesNoVolume`, `RestoredEtcdWhoseStoresWereReplacedKeepsOnlyUnattachedVolumes` |
 
 **Cost.** None.
 

@@ -120,10 +120,6 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
     const bool is_rolled_back = std::ranges::any_of(defects, [&](const DefectiveStore& defect) {
       return defect.kind == DefectiveStore::Kind::kRolledBack && defect.path == handle->get_path();
     });
-    if (const Revision revision = handle->get_label().watermark_revision;
-        metadata::get_generation(revision) == guard_.get_generation()) {
-      inventory->set_host_list_revision(std::max(inventory->host_list_revision(), revision));
-    }
     handle->run_task(
         [epoch, part, is_probed](Store& store, StatusCallback done) {
           if (is_probed) rewrite_one_label(store);

@@ -6,7 +6,6 @@
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "recovery/cluster_identity.h"
-#include "recovery/removed_hosts.h"
 
 namespace remora::recovery {
 namespace {
@@ -92,13 +91,6 @@ void MetadataRecovery::finish_round() {
   // Only a later round shows that no further host is about to publish its address.
   if (std::exchange(previous_host_count_, inventories_.size()) != inventories_.size()) {
     return timer_.start(kRoundInterval, [this] { start_round(); });
-  }
-  for (const std::string& host : find_removed_hosts(etcd_, options_.backup, inventories_)) {
-    options_.backup.erase(metadata::get_host_key(host));
-    options_.backup.erase(metadata::get_host_policy_key(host));
-    options_.declarations.removed_hosts.insert(host);
-    addresses_.erase(host);
-    host_failures_.erase(host);
   }
   rebuilt_ =
       rebuild_metadata(etcd_, options_.backup, inventories_, generation_, options_.declarations);

@@ -70,8 +70,6 @@ class Rebuild {
   RebuiltMetadata finish(uint64_t generation) && {
     result_.report.set_generation(generation != 0 ? generation : last_generation_ + 1);
     result_.report.set_host_count(inventories_.size());
-    result_.report.mutable_unsurveyed_hosts()->Add(scope_.get_unsurveyed_hosts().begin(),
-                                                   scope_.get_unsurveyed_hosts().end());
     // A name's volumes have existed one after the other, so the newest one keeps it.
     std::vector<std::pair<VolumeId, const Remains*>> volumes;
     volumes.reserve(volumes_.size());
@@ -82,7 +80,12 @@ class Rebuild {
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
     result_.values.try_emplace(metadata::kLastDeletionKey);
     mark_hosts_of_omitted_volumes();
-    result_.has_all_volumes = scope_.has_surveyed_all_hosts() &&
+    std::set<std::string> unsurveyed_hosts = scope_.get_unsurveyed_hosts();
+    unsurveyed_hosts.merge(keep_markers_of_absent_hosts());
+    result_.report.mutable_unsurveyed_hosts()->Add(unsurveyed_hosts.begin(),
+                                                   unsurveyed_hosts.end());
+    if (scope_.may_lack_volumes()) result_.min_host_count = scope_.get_host_count();
+    result_.has_all_volumes = scope_.has_surveyed_all_hosts() && unsurveyed_hosts.empty() &&
                               result_.report.omitted_volumes().empty() &&
                               result_.report.unrecoverable_volumes().empty();
     for (const auto& [key, entry] : etcd_) {
@@ -117,6 +120,29 @@ class Rebuild {
         result_.values.try_emplace(key);
       }
     }
+  }
+
+  // `host remove` deletes the record, and leaves the policy.
+  bool is_removed_in_etcd(const std::string& host) const {
+    const auto policy = metadata::decode_value<proto::HostPolicy>(
+        find_entry(etcd_, metadata::get_host_policy_key(host)));
+    return policy.ok() && policy->is_retiring() && !etcd_.contains(metadata::get_host_key(host));
+  }
+
+  // Keeps each omitted-volumes key until its host is surveyed or removed. Returns those hosts.
+  std::set<std::string> keep_markers_of_absent_hosts() {
+    std::set<std::string> hosts;
+    for (const auto& [key, entry] : etcd_) {
+      std::string_view suffix = key;
+      if (!suffix.starts_with(metadata::kOrderPrefix)) continue;
+      suffix.remove_prefix(std::string_view(metadata::kOrderPrefix).size());
+      const std::string host(suffix.substr(0, suffix.find('/')));
+      if (key != metadata::get_omitted_volumes_key(host) || inventories_.contains(host)) continue;
+      if (is_removed_in_etcd(host)) continue;
+      result_.values.try_emplace(key);
+      hosts.insert(host);
+    }
+    return hosts;
   }
 
   // A restored etcd may lack their newer stores, which would then count as lost.
@@ -185,12 +211,9 @@ class Rebuild {
   }
 
   void add_absent_hosts(const Snapshot& backup) {
-    scope_.raise_min_host_count(
-        metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey))
-            .record.min_host_count());
-    for (const std::string& host : declarations_.lost_hosts) {
-      if (!declarations_.removed_hosts.contains(host)) scope_.add_lost_host(host);
-    }
+    scope_.set_previous_generation(
+        metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey)).record);
+    for (const std::string& host : declarations_.lost_hosts) scope_.add_lost_host(host);
     for (const auto& [host, inventory] : inventories_) {
       result_.named_hosts.insert(inventory.registered_hosts().begin(),
                                  inventory.registered_hosts().end());
@@ -202,7 +225,7 @@ class Rebuild {
         // A record without an address is from add_host(), so it shows no list to be complete.
         const auto host = metadata::decode_value<proto::HostRecord>(entry);
         if (!host.ok() || host->address().empty()) continue;
-        scope_.add_registered_host(host->name());
+        scope_.add_host_record(*host);
         if (!scope_.get_unsurveyed_hosts().contains(host->name())) continue;
         for (const uint64_t id : host->store_ids()) add_unsurveyed_store(id);
       }
@@ -246,10 +269,8 @@ class Rebuild {
       for (const Remains::Replica& replica : volume.get_replicas()) add_tombstone(id, replica);
       return result_.report.add_deleted_volumes(record.name());
     }
-    // Stores that a surveyed host lacks were replaced, so no host can bring them back.
-    if (has_nothing_to_recover(record, volume) || (missing_proof && volume.get_replicas().empty() &&
-                                                   !etcd_.contains(metadata::get_volume_key(id)) &&
-                                                   scope_.has_surveyed_member_hosts(record))) {
+    if (has_nothing_to_recover(record, volume) ||
+        (missing_proof && has_only_outdated_record(record, volume))) {
       return missing_proof ? result_.report.add_omitted_volumes(record.name())
                            : result_.report.add_deleted_volumes(record.name());
     }
@@ -356,6 +377,14 @@ class Rebuild {
     return std::ranges::count_if(record.members(), [&](const proto::Member& member) {
              return !scope_.has_store(member);
            }) < kCopyCount;
+  }
+
+  // Only a backup or a restored etcd lists the volume, which has had replicas. Stores that a
+  // surveyed host lacks were replaced, so no host can bring them back.
+  bool has_only_outdated_record(const proto::VolumeRecord& record, const Remains& volume) const {
+    return volume.get_replicas().empty() && record.opened_epoch() != 0 &&
+           (has_loss_ || !etcd_.contains(metadata::get_volume_key(VolumeId(record.id())))) &&
+           scope_.has_surveyed_member_hosts(record);
   }
 
   // A replica stores a record that lists it before it counts, so a newer one has removed those that

@@ -17,7 +17,6 @@ using Inventories = std::map<std::string, proto::Inventory>;  // By host.
 struct Declarations {
   std::set<std::string> lost_hosts;        // They take no part, and may return.
   std::set<std::string> accepted_volumes;  // By name. Their records need no proof.
-  std::set<std::string> removed_hosts;     // By `host remove`. They hold no member, even if lost.
 };
 
 struct RebuiltMetadata {

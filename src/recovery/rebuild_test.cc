@@ -222,9 +222,18 @@ class PartialRebuildTest : public RebuildTest {
     const Revision revision = metadata::tag_revision(result.report.generation(), 2);
     for (const auto& [key, value] : result.values) etcd[key] = {key, value, revision};
     proto::Generation generation;
+    generation.set_number(result.report.generation());
     generation.set_min_host_count(result.min_host_count);
     etcd[metadata::kGenerationKey] = {metadata::kGenerationKey, metadata::encode_value(generation),
                                       3};
+  }
+  void add_host_to_backup(int index, uint64_t store_id) {
+    proto::HostRecord host;
+    host.set_name(get_host_name(index));
+    host.set_address("127.0.0.1:7000");
+    host.add_store_ids(store_id);
+    const std::string key = metadata::get_host_key(host.name());
+    backup[key] = {key, metadata::encode_value(host), 5};
   }
   static proto::VersionedRecord make_detached_record(Revision revision,
                                                      std::initializer_list<int> host_indexes) {
@@ -356,6 +365,87 @@ TEST_F(PartialRebuildTest, HostThatNobodyNamesMayHoldANewerRecord) {
   lose_hosts({0, 1});
   rebuild();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(metadata::is_data_proven(get_record(1))), "is_data_proven");
+}
+
+// W71.
+TEST_F(PartialRebuildTest, RepetitionKeepsTheHostsOfOmittedVolumesUntilTheyAreSurveyed) {
+  inventories["host0"].set_recorded_host_count(2);
+  const Inventories all_inventories = inventories;
+  lose_hosts({2, 3, 4});
+  rebuild();
+  declarations = {};
+  inventories["host0"].clear_registered_hosts();
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    open_generation();
+    rebuild();
+    EXPECT_FALSE(result.has_all_volumes);
+    EXPECT_THAT(result.report.unsurveyed_hosts(), ElementsAre("host2", "host3", "host4"));
+  }
+  inventories = all_inventories;
+  rebuild();
+  EXPECT_TRUE(result.has_all_volumes);
+  EXPECT_TRUE(result.obsolete_keys.contains(metadata::get_omitted_volumes_key("host2")));
+}
+
+// W71: the labels record the lower host count after the first recovery.
+TEST_F(PartialRebuildTest, RepetitionCountsTheUnnamedHostsOfOmittedVolumes) {
+  for (const int index : {2, 3, 4}) inventories.erase(get_host_name(index));
+  inventories["host0"].set_recorded_host_count(kHostCount);
+  rebuild();
+  open_generation();
+  inventories["host0"].set_recorded_host_count(2);
+  rebuild();
+  EXPECT_FALSE(result.has_all_volumes);
+}
+
+// G57.
+TEST_F(PartialRebuildTest, HostCountOfARecoveryDoesNotApplyToLaterRecords) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 4}));
+  lose_hosts({4, 5, 6});
+  rebuild();
+  open_generation();
+  declarations = {};
+  inventories["host0"].clear_registered_hosts();
+  add_replicas(make_record(2, metadata::tag_revision(1, 10), {0, 1, 2, 3}));
+  lose_hosts({3});
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  EXPECT_FALSE(get_record(2).has_missing_proof());
+}
+
+// L57: host0, host1 and the former store of host4 may have stored a newer record.
+TEST_F(PartialRebuildTest, HostWithAReplacedStoreProvesNothing) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  lose_hosts({0, 1});
+  add_host_to_backup(4, /*store_id=*/5);
+  rebuild();
+  EXPECT_TRUE(metadata::is_data_proven(get_record(1)));
+  add_host_to_backup(4, /*store_id=*/99);
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  open_generation();
+  rebuild();
+  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+}
+
+// W22.
+TEST_F(PartialRebuildTest, RestoredEtcdWhoseStoresWereReplacedKeepsOnlyUnattachedVolumes) {
+  add_keys(etcd, make_record(1, 10));
+  proto::VersionedRecord unattached = make_detached_record(11, {0, 1, 2});
+  unattached.mutable_record()->set_id(2);
+  unattached.mutable_record()->set_name("new");
+  unattached.mutable_record()->set_opened_epoch(0);
+  add_keys(etcd, unattached);
+  for (auto& [host, inventory] : inventories) inventory.clear_store_ids();
+  rebuild();
+  EXPECT_EQ(result.report.volume_count(), 2);
+  proto::Generation generation;
+  generation.set_is_frozen(true);
+  etcd[metadata::kGenerationKey] = {metadata::kGenerationKey, metadata::encode_value(generation),
+                                    12};
+  rebuild();
+  EXPECT_THAT(result.report.omitted_volumes(), ElementsAre("db"));
+  EXPECT_EQ(result.report.volume_count(), 1);
 }
 
 TEST_F(PartialRebuildTest, AcceptanceAbandonsMembersOnAtMostTwoHosts) {

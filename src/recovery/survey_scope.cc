@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/types.h"
+#include "metadata/generation.h"
 
 namespace remora::recovery {
 namespace {
@@ -43,6 +44,22 @@ void SurveyScope::add_registered_host(const std::string& host) {
   if (registered_hosts_.insert(host).second) unsurveyed_hosts_.insert(host);
 }
 
+void SurveyScope::add_host_record(const proto::HostRecord& host) {
+  add_registered_host(host.name());
+  for (const uint64_t id : host.store_ids()) {
+    if (!store_ids_.contains(id)) hosts_with_missing_stores_.insert(host.name());
+  }
+}
+
+size_t SurveyScope::get_host_count() const {
+  return std::max<size_t>(
+      {min_host_count_, previous_generation_.min_host_count(), count_named_hosts()});
+}
+
+bool SurveyScope::may_lack_volumes() const {
+  return get_host_count() - count_named_hosts() + unsurveyed_hosts_.size() >= size_t{kCopyCount};
+}
+
 size_t SurveyScope::count_named_hosts() const {
   return registered_hosts_.size() +
          std::ranges::count_if(unsurveyed_hosts_, [&](const std::string& host) {
@@ -51,7 +68,8 @@ size_t SurveyScope::count_named_hosts() const {
 }
 
 bool SurveyScope::has_surveyed_all_hosts() const {
-  return unsurveyed_hosts_.empty() && min_host_count_ > 0 && count_named_hosts() >= min_host_count_;
+  return unsurveyed_hosts_.empty() && min_host_count_ > 0 &&
+         count_named_hosts() == get_host_count();
 }
 
 // A takeover seals all counted hosts but two, and at least one.
@@ -88,12 +106,19 @@ std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
   std::set<std::string> hosts = list_unsurveyed_members(newest.record());
   hosts.merge(list_unsurveyed_members(newest.claim()));
   if (hosts.empty()) return std::nullopt;
+  // An unproven or omitted record keeps the revision of an earlier generation.
+  const bool was_proven =
+      metadata::get_generation(newest.revision()) >= previous_generation_.number();
   // Lists that lack one host may lack any number.
-  const bool are_hosts_known = count_named_hosts() >= min_host_count_ &&
-                               std::ranges::all_of(hosts, [&](const std::string& host) {
-                                 return registered_hosts_.contains(host);
-                               });
+  const bool are_hosts_known =
+      count_named_hosts() >= (was_proven ? min_host_count_ : get_host_count()) &&
+      std::ranges::all_of(
+          hosts, [&](const std::string& host) { return registered_hosts_.contains(host); });
   std::set<std::string> candidates = unsurveyed_hosts_;
+  // An unsurveyed host may have the last copy of a record whose other stores were replaced.
+  if (!candidates.empty()) {
+    candidates.insert(hosts_with_missing_stores_.begin(), hosts_with_missing_stores_.end());
+  }
   std::set<std::string> awaited_hosts;
   for (const proto::VolumeRecord* record : {&newest.record(), &newest.claim()}) {
     for (const proto::Member& member : record->members()) {

@@ -17,11 +17,19 @@ class SurveyScope {
   void add_inventory(const std::string& host, const proto::Inventory& inventory);
   // `host` is on a list of the cluster's hosts: that of etcd, a backup or a daemon.
   void add_registered_host(const std::string& host);
+  // `host` is from etcd or a backup, so it may list stores that were replaced since.
+  void add_host_record(const proto::HostRecord& host);
   void add_lost_host(const std::string& host) { unsurveyed_hosts_.insert(host); }
   // The cluster has had `count` hosts, whose names may be unknown.
   void raise_min_host_count(size_t count) { min_host_count_ = std::max(min_host_count_, count); }
+  // Its `min_host_count` applies to the records that its recovery has not proven.
+  void set_previous_generation(const proto::Generation& generation) {
+    previous_generation_ = generation;
+  }
 
-  size_t get_host_count() const { return std::max(min_host_count_, count_named_hosts()); }
+  size_t get_host_count() const;
+  // True if the unsurveyed hosts, named or not, suffice for all replicas of a volume.
+  bool may_lack_volumes() const;
   bool has_surveyed_all_hosts() const;
   // Those that are absent, or that could not read a store.
   const std::set<std::string>& get_unsurveyed_hosts() const { return unsurveyed_hosts_; }
@@ -60,8 +68,10 @@ class SurveyScope {
   bool intersects_every_seal(const proto::VolumeRecord& record) const;
 
   size_t min_host_count_ = 0;
+  proto::Generation previous_generation_;
   std::set<std::string> registered_hosts_;  // Includes those with an inventory.
   std::set<std::string> unsurveyed_hosts_;
+  std::set<std::string> hosts_with_missing_stores_;
   std::set<uint64_t> store_ids_;
   std::set<uint64_t> deleted_replica_ids_;
 };

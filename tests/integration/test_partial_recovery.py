@@ -235,9 +235,8 @@ def test_guest_survives_a_recovery_that_omits_its_volume(cluster):
     guest.check_content()
 
 
-@pytest.mark.cluster(nodes=3)
-def test_rolled_back_store_is_unsurveyed(cluster):
-    """L49."""
+def roll_back_store(cluster):
+    """Leaves only host1 running, which has detected the rollback of its store."""
     guest = create_filled_guest(cluster, MIB)
     data_directory = cluster.get_data_directory("host1")
     cluster.kill("host1")
@@ -250,6 +249,12 @@ def test_rolled_back_store_is_unsurveyed(cluster):
     cluster.restart("host1")
     wait_until(lambda: "is behind its watermark" in cluster.read_log("host1"),
                description="the detection of the rollback")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_rolled_back_store_is_unsurveyed(cluster):
+    """L49."""
+    roll_back_store(cluster)
     report = cluster.run("metadata recover --dry-run --lost host0,host2")
     assert report["unsurveyed_hosts"] == ["host0", "host1", "host2"]
     assert report["unproven_volumes"][0]["may_lack_later_writes"]
@@ -268,22 +273,20 @@ def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated
     cluster.run(f"host fence {outdated_guest.remaining_host} --force")
 
 
-@pytest.mark.cluster(nodes=6)
-def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path):
-    """G52."""
-    guest = create_filled_guest(cluster, MIB)
+@pytest.mark.cluster(nodes=4)
+def test_host_list_of_an_empty_etcd_shows_no_removal(cluster, tmp_path):
+    """L56: host3 registers in the empty etcd, and host2 reads that list."""
+    create_filled_guest(cluster, MIB)
+    cluster.restart("host2")
     cluster.run(f"metadata backup {tmp_path}/backup")
-    for host in set(cluster.get_host_names()) - set(list_member_hosts(guest.volume)):
-        cluster.run(f"host remove {host}")
-        cluster.kill(host)
-    guest.volume.wait_until_converged()
-    lost_host = guest.volume.get_remote_hosts()[0]
-    erase_etcd(cluster)
-    cluster.kill(lost_host)
-    cluster.restart("etcd")
-    report = cluster.run(f"metadata recover --backup {tmp_path}/backup --lost {lost_host}")
-    assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
-    guest.write()
+    cluster.kill("placement", *cluster.get_host_names())
+    replace_etcd(cluster)
+    cluster.restart("placement")
+    cluster.run("dev wipe host3")
+    cluster.restart("host3")
+    report = recover_metadata(cluster, ["host0", "host1"], started_hosts=["host2"],
+                              options=f"--backup {tmp_path}/backup")
+    assert report["unsurveyed_hosts"] == ["host0", "host1"]
 
 
 @pytest.mark.cluster(nodes=3)

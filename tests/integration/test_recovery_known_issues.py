@@ -3,7 +3,8 @@
 import pytest
 
 from tests.integration.test_partial_recovery import (list_member_hosts, recover_metadata,
-                                                     replace_etcd)
+                                                     replace_etcd, roll_back_store)
+from tests.integration.test_recovery import wait_until_frozen
 from tests.support.cluster import MIB
 from tests.support.guest import create_filled_guest
 from tests.support.known_bugs import expect_bug
@@ -33,3 +34,47 @@ def test_recovery_keeps_an_acknowledged_deletion(cluster):
     report = recover_after_unseen_command(cluster, "delete")
     with expect_bug("W22"):
         assert report["volume_count"] == 0
+
+
+@pytest.mark.cluster(nodes=6)
+def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    removed_hosts = set(cluster.get_host_names()) - set(list_member_hosts(guest.volume))
+    for host in removed_hosts:
+        cluster.run(f"host remove {host}")
+        cluster.kill(host)
+    guest.volume.wait_until_converged()
+    lost_host = guest.volume.get_remote_hosts()[0]
+    replace_etcd(cluster)
+    cluster.kill(lost_host)
+    report = recover_metadata(cluster, [lost_host, *removed_hosts],
+                              options=f"--backup {tmp_path}/backup")
+    with expect_bug("G52"):
+        assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
+
+
+@pytest.mark.cluster(nodes=5)
+def test_replaced_store_proves_nothing_without_a_backup(cluster):
+    volume = create_filled_guest(cluster, MIB).volume
+    volume.wait_until_converged()
+    volume.run("detach")
+    lost_hosts = list_member_hosts(volume, "full")[:2]
+    (wiped_host,) = set(cluster.get_host_names()) - set(list_member_hosts(volume))
+    running_host = list_member_hosts(volume, "full")[2]
+    replace_etcd(cluster)
+    wait_until_frozen(cluster, running_host)
+    cluster.kill(wiped_host, *lost_hosts)
+    cluster.run(f"dev wipe {wiped_host}")
+    report = recover_metadata(cluster, lost_hosts, started_hosts=[wiped_host])
+    with expect_bug("L57"):
+        assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
+
+
+def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
+    roll_back_store(cluster)
+    cluster.kill("host1")
+    replace_etcd(cluster)
+    report = recover_metadata(cluster, ["host0", "host2"], started_hosts=["host1"])
+    with expect_bug("L49"):
+        assert "host1" in report["unsurveyed_hosts"]
