@@ -10,3 +10,6 @@
 is recognized only if `data_directory` uses that link too.
 
 **Test.** `MountsTest.ResolvesSymbolicLinksInAListedMountPoint`.
+
+**Second fix.** A `data_directory` that was a dangling link into the absent mount was not recognized, because `weakly_canonical()`
+does not follow such a link (`FollowsADanglingSymbolicLinkIntoAnAbsentMount`).

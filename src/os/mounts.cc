@@ -39,12 +39,25 @@ std::set<fs::path> list_mount_points(const fs::path& table_path) {
   return mount_points;
 }
 
+// Unlike fs::weakly_canonical(), also follows a symbolic link whose target does not exist.
+fs::path resolve_path(const fs::path& path, int max_link_count = 40) {
+  fs::path resolved;
+  for (const fs::path& name : fs::weakly_canonical(path)) {
+    resolved /= name;
+    if (max_link_count > 0 && fs::is_symlink(resolved)) {
+      resolved =
+          resolve_path(resolved.parent_path() / fs::read_symlink(resolved), max_link_count - 1);
+    }
+  }
+  return resolved;
+}
+
 // mount(8) follows symbolic links, and the kernel lists the result. Resolves only the entries that
 // are not `mounted` and are named like a directory of `path`, because others may hang.
 std::set<fs::path> resolve_mount_points(const std::set<fs::path>& expected,
                                         const std::set<fs::path>& mounted, const fs::path& path) {
   std::set<fs::path> names(path.begin(), path.end());
-  for (const fs::path& name : fs::weakly_canonical(path)) names.insert(name);
+  for (const fs::path& name : resolve_path(path)) names.insert(name);
   std::set<fs::path> resolved = expected;
   for (const fs::path& entry : expected) {
     if (mounted.contains(entry) || !names.contains(entry.parent_path().filename())) continue;
@@ -72,7 +85,7 @@ std::optional<fs::path> find_absent_mount(const fs::path& path, const fs::path& 
   const std::set<fs::path> mounted = list_mount_points(mounted_table);
   const std::set<fs::path> expected =
       resolve_mount_points(list_mount_points(expected_table), mounted, path);
-  for (fs::path ancestor = fs::weakly_canonical(path); ancestor.has_relative_path();
+  for (fs::path ancestor = resolve_path(path); ancestor.has_relative_path();
        ancestor = ancestor.parent_path()) {
     if (mounted.contains(ancestor / "")) break;
     if (expected.contains(ancestor / "")) return ancestor;

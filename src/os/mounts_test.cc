@@ -49,6 +49,16 @@ TEST_F(MountsTest, ResolvesSymbolicLinksInAListedMountPoint) {
   EXPECT_EQ(find_absent("srv/nvme0/store", "srv/nvme0", "mnt/nvme0"), "");
 }
 
+// W62
+TEST_F(MountsTest, FollowsADanglingSymbolicLinkIntoAnAbsentMount) {
+  fs::create_directory(directory / "nvme0");
+  fs::create_directory_symlink("nvme0/store/", directory / "data");
+  fs::create_directory_symlink(directory / "data", directory / "indirect");
+  EXPECT_EQ(find_absent("data/map", "nvme0", "nvme1"), "nvme0");
+  EXPECT_EQ(find_absent("indirect/map", "nvme0", "nvme1"), "nvme0");
+  EXPECT_EQ(find_absent("data/map", "nvme0", "nvme0"), "");
+}
+
 TEST_F(MountsTest, IgnoresMountsThatArePresentOrDoNotHoldThePath) {
   EXPECT_EQ(find_absent("nvme0/store", "nvme0/", "nvme0"), "");
   EXPECT_EQ(find_absent("nvme01/store", "nvme0", "nvme1"), "");
