@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/status_macros.h"
 #include "os/files.h"
+#include "tls/revocation_list.h"
 
 namespace remora::cli {
 namespace {
@@ -18,6 +20,19 @@ std::string find_unused_crl_path(const ClusterDirectory& directory) {
 }
 
 }  // namespace
+
+absl::Status check_crl_is_current(const ClusterDirectory& source, const ClusterDirectory& target,
+                                  std::string_view advice) {
+  REMORA_ASSIGN_OR_RETURN(const auto exported_key_ids,
+                          read_revoked_keys(source.get_tls_files(kEtcdName).ca_path));
+  REMORA_ASSIGN_OR_RETURN(const auto installed_key_ids,
+                          read_revoked_keys(target.get_tls_files(kEtcdName).ca_path));
+  if (std::ranges::includes(exported_key_ids, installed_key_ids)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} lacks a revocation that this machine has, so etcd would accept that "
+                  "certificate; {}",
+                  source.get_directory().string(), advice));
+}
 
 absl::StatusOr<std::string> install_crl(const ClusterDirectory& source,
                                         const ClusterDirectory& target,

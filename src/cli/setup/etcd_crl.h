@@ -7,6 +7,10 @@
 
 namespace remora::cli {
 
+// Fails if `source` lacks a revocation that `target` has. The message ends with `advice`.
+absl::Status check_crl_is_current(const ClusterDirectory& source, const ClusterDirectory& target,
+                                  std::string_view advice);
+
 // Copies the CRL of `source` to a new file in `target`. Returns `environment`, the content of
 // etcd.env, with settings that name that file.
 //

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <map>
 
 #include "base/status_macros.h"
@@ -11,7 +10,6 @@
 #include "os/files.h"
 #include "os/users.h"
 #include "tls/authority.h"
-#include "tls/revocation_list.h"
 #include "tls/tls_context.h"
 
 namespace remora::cli {
@@ -28,18 +26,6 @@ absl::Status check_compatibility(const TlsFiles& installed, const TlsFiles& expo
       fmt::format("{}; if these credentials skip a step of a rotation that the other machines have "
                   "made, or replace a damaged file, pass --force",
                   std::string(status.message())));
-}
-
-absl::Status check_crl_is_current(const ClusterDirectory& source, const ClusterDirectory& target) {
-  REMORA_ASSIGN_OR_RETURN(const auto exported_key_ids,
-                          read_revoked_keys(source.get_tls_files(kEtcdName).ca_path));
-  REMORA_ASSIGN_OR_RETURN(const auto installed_key_ids,
-                          read_revoked_keys(target.get_tls_files(kEtcdName).ca_path));
-  if (std::ranges::includes(exported_key_ids, installed_key_ids)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("{} lacks a revocation that this machine has, so etcd would accept that "
-                  "certificate; repeat `remora cluster export`, or pass --force",
-                  source.get_directory().string()));
 }
 
 absl::Status update_etcd_crl(const ClusterDirectory& source, const ClusterDirectory& target) {
@@ -68,7 +54,10 @@ CommandResult install_credentials(const fs::path& path, const ClusterArguments& 
     REMORA_RETURN_IF_ERROR(TlsContext::load(source.get_tls_files(name)).status());
     if (arguments.is_forced) continue;
     REMORA_RETURN_IF_ERROR(check_compatibility(installed, source.get_tls_files(name)));
-    if (name == kEtcdName) REMORA_RETURN_IF_ERROR(check_crl_is_current(source, target));
+    if (name == kEtcdName) {
+      REMORA_RETURN_IF_ERROR(
+          check_crl_is_current(source, target, "repeat `remora cluster export`, or pass --force"));
+    }
   }
   for (const auto& [name, owner] : key_owners) {
     REMORA_RETURN_IF_ERROR(target.copy_credentials(source, name, owner));

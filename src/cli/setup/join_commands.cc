@@ -184,6 +184,8 @@ CommandResult join_etcd(const fs::path& directory, const JoinArguments& argument
   REMORA_ASSIGN_OR_RETURN(Join join,
                           prepare_join(directory, arguments, kEtcdConfigName, "remora-etcd"));
   REMORA_RETURN_IF_ERROR(check_address_is_listed(arguments.address, join.config.etcd_endpoints));
+  REMORA_RETURN_IF_ERROR(
+      check_crl_is_current(join.source, join.target, "repeat `remora cluster issue etcd`"));
   const fs::path data_directory = fs::absolute(arguments.etcd_data_directory);
   REMORA_RETURN_IF_ERROR(copy_credentials(join, {kEtcdName}));
   REMORA_ASSIGN_OR_RETURN(
