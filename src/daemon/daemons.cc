@@ -212,11 +212,19 @@ std::vector<std::unique_ptr<StoppableDataDirectory>> create_data_directories(
   return directories;
 }
 
-// A crash leaves them, and an attachment may end before the next start.
-void remove_stale_guest_sockets(const std::string& socket_directory) {
-  for (const auto& entry : std::filesystem::directory_iterator(socket_directory)) {
-    const std::string& path = entry.path().native();
-    if (path.ends_with(SocketExport::kNbdSuffix) || path.ends_with(SocketExport::kVhostUserSuffix))
+// A crash leaves them, and an attachment may end before the next start. Does nothing in a directory
+// with another daemon's lock file: its sockets also refuse connections between bind() and listen().
+void remove_stale_guest_sockets(const std::filesystem::path& lock_path) {
+  using std::filesystem::directory_iterator;
+  // Listed first, because a daemon creates its lock file before any socket.
+  const std::vector<std::filesystem::path> paths(directory_iterator(lock_path.parent_path()), {});
+  for (const auto& entry : directory_iterator(lock_path.parent_path())) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with('.') && name.ends_with(".lock") && name != lock_path.filename()) return;
+  }
+  for (const std::filesystem::path& path : paths) {
+    if (path.native().ends_with(SocketExport::kNbdSuffix) ||
+        path.native().ends_with(SocketExport::kVhostUserSuffix))
       remove_stale_socket(path);
   }
 }
@@ -266,11 +274,11 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   std::vector<DataDirectory*> directory_pointers(directories.size());
   std::ranges::transform(directories, directory_pointers.begin(),
                          [](const auto& directory) { return directory.get(); });
+  const auto lock_path =
+      std::filesystem::path(config.socket_directory) / ("." + config.node.host_name + ".lock");
   REMORA_ASSIGN_OR_RETURN(const ProcessLock process_lock,
-                          acquire_process_lock(std::filesystem::path(config.socket_directory) /
-                                                   ("." + config.node.host_name + ".lock"),
-                                               reactor.draw_random()));
-  if (process_lock.ids.current != 0) remove_stale_guest_sockets(config.socket_directory);
+                          acquire_process_lock(lock_path, reactor.draw_random()));
+  if (process_lock.ids.current != 0) remove_stale_guest_sockets(lock_path);
   NodeOptions options = config.node;
   options.process_ids = process_lock.ids;
   SocketExporter exporter(config.socket_directory, receive_connections(connections));

@@ -38,3 +38,16 @@ def test_start_removes_the_sockets_of_an_ended_attachment(cluster):
     assert any(path.is_socket() for path in socket_directory.iterdir())
     cluster.restart("host0")
     wait_until(lambda: not any(path.is_socket() for path in socket_directory.iterdir()))
+
+
+def test_start_keeps_the_socket_of_another_daemon_before_its_listen(cluster):
+    """G48. The test has the role of a second daemon with the same socket_directory."""
+    volume = Volume(cluster, "db", MIB)
+    socket_directory = Path(volume.run("attach", "--host host0")["vhost_user_socket"]).parent
+    (socket_directory / ".other-host.lock").touch()
+    socket_path = socket_directory / "0000000000000001.sock"
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(socket_path))
+        cluster.kill("host0")
+        cluster.restart("host0")
+        assert socket_path.is_socket()
