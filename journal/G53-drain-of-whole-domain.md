@@ -7,5 +7,6 @@
 **Fix.** Hosts drain together only if three domains each keep hosts in service with space for the copies of their draining hosts.
 
 **Limit.** The drain of a host that is alone in one of three domains still waits for another host, and prints that reason.
+`--dry-run` does not predict it: see the expected failure `test_dry_run_refuses_a_drain_without_a_target_domain`.
 
 **Tests.** `MaintenancePlannerTest.LeavesDrainTargetsInThreeDomains` and `DrainsOneOfFourDomainsAtATime`.

@@ -1,0 +1,37 @@
+"""A maintenance request arrives before the owner has declared a silent member failed."""
+
+import time
+
+import pytest
+
+from tests.support.cluster import MIB, CommandError
+from tests.support.disk_faults import enable_disk_faults, inject_disk_fault
+from tests.support.guest import create_filled_guest
+from tests.support.known_bugs import expect_bug
+from tests.support.waiting import wait_until
+
+
+def request_grant(cluster, host):
+    try:
+        cluster.run(f"host maintenance {host} --timeout 1")
+    except CommandError:
+        return False
+    return True
+
+
+@pytest.mark.cluster(nodes=5)
+@pytest.mark.parametrize("fault", ["partition", "hung"])
+def test_copy_that_lacks_acknowledged_writes_blocks_a_grant(cluster, firewall, fault):
+    enable_disk_faults(cluster)
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    rebooted_host, silent_host = set(cluster.get_host_names()) - {
+        "host0", *guest.volume.get_hosts_without_copy()}
+    with (firewall.separate_processes(["host0"], [silent_host]) if fault == "partition"
+          else inject_disk_fault(cluster, silent_host, fault)):
+        time.sleep(0.05)  # The daemon polls its disk_fault_file every 10 ms.
+        guest.write()
+        is_granted = request_grant(cluster, rebooted_host)
+        wait_until(lambda: not request_grant(cluster, rebooted_host))
+    with expect_bug("W72", is_deterministic=False):
+        assert not is_granted
