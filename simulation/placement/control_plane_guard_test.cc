@@ -103,6 +103,17 @@ TEST_F(HostAliasTest, RefusesOnlyTheHostWhoseAliasMatchesNoEndpoint) {
   EXPECT_EQ(request_grant("host3"), "granted");
 }
 
+// W63
+TEST_F(HostAliasTest, RefusesAPlacementHostWhoseEtcdAliasMatchesNoEndpoint) {
+  start_service("etcd.test:2379",
+                {{"ectd.test", "host1"}, {"placement1", "host1"}, {"placement0", "host2"}});
+  start_instance("placement1");
+  request.add_placement_endpoints("placement1:1");
+  EXPECT_EQ(request_grant("host1"),
+            "the host_aliases entry 'ectd.test=host1' matches no endpoint of etcd or placement");
+  EXPECT_EQ(request_grant("host2"), "granted");
+}
+
 TEST_F(HostAliasTest, IgnoresCaseAndBrackets) {
   start_service("[fd00::a]:2379", {{"FD00::A", "host1"}});
   EXPECT_EQ(request_grant("host1"), "online etcd members would drop to 0 of 1");

@@ -33,7 +33,6 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
     liveness->placement_instances[endpoint];
   liveness->placement_instances[own_endpoint_];
   liveness->alias_error = find_alias_error(request.host(), *liveness);
-  if (!liveness->alias_error.empty()) return done(*liveness);
   for (auto* endpoints : {&liveness->etcd_members, &liveness->placement_instances}) {
     const auto is_on_host = [&](const auto& entry) {
       return find_host(entry.first) == request.host();
@@ -75,7 +74,6 @@ void ControlPlaneGuard::probe_instance(const std::string& endpoint, Callback<voi
 
 std::string ControlPlaneGuard::describe_risk(const std::string& host,
                                              const Liveness& liveness) const {
-  if (!liveness.alias_error.empty()) return liveness.alias_error;
   const auto describe_deficit = [&](const char* subject,
                                     const std::map<std::string, bool>& endpoints,
                                     size_t required_count) -> std::string {
@@ -96,27 +94,31 @@ std::string ControlPlaneGuard::describe_risk(const std::string& host,
     return fmt::format("online {} would drop to {} of {}{}", subject, online_count,
                        endpoints.size(), causes);
   };
-  const std::string risk =
+  std::string risk =
       describe_deficit("etcd members", liveness.etcd_members, liveness.etcd_members.size() / 2 + 1);
-  return risk.empty() ? describe_deficit("placement instances", liveness.placement_instances, 1)
-                      : risk;
+  if (risk.empty()) risk = describe_deficit("placement instances", liveness.placement_instances, 1);
+  return risk.empty() ? liveness.alias_error : risk;
 }
 
 std::string ControlPlaneGuard::find_alias_error(const std::string& host,
                                                 const Liveness& liveness) const {
-  std::set<std::string> endpoint_hosts;
+  std::set<std::string> addresses;
+  bool may_have_unassigned_endpoint = false;
   for (const auto* endpoints : {&liveness.etcd_members, &liveness.placement_instances}) {
+    std::set<std::string> endpoint_hosts;
     for (const auto& [endpoint, is_up] : *endpoints) {
       const std::string name = find_host(endpoint);
       if (!name.empty() && !context_.monitor.is_registered(name)) {
         return fmt::format("host_aliases assigns {} to the unknown host '{}'", endpoint, name);
       }
       endpoint_hosts.insert(name);
+      addresses.insert(normalize_address(remove_port(endpoint)));
     }
+    may_have_unassigned_endpoint |= endpoint_hosts.contains("") && !endpoint_hosts.contains(host);
   }
-  if (endpoint_hosts.contains(host) || !endpoint_hosts.contains("")) return "";
+  if (!may_have_unassigned_endpoint) return "";
   for (const auto& [alias, name] : layout_.hosts_by_alias) {
-    if (name != host) continue;
+    if (name != host || addresses.contains(normalize_address(alias))) continue;
     return fmt::format("the host_aliases entry '{}={}' matches no endpoint of etcd or placement",
                        alias, name);
   }

@@ -12,7 +12,7 @@ class ControlPlaneGuard {
   struct Liveness {
     std::map<std::string, bool> etcd_members;
     std::map<std::string, bool> placement_instances;
-    std::string alias_error;  // If set, the host's services are unknown, and none was probed.
+    std::string alias_error;  // If set, the host's services are unknown.
   };
 
   ControlPlaneGuard(Context context, Network& network, ControlPlaneLayout layout,
