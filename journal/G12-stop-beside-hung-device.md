@@ -17,7 +17,10 @@ refuses a reload. It cannot refuse SIGTERM, so it serves connected guests until 
 guests, the stop now waits for the stores' closing and the data directories' blocking calls before it suspends them.
 `test_stop_with_hung_device.py` reaches that window with a lease on the configuration file.
 
-**Open.** From the code, without a test: a stop does not close a store that is replaying its log, so a hang of that device after the
-probe stops the guests.
+**Third fix.** A stop did not wait for a store that was replaying its log. A store can now be closed at any step of its opening,
+and the stop waits for that (`StopWaitsForTheRequestsOfAnOpeningStore`, `CloseDuringOpeningTest`). Waiting for the opening instead
+might never end on a full file system.
+
+**Open.** From the code, without a test: a stop does not close a store that has opened but is not in service, such as an outdated one.
 
 **Tests.** `test_reload_is_refused_while_an_idle_device_hangs`, `test_restart_serves_guests_until_a_hung_device_answers`.

@@ -7,5 +7,7 @@
 - **Fix** of the first: a member of a detached volume counts only if its store has space for a spare's writes. A maintenance
   request adds a spare in place of a member on a full store.
 - **Cost:** a full copy of a detached volume stops counting 1/32 of its store's capacity early.
-- **Open:** the second cause. The store would have to poll its file system's free space.
-- **Tests:** `FullSpareOfADetachedVolumeBlocksAGrant`, and the expected failure `test_full_file_system_of_an_idle_spare_is_critical`.
+- **Fix** of the second: the data directory's own thread calls `statfs` every 250 ms. The result changes only the host's report, because
+  a store that reuses its segments still makes progress. No member on such a store counts for a grant.
+- **Limit:** a user or group quota is not visible in `statfs`.
+- **Tests:** `FullSpareOfADetachedVolumeBlocksAGrant`, `test_full_file_system_of_an_idle_member_is_critical_and_blocks_a_grant`.

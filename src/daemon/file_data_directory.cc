@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 
+#include <atomic>
 #include <mutex>
 #include <sstream>
 #include <stop_token>
@@ -17,6 +18,7 @@
 #include "os/files.h"
 #include "os/mounts.h"
 #include "os/system_error.h"
+#include "store/format/geometry.h"
 #include "store/format/superblock.h"
 #include "store/rocksdb_store.h"
 
@@ -24,6 +26,9 @@ namespace remora {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kSpacePollInterval = 250ms;
+constexpr Duration kStopPollInterval = 50ms;
 
 uint64_t get_log_bytes(const DeviceConfig& device) {
   return device.capacity_bytes / kBlockBytes * kBlockBytes;
@@ -103,7 +108,11 @@ class FileDataDirectory final : public StoppableDataDirectory {
       store_.reset();
       disk_.reset();
       run_on_thread<absl::StatusOr<Files>>(
-          std::bind_front(&FileDataDirectory::open_files, this, mode),
+          [this, mode](const std::stop_token& stop) {
+            absl::StatusOr<Files> files = open_files(mode, stop);
+            is_recovering_ = files.ok();
+            return files;
+          },
           [this, done = std::move(done)](absl::StatusOr<Files> files) mutable {
             files.ok() ? recover_store(*std::move(files), std::move(done)) : done(files.status());
           });
@@ -126,11 +135,12 @@ class FileDataDirectory final : public StoppableDataDirectory {
   }
 
   bool is_log_deleted() const override { return disk_ && is_file_deleted(log_descriptor_); }
+  bool is_file_system_full() const override { return is_file_system_full_; }
 
   bool try_stop() override {
     const std::scoped_lock lock(mutex_);
     stop_source_.request_stop();
-    return pending_task_count_ == 0;
+    return pending_task_count_ == 0 && !is_recovering_;
   }
 
  private:
@@ -254,14 +264,42 @@ class FileDataDirectory final : public StoppableDataDirectory {
   void recover_store(Files files, ResultCallback<Store*> done) {
     log_descriptor_ = files.log.get();
     auto disk = RingDisk::create(reactor_, std::move(files.log), log_path_, size_bytes_);
-    if (!disk.ok()) return done(disk.status());
+    if (!disk.ok()) {
+      is_recovering_ = false;
+      return done(disk.status());
+    }
     disk_ = *std::move(disk);
     if (!fault_path_.empty()) disk_ = inject_disk_faults(reactor_, std::move(disk_), fault_path_);
     store_ =
         remora::open_store(reactor_, *disk_, std::move(files.database), std::move(files.options),
                            [this, done = std::move(done)](absl::Status status) mutable {
+                             if (stop_source_.stop_requested()) return;
+                             stop_timer_.cancel();
+                             is_recovering_ = false;
                              status.ok() ? done(store_.get()) : done(std::move(status));
                            });
+    close_store_on_stop();
+    if (options_.is_thin && !std::exchange(is_polling_space_, true)) poll_free_space();
+  }
+
+  // The caller of open_store() cannot close a store that it has not received.
+  void close_store_on_stop() {
+    stop_timer_.start(kStopPollInterval, [this] {
+      if (!stop_source_.stop_requested()) return close_store_on_stop();
+      store_->close([this] { is_recovering_ = false; });
+    });
+  }
+
+  void poll_free_space() {
+    run_on_thread<absl::StatusOr<bool>>(
+        [this](const std::stop_token&) {
+          return is_file_growth_blocked(log_path_,
+                                        store::choose_segment_bytes(size_bytes_, options_));
+        },
+        [this](const absl::StatusOr<bool>& is_blocked) {
+          is_file_system_full_ = is_blocked.value_or(false);
+          space_timer_.start(kSpacePollInterval, [this] { poll_free_space(); });
+        });
   }
 
   Reactor& reactor_;
@@ -275,6 +313,12 @@ class FileDataDirectory final : public StoppableDataDirectory {
   std::unique_ptr<Disk> disk_;
   int log_descriptor_ = -1;  // Belongs to `disk_`.
   std::unique_ptr<Store> store_;
+  std::atomic<bool> is_recovering_ =
+      false;  // From open_files() until `store_` is returned or closed.
+  Timer stop_timer_{reactor_};
+  bool is_polling_space_ = false;
+  bool is_file_system_full_ = false;
+  Timer space_timer_{reactor_};
   Lifetime lifetime_;
   std::mutex mutex_;
   size_t pending_task_count_ = 0;

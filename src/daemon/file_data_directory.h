@@ -11,8 +11,9 @@ namespace remora {
 
 class StoppableDataDirectory : public DataDirectory {
  public:
-  // Interrupts the creation of a data file. Later calls never complete. Returns false while an
-  // earlier call still blocks, for which the destructor would wait. Thread-safe.
+  // Interrupts the creation of a data file, and closes a store that is still opening. Later calls
+  // never complete. Returns false while an earlier call still blocks, for which the destructor
+  // would wait. Thread-safe.
   virtual bool try_stop() = 0;
 };
 

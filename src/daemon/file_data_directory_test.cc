@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
+#include <fstream>
+
 #include "os/file_descriptor.h"
 #include "os/temporary_directory.h"
 #include "reactor/test_support.h"
@@ -67,6 +69,30 @@ TEST_F(FileDataDirectoryTest, InspectionFailsAtTheDescriptorLimit) {
   const absl::Status status = run_with_descriptor_limit(
       0, [](DataDirectory& directory, auto done) { directory.inspect(done); });
   EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+}
+
+// G12. The daemon serves its guests until try_stop() succeeds.
+TEST_F(FileDataDirectoryTest, StopWaitsForTheRequestsOfAnOpeningStore) {
+  const DeviceConfig device{parent.get_path("store"), 128 * kMiB, parent.get_path("fault")};
+  std::ofstream(device.fault_path) << "hung";
+  StoreOptions options;
+  options.host_name = "host0";
+  options.is_thin = true;
+  const auto directory = create_file_data_directory(*reactor, device, options);
+  directory->open_store(DataDirectory::OpenMode::kRecover, [](const auto&) {
+    ADD_FAILURE() << "open_store() completed after try_stop()";
+  });
+  ASSERT_TRUE(run_until(*reactor, [&] { return std::filesystem::exists(device.directory); }));
+  // The directory's thread runs this after it has opened the files.
+  bool is_inspected = false;
+  directory->inspect([&](const auto&) { is_inspected = true; });
+  ASSERT_TRUE(run_until(*reactor, [&] { return is_inspected; }));
+  for (int attempt_index = 0; attempt_index < 3; ++attempt_index) {
+    EXPECT_FALSE(directory->try_stop());
+    run_for(*reactor, 100ms);
+  }
+  std::filesystem::remove(device.fault_path);
+  EXPECT_TRUE(run_until(*reactor, [&] { return directory->try_stop(); }));
 }
 
 }  // namespace

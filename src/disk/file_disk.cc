@@ -148,6 +148,22 @@ bool are_timestamps_journaled(const FileDescriptor& file) {
   return true;
 }
 
+bool is_file_growth_blocked(const std::string& path, uint64_t growth_bytes) {
+  // ext4 counts up to this many blocks as free that not even root can allocate.
+  constexpr uint64_t kMetadataReserveBlocks = 4096;
+  struct stat attributes{};
+  struct statfs file_system{};
+  if (stat(path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode) ||
+      std::cmp_less(attributes.st_size - attributes.st_blocks * S_BLKSIZE, growth_bytes) ||
+      statfs(path.c_str(), &file_system) != 0 || file_system.f_blocks == 0) {
+    return false;
+  }
+  uint64_t free_blocks = file_system.f_bavail;
+  if (geteuid() == 0 && file_system.f_bfree > free_blocks + kMetadataReserveBlocks)
+    free_blocks = file_system.f_bfree - kMetadataReserveBlocks;
+  return free_blocks * file_system.f_frsize < growth_bytes;
+}
+
 absl::Status check_disk_size(const std::string& path, uint64_t size_bytes) {
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
   std::error_code error;

@@ -36,4 +36,8 @@ absl::Status check_disk_size(const std::string& path, uint64_t size_bytes);
 // or another format that libblkid knows. Blocks.
 absl::Status check_no_foreign_signature(const std::string& path);
 
+// True if the sparse file has `growth_bytes` of holes, but its file system has less free space.
+// False if that is unknown. May block.
+bool is_file_growth_blocked(const std::string& path, uint64_t growth_bytes);
+
 }  // namespace remora

@@ -48,6 +48,9 @@ class DataDirectory {
   virtual void write_label(DirectoryLabel label, StatusCallback done) = 0;
   // True if the data file of the open store has no name any more, so that its next sync fails.
   virtual bool is_log_deleted() const { return false; }
+  // True if a recent poll found no space for another segment of a thin store. The store itself
+  // learns that only from a failed allocation, which it never attempts while it is idle.
+  virtual bool is_file_system_full() const { return false; }
 };
 
 }  // namespace remora

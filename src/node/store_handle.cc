@@ -5,13 +5,17 @@
 namespace remora {
 namespace {
 
-StoreSummary summarize_store(Store& store) {
+StoreSummary summarize_store(Store& store, const DataDirectory& directory) {
   const std::vector<DeletedReplica> markers = store.get_deleted_replicas();
   StoreSummary summary{.watermark = store.get_watermark(),
                        .usage = store.get_usage(),
                        .health = store.get_health(),
                        .is_unresponsive = store.get_activity().is_unresponsive,
                        .deleted_count = markers.size()};
+  if (directory.is_file_system_full()) {
+    summary.usage.is_file_system_full = true;
+    summary.usage.available_bytes = 0;
+  }
   for (const Replica* replica : store.get_replicas()) {
     summary.replicas.push_back({replica->get_info(), replica->get_promised_epoch(),
                                 replica->get_commit_point(), replica->get_label()});
@@ -63,10 +67,10 @@ void StoreHandle::open_store(DataDirectory::OpenMode mode, StatusCallback done) 
         done(store.status());
       }));
   get_store_loop().post([&directory = directory_, mode, finish = std::move(finish)]() mutable {
-    directory.open_store(mode,
-                         [finish = std::move(finish)](const absl::StatusOr<Store*>& store) mutable {
-                           finish(store, store.ok() ? summarize_store(**store) : StoreSummary());
-                         });
+    directory.open_store(mode, [&directory, finish = std::move(finish)](
+                                   const absl::StatusOr<Store*>& store) mutable {
+      finish(store, store.ok() ? summarize_store(**store, directory) : StoreSummary());
+    });
   });
 }
 
@@ -78,12 +82,13 @@ void StoreHandle::run_task(Task task, StatusCallback done) {
         summary_ = std::move(summary);
         done(status);
       }));
-  get_store_loop().post(
-      [store = store_, task = std::move(task), finish = std::move(finish)]() mutable {
-        task(*store, [store, finish = std::move(finish)](const absl::Status& status) mutable {
-          finish(status, summarize_store(*store));
-        });
-      });
+  get_store_loop().post([&directory = directory_, store = store_, task = std::move(task),
+                         finish = std::move(finish)]() mutable {
+    task(*store,
+         [&directory, store, finish = std::move(finish)](const absl::Status& status) mutable {
+           finish(status, summarize_store(*store, directory));
+         });
+  });
 }
 
 void StoreHandle::refresh_summary(Callback<void()> done) {

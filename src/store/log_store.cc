@@ -20,6 +20,7 @@ class LogStore final : public Store {
         database_(std::move(database)) {
     loader_.emplace(loop, disk, *database_, options_, [this](absl::StatusOr<LoadedStore> store) {
       loader_.reset();
+      if (on_closed_) return release_memory();
       store.ok() ? start_recovery(*std::move(store)) : handle_recovery_failure(store.status());
     });
   }
@@ -63,7 +64,9 @@ class LogStore final : public Store {
 
   void close(Callback<void()> done) override {
     on_closed_ = std::move(done);
+    if (loader_ || recovery_) return;  // Their next completion calls release_memory().
     if (!parts_) return release_memory();
+    if (!is_opening_complete_) return parts_->device.close([this] { release_memory(); });
     parts_->device.set_writes_wait_for_space(false);
     parts_->attester.attest_now(
         [this](IoError) { parts_->device.close([this] { release_memory(); }); });
@@ -122,6 +125,7 @@ class LogStore final : public Store {
   }
 
   void continue_recovery() {
+    if (on_closed_) return release_memory();
     const absl::StatusOr<bool> is_done = recovery_->recover_slice();
     if (is_done.ok() && !*is_done)
       return recovery_timer_.start(Duration::zero(), [this] { continue_recovery(); });
@@ -211,6 +215,7 @@ class LogStore final : public Store {
   void write_first_checkpoint() {
     parts_->checkpointer.request_checkpoint(
         [this, done = std::move(on_open_)](absl::Status status) mutable {
+          is_opening_complete_ = true;
           parts_->device.set_writes_wait_for_space(true);
           // The caller needs the replicas of a corrupt store to decide whether to format it.
           done(absl::IsDataLoss(status) ? absl::OkStatus() : std::move(status));
@@ -220,6 +225,7 @@ class LogStore final : public Store {
   }
 
   void release_memory() {
+    recovery_.reset();
     replicas_.clear();
     Callback<void()> free_structures = [] {};
     if (parts_) free_structures = parts_->take_large_structures();
@@ -237,6 +243,7 @@ class LogStore final : public Store {
   StoreOptions options_;
   StatusCallback on_open_;
   Callback<void()> on_closed_;
+  bool is_opening_complete_ = false;
   std::optional<StoreLoader> loader_;
   std::unique_ptr<StoreComponents> parts_;
   std::unique_ptr<LoadedStore> loaded_;  // With the next two, only during recovery.

@@ -12,9 +12,9 @@
 namespace remora {
 
 // Recovers the store on `disk` and `database`, or formats them if neither holds one. The result may
-// be used once `done` has received OK, closed once `done` has run, and destroyed at any time
-// outside the completions of its replicas, which is equivalent to a crash. `loop` and `disk` must
-// outlive it.
+// be used once `done` has received OK, closed at any time, which may drop `done`, and destroyed at
+// any time outside the completions of its replicas, which is equivalent to a crash. `loop` and
+// `disk` must outlive it.
 //
 // Fails with kFailedPrecondition, and changes nothing, if the store belongs to another host, has
 // an unknown format version or is larger than `disk`. Fails with kDataLoss, and changes nothing,

@@ -37,9 +37,11 @@ bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
 
 bool accepts_writes(const VolumeLayout& layout, const MemberView& member) {
   if (!member.is_reachable) return false;
-  if (layout.get_record().has_attachment()) return member.is_accepting;
+  const StoreView& store = *member.host->find_store(*member.entry);
+  if (layout.get_record().has_attachment())
+    return member.is_accepting && !store.is_file_system_full;
   // A spare refuses writes from this level on, and a copy is within 1/32 of that.
-  return !member.host->find_store(*member.entry)->is_copy_blocked;
+  return !store.is_copy_blocked;
 }
 
 std::string describe_missing_source(Context context, const VolumeLayout& layout) {

@@ -15,6 +15,7 @@ const char* describe_outage(const VolumeLayout& layout, const MemberView& member
   if (accepts_writes(layout, member)) return nullptr;
   if (!member.is_reachable || !layout.get_record().has_attachment())
     return member.describe_outage();
+  if (member.host->find_store(*member.entry)->is_file_system_full) return "is full";
   return "is not known to accept the owner's writes";
 }
 

@@ -164,7 +164,8 @@ int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberVi
     has_maintenance |= member.host->maintenance != proto::MAINTENANCE_STATE_NONE;
     if (!member.is_reachable || member.host->has_grant()) continue;
     if (member.host->is_draining && !counts_draining) continue;
-    if (!member.is_accepting && member.host->find_store(*member.entry)->is_copy_blocked) continue;
+    const StoreView& store = *member.host->find_store(*member.entry);
+    if (store.is_file_system_full || (!member.is_accepting && store.is_copy_blocked)) continue;
     has_request |= member.host->maintenance == proto::MAINTENANCE_STATE_REQUESTED;
     ++online_count;
   }

@@ -108,6 +108,7 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
     store.is_absent =
         store.missing_since && is_overdue(*store.missing_since, time, replacement_delay);
     store.is_copy_blocked = reported.is_copy_blocked();
+    store.is_file_system_full = reported.is_file_system_full();
     store.is_nearly_full = is_store_nearly_full(reported);
     store.capacity_bytes = reported.capacity_bytes();
     store.live_bytes = reported.live_bytes();
@@ -122,7 +123,8 @@ std::vector<uint64_t> HostView::encode_planning_state() const {
                               is_draining, is_retiring, has_space()};
   for (const StoreView& store : stores) {
     state.insert(state.end(), {store.id.value(), store.is_failed, store.missing_since.has_value(),
-                               store.is_absent, store.is_copy_blocked, store.is_nearly_full});
+                               store.is_absent, store.is_copy_blocked, store.is_nearly_full,
+                               store.is_file_system_full});
   }
   return state;
 }

@@ -35,8 +35,9 @@ struct StoreView {
   uint64_t live_bytes = 0;
   // The live bytes at which copies are blocked. In a small store, that precedes the percentages.
   uint64_t copy_limit_bytes = UINT64_MAX;
-  bool is_nearly_full = false;   // See is_store_nearly_full().
-  bool is_unresponsive = false;  // Also counts as missing, because it may return intact.
+  bool is_nearly_full = false;       // See is_store_nearly_full().
+  bool is_file_system_full = false;  // An owner learns that only once it writes to the store.
+  bool is_unresponsive = false;      // Also counts as missing, because it may return intact.
 
   bool is_in_service() const { return !is_failed && !missing_since; }
   // True if it is above kAdmissionPercent even without `leaving_bytes`.
