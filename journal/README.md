@@ -128,9 +128,11 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [L44-unopened-store-is-unsurveyed](L44-unopened-store-is-unsurveyed.md), [L45-write-of-a-disconnected-client](L45-write-of-a-disconnected-client.md),
   [L46-removal-during-an-etcd-disk-stall](L46-removal-during-an-etcd-disk-stall.md), [L47-deleted-map](L47-deleted-map.md),
   [L48-outdated-tombstone](L48-outdated-tombstone.md), [L49-rolled-back-store-surveyed](L49-rolled-back-store-surveyed.md),
-  [L50-outdated-salvage](L50-outdated-salvage.md), [L52-import-signature-variants](L52-import-signature-variants.md),
-  [L53-fenced-source-takes-volume-back](L53-fenced-source-takes-volume-back.md),
+  [L50-outdated-salvage](L50-outdated-salvage.md), [L51-slow-hook](L51-slow-hook.md), [L52-import-signature-variants](L52-import-signature-variants.md),
+  [L53-fenced-source-takes-volume-back](L53-fenced-source-takes-volume-back.md), [L54-replacement-on-previous-version](L54-replacement-on-previous-version.md),
   [L55-nbd-write-repeated-over-a-zeroing](L55-nbd-write-repeated-over-a-zeroing.md),
+  [L56-absent-hosts-counted-as-removed](L56-absent-hosts-counted-as-removed.md),
+  [L57-replaced-store-counted-as-surveyed](L57-replaced-store-counted-as-surveyed.md),
   [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
@@ -155,16 +157,21 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W47-fence-after-a-placement-restart](W47-fence-after-a-placement-restart.md), [W48-drain-with-a-resumable-source](W48-drain-with-a-resumable-source.md),
   [W49-return-migration-detach](W49-return-migration-detach.md), [W50-restored-paused-domain](W50-restored-paused-domain.md),
   [W51-readmitted-member](W51-readmitted-member.md), [W52-fence-after-a-partial-recovery](W52-fence-after-a-partial-recovery.md),
-  [W53-pause-during-a-takeover](W53-pause-during-a-takeover.md), [W59-keeper-causes-a-refusal](W59-keeper-causes-a-refusal.md),
+  [W53-pause-during-a-takeover](W53-pause-during-a-takeover.md), [W54-unplugged-disk](W54-unplugged-disk.md),
+  [W55-abort-after-migration](W55-abort-after-migration.md), [W56-failed-start-cancels-release](W56-failed-start-cancels-release.md),
+  [W57-refused-migration-detaches](W57-refused-migration-detaches.md), [W58-storage-migration](W58-storage-migration.md),
+  [W59-keeper-causes-a-refusal](W59-keeper-causes-a-refusal.md), [W60-paused-domain-loses-source](W60-paused-domain-loses-source.md),
   [W61-grant-with-a-full-spare](W61-grant-with-a-full-spare.md), [W62-fstab-symbolic-link](W62-fstab-symbolic-link.md),
   [W63-mistyped-host-alias](W63-mistyped-host-alias.md), [W64-lost-block-called-catching-up](W64-lost-block-called-catching-up.md),
   [W65-only-device](W65-only-device.md), [W66-export-leaves-volume-attached](W66-export-leaves-volume-attached.md),
-  [W67-read-fails-before-repair](W67-read-fails-before-repair.md), [W70-enospc-after-disc](W70-enospc-after-disc.md).
+  [W67-read-fails-before-repair](W67-read-fails-before-repair.md), [W68-successive-migrations](W68-successive-migrations.md),
+  [W69-delayed-hook-request](W69-delayed-hook-request.md), [W70-enospc-after-disc](W70-enospc-after-disc.md),
+  [W71-repeated-recovery-fails-a-guest](W71-repeated-recovery-fails-a-guest.md), [W72-grant-before-failure-detection](W72-grant-before-failure-detection.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
   [A6-http-connections](A6-http-connections.md), [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md),
-  [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md).
+  [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md), [A10-early-preparation](A10-early-preparation.md).
 - **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md),
   [G3-saturated-network](G3-saturated-network.md), [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md),
   [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md), [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md),
@@ -192,7 +199,7 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G50-salvage-beside-the-owner](G50-salvage-beside-the-owner.md), [G51-patch-cycle-upgrades-leader](G51-patch-cycle-upgrades-leader.md),
   [G52-removed-hosts-in-a-backup](G52-removed-hosts-in-a-backup.md), [G53-drain-of-whole-domain](G53-drain-of-whole-domain.md),
   [G54-vm-exceeds-default-limit](G54-vm-exceeds-default-limit.md), [G55-late-release](G55-late-release.md),
-  [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md).
+  [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md), [G57-host-count-outlasts-removal](G57-host-count-outlasts-removal.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
