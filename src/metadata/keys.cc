@@ -33,6 +33,10 @@ std::string get_address_key(std::string_view host) {
   return fmt::format("{}{}/address", kOrderPrefix, host);
 }
 
+std::string get_replaced_store_key(std::string_view host) {
+  return fmt::format("{}{}/replaced-store", kOrderPrefix, host);
+}
+
 std::string get_omitted_volumes_key(std::string_view host) {
   return fmt::format("{}{}/omitted-volumes", kOrderPrefix, host);
 }

@@ -7,6 +7,7 @@
 //   orders/placement/events/TIME-ID      Event           placement, any host
 //   orders/HOST/address                  HostRecord      that host, while frozen
 //   orders/HOST/omitted-volumes          (empty)         a recovery
+//   orders/HOST/replaced-store           (empty)         a recovery
 //   orders/.generation                   Generation      placement, any host
 //   orders/.cluster-id                   ClusterIdentity  placement, any host
 //   orders/.raft-index                   (decimal)       placement, any host
@@ -65,6 +66,8 @@ std::string get_unsurveyed_store_key(StoreId store);
 std::string get_address_key(std::string_view host);
 // Exists if the last recovery may have omitted volumes that `host` serves.
 std::string get_omitted_volumes_key(std::string_view host);
+// Exists if the last recovery lacked hosts, and found that `host` may have lost a store.
+std::string get_replaced_store_key(std::string_view host);
 std::string get_tombstone_prefix(std::string_view host);
 std::string get_tombstone_key(std::string_view host, ReplicaId replica);
 std::string get_attachment_prefix(std::string_view host);

@@ -80,6 +80,7 @@ class Rebuild {
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
     result_.values.try_emplace(metadata::kLastDeletionKey);
     mark_hosts_of_omitted_volumes();
+    mark_hosts_with_replaced_stores();
     std::set<std::string> unsurveyed_hosts = scope_.get_unsurveyed_hosts();
     unsurveyed_hosts.merge(keep_markers_of_absent_hosts());
     result_.report.mutable_unsurveyed_hosts()->Add(unsurveyed_hosts.begin(),
@@ -119,6 +120,20 @@ class Rebuild {
       if (has_loss_ || etcd_.contains(key) || !etcd_.contains(metadata::get_host_key(host))) {
         result_.values.try_emplace(key);
       }
+    }
+  }
+
+  // A repetition would find their new stores in service. An unreadable store may still return.
+  void mark_hosts_with_replaced_stores() {
+    if (scope_.has_surveyed_all_hosts()) return;
+    for (const auto& [host, inventory] : inventories_) {
+      if (scope_.may_have_lost_store(host) && !scope_.get_unsurveyed_hosts().contains(host)) {
+        result_.values.try_emplace(metadata::get_replaced_store_key(host));
+      }
+    }
+    for (const std::string& host : scope_.get_unsurveyed_hosts()) {
+      const std::string key = metadata::get_replaced_store_key(host);
+      if (etcd_.contains(key)) result_.values.try_emplace(key);
     }
   }
 
@@ -202,6 +217,7 @@ class Rebuild {
     // It may lack a store that is newer than the backup, which the next boot would erase.
     result_.obsolete_keys.insert(metadata::get_watermark_key(host));
     scope_.add_inventory(host, inventory);
+    if (etcd_.contains(metadata::get_replaced_store_key(host))) scope_.add_earlier_store_loss(host);
     for (const proto::Inventory::Replica& replica : inventory.replicas()) {
       note_generation(metadata::get_generation(Epoch(replica.promised_epoch())));
       if (has_tombstone(host, replica.id())) continue;

@@ -423,9 +423,12 @@ TEST_F(PartialRebuildTest, HostWithAReplacedStoreProvesNothing) {
   add_host_to_backup(4, /*store_id=*/99);
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
-  open_generation();
-  rebuild();
-  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  backup.clear();
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    open_generation();
+    rebuild();
+    EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
+  }
 }
 
 // W22.

@@ -35,6 +35,7 @@ void SurveyScope::add_inventory(const std::string& host, const proto::Inventory&
   }
   // The host record has no store_ids after a start without a watermark.
   for (const proto::Inventory::Store& store : inventory.stores()) {
+    if (store.is_new()) hosts_with_missing_stores_.insert(host);
     if (store.is_rolled_back()) store_ids_.erase(store.id());
     if (!store_ids_.contains(store.id())) unsurveyed_hosts_.insert(host);
   }
@@ -118,6 +119,9 @@ std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
   // An unsurveyed host may have the last copy of a record whose other stores were replaced.
   if (!candidates.empty()) {
     candidates.insert(hosts_with_missing_stores_.begin(), hosts_with_missing_stores_.end());
+    if (!was_proven) {
+      candidates.insert(hosts_with_earlier_losses_.begin(), hosts_with_earlier_losses_.end());
+    }
   }
   std::set<std::string> awaited_hosts;
   for (const proto::VolumeRecord* record : {&newest.record(), &newest.claim()}) {

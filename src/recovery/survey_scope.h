@@ -19,6 +19,8 @@ class SurveyScope {
   void add_registered_host(const std::string& host);
   // `host` is from etcd or a backup, so it may list stores that were replaced since.
   void add_host_record(const proto::HostRecord& host);
+  // An earlier recovery has found that `host` may have lost a store.
+  void add_earlier_store_loss(const std::string& host) { hosts_with_earlier_losses_.insert(host); }
   void add_lost_host(const std::string& host) { unsurveyed_hosts_.insert(host); }
   // The cluster has had `count` hosts, whose names may be unknown.
   void raise_min_host_count(size_t count) { min_host_count_ = std::max(min_host_count_, count); }
@@ -33,6 +35,9 @@ class SurveyScope {
   bool has_surveyed_all_hosts() const;
   // Those that are absent, or that could not read a store.
   const std::set<std::string>& get_unsurveyed_hosts() const { return unsurveyed_hosts_; }
+  bool may_have_lost_store(const std::string& host) const {
+    return hosts_with_missing_stores_.contains(host) || hosts_with_earlier_losses_.contains(host);
+  }
   bool has_store(const proto::Member& member) const {
     return store_ids_.contains(member.store_id());
   }
@@ -72,6 +77,7 @@ class SurveyScope {
   std::set<std::string> registered_hosts_;  // Includes those with an inventory.
   std::set<std::string> unsurveyed_hosts_;
   std::set<std::string> hosts_with_missing_stores_;
+  std::set<std::string> hosts_with_earlier_losses_;
   std::set<uint64_t> store_ids_;
   std::set<uint64_t> deleted_replica_ids_;
 };

@@ -289,6 +289,28 @@ def test_host_list_of_an_empty_etcd_shows_no_removal(cluster, tmp_path):
     assert report["unsurveyed_hosts"] == ["host0", "host1"]
 
 
+def stop_two_members_and_wipe_another_host(cluster):
+    """Returns the two hosts and the wiped one, which together may have stored a newer record."""
+    volume = create_filled_guest(cluster, MIB).volume
+    volume.wait_until_converged()
+    volume.run("detach")
+    lost_hosts = list_member_hosts(volume, "full")[:2]
+    wiped_host = max(set(cluster.get_host_names()) - set(list_member_hosts(volume)))
+    cluster.kill(wiped_host, *lost_hosts)
+    cluster.run(f"dev wipe {wiped_host}")
+    return lost_hosts, wiped_host
+
+
+def test_replaced_store_proves_nothing_without_a_backup(cluster):
+    """L57."""
+    lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
+    replace_etcd(cluster)
+    wait_until_frozen(cluster, min(set(cluster.get_host_names()) - {wiped_host, *lost_hosts}))
+    for started_hosts in ([wiped_host], []):
+        report = recover_metadata(cluster, lost_hosts, started_hosts)
+        assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
+
+
 @pytest.mark.cluster(nodes=3)
 def test_recovery_outlasts_its_terminal(cluster):
     """N7."""

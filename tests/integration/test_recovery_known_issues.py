@@ -3,11 +3,12 @@
 import pytest
 
 from tests.integration.test_partial_recovery import (list_member_hosts, recover_metadata,
-                                                     replace_etcd, roll_back_store)
-from tests.integration.test_recovery import wait_until_frozen
+                                                     replace_etcd, roll_back_store,
+                                                     stop_two_members_and_wipe_another_host)
 from tests.support.cluster import MIB
 from tests.support.guest import create_filled_guest
 from tests.support.known_bugs import expect_bug
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster(nodes=3)
 
@@ -55,18 +56,13 @@ def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path):
 
 
 @pytest.mark.cluster(nodes=5)
-def test_replaced_store_proves_nothing_without_a_backup(cluster):
-    volume = create_filled_guest(cluster, MIB).volume
-    volume.wait_until_converged()
-    volume.run("detach")
-    lost_hosts = list_member_hosts(volume, "full")[:2]
-    (wiped_host,) = set(cluster.get_host_names()) - set(list_member_hosts(volume))
-    running_host = list_member_hosts(volume, "full")[2]
+def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(cluster):
+    lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
+    cluster.restart(wiped_host)
+    wait_until((cluster.get_data_directory(wiped_host) / "watermark-revision").exists,
+               description="the label of the new store")
     replace_etcd(cluster)
-    wait_until_frozen(cluster, running_host)
-    cluster.kill(wiped_host, *lost_hosts)
-    cluster.run(f"dev wipe {wiped_host}")
-    report = recover_metadata(cluster, lost_hosts, started_hosts=[wiped_host])
+    report = recover_metadata(cluster, lost_hosts)
     with expect_bug("L57"):
         assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
 
