@@ -5,4 +5,5 @@
 - **Cause:** the inventory listed that store like any other, although it may have lost newer records.
 - **Fix:** the inventory marks it. Its records are still used, but its host is unsurveyed and its members prove nothing.
 - **Cost:** none. A rollback that the host has not detected still counts as one of the two tolerated losses.
-- **Test:** `test_rolled_back_store_is_unsurveyed`.
+- **First version:** a tester of the fixes found that a restart after the loss of etcd forgot the detection. The label now records it.
+- **Tests:** `test_rolled_back_store_is_unsurveyed`, `test_detected_rollback_outlasts_a_restart_without_etcd`.

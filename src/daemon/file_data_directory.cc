@@ -56,16 +56,19 @@ absl::StatusOr<std::optional<proto::Superblock>> read_superblock(
 }
 
 std::string encode_label(const DirectoryLabel& label) {
-  return fmt::format("{} {:016x} {:016x} {:016x} {:x}\n", label.watermark_revision,
-                     label.generation_id, label.cluster_id, label.store_id, label.host_count);
+  return fmt::format("{} {:016x} {:016x} {:016x} {:x} {:x}\n", label.watermark_revision,
+                     label.generation_id, label.cluster_id, label.store_id, label.host_count,
+                     label.rolled_back_store_id);
 }
 
 // The fields from the first absent or malformed one on are unknown.
 DirectoryLabel parse_label(const std::string& text) {
   DirectoryLabel label;
   uint64_t store_id = 0;
+  uint64_t rolled_back_store_id = 0;
   std::istringstream(text) >> label.watermark_revision >> std::hex >> label.generation_id >>
-      label.cluster_id >> store_id >> label.host_count;
+      label.cluster_id >> store_id >> label.host_count >> rolled_back_store_id;
+  label.rolled_back_store_id = StoreId(rolled_back_store_id);
   label.store_id = StoreId(store_id);
   return label;
 }

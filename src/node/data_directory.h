@@ -16,6 +16,7 @@ struct DirectoryLabel {
   uint64_t cluster_id = 0;
   StoreId store_id;         // Of the store that last served from the directory.
   uint32_t host_count = 0;  // Of the cluster, so that a recovery notices hosts that nothing names.
+  StoreId rolled_back_store_id;  // Was behind its watermark, and has not served since.
 
   bool operator==(const DirectoryLabel&) const = default;
 };

@@ -34,7 +34,8 @@ void add_identity(const StoreHandle& handle, bool is_rolled_back, proto::Invento
   store.set_id(handle.get_summary().watermark.store_id.value());
   store.set_cluster_id(handle.get_label().cluster_id);
   store.set_path(handle.get_path());
-  store.set_is_rolled_back(is_rolled_back);
+  store.set_is_rolled_back(is_rolled_back ||
+                           handle.get_label().rolled_back_store_id == StoreId(store.id()));
   store.set_is_new(handle.get_label().watermark_revision == 0 &&
                    handle.get_summary().replicas.empty());
   for (const auto& replica : handle.get_summary().replicas) {

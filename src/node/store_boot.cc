@@ -97,6 +97,7 @@ void StoreBoot::renew_label(Revision watermark_revision, uint64_t cluster_id, St
   saved_inputs_ = get_label_inputs(cluster_id);
   DirectoryLabel label = get_label();
   label.store_id = store_->get_summary().watermark.store_id;
+  label.rolled_back_store_id = StoreId();
   if (label.cluster_id == 0) label.cluster_id = cluster_id;
   if (context_.host_count != 0) label.host_count = context_.host_count;
   needs_another_save_ = has_missed_recovery();
@@ -397,6 +398,12 @@ void StoreBoot::check_watermark() {
       "position {})",
       directory_.get_path(), stored.store_id, stored.boot_count, stored.log_position,
       recorded->boot_count(), recorded->log_position());
+  // A loss of etcd would erase the only other evidence.
+  DirectoryLabel label = get_label();
+  label.rolled_back_store_id = stored.store_id;
+  directory_.write_label(label, [](const absl::Status& status) {
+    if (!status.ok()) spdlog::warn("cannot record the rollback: {}", std::string(status.message()));
+  });
   report_outdated_store(Outdated::kRolledBack);
 }
 
@@ -404,6 +411,10 @@ void StoreBoot::check_watermark() {
 void StoreBoot::check_unlisted_store() {
   const StoreWatermark stored = opened_watermark_;
   const proto::HostWatermark& previous = context_.previous.record;
+  if (get_label().rolled_back_store_id == stored.store_id) {
+    if (absl::Status status = check_mount_point(); !status.ok()) return fail_boot(status);
+    return report_outdated_store(Outdated::kRolledBack);
+  }
   if (!was_frozen_ && stored.boot_count <= previous.boot_count() &&
       metadata::find_store(previous, stored.store_id.value()) == nullptr) {
     if (absl::Status status = check_mount_point(); !status.ok()) return fail_boot(status);

@@ -260,6 +260,23 @@ def test_rolled_back_store_is_unsurveyed(cluster):
     assert report["unproven_volumes"][0]["may_lack_later_writes"]
 
 
+@pytest.mark.cluster(nodes=3)
+def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
+    """L49."""
+    roll_back_store(cluster)
+    wait_until(lambda: read_label(cluster.get_data_directory("host1"))[5:6] != ["0"],
+               description="the rollback in the label")
+    cluster.kill("host1")
+    replace_etcd(cluster)
+    with ThreadPoolExecutor() as executor:
+        restart = executor.submit(cluster.restart, "host1")
+        wait_until_frozen(cluster, "host1")
+        for _ in range(2):
+            report = cluster.run("metadata recover --lost host0,host2")
+            restart.result()
+            assert report["unsurveyed_hosts"] == ["host0", "host1", "host2"]
+
+
 @pytest.mark.cluster(nodes=6)
 def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated_guest):
     """W52."""

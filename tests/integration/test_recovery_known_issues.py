@@ -3,7 +3,7 @@
 import pytest
 
 from tests.integration.test_partial_recovery import (list_member_hosts, recover_metadata,
-                                                     replace_etcd, roll_back_store,
+                                                     replace_etcd,
                                                      stop_two_members_and_wipe_another_host)
 from tests.support.cluster import MIB
 from tests.support.guest import create_filled_guest
@@ -65,12 +65,3 @@ def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(
     report = recover_metadata(cluster, lost_hosts)
     with expect_bug("L57"):
         assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
-
-
-def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
-    roll_back_store(cluster)
-    cluster.kill("host1")
-    replace_etcd(cluster)
-    report = recover_metadata(cluster, ["host0", "host2"], started_hosts=["host1"])
-    with expect_bug("L49"):
-        assert "host1" in report["unsurveyed_hosts"]
