@@ -24,3 +24,7 @@ two instances. That is a state that 0.4.0 saved, a domain that 0.4.0 started unt
 saved before its background process has finished.
 
 **Tests.** Those marked L37 in `tests/qemu/test_libvirt_instances.py`, `record_changes_test.cc` and `libvirt_xml_test.cc`.
+
+**Corrections**, found by an independent model tester of the fix. A recovery raises the epoch of a detached volume, which
+counted as a running takeover, so no saved domain could be restored. A fence counted as the last writer, so a current
+state was refused; the record now keeps the displaced attachment. A host of 0.4.0 records no writer, which stays open.

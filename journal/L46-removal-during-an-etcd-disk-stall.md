@@ -12,6 +12,7 @@ does. Until then it keeps the replica, and a salvage reads it. It is no member, 
 **Cost.** One etcd read and one probe of each member for a removal. A drain waits for that. A store without room for a
 second copy still deletes at once, because the replica would block the repair that it waits for. The first version took the
 replica's own size for that copy's, and an independent model tester of the fix blocked a repair by growing the volume.
+The second counted written chunks, which deleted sparse replicas. Members now report their live bytes.
 
 **Rejected.** etcd has no condition on time, and a second swap for the tombstone can be as late as the first. Listing the
 member again races with its deletion, and a listed member with a deletion marker means that etcd has lost data.

@@ -13,3 +13,7 @@ if the XML names attachments, as that of a running instance does.
 after a failed migration take a running domain's volume, as in W12.
 
 **Tests.** Those marked L51 in `tests/qemu/test_libvirt_incoming.py`.
+
+**Correction**, found by an independent model tester of the fix. A definition from `virsh dumpxml` has the metadata too, so
+an old mark made its start a migration, as in W12. The `migrate` hook now puts an id into the mark and the XML, and only a
+match lifts the expiry. Test: `test_old_mark_does_not_apply_to_a_definition_with_metadata`.

@@ -166,7 +166,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W65-only-device](W65-only-device.md), [W66-export-leaves-volume-attached](W66-export-leaves-volume-attached.md),
   [W67-read-fails-before-repair](W67-read-fails-before-repair.md), [W68-successive-migrations](W68-successive-migrations.md),
   [W69-delayed-hook-request](W69-delayed-hook-request.md), [W70-enospc-after-disc](W70-enospc-after-disc.md),
-  [W71-repeated-recovery-fails-a-guest](W71-repeated-recovery-fails-a-guest.md), [W72-grant-before-failure-detection](W72-grant-before-failure-detection.md).
+  [W71-repeated-recovery-fails-a-guest](W71-repeated-recovery-fails-a-guest.md), [W72-grant-before-failure-detection](W72-grant-before-failure-detection.md),
+  [W73-source-of-the-previous-release](W73-source-of-the-previous-release.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),

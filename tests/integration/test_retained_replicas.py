@@ -87,6 +87,21 @@ def test_retained_replica_yields_its_space_to_the_repair(cluster):
     guest.volume.wait_until_converged(excluded_host=lost_host)
 
 
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_sparse_replica_is_retained_while_another_member_is_down(cluster):
+    guest = Guest(Volume(cluster, "db", 256 * MIB))
+    for offset in range(0, 256 * MIB, 4 * MIB):
+        guest.write(offset)
+    guest.volume.wait_until_converged()
+    returning_host, lost_host = guest.volume.get_remote_hosts()
+    cluster.kill(returning_host)
+    guest.volume.wait_until_converged(excluded_host=returning_host)
+    cluster.kill("placement", lost_host)
+    cluster.restart(returning_host)
+    time.sleep(3 * REPORT_VALIDITY_S)  # Covers two checks of the replica.
+    assert "deleting replica" not in cluster.read_log(returning_host)
+
+
 def list_hosts_with_lost_writes(cluster):
     return [condition["host"] for condition in cluster.run("status")["conditions"]
             if condition["code"] == "writes_lost"]

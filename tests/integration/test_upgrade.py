@@ -10,8 +10,10 @@ from pathlib import Path
 import pytest
 
 from bench.commands import Guest, run_interactive_loads
+from tests.integration.test_libvirt_hook import Domain
 from tests.integration.test_patch_cycles import MIGRATE_SCRIPT, run_cycle
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
+from tests.support.deployment import create_deployment, start_cluster
 from tests.support.guest import create_filled_guest
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -160,3 +162,21 @@ def test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader(cluster, 
     host = cluster.get_host("host0")
     assert (host["maintenance"], host["is_draining"]) == (None, False)
     assert (volume.get_status()["owner"] == "host0") == (option == "")
+
+
+@pytest.mark.skipif(not COMPATIBLE_PROGRAM, reason="the `upgrade` stage builds the release")
+def test_domain_from_the_previous_release_starts_again():
+    """W73"""
+    with create_deployment() as deployment:
+        start_cluster(deployment)
+        deployment.kill("host0")
+        deployment.start("host0", [COMPATIBLE_PROGRAM, "node", "--config",
+                                   deployment.get_machine("host0").directory / "node.toml"])
+        deployment.wait_until_up("host0")
+        volume = Volume(deployment.administrator, "data", MIB)
+        source = Domain(deployment, "host0", ["data"]).start()
+        domain = Domain(deployment, "host1", ["data"]).receive_migration()
+        source.stop()
+        domain.stop()
+        assert volume.get_status()["owner"] is None
+        domain.start().write_all()

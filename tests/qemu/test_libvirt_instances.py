@@ -9,6 +9,7 @@ from tests.qemu import test_libvirt
 from tests.qemu.disks import read_block, write_block
 from tests.qemu.libvirt import DOMAIN_NAME, run_libvirt_host
 from tests.qemu.test_libvirt import LIVE_OPTIONS
+from tests.qemu.test_libvirt_incoming import install_earlier_hook
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
 from tests.support.waiting import wait_until
@@ -40,6 +41,28 @@ def test_start_after_an_offline_migration_is_refused_before_qemu_runs(site):
     site.source.migrate_to(site.destination, "--offline", "--persistent")
     with pytest.raises(CommandError, match="(?s)prepare begin.*attached to host host0"):
         site.destination.run_domain_command("start")
+
+
+def test_old_mark_does_not_apply_to_a_definition_with_metadata(site):
+    """W12, L51"""
+    site.source.migrate_to(site.destination, "--offline", "--persistent")
+    xml_path = site.deployment.directory / "running.xml"
+    xml_path.write_text(site.source.run_domain_command("dumpxml", "--migratable"))
+    site.destination.run_virsh("define", str(xml_path))
+    install_earlier_hook(site.destination, "prepare",
+                         "touch -d '-2 min' /etc/libvirt/qemu/*.xml; "
+                         "touch -d '-1 min' /run/remora-libvirt/.incoming-*")
+    with pytest.raises(CommandError, match="(?s)prepare begin.*attached to host host0"):
+        site.destination.run_domain_command("start")
+
+
+def test_saved_domain_is_restored_after_a_metadata_recovery(site):
+    """L37"""
+    site.source.run_domain_command("managedsave")
+    site.deployment.get_machine("placement0").run("metadata recover")
+    site.deployment.administrator.wait_for_leader()
+    site.source.run_domain_command("start")
+    assert site.get_hosts() == {("host0", None)}
 
 
 def test_volumes_follow_a_running_destination_without_the_release_of_the_source(site):

@@ -55,8 +55,7 @@ bool has_current_incoming_mark(const LibvirtDomain& domain, const LibvirtLinks& 
       fs::last_write_time(fs::path(kDefinitionDirectory) / (domain.name + ".xml"), ignored);
   const auto mark_time = links.get_incoming_mark_time();
   if (!mark_time || *mark_time < definition_time) return false;
-  // The hook writes attachment ids only to the XML of a running instance.
-  return !domain.attachment_ids.empty() ||
+  return (!domain.migration_id.empty() && domain.migration_id == links.get_migration_id()) ||
          fs::file_time_type::clock::now() - *mark_time < kIncomingMarkLifetime;
 }
 

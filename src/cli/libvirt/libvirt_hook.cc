@@ -319,7 +319,8 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
   // The new instance may be saved or migrated before its background process has set the metadata.
   if (arguments.operation == "restore") return remove_metadata(xml);
   if (arguments.operation != "migrate") return "";
-  return replace_attachment_ids(xml, read_sender_attachment_ids(cluster_directory, domain));
+  return replace_attachment_ids(xml, read_sender_attachment_ids(cluster_directory, domain),
+                                links.get_migration_id());
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kClaimFileName = "domain";
 constexpr const char* kSourceFileName = "source";
+constexpr const char* kNoSourceMark = "no source";
 
 // QEMU's user must be able to follow the links. The daemon checks who connects.
 void create_searchable_directory(const fs::path& path) {
@@ -143,7 +144,15 @@ fs::path LibvirtLinks::get_release_path(const std::string& volume) const {
 absl::Status LibvirtLinks::mark_incoming(IncomingMark mark) const {
   create_searchable_directory(directory_);
   remove_incoming_mark();
-  return create_file(get_mark_path(), mark == IncomingMark::kWithSource ? "" : "no source");
+  return create_file(
+      get_mark_path(),
+      mark == IncomingMark::kWithSource
+          ? std::to_string(std::chrono::system_clock::now().time_since_epoch().count())
+          : kNoSourceMark);
+}
+
+std::string LibvirtLinks::get_migration_id() const {
+  return read_file(get_mark_path()).value_or("");
 }
 
 std::optional<fs::file_time_type> LibvirtLinks::get_incoming_mark_time() const {
@@ -152,7 +161,7 @@ std::optional<fs::file_time_type> LibvirtLinks::get_incoming_mark_time() const {
 }
 
 LibvirtLinks::IncomingMark LibvirtLinks::remove_incoming_mark() const {
-  const bool has_source = read_file(get_mark_path()).value_or("").empty();
+  const bool has_source = get_migration_id() != kNoSourceMark;
   if (!fs::remove(get_mark_path())) return IncomingMark::kAbsent;
   return has_source ? IncomingMark::kWithSource : IncomingMark::kWithoutSource;
 }

@@ -63,6 +63,8 @@ class LibvirtLinks {
   enum class IncomingMark : uint8_t { kAbsent, kWithSource, kWithoutSource };
   absl::Status mark_incoming(IncomingMark mark) const;
   std::optional<std::filesystem::file_time_type> get_incoming_mark_time() const;
+  // Differs for each mark with a source.
+  std::string get_migration_id() const;
   IncomingMark remove_incoming_mark() const;
 
  private:

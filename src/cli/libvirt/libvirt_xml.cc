@@ -90,6 +90,7 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
   for (const pugi::xpath_node& entry : document.select_nodes(make_metadata_query("/*").c_str())) {
     const std::string volume = entry.node().attribute("volume").value();
     domain.attachment_ids[volume] = entry.node().attribute("id").as_ullong();
+    domain.migration_id = entry.node().attribute("migration_id").value();
     if (const pugi::xml_attribute writer_id = entry.node().attribute("previous_writer_id"))
       domain.previous_writer_ids[volume] = writer_id.as_ullong();
   }
@@ -116,9 +117,12 @@ std::string remove_previous_writer_ids(const std::string& xml) {
   return remove_nodes(xml, make_metadata_query("/*/@previous_writer_id"));
 }
 
-std::string replace_attachment_ids(const std::string& xml, const AttachmentIds& ids) {
+std::string replace_attachment_ids(const std::string& xml, const AttachmentIds& ids,
+                                   const std::string& migration_id) {
   const std::string filtered_xml = remove_previous_writer_ids(xml);
   const auto replace_id = [&](const pugi::xpath_node& entry) {
+    entry.node().remove_attribute("migration_id");
+    entry.node().append_attribute("migration_id").set_value(migration_id.c_str());
     if (const auto id = ids.find(entry.node().attribute("volume").value()); id != ids.end())
       entry.node().attribute("id").set_value(fmt::format("{:#x}", id->second).c_str());
   };

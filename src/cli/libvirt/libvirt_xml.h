@@ -27,6 +27,7 @@ struct LibvirtDomain {
   AttachmentIds attachment_ids;  // From the metadata, which may be absent.
   // Also from the metadata: each volume's last writer when that attachment became its owner.
   AttachmentIds previous_writer_ids;
+  std::string migration_id;  // From the `migrate` hook that last changed the metadata.
 };
 
 bool is_uuid(const std::string& text);
@@ -42,6 +43,7 @@ std::string format_metadata(const AttachmentIds& attachment_ids,
 std::string remove_metadata(const std::string& xml);
 std::string remove_previous_writer_ids(const std::string& xml);
 // Also removes every previous writer id. A volume that is not in `ids` keeps its attachment id.
-std::string replace_attachment_ids(const std::string& xml, const AttachmentIds& ids);
+std::string replace_attachment_ids(const std::string& xml, const AttachmentIds& ids,
+                                   const std::string& migration_id);
 
 }  // namespace remora::cli

@@ -21,7 +21,8 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
                           ResultCallback<proto::VolumeAttachments> done) {
   const auto result = std::make_shared<proto::VolumeAttachments>();
   result->set_last_writer_id(record.last_writer_id());
-  result->set_has_running_takeover(record.opened_epoch() < record.epoch());
+  result->set_has_running_takeover(record.has_attachment() &&
+                                   record.opened_epoch() < record.epoch());
   result->set_is_never_attached(record.epoch() == 0 && !record.has_missing_proof());
   if (!has_guest(record)) return done(*result);
   std::vector<Query> queries{{&record.attachment(), result->mutable_owner()}};
@@ -35,7 +36,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   for (const Query& query : std::vector(queries)) {
     queries.push_back({query.attachment, query.entry, /*is_about_domain=*/true});
   }
-  const auto send_query = [context, &record](const Query& query, const auto& finish) {
+  const auto send_query = [context, &record, result](const Query& query, const auto& finish) {
     const std::string& host = query.attachment->host();
     query.entry->set_host(host);
     query.entry->set_attachment_id(query.attachment->id());
@@ -45,11 +46,15 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
     request.set_volume_id(record.id());
     request.set_attachment_id(query.attachment->id());
     if (query.is_about_domain) {
-      return context.monitor.call_host(host, rpc::kInspectDomain, request, kCountTimeout,
-                                       [entry = query.entry, finish](const auto& response) {
-                                         if (response.ok()) *entry->mutable_domain() = *response;
-                                         finish();
-                                       });
+      return context.monitor.call_host(
+          host, rpc::kInspectDomain, request, kCountTimeout,
+          [entry = query.entry, result, finish](const auto& response) {
+            if (response.ok()) *entry->mutable_domain() = *response;
+            // For a source of 0.4.0, the connection count decides, as in that release.
+            if (absl::IsUnimplemented(response.status()) && entry == &result->source())
+              entry->mutable_domain();
+            finish();
+          });
     }
     context.monitor.call_host(host, rpc::kCountConnections, request, kCountTimeout,
                               [entry = query.entry, finish](const auto& response) {

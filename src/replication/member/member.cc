@@ -258,6 +258,7 @@ void Member::handle_inspect(rpc::Responder responder) {
   *report.mutable_damaged_chunks() = encode_intervals(get_chunks(replica_.get_damaged_blocks()));
   response.set_data_chunks(replica_.get_data_chunks().encode());
   response.set_has_live_owner(context_.host.loop.get_time() < last_heartbeat_time_ + kOwnerSilence);
+  response.set_live_bytes(replica_.estimate_live_bytes());
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
   *response.mutable_store_load() = describe_store_load(context_);

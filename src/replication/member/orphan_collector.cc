@@ -124,19 +124,15 @@ void OrphanCollector::handle_record(Candidate& candidate,
       volume->record.opened_epoch() < stored.record().opened_epoch()) {
     return;
   }
-  collect_proofs(
-      id, volume->record, volume->revision, kCopyCount,
-      [this, id, through = candidate.required_sequence,
-       chunk_count = get_chunk_count(volume->record.size_bytes())](const auto& response) {
-        if (!response.ok() || response->is_deleted() || !candidates_.contains(id)) return false;
-        if (const auto chunks = ChunkBitmap::decode(response->data_chunks(), chunk_count);
-            chunks.ok()) {
-          uint64_t& member_bytes = candidates_.at(id).member_bytes;
-          member_bytes = std::max(member_bytes, chunks->get_count() * kChunkBytes);
-        }
-        const auto report = ReplicaReport::decode(response->report());
-        return report.ok() && report->get_complete_through() >= through;
-      });
+  collect_proofs(id, volume->record, volume->revision, kCopyCount,
+                 [this, id, through = candidate.required_sequence](const auto& response) {
+                   if (!response.ok() || response->is_deleted() || !candidates_.contains(id))
+                     return false;
+                   uint64_t& member_bytes = candidates_.at(id).member_bytes;
+                   member_bytes = std::max(member_bytes, response->live_bytes());
+                   const auto report = ReplicaReport::decode(response->report());
+                   return report.ok() && report->get_complete_through() >= through;
+                 });
 }
 
 void OrphanCollector::collect_proofs(ReplicaId id, const proto::VolumeRecord& record,

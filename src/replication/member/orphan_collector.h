@@ -44,7 +44,7 @@ class OrphanCollector {
     Sequence required_sequence;  // Three other hosts must be complete through it.
     int unrecorded_count = 0;    // Of the checks that found no record of the volume.
     bool has_lost_writes = false;
-    uint64_t member_bytes = 0;  // An upper bound of the largest member that has answered.
+    uint64_t member_bytes = 0;  // Of the largest member that has answered.
     Revision tombstone_revision = 0;
     Instant report_time = Instant::max();  // An ordinary removal has finished by then.
     StatusCallback on_deletion = [](const absl::Status&) {};

@@ -55,6 +55,7 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
           fmt::format("volume {} is attached to host {}; use --force to fence that host",
                       record.name(), record.attachment().host()));
     } else {
+      if (!record.is_forced()) record.set_displaced_attachment_id(record.attachment().id());
       // Survives a restart of the claimant, so that its next takeover also ignores any release.
       record.set_is_forced(true);
     }
@@ -69,16 +70,17 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
 }
 
 // Call it before close_epoch(). `last_write` is the last sequence that is not a release.
-void record_last_writer(proto::VolumeRecord& record, const proto::Attachment& writer,
-                        Sequence last_write) {
-  if (last_write > Sequence(record.last_end())) record.set_last_writer_id(writer.id());
+void record_last_writer(proto::VolumeRecord& record, uint64_t writer_id, Sequence last_write) {
+  if (last_write > Sequence(record.last_end())) record.set_last_writer_id(writer_id);
 }
 
 // A claim replaces the record's attachment, so the source is known only from the successor.
-const proto::Attachment& get_takeover_writer(const proto::VolumeRecord& record,
-                                             bool is_after_release) {
-  if (record.is_forced() || !record.has_successor()) return record.attachment();
-  return is_after_release ? record.successor().attachment() : record.successor().source();
+uint64_t get_takeover_writer(const proto::VolumeRecord& record, bool is_after_release) {
+  const proto::Successor& successor = record.successor();
+  if (record.has_successor())
+    return (is_after_release ? successor.attachment() : successor.source()).id();
+  const bool is_displaced = record.is_forced() && record.displaced_attachment_id() != 0;
+  return is_displaced ? record.displaced_attachment_id() : record.attachment().id();
 }
 
 void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {
@@ -157,6 +159,7 @@ void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& r
   }
   record.clear_successor();
   record.set_is_forced(false);
+  record.clear_displaced_attachment_id();
 }
 
 absl::Status record_preparation(proto::VolumeRecord& record, proto::Successor successor,
@@ -188,7 +191,7 @@ bool lacks_successor(const proto::VolumeRecord& record, const proto::Successor& 
 }
 
 void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {
-  record_last_writer(record, record.attachment(), release_sequence - 1);
+  record_last_writer(record, record.attachment().id(), release_sequence - 1);
   close_epoch(record, record.epoch(), release_sequence);
   record.set_epoch(record.successor().reserved_epoch());
   record.set_opened_epoch(record.epoch());
@@ -197,7 +200,7 @@ void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {
 }
 
 void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool needs_repair) {
-  record_last_writer(record, record.attachment(), release_sequence - 1);
+  record_last_writer(record, record.attachment().id(), release_sequence - 1);
   close_epoch(record, record.epoch(), release_sequence);
   clear_attachment(record, needs_repair);
   record.clear_successor();

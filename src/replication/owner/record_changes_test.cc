@@ -72,7 +72,9 @@ TEST_F(RecordChangesTest, TakeoverRecordsTheLastWriter) {
   EXPECT_EQ(get_writer_id(2, ClaimKind::kRecovery, Sequence(8), {}), 1);
   EXPECT_EQ(get_writer_id(2, ClaimKind::kRecovery, release.sequence, release), 1);
   EXPECT_EQ(get_writer_id(1, ClaimKind::kRecovery, release.sequence + 1, release), 2);
-  EXPECT_EQ(get_writer_id(3, ClaimKind::kForcedAttach, Sequence(8), {}), 3);
+  EXPECT_EQ(get_writer_id(3, ClaimKind::kForcedAttach, Sequence(8), {}), 1);
+  record.clear_successor();
+  EXPECT_EQ(get_writer_id(3, ClaimKind::kForcedAttach, Sequence(8), {}), 1);
   record.set_last_end(8);
   EXPECT_EQ(get_writer_id(3, ClaimKind::kForcedAttach, release.sequence, release), 0);
 }
