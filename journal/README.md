@@ -200,7 +200,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G50-salvage-beside-the-owner](G50-salvage-beside-the-owner.md), [G51-patch-cycle-upgrades-leader](G51-patch-cycle-upgrades-leader.md),
   [G52-removed-hosts-in-a-backup](G52-removed-hosts-in-a-backup.md), [G53-drain-of-whole-domain](G53-drain-of-whole-domain.md),
   [G54-vm-exceeds-default-limit](G54-vm-exceeds-default-limit.md), [G55-late-release](G55-late-release.md),
-  [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md), [G57-host-count-outlasts-removal](G57-host-count-outlasts-removal.md).
+  [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md), [G57-host-count-outlasts-removal](G57-host-count-outlasts-removal.md),
+  [G58-size-before-the-members](G58-size-before-the-members.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

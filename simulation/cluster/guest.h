@@ -36,6 +36,8 @@ class Guest final : public Export {
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
 
+  uint64_t get_size_bytes() const { return device_.get_size_bytes(); }
+
   // These four call the device in the host's process.
   void schedule_event(GuestEvent event);
   void schedule_burst(Duration delay);

@@ -1,4 +1,5 @@
 // Waits of an owner that must end, or that must not happen at all.
+#include "replication/protocol/stored_record.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -48,6 +49,26 @@ TEST_P(OwnerWaitTest, RemovalThatHasWaitedForEtcdIsWithdrawn) {
     EXPECT_EQ(get_role(*spare), proto::ROLE_FULL);
   }
   EXPECT_TRUE(write_block(*owner));
+}
+
+// G58
+TEST_P(OwnerWaitTest, GuestSeesNoResizeThatItsOwnerHasNotSentToTheMembers) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  owner->get_key_values().get_options() = {.lost_reply_probability = 0.3};
+  const Guest& guest = *cluster->find_guest(*volume);
+  const Replica& replica = *first_peer->get_device().get_store()->get_replicas().at(0);
+  for (int index = 0; index < 20; ++index) {
+    volume->max_size_bytes += kBlockBytes;
+    simulation->get_operator().repeat_resize(*volume);
+    ASSERT_TRUE(simulation->run_for(100ms));
+    const uint64_t size_bytes = guest.get_size_bytes();
+    ASSERT_TRUE(simulation->run_for(100ms));
+    ASSERT_GE(load_record(replica).record().size_bytes(), size_bytes);
+    ASSERT_TRUE(simulation->run_for(10s));
+  }
+  owner->get_key_values().get_options() = {};
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return guest.get_size_bytes() == volume->record.size_bytes(); }, 30s));
 }
 
 // G27

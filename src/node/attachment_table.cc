@@ -155,6 +155,13 @@ void AttachmentTable::open_attachments(const proto::VolumeRecord& record) {
 
 void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolume& volume) {
   if (!entry.guest_export || volume.revision <= entry.settings_revision) return;
+  // The members learn of a resize from the owner, whose swap may still await etcd's reply.
+  const Owner* owner = entry.attachment->get_owner();
+  if (owner != nullptr && owner->is_serving() &&
+      owner->get_epoch() == Epoch(volume.record.epoch()) &&
+      owner->get_record().size_bytes() < volume.record.size_bytes()) {
+    return;
+  }
   entry.settings_revision = volume.revision;
   entry.device->set_limits(volume.record.limits());
   for (const proto::Attachment* named : metadata::list_attachments(volume.record)) {

@@ -23,6 +23,7 @@ class AttachmentTable {
   void handle_watch_update(const WatchUpdate& update);
   // Reads the record, linearizably, and reconciles the volume's attachments with it.
   void load_volume(VolumeId id, ResultCallback<metadata::VersionedVolume> done);
+  void refresh_volume(VolumeId id);
   // Returns the attachment with `identity`, which is created if it does not exist.
   absl::StatusOr<Attachment*> open_attachment(const proto::Attachment& identity,
                                               const proto::VolumeRecord& record);
@@ -71,7 +72,6 @@ class AttachmentTable {
   std::map<std::string_view, const Entry*> list_owning_entries() const;
   proto::AttachmentStatistics describe_entry(const Entry& entry,
                                              GuestCounters::Buckets buckets) const;
-  void refresh_volume(VolumeId id);
   void start_refresh(VolumeId id);
   void confirm_deletion(VolumeId id, const absl::Status& not_found,
                         ResultCallback<metadata::VersionedVolume> done);

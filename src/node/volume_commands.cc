@@ -305,9 +305,11 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
   auto reload_record = [this, id = attachment->get_volume_id(),
                         responder = std::move(responder)](const absl::Status& status) mutable {
     if (!status.ok()) return responder.fail(status);
-    attachments_.load_volume(id, [responder = std::move(responder)](const auto& result) mutable {
-      responder.finish(result.status());
-    });
+    attachments_.load_volume(
+        id, [this, id, responder = std::move(responder)](const auto& result) mutable {
+          if (!result.ok()) attachments_.refresh_volume(id);
+          responder.finish(result.status());
+        });
   };
   attachment->await_serving([this, attachment, request,
                              done = std::move(reload_record)](const absl::Status& status) mutable {
