@@ -34,6 +34,7 @@ class SlotPool {
   }
 
   T& operator[](Slot slot) { return *slots_[slot]; }
+  const T& operator[](Slot slot) const { return *slots_[slot]; }
   size_t size() const { return slots_.size() - free_slots_.size(); }
 
   std::vector<Slot> list_slots() const {

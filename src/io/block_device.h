@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "base/callback.h"
+#include "base/interval_set.h"
 #include "base/types.h"
 #include "io/event_loop.h"
 #include "io/io_error.h"
@@ -34,6 +35,16 @@ struct AbandonedWrite {
   bool is_repeated = false;      // The connection has closed after that announcement.
 };
 
+// The blocks in which a write has taken effect.
+using WriteProgress = std::shared_ptr<BlockSet>;
+
+struct TrackedWrite {
+  uint64_t offset_bytes = 0;
+  uint64_t size_bytes = 0;
+  Buffer data;  // Empty for zeros.
+  WriteProgress progress;
+};
+
 // Ranges are non-empty, sector-aligned and inside the device: the frontend checks that, and bounds
 // the requests in flight. A completed write is durable, so there is no flush. Overlapping requests
 // that are in flight together take effect in any order. A request waits for as long as the volume
@@ -51,6 +62,13 @@ class BlockDevice {
   virtual void write(uint64_t offset_bytes, Buffer data, Completion done) = 0;
   // Zeroes the range and frees its whole blocks. Serves both discard and write-zeroes.
   virtual void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
+  // Skips the blocks in `request.progress`, and adds each other one before a read can return it.
+  // The default suits a device whose writes are atomic.
+  virtual void write_with_progress(TrackedWrite request, Completion done) {
+    if (request.data.size() == 0)
+      return write_zeroes(request.offset_bytes, request.size_bytes, std::move(done));
+    write(request.offset_bytes, std::move(request.data), std::move(done));
+  }
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) = 0;
   // Lets the volume follow the guest: see Attachment.

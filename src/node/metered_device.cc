@@ -19,6 +19,11 @@ void MeteredDevice::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Com
   device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
 }
 
+void MeteredDevice::write_with_progress(TrackedWrite request, Completion done) {
+  count_request(request.data.size() == 0 ? discards_ : writes_, request.size_bytes, done);
+  device_.write_with_progress(std::move(request), std::move(done));
+}
+
 void MeteredDevice::count_request(Sampler& sampler, uint64_t size_bytes, Completion& done) {
   sampler.counters.byte_count += size_bytes;
   if (++sampler.counters.request_count == sampler.next_timed_count) time_request(sampler, done);

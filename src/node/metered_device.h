@@ -27,6 +27,7 @@ class MeteredDevice final : public BlockDevice {
   void read(uint64_t offset_bytes, Buffer destination, Completion done) override;
   void write(uint64_t offset_bytes, Buffer data, Completion done) override;
   void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
+  void write_with_progress(TrackedWrite request, Completion done) override;
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override {
     device_.get_extents(offset_bytes, size_bytes, std::move(done));
   }

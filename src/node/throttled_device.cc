@@ -93,4 +93,12 @@ void ThrottledDevice::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, C
                  });
 }
 
+void ThrottledDevice::write_with_progress(TrackedWrite request, Completion done) {
+  const uint64_t cost_bytes = request.data.size();
+  submit_request(/*is_write=*/true, cost_bytes,
+                 [this, request = std::move(request), done = std::move(done)]() mutable {
+                   device_.write_with_progress(std::move(request), std::move(done));
+                 });
+}
+
 }  // namespace remora

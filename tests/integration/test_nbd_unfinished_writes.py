@@ -6,7 +6,6 @@ from tests.integration.test_space import write_until_stalled
 from tests.support.cluster import MIB
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -44,8 +43,7 @@ def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
     cluster.reload("host0")
     other_guest.handle.trim(88 * MIB, 0)
     wait_until(lambda: is_command_complete(writer, cookie), description="the write")
-    with expect_bug("L55", is_deterministic=False):
-        assert observer.pread(512, 0) == bytes(512)
+    assert observer.pread(512, 0) == bytes(512)
 
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")

@@ -104,16 +104,18 @@ SuspendedExport SocketExport::suspend_connections() {
     // This class created the stream.
     SocketStream::State stream = static_cast<SocketStream&>(*session.stream).extract_state();
     stream.input.insert(0, session.unanswered_input);
-    suspended.nbd_connections.push_back({session.features, std::move(stream)});
+    suspended.nbd_connections.push_back(
+        {session.features, std::move(stream), session.committed_blocks});
   }
   return suspended;
 }
 
 void SocketExport::resume_connections(SuspendedExport suspended) {
-  for (auto& [features, stream] : suspended.nbd_connections) {
+  for (auto& [features, stream, committed_blocks] : suspended.nbd_connections) {
     access_.add_connection(nbd_listener_->get_address(), stream.socket);
     nbd_server_.resume_session(
-        std::make_unique<SocketStream>(reactor_, std::move(stream), &nbd_quotas_), features);
+        std::make_unique<SocketStream>(reactor_, std::move(stream), &nbd_quotas_), features,
+        std::move(committed_blocks));
   }
   for (auto& state : suspended.vhost_connections) {
     access_.add_connection(vhost_listener_->get_address(), *state.socket);

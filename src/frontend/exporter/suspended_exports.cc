@@ -14,6 +14,7 @@ namespace remora {
 namespace {
 
 using MessageState = proto::VhostUserConnectionState::Message;
+using CommittedRanges = google::protobuf::RepeatedPtrField<proto::CommittedBlockRange>;
 
 constexpr size_t kMaxInlineBytes = 4 * kKiB;
 constexpr const char* kFileName = "remora-restart";
@@ -52,6 +53,28 @@ class DescriptorList {
   std::vector<SharedDescriptor> descriptors;
 };
 
+CommittedRanges encode_committed_blocks(const CommittedBlocksByRequest& committed_blocks) {
+  CommittedRanges ranges;
+  for (const auto& [key, blocks] : committed_blocks) {
+    for (const auto& [begin, end] : blocks.intervals()) {
+      proto::CommittedBlockRange& range = *ranges.Add();
+      range.set_request_key(key);
+      range.set_begin_block(begin.value());
+      range.set_end_block(end.value());
+    }
+  }
+  return ranges;
+}
+
+CommittedBlocksByRequest decode_committed_blocks(const CommittedRanges& ranges) {
+  CommittedBlocksByRequest committed_blocks;
+  for (const proto::CommittedBlockRange& range : ranges) {
+    committed_blocks[range.request_key()].add(BlockIndex(range.begin_block()),
+                                              BlockIndex(range.end_block()));
+  }
+  return committed_blocks;
+}
+
 void encode_message(const vhost::Message& message, MessageState& state, DescriptorList& list) {
   state.set_type(static_cast<uint32_t>(message.header.type));
   state.set_flags(message.header.flags);
@@ -76,11 +99,12 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
   state.set_volume_id(suspended.attachment.volume_id.value());
   state.set_attachment_state(suspended.attachment.state);
   state.set_device_bytes(suspended.device_bytes);
-  for (auto& [features, stream] : suspended.nbd_connections) {
+  for (auto& [features, stream, committed_blocks] : suspended.nbd_connections) {
     proto::NbdConnectionState& connection = *state.add_nbd_connections();
     connection.set_socket_index(list.add_descriptor(share_descriptor(std::move(stream.socket))));
     connection.set_has_structured_replies(features.has_structured_replies);
     connection.set_has_allocation_context(features.has_allocation_context);
+    *connection.mutable_committed_blocks() = encode_committed_blocks(committed_blocks);
     connection.set_is_in_handshake(features.is_incomplete);
     if (features.client_flags) connection.set_client_flags(*features.client_flags);
     if (stream.input.size() > kMaxInlineBytes) {
@@ -101,6 +125,7 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
       encode_message(message, *connection.add_configuration(), list);
     }
     connection.set_has_started_guest(session.has_started_guest);
+    *connection.mutable_committed_blocks() = encode_committed_blocks(session.committed_blocks);
     connection.set_needs_keeper(session.needs_keeper);
     if (const auto& [message, received_bytes] = session.partial_message; received_bytes > 0) {
       encode_message(message, *connection.mutable_partial_message(), list);
@@ -125,7 +150,8 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
     suspended.nbd_connections.push_back(
         {{connection.has_structured_replies(), connection.has_allocation_context()},
          {std::move(socket), connection.input(), connection.output()}});
-    auto& [features, stream] = suspended.nbd_connections.back();
+    auto& [features, stream, committed_blocks] = suspended.nbd_connections.back();
+    committed_blocks = decode_committed_blocks(connection.committed_blocks());
     features.is_incomplete = connection.is_in_handshake();
     if (connection.has_client_flags()) features.client_flags = connection.client_flags();
     if (connection.has_input_file_index()) {
@@ -143,6 +169,7 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
       REMORA_ASSIGN_OR_RETURN(session.configuration.emplace_back(), decode_message(message, list));
     }
     session.has_started_guest = connection.has_started_guest();
+    session.committed_blocks = decode_committed_blocks(connection.committed_blocks());
     session.needs_keeper = connection.needs_keeper();
     if (connection.has_partial_message()) {
       auto& [message, received_bytes] = session.partial_message;

@@ -48,8 +48,10 @@ std::vector<Session::State> Server::suspend_sessions() {
   return states;
 }
 
-void Server::resume_session(std::unique_ptr<Stream> stream, Features features) {
-  sessions_.emplace_back(context_, budget_, std::move(stream), features);
+void Server::resume_session(std::unique_ptr<Stream> stream, Features features,
+                            CommittedBlocksByRequest committed_blocks) {
+  sessions_.emplace_back(context_, budget_, std::move(stream), features,
+                         std::move(committed_blocks));
 }
 
 void Server::update_sessions() {

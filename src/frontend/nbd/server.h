@@ -25,7 +25,8 @@ class Server {
   // Removes the connections. Only destruction may follow.
   std::vector<Session::State> suspend_sessions();
   // The input of `stream` begins with a suspended session's unanswered input.
-  void resume_session(std::unique_ptr<Stream> stream, Features features);
+  void resume_session(std::unique_ptr<Stream> stream, Features features,
+                      CommittedBlocksByRequest committed_blocks);
   // Destroys finished sessions, and lets the others continue.
   void update_sessions();
   size_t get_connection_count() const;

@@ -19,8 +19,11 @@ size_t get_buffer_bytes(const RequestHeader& header) {
 }  // namespace
 
 Session::Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
-                 std::optional<Features> features)
-    : context_(context), account_(budget), stream_(std::move(stream)) {
+                 std::optional<Features> features, CommittedBlocksByRequest committed_blocks)
+    : context_(context),
+      account_(budget),
+      stream_(std::move(stream)),
+      restored_blocks_(std::move(committed_blocks)) {
   stream_->start(*this);
   if (features && !features->is_incomplete) {
     features_ = *features;
@@ -43,7 +46,15 @@ std::optional<Session::State> Session::extract_state() {
     append_bytes(request.data.bytes().first(request.data.size() - missing_bytes),
                  state.unanswered_input);
   };
-  for (const auto slot : requests_.list_slots()) append_request(requests_[slot], 0);
+  uint64_t request_count = 0;
+  for (const auto slot : requests_.list_slots()) {
+    const Request& request = requests_[slot];
+    append_request(request, 0);
+    if (request.progress) state.committed_blocks[request_count] = *request.progress;
+    ++request_count;
+  }
+  for (const auto& [index, blocks] : restored_blocks_)
+    state.committed_blocks[request_count + index - incoming_index_] = blocks;
   if (phase_ != Phase::kPayload) return state;
   if (incoming_error_) {
     // The received payload was discarded. Invalid flags make the next session discard the rest.
@@ -196,6 +207,7 @@ bool Session::must_wait_for_orphans() {
 }
 
 void Session::execute_request() {
+  incoming_.progress = take_write_progress(restored_blocks_, incoming_index_++);
   if (incoming_error_) {
     send_error(*stream_, features_, incoming_.header, *incoming_error_);
   } else if (incoming_.header.command == Command::kFlush) {
@@ -209,7 +221,7 @@ void Session::execute_request() {
 
 void Session::submit_request(Request request) {
   const size_t slot_index = requests_.insert(std::move(request));
-  auto& [header, data] = requests_[slot_index];
+  auto& [header, data, progress] = requests_[slot_index];
   bytes_in_flight_ += get_buffer_bytes(header);
   if (is_mutation(header.command)) ++mutations_in_flight_;
 
@@ -221,20 +233,19 @@ void Session::submit_request(Request request) {
     case Command::kRead:
       device.read(header.offset_bytes, data, std::move(done));
       break;
-    case Command::kWrite:
-      device.write(header.offset_bytes, data, std::move(done));
-      break;
     case Command::kBlockStatus:
       device.get_extents(header.offset_bytes, header.length_bytes, std::move(done));
       break;
-    default:  // TRIM or WRITE_ZEROES.
-      device.write_zeroes(header.offset_bytes, header.length_bytes, std::move(done));
+    default:  // WRITE, TRIM or WRITE_ZEROES.
+      if (!progress) progress = create_write_progress(header.offset_bytes, header.length_bytes);
+      submit_write(device, {header.offset_bytes, header.length_bytes, data, progress},
+                   std::move(done));
   }
 }
 
 void Session::complete_request(size_t slot_index, IoError error,
                                std::span<const AllocationExtent> extents) {
-  const auto [header, data] = requests_.remove(slot_index);
+  const auto [header, data, progress] = requests_.remove(slot_index);
   bytes_in_flight_ -= get_buffer_bytes(header);
   if (is_mutation(header.command)) {
     --mutations_in_flight_;

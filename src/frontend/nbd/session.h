@@ -7,6 +7,7 @@
 #include "base/ring_buffer.h"
 #include "base/slot_pool.h"
 #include "frontend/common/export_context.h"
+#include "frontend/common/write_progress.h"
 #include "frontend/nbd/handshake.h"
 #include "frontend/nbd/request.h"
 #include "frontend/nbd/volume_budget.h"
@@ -15,7 +16,7 @@
 namespace remora::nbd {
 
 // One client connection: the handshake, then requests. A session outlives its connection until the
-// device has completed its requests. Valid reads and writes allocate nothing in steady state.
+// device has completed its requests. Reads and atomic writes allocate nothing in steady state.
 // Input is paused while a request would exceed kMaxRequestsInFlight or kMaxBufferedBytes, which
 // covers the buffers of requests in flight and unsent replies, or the volume's budget.
 class Session final : private StreamHandler {
@@ -25,11 +26,12 @@ class Session final : private StreamHandler {
     Features features;
     // The consumed input that has no reply yet. The stream's unconsumed input continues it.
     std::string unanswered_input;
+    CommittedBlocksByRequest committed_blocks;  // By the index of the request in the input.
   };
 
   // With `features`, continues a suspended connection.
   Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
-          std::optional<Features> features);
+          std::optional<Features> features, CommittedBlocksByRequest committed_blocks = {});
 
   // Returns nothing if the connection is closed. Only destruction may follow.
   std::optional<State> extract_state();
@@ -48,6 +50,7 @@ class Session final : private StreamHandler {
   struct Request {
     RequestHeader header;
     Buffer data;
+    WriteProgress progress;
   };
 
   size_t handle_input(Bytes input) override;
@@ -90,6 +93,8 @@ class Session final : private StreamHandler {
   Request incoming_;
   std::optional<RequestError> incoming_error_;
   size_t missing_payload_bytes_ = 0;
+  uint64_t incoming_index_ = 0;  // The number of requests that have been received completely.
+  CommittedBlocksByRequest restored_blocks_;  // Of the requests from `incoming_index_` on.
 
   SlotPool<Request> requests_;  // Those at the device; too large for a completion to capture.
   size_t bytes_in_flight_ = 0;

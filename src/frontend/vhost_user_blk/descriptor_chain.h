@@ -36,6 +36,7 @@ class ScatterList {
 struct DescriptorChain {
   uint16_t head_index = 0;
   uint8_t completed_part_count = 0;  // The leading parts of a mutation that must not run again.
+  bool is_recovered = false;         // It was in flight when the ring started.
   ScatterList readable;
   ScatterList writable;
 };

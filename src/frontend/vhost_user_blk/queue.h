@@ -72,6 +72,7 @@ class Queue final : private Reactor::DescriptorHandler,
   void handle_events(uint32_t events) override;
   bool poll() override;
   bool prepare_sleep() override;
+  uint32_t get_queue_index() const override { return index_; }
   void handle_progress(uint16_t head_index, uint8_t completed_part_count) override;
   void handle_completion(uint16_t head_index, uint32_t written_bytes) override;
 

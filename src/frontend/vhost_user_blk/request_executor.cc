@@ -35,7 +35,22 @@ class PartLayout {
   uint64_t misalignment_bytes_ = 0;
 };
 
+uint64_t get_request_key(const RequestExecutor::Listener& listener, const DescriptorChain& chain) {
+  return uint64_t{listener.get_queue_index()} << std::numeric_limits<uint16_t>::digits |
+         chain.head_index;
+}
+
 }  // namespace
+
+CommittedBlocksByRequest RequestExecutor::list_committed_blocks() const {
+  CommittedBlocksByRequest committed_blocks = restored_blocks_;
+  for (const auto slot : requests_.list_slots()) {
+    const Request& request = requests_[slot];
+    if (request.write_progress)
+      committed_blocks[get_request_key(*request.listener, request.chain)] = *request.write_progress;
+  }
+  return committed_blocks;
+}
 
 bool RequestExecutor::check_capacity() {
   const bool has_capacity = context_.executes_requests && parts_.size() < kMaxRequestsInFlight &&
@@ -48,6 +63,9 @@ bool RequestExecutor::check_capacity() {
 
 RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain,
                                                            Listener& listener) {
+  WriteProgress write_progress =
+      take_write_progress(restored_blocks_, get_request_key(listener, chain));
+  if (!chain.is_recovered) write_progress.reset();  // The guest has reset the device.
   const absl::StatusOr<BlockRequest> block =
       decode_request(memory_, chain, context_.device.get_size_bytes());
   if (!block.ok()) {
@@ -62,13 +80,16 @@ RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain
     finish_request(chain, listener, is_written ? RequestStatus::kOk : RequestStatus::kIoError,
                    size_bytes);
   } else {
+    if (block->is_mutation() && !write_progress)
+      write_progress = create_write_progress(block->offset_bytes, block->length_bytes);
     const uint64_t completed_bytes =
         PartLayout(*block).get_prefix_bytes(chain.completed_part_count);
     return submit_next_part(requests_.insert({.block = *block,
                                               .chain = std::move(chain),
                                               .listener = &listener,
                                               .submitted_bytes = completed_bytes,
-                                              .completed_bytes = completed_bytes}));
+                                              .completed_bytes = completed_bytes,
+                                              .write_progress = std::move(write_progress)}));
   }
   return {};
 }
@@ -114,16 +135,16 @@ void RequestExecutor::submit_part(Part part, Buffer write_data) {
     context_.announce_mutation();
   }
   part.write_data = write_data;
+  TrackedWrite write{offset_bytes, part.length_bytes, std::move(write_data),
+                     requests_[part.request_slot].write_progress};
   const auto slot = parts_.insert(std::move(part));
   auto done =
       lifetime_.guard([this, slot](IoError error) { handle_device_completion(slot, error); });
   BlockDevice& device = context_.device;
   if (block.command == Command::kRead) {
     device.read(offset_bytes, parts_[slot].read_data, std::move(done));
-  } else if (block.command == Command::kWrite) {
-    device.write(offset_bytes, std::move(write_data), std::move(done));
   } else {
-    device.write_zeroes(offset_bytes, block.length_bytes, std::move(done));
+    submit_write(device, std::move(write), std::move(done));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/slot_pool.h"
 #include "frontend/common/export_context.h"
+#include "frontend/common/write_progress.h"
 #include "frontend/vhost_user_blk/block_request.h"
 
 namespace remora::vhost {
@@ -29,14 +30,19 @@ class RequestExecutor {
   class Listener {
    public:
     virtual ~Listener() = default;
+    virtual uint32_t get_queue_index() const = 0;
     // The mutation's first `completed_part_count` parts have taken effect.
     virtual void handle_progress(uint16_t head_index, uint8_t completed_part_count) = 0;
     // The request's data and status are in guest memory. May run inside execute_request().
     virtual void handle_completion(uint16_t head_index, uint32_t written_bytes) = 0;
   };
 
-  RequestExecutor(ExportContext& context, GuestMemory& memory)
-      : context_(context), memory_(memory) {}
+  RequestExecutor(ExportContext& context, GuestMemory& memory,
+                  CommittedBlocksByRequest committed_blocks = {})
+      : context_(context), memory_(memory), restored_blocks_(std::move(committed_blocks)) {}
+
+  // For the executor that continues the connection, if this one completes no further request.
+  CommittedBlocksByRequest list_committed_blocks() const;
 
   // Call it once a request is visible. If it returns false, the export's update is scheduled when
   // that may have changed.
@@ -58,6 +64,7 @@ class RequestExecutor {
     uint64_t completed_bytes = 0;
     bool has_failed = false;
     std::bitset<kMaxPartCount + 1> completed_parts;  // The last bit stays clear.
+    WriteProgress write_progress;
   };
   struct Part {
     RequestSlot request_slot;
@@ -79,6 +86,7 @@ class RequestExecutor {
 
   ExportContext& context_;
   GuestMemory& memory_;
+  CommittedBlocksByRequest restored_blocks_;  // Of requests that have not been repeated yet.
   SlotPool<Request> requests_;
   SlotPool<Part> parts_;  // In flight on the device.
   size_t bytes_in_flight_ = 0;

@@ -21,7 +21,7 @@ Session::Session(Reactor& reactor, ExportContext& context, Keeper* keeper, State
       keeper_(keeper),
       socket_(state.socket),
       save_timer_(reactor),
-      executor_(context, memory_),
+      executor_(context, memory_, state.committed_blocks),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
   reactor_.add_descriptor(socket_->get(), EPOLLIN, *this);
   invalidate_saved_state();
@@ -39,7 +39,8 @@ std::optional<Session::State> Session::get_state() const {
                deferred_message_,
                reader_.get_partial_message(),
                backend_->has_started_guest(),
-               !backend_->tolerates_disconnection()};
+               !backend_->tolerates_disconnection(),
+               executor_.list_committed_blocks()};
 }
 
 const FileDescriptor* Session::get_request_socket() const {
@@ -165,6 +166,7 @@ void Session::invalidate_saved_state() {
 void Session::save_state() {
   std::optional<State> state = get_state();
   if (!state || !state->needs_keeper) return;
+  state->committed_blocks.clear();  // Later requests reuse the keys while the state is saved.
   absl::StatusOr<SharedDescriptor> descriptor = keeper_->save_state(*std::move(state));
   if (descriptor.ok()) {
     saved_state_.emplace(*std::move(descriptor));

@@ -21,6 +21,7 @@ class Session final : private Reactor::DescriptorHandler {
     MessageReader::PartialMessage partial_message{};
     bool has_started_guest = false;
     bool needs_keeper = false;  // See Backend::tolerates_disconnection().
+    CommittedBlocksByRequest committed_blocks{};
   };
 
   // Another process, which continues a connection if this one is killed.

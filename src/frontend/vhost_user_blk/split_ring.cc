@@ -152,6 +152,7 @@ absl::Status SplitRing::take_chain(DescriptorChain& chain) {
     absl::Status status = parse_chain(memory_, descriptor_table_, head_index, chain);
     if (status.ok()) {
       recovered_heads_.pop_back();
+      chain.is_recovered = true;
       chain.completed_part_count = load_shared(record_.is_in_flight[head_index]) - 1;
     } else {
       // The marks must not outlive the guest's reset.

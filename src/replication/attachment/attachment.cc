@@ -42,13 +42,17 @@ void Attachment::read(uint64_t offset_bytes, Buffer destination, BlockDevice::Co
 }
 
 void Attachment::write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) {
-  queue_.write(offset_bytes, data.size(), data, std::move(done));
-  request_handover_for_guest();
+  const uint64_t size_bytes = data.size();
+  write_with_progress({offset_bytes, size_bytes, std::move(data), nullptr}, std::move(done));
 }
 
 void Attachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
                               BlockDevice::Completion done) {
-  queue_.write(offset_bytes, size_bytes, {}, std::move(done));
+  write_with_progress({offset_bytes, size_bytes, {}, nullptr}, std::move(done));
+}
+
+void Attachment::write_with_progress(TrackedWrite request, BlockDevice::Completion done) {
+  queue_.write(request, std::move(done));
   request_handover_for_guest();
 }
 

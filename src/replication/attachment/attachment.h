@@ -28,6 +28,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) override;
   void write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
                     BlockDevice::Completion done) override;
+  void write_with_progress(TrackedWrite request, BlockDevice::Completion done) override;
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override;
   // A guest that starts on a prepared destination starts the switchover. A guest that was paused on
   // the owner and resumes after the switchover aborts the migration; its requests wait for the

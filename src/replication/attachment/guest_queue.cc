@@ -8,10 +8,8 @@ void GuestQueue::read(uint64_t offset_bytes, const Buffer& destination,
   schedule_failures();
 }
 
-void GuestQueue::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
-                       BlockDevice::Completion done) {
-  writes_.write(offset_bytes, size_bytes, data,
-                track_initial_write(offset_bytes, size_bytes, std::move(done)));
+void GuestQueue::write(const TrackedWrite& write, BlockDevice::Completion done) {
+  writes_.write(write, track_initial_write(write.offset_bytes, write.size_bytes, std::move(done)));
   schedule_failures();
 }
 

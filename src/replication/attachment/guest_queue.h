@@ -11,9 +11,8 @@ class GuestQueue {
   explicit GuestQueue(EventLoop& loop) : failure_timer_(loop) {}
 
   void read(uint64_t offset_bytes, const Buffer& destination, BlockDevice::Completion done);
-  // An empty `data` writes zeros.
-  void write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
-             BlockDevice::Completion done);
+  // `write.progress` may be null.
+  void write(const TrackedWrite& write, BlockDevice::Completion done);
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, BlockDevice::ExtentsCompletion done);
 
   // Each of these three replaces the effect of the others. `owner` is null or has begun to serve.

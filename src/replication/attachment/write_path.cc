@@ -29,17 +29,23 @@ void copy_or_zero(Bytes source, MutableBytes destination) {
 
 }  // namespace
 
-void WritePath::write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
-                      BlockDevice::Completion done) {
+void WritePath::write(const TrackedWrite& write, BlockDevice::Completion done) {
+  const auto& [offset_bytes, size_bytes, data, progress] = write;
   const GuestRequests::Id request = requests_.start_request(std::move(done));
   const bool is_zero = data.size() == 0;
   for (uint64_t position = 0; position < size_bytes;) {
     const uint64_t part_bytes =
         get_part_bytes(offset_bytes + position, size_bytes - position, is_zero);
-    requests_.add_part(request);
-    enqueue_part({offset_bytes + position, part_bytes,
-                  is_zero ? Buffer() : data.slice(position, part_bytes), request, offset_bytes});
+    Part part{offset_bytes + position,
+              part_bytes,
+              is_zero ? Buffer() : data.slice(position, part_bytes),
+              request,
+              offset_bytes,
+              progress};
     position += part_bytes;
+    if (progress && progress->contains(part.get_first_block(), part.get_end_block())) continue;
+    requests_.add_part(request);
+    enqueue_part(std::move(part));
   }
   requests_.finish_part(request, IoError::kNone);
   append_waiting_parts();
@@ -105,7 +111,9 @@ void WritePath::end_epoch(Sequence end) {
 
 void WritePath::handle_progress(Sequence commit_point) {
   while (!sequenced_.empty() && sequenced_.front().sequence <= commit_point) {
-    requests_.finish_part(sequenced_.pop_front().part.request, IoError::kNone);
+    const Part part = sequenced_.pop_front().part;
+    if (part.progress) part.progress->add(part.get_first_block(), part.get_end_block());
+    requests_.finish_part(part.request, IoError::kNone);
   }
   fail_abandoned_parts();
   append_waiting_parts();
@@ -135,7 +143,7 @@ void WritePath::requeue_parts() {
 // Zeroing a part of a block adds no live data, so nearly full members accept it within the window.
 bool WritePath::can_append(const Part& part) {
   if (part.is_partial() && merges_.size() >= kMaxMergeCount) return false;
-  // After a restart, NBD repeats all of an unfinished write, which would undo the zeroing.
+  // After a crash, a client repeats all of an unfinished write, which would undo the zeroing.
   if (part.is_zero() && overlaps_started_write(part) && !is_waiting_for_space()) return false;
   const bool needs_space = !part.is_zero() || part.is_partial();
   const uint64_t uncommitted_bytes =

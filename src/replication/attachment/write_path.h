@@ -15,9 +15,8 @@ namespace remora {
 // effect exactly once.
 class WritePath {
  public:
-  // An empty `data` writes zeros.
-  void write(uint64_t offset_bytes, uint64_t size_bytes, const Buffer& data,
-             BlockDevice::Completion done);
+  // `write.progress` may be null.
+  void write(const TrackedWrite& write, BlockDevice::Completion done);
   // See BlockDevice.
   void abandon_write(const AbandonedWrite& write);
   // True if every write has been abandoned while there was no owner.
@@ -45,9 +44,13 @@ class WritePath {
     Buffer data;
     GuestRequests::Id request = 0;
     uint64_t request_offset_bytes = 0;
+    WriteProgress progress;
     bool is_abandoned = false;
 
     BlockIndex get_first_block() const { return BlockIndex(offset_bytes / kBlockBytes); }
+    BlockIndex get_end_block() const {
+      return BlockIndex(divide_rounding_up(offset_bytes + size_bytes, kBlockBytes));
+    }
     bool is_partial() const { return size_bytes < kBlockBytes; }
     bool is_zero() const { return data.size() == 0; }
   };
