@@ -11,7 +11,8 @@ source's automatic abort came first.
 The source could still write until that hook ran. Three rules close that window:
 
 - A resumed source takes no volume of a libvirt domain back by itself. Its requests wait for the destination's hook.
-- The domain's first NBD write on the destination waits for the switchover of all its volumes that have a client.
+- The domain's first NBD write on the destination waits for the switchover of all its volumes. The first version skipped those without
+  a client, but after a crash of the daemon QEMU reconnects only the disks that it uses. The request now ends with the writer's connection.
 - The hook returns no volume while one of the others does not serve, and so cannot say whether it was written.
 
 **Cost.** After a failed migration, such a source waits while the placement service is down. If the destination's host has

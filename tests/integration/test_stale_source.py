@@ -5,6 +5,7 @@ import pytest
 
 from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
+from tests.support.cluster import READY_MESSAGE
 from tests.support.vhost_user import VhostUserClient
 from tests.support.waiting import wait_until
 
@@ -16,6 +17,21 @@ def test_first_nbd_write_takes_all_volumes_from_the_source(deployment, volumes):
     destination = Domain(deployment, "host1").receive_migration()
     destination.handles["data"].pwrite(BLOCK, 0)
     destination.disconnect()
+    with pytest.raises(nbd.Error, match="not permitted"):
+        source.handles["log"].pwrite(BLOCK, 0)
+
+
+def test_first_nbd_write_takes_a_volume_that_has_not_reconnected(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    deployment.kill("host1")
+    deployment.start("host1")
+    deployment.wait_until_up("host1")
+    wait_until(lambda: deployment.read_log("host1").count(READY_MESSAGE) == 2,
+               description="the sockets of host1")
+    handle = nbd.NBD()
+    handle.connect_unix(str(destination.link_directory / "data/nbd"))
+    handle.pwrite(BLOCK, 0)
     with pytest.raises(nbd.Error, match="not permitted"):
         source.handles["log"].pwrite(BLOCK, 0)
 

@@ -17,13 +17,14 @@ void IncomingVolume::set_domain_uuid(const std::string& uuid) {
 
 void IncomingVolume::update_state(size_t connection_count) {
   connection_count_ = connection_count;
-  if (connection_count == 0 && std::exchange(has_started_guest_, false))
-    context_.device.handle_guest_event(GuestEvent::kDisconnected);
-  if (connection_count == 0 || !context_.is_awaiting_switchover) {
+  if (connection_count == 0 && missing_reply_count_ > 0) cancel_requests();
+  if (!context_.is_awaiting_switchover) {
     for (const Address requester : std::exchange(requesters_, {})) post_reply(registry_, requester);
-  } else if (!requesters_.empty() && !std::exchange(has_started_guest_, true)) {
-    context_.device.handle_guest_event(GuestEvent::kStarted);
   }
+  const bool has_guest = !requesters_.empty() || (has_started_guest_ && connection_count > 0);
+  if (std::exchange(has_started_guest_, has_guest) != has_guest)
+    context_.device.handle_guest_event(has_guest ? GuestEvent::kStarted
+                                                 : GuestEvent::kDisconnected);
 }
 
 void IncomingVolume::post_task(Registry& registry, Address address,
@@ -54,6 +55,7 @@ void IncomingVolume::request_switchovers() {
   }
   if (addresses.size() < 2) return;
   missing_reply_count_ += addresses.size();
+  requested_volumes_ = addresses;
   context_.update_barrier(has_barrier_, true);
   for (const Address address : addresses) {
     post_task(registry_, address,
@@ -62,6 +64,21 @@ void IncomingVolume::request_switchovers() {
                                   : post_reply(registry, requester);
               });
   }
+}
+
+void IncomingVolume::cancel_requests() {
+  context_.on_first_mutation = [this] { request_switchovers(); };
+  for (const Address address : std::exchange(requested_volumes_, {})) {
+    post_task(registry_, address, [requester = Address{&loop_, id_}](IncomingVolume* volume) {
+      if (volume != nullptr) volume->handle_cancellation(requester);
+    });
+  }
+}
+
+void IncomingVolume::handle_cancellation(Address requester) {
+  for (size_t count = std::erase(requesters_, requester); count > 0; --count)
+    post_reply(registry_, requester);
+  update_state(connection_count_);
 }
 
 void IncomingVolume::handle_request(Address requester) {

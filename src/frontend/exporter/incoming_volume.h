@@ -10,7 +10,8 @@ namespace remora {
 
 // One export of a libvirt domain that migrates to this host. The domain's first write makes its
 // source stale, so it waits until all the domain's volumes have left the source. NBD would
-// otherwise switch over only the written volume.
+// otherwise switch over only the written volume. That includes volumes without a client: after a
+// crash, QEMU reconnects an NBD disk only for a request.
 class IncomingVolume {
  public:
   // Shared by the threads of all exports. It outlives them.
@@ -33,13 +34,16 @@ class IncomingVolume {
   struct Address {
     EventLoop* loop;
     AttachmentId id;
+    bool operator==(const Address&) const = default;
   };
 
   // Runs `task` on the volume's thread, with null if the volume is no longer registered.
   static void post_task(Registry& registry, Address address, Callback<void(IncomingVolume*)> task);
   static void post_reply(Registry& registry, Address requester);
   void request_switchovers();
+  void cancel_requests();
   void handle_request(Address requester);
+  void handle_cancellation(Address requester);
 
   Registry& registry_;
   EventLoop& loop_;
@@ -47,6 +51,7 @@ class IncomingVolume {
   ExportContext& context_;
   std::string domain_uuid_;  // Guarded by the registry's mutex.
   std::vector<Address> requesters_;
+  std::vector<Address> requested_volumes_;
   size_t missing_reply_count_ = 0;
   size_t connection_count_ = 0;
   bool has_barrier_ = false;
