@@ -7,4 +7,7 @@ volume stayed attached, and every start failed.
 
 **Fix.** If the source does not know the request, its connection count decides, as in 0.4.0.
 
-**Test.** `test_domain_from_the_previous_release_starts_again`.
+**A destination** of 0.4.0 had the same effect: after `volume prepare-migration`, the stopped domain kept its volume. The same rule
+now applies to it. As in 0.4.0, an idle NBD guest that has not reconnected to that host after a crash counts as absent.
+
+**Tests.** `test_domain_from_the_previous_release_starts_again`, `test_compatible_destination.py`.

@@ -50,8 +50,8 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
           host, rpc::kInspectDomain, request, kCountTimeout,
           [entry = query.entry, result, finish](const auto& response) {
             if (response.ok()) *entry->mutable_domain() = *response;
-            // For a source of 0.4.0, the connection count decides, as in that release.
-            if (absl::IsUnimplemented(response.status()) && entry == &result->source())
+            // For a source or destination of 0.4.0, the connection count decides, as it did then.
+            if (absl::IsUnimplemented(response.status()) && entry != &result->owner())
               entry->mutable_domain();
             finish();
           });
