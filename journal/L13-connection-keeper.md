@@ -32,4 +32,4 @@ is disconnected too.
   only shorten the window, at the cost of the pause.
 
 **Tests.** `tests/qemu/test_connection_keeper.py`, and those marked L13 in `server_test.cc`. The tests of the refusal now
-kill the keeper with the daemon.
+kill the keeper with the daemon. Both remaining cases are expected failures in `tests/qemu/test_known_issues.py`.

@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 
@@ -55,3 +56,21 @@ def test_first_write_completes_after_a_request_to_disconnect(cluster):
     cookie = destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
     destination.shutdown()
     assert destination.aio_command_completed(cookie)
+
+
+def test_source_keeps_the_volume_after_a_short_partition(cluster, firewall):
+    guest = create_filled_guest(cluster, MIB)
+    destination_uri = guest.volume.prepare_migration("host4")
+    destination = connect_nbd(destination_uri)
+    destination.pread(BLOCK_BYTES, 0)
+    with firewall.separate_processes(["host4"]):
+        destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
+        destination.flush()
+        disconnect_client(destination, destination_uri)
+        guest.write()
+    # This read follows the request for the release on its connection to the source.
+    guest.connect(destination_uri)
+    guest.check_content()
+    with expect_bug("W74", pytest.fail.Exception, is_deterministic=False):
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: guest.volume.get_status()["owner"] == "host4", timeout_s=3)

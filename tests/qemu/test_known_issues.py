@@ -1,17 +1,23 @@
 """Expected failures with real guests."""
 
+import os
+import signal
+
 import pytest
 
+from tests.integration.test_compatible_destination import start_compatible_daemon
 from tests.qemu import test_libvirt
 from tests.qemu.disks import write_block
 from tests.qemu.keeper import kill_daemon_and_keeper
 from tests.qemu.libvirt_relay import migrate_without_finish_reply
 from tests.qemu.protocols import GuestCommandError
 from tests.qemu.test_dirty_log import Migration
-from tests.support.cluster import CommandError
+from tests.support.cluster import MIB, CommandError
 from tests.support.guest import connect_nbd
 from tests.support.known_bugs import expect_bug
-from tests.support.waiting import wait_until
+from tests.support.vhost_user import GET_FEATURES, VhostUserRing
+from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 site, error_policy = test_libvirt.site, test_libvirt.error_policy
 needs_libvirt = test_libvirt.pytestmark
@@ -26,6 +32,47 @@ def test_guest_without_a_driver_has_correct_memory_after_a_disconnection(cluster
     stale_line_count = migration.count_stale_lines()
     with expect_bug("L13"):
         assert stale_line_count == 0
+
+
+def test_connection_outlasts_a_crash_directly_after_a_control_message(cluster):
+    """QEMU would discard its dirty log at the disconnection."""
+    socket_path = Volume(cluster, "db", MIB).run("attach", "--host host0")["vhost_user_socket"]
+    process_id = cluster.get_processes()["host0"]["pid"]
+    ring = VhostUserRing(socket_path, TIMEOUT_S)
+    ring.connect()
+    ring.send_message(GET_FEATURES)
+    ring.receive_reply()
+    os.kill(process_id, signal.SIGSTOP)
+    cluster.kill("host0")
+    with expect_bug("L13", ConnectionError, is_deterministic=False):
+        ring.send_message(GET_FEATURES)
+        ring.receive_reply()
+
+
+def check_restore_fails_after_a_write(site):
+    connect_nbd(site.volumes[0].attach("host2")).pwrite(b"newer".ljust(4096), 0)
+    site.volumes[0].run("detach")
+    with expect_bug("L37", pytest.fail.Exception), pytest.raises(CommandError, match="older than"):
+        site.source.run_domain_command("start")
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend", ["nbd"])
+def test_fenced_domain_without_metadata_is_not_restored_over_newer_data(site):
+    site.source.run_domain_command("destroy")
+    with site.source.block_background_process():
+        site.source.run_domain_command("start")
+        site.volumes[0].run("detach", "--force")
+        site.source.run_domain_command("managedsave")
+    check_restore_fails_after_a_write(site)
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend", ["nbd"])
+def test_domain_is_not_restored_over_a_write_of_the_previous_release(site):
+    start_compatible_daemon(site.deployment, "host2")
+    site.source.run_domain_command("managedsave")
+    check_restore_fails_after_a_write(site)
 
 
 @needs_libvirt
