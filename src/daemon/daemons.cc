@@ -19,6 +19,7 @@
 #include "daemon/reactor_threads.h"
 #include "daemon/signal_receiver.h"
 #include "etcd/etcd_store.h"
+#include "frontend/exporter/kept_attachments.h"
 #include "frontend/exporter/socket_export.h"
 #include "frontend/exporter/socket_exporter.h"
 #include "metadata/keys.h"
@@ -281,7 +282,9 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   if (process_lock.ids.current != 0) remove_stale_guest_sockets(lock_path);
   NodeOptions options = config.node;
   options.process_ids = process_lock.ids;
-  SocketExporter exporter(config.socket_directory, receive_connections(connections));
+  SuspendedExports suspended = receive_connections(connections);
+  suspended.merge(read_kept_attachments(config.socket_directory, config.node.host_name));
+  SocketExporter exporter(config.socket_directory, std::move(suspended));
   auto node = std::make_unique<Node>(threads->get_node_threads(), daemon->get_etcd(),
                                      directory_pointers, exporter, options);
   threads->start_threads([&](size_t index) { node->destroy_thread_state(index); });

@@ -104,8 +104,9 @@ class Export {
   virtual void set_serial(const std::string& /*serial*/) {}
   // Closes the export to all guests but the libvirt domain that reserves it. Idempotent.
   virtual void restrict_to_domain() {}
-  // A planned restart passes `attachment` on together with the connections.
-  virtual void set_suspended_attachment(const SuspendedAttachment& /*attachment*/) {}
+  // The result of `reader` is passed to the next daemon together with the connections. The
+  // destructor may call it.
+  virtual void set_attachment_reader(Callback<SuspendedAttachment()> /*reader*/) {}
 };
 
 // Of the libvirt domain for which an attachment's sockets are reserved.

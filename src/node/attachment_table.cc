@@ -47,15 +47,6 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
   sweep_entries();
 }
 
-AttachmentTable::~AttachmentTable() {
-  for (const auto& [id, entry] : entries_) {
-    if (!entry.guest_export) continue;
-    entry.guest_export->set_suspended_attachment(
-        {entry.attachment->get_volume_id(),
-         entry.attachment->make_restart_state().SerializeAsString()});
-  }
-}
-
 void AttachmentTable::handle_watch_update(const WatchUpdate& update) {
   if (update.is_snapshot) {
     for (const auto& [id, entry] : entries_) refresh_volume(entry.attachment->get_volume_id());
@@ -196,6 +187,10 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     auto guest_export = exporter_.create_export(host_.loop, record.name(), id, *entry.meter);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
+    entry.guest_export->set_attachment_reader([&attachment = *entry.attachment] {
+      return SuspendedAttachment{attachment.get_volume_id(),
+                                 attachment.make_restart_state().SerializeAsString()};
+    });
     entry.guest_export->set_serial(metadata::get_serial(record));
     if (identity.has_vm()) entry.guest_export->restrict_to_domain();
     if (record.attachment().id() != identity.id())

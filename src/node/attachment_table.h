@@ -17,7 +17,6 @@ class AttachmentTable {
  public:
   // `on_loaded` runs once every attachment that the records named at the start has its socket.
   AttachmentTable(HostContext& host, Exporter& exporter, Callback<void()> on_loaded);
-  ~AttachmentTable();
 
   // `update` has the changes of this host's attachment keys that concern this table's volumes.
   void handle_watch_update(const WatchUpdate& update);

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include "base/status_macros.h"
+#include "frontend/exporter/kept_attachments.h"
 #include "network/sockets.h"
 #include "os/subprocess.h"
 
@@ -36,15 +37,20 @@ void spawn_keeper(const std::string& socket_directory, const FileDescriptor& cha
 
 }  // namespace
 
-absl::StatusOr<SharedDescriptor> KeeperChannel::save_connection(AttachmentId id,
-                                                                uint64_t device_bytes,
-                                                                vhost::Session::State state) {
+absl::StatusOr<SharedDescriptor> KeeperChannel::save_connection(
+    AttachmentId id, const SuspendedAttachment& attachment, uint64_t device_bytes,
+    vhost::Session::State state) {
+  write_kept_attachment(socket_directory_, id, attachment);
   SuspendedExports exports;
   exports[id].device_bytes = device_bytes;
   exports[id].vhost_connections.push_back(std::move(state));
   REMORA_ASSIGN_OR_RETURN(SharedDescriptor saved_state, pack_exports(std::move(exports)));
   REMORA_RETURN_IF_ERROR(send_message(MessageType::kSavedState, saved_state));
   return saved_state;
+}
+
+void KeeperChannel::remove_attachment(AttachmentId id) const {
+  remove_kept_attachment(socket_directory_, id);
 }
 
 absl::Status KeeperChannel::send_restart_state_peer(FileDescriptor peer) {

@@ -22,8 +22,12 @@ class KeeperChannel {
 
   // Returns the socket of pack_exports() that the keeper has received. Starts a keeper if none
   // runs. Does not block.
-  absl::StatusOr<SharedDescriptor> save_connection(AttachmentId id, uint64_t device_bytes,
+  absl::StatusOr<SharedDescriptor> save_connection(AttachmentId id,
+                                                   const SuspendedAttachment& attachment,
+                                                   uint64_t device_bytes,
                                                    vhost::Session::State state);
+  // Call it once none of the attachment's connections is saved.
+  void remove_attachment(AttachmentId id) const;
   // `peer` is from the pack_exports() for the next daemon. The keeper continues the saved
   // connections only if that restart state is closed unread.
   absl::Status send_restart_state_peer(FileDescriptor peer);

@@ -97,9 +97,9 @@ void SocketExport::close_excluded_connections() {
 }
 
 SuspendedExport SocketExport::suspend_connections() {
-  SuspendedExport suspended{.vhost_connections = vhost_server_.suspend_sessions(),
-                            .attachment = attachment_,
+  SuspendedExport suspended{.attachment = read_attachment_(),
                             .device_bytes = context_.device.get_size_bytes()};
+  suspended.vhost_connections = vhost_server_.suspend_sessions();  // Changes the attachment.
   for (const nbd::Session::State& session : nbd_server_.suspend_sessions()) {
     // This class created the stream.
     SocketStream::State stream = static_cast<SocketStream&>(*session.stream).extract_state();
@@ -142,7 +142,13 @@ size_t SocketExport::get_connection_count() const {
 }
 
 absl::StatusOr<SharedDescriptor> SocketExport::save_state(vhost::Session::State state) {
-  return keeper_->save_connection(id_, context_.device.get_size_bytes(), std::move(state));
+  return keeper_->save_connection(id_, read_attachment_(), context_.device.get_size_bytes(),
+                                  std::move(state));
+}
+
+void SocketExport::handle_unkept_connection() {
+  if (std::ranges::none_of(vhost_server_.get_sessions(), &vhost::Session::needs_keeper))
+    keeper_->remove_attachment(id_);
 }
 
 absl::Status SocketExport::resume_state(const FileDescriptor& saved_state) {

@@ -55,8 +55,8 @@ class SocketExport final : public Export,
   void handle_preparation_end() override;
   void set_serial(const std::string& serial) override { context_.serial = serial; }
   void restrict_to_domain() override;
-  void set_suspended_attachment(const SuspendedAttachment& attachment) override {
-    attachment_ = attachment;
+  void set_attachment_reader(Callback<SuspendedAttachment()> reader) override {
+    read_attachment_ = std::move(reader);
   }
 
  private:
@@ -64,6 +64,7 @@ class SocketExport final : public Export,
       const std::string& path, SocketListener::AcceptCallback on_accept);
   absl::StatusOr<SharedDescriptor> save_state(vhost::Session::State state) override;
   absl::Status resume_state(const FileDescriptor& saved_state) override;
+  void handle_unkept_connection() override;
   void close_excluded_connections();
   void schedule_update();
   void update_connection_count();
@@ -75,7 +76,7 @@ class SocketExport final : public Export,
   std::atomic<size_t>& total_connection_count_;
   size_t added_connection_count_ = 0;
   Callback<void(SocketExport&)> on_destruction_;
-  SuspendedAttachment attachment_;
+  Callback<SuspendedAttachment()> read_attachment_ = [] { return SuspendedAttachment(); };
   ExportContext context_;
   IncomingVolume incoming_volume_;
   StreamQuotas nbd_quotas_;

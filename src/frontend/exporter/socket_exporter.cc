@@ -31,7 +31,8 @@ void SocketExporter::add_suspended_export(AttachmentId id, SuspendedExport suspe
   const std::scoped_lock lock(mutex_);
   for (const vhost::Session::State& state : suspended.vhost_connections) {
     if (!KeeperChannel::is_enabled || !state.needs_keeper) continue;
-    if (auto saved_state = keeper_.save_connection(id, suspended.device_bytes, state);
+    if (auto saved_state =
+            keeper_.save_connection(id, suspended.attachment, suspended.device_bytes, state);
         saved_state.ok()) {
       saved_states_.emplace(id, *std::move(saved_state));
     } else {
@@ -44,6 +45,9 @@ void SocketExporter::add_suspended_export(AttachmentId id, SuspendedExport suspe
 
 absl::StatusOr<SharedDescriptor> SocketExporter::pack_suspended_connections() {
   const std::scoped_lock lock(mutex_);
+  std::erase_if(suspended_, [](const auto& entry) {
+    return entry.second.nbd_connections.empty() && entry.second.vhost_connections.empty();
+  });
   if (suspended_.empty()) return nullptr;
   // Their destruction revokes them, so that no connection is continued by two processes.
   auto saved_states = std::exchange(saved_states_, {});
@@ -63,6 +67,7 @@ absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
       dynamic_cast<Reactor&>(loop), volume_name, attachment_id, device,
       KeeperChannel::is_enabled ? &keeper_ : nullptr, incoming_volumes_, connection_count_,
       [this, attachment_id](SocketExport& destroyed) {
+        if (!keeps_connections_) keeper_.remove_attachment(attachment_id);
         if (keeps_connections_ && destroyed.get_connection_count() > 0) {
           add_suspended_export(attachment_id, destroyed.suspend_connections());
         }
@@ -91,6 +96,9 @@ std::map<AttachmentId, SuspendedAttachment> SocketExporter::list_suspended_attac
 
 void SocketExporter::close_suspended_connections(VolumeId volume_id) {
   const std::scoped_lock lock(mutex_);
+  for (const auto& [id, suspended] : suspended_) {
+    if (suspended.attachment.volume_id == volume_id) keeper_.remove_attachment(id);
+  }
   std::erase_if(suspended_,
                 [&](const auto& entry) { return entry.second.attachment.volume_id == volume_id; });
   std::erase_if(saved_states_,

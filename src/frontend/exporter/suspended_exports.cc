@@ -126,6 +126,7 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
     }
     connection.set_has_started_guest(session.has_started_guest);
     *connection.mutable_committed_blocks() = encode_committed_blocks(session.committed_blocks);
+    connection.set_has_unreported_resume(session.has_unreported_resume);
     connection.set_needs_keeper(session.needs_keeper);
     if (const auto& [message, received_bytes] = session.partial_message; received_bytes > 0) {
       encode_message(message, *connection.mutable_partial_message(), list);
@@ -170,6 +171,7 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
     }
     session.has_started_guest = connection.has_started_guest();
     session.committed_blocks = decode_committed_blocks(connection.committed_blocks());
+    session.has_unreported_resume = connection.has_unreported_resume();
     session.needs_keeper = connection.needs_keeper();
     if (connection.has_partial_message()) {
       auto& [message, received_bytes] = session.partial_message;

@@ -284,14 +284,20 @@ void Backend::update_guest_state() {
   } else if (has_queue(&Queue::is_running)) {
     const bool was_paused =
         std::exchange(guest_state_, GuestState::kRunning) == GuestState::kPaused;
-    device.handle_guest_event(was_paused ? GuestEvent::kResumed : GuestEvent::kStarted);
+    was_paused ? report_resume() : device.handle_guest_event(GuestEvent::kStarted);
     is_new_connection_ = false;
     if (!was_paused) environment_.context.report_start(GuestStart::kAccepted);
     announce_size();
   }
 }
 
-void Backend::restore_started_guest() {
+void Backend::report_resume() {
+  has_unreported_resume_ = !environment_.context.executes_requests;
+  environment_.context.device.handle_guest_event(GuestEvent::kResumed);
+}
+
+void Backend::restore_started_guest(bool has_unreported_resume) {
+  if (has_unreported_resume && guest_state_ == GuestState::kRunning) report_resume();
   if (has_started_guest()) return;
   guest_state_ = GuestState::kRunning;
   environment_.context.device.handle_guest_event(GuestEvent::kStarted);

@@ -27,7 +27,7 @@ class Backend {
   // Appends the reply's payload and descriptors to `reply`.
   absl::StatusOr<Outcome> handle_message(const Message& message, Message& reply);
   // Call it after the saved configuration of a guest that had started, and may be paused.
-  void restore_started_guest();
+  void restore_started_guest(bool has_unreported_resume);
   // Call it in each of the export's updates.
   void resume_queues();
   // Tells the client if the device's size differs from the one that it has read.
@@ -46,6 +46,8 @@ class Backend {
            !is_guest_refused_;
   }
   bool has_started_guest() const { return guest_state_ != GuestState::kNeverStarted; }
+  // True if the guest has resumed in the keeper, which has no attachment to report that to.
+  bool has_unreported_resume() const { return has_unreported_resume_; }
   bool has_inflight_region() const { return inflight_region_.has_value(); }
 
  private:
@@ -65,6 +67,7 @@ class Backend {
   absl::StatusOr<Queue*> open_queue(uint32_t index);
   bool has_queue(bool (Queue::*predicate)() const) const;
   void update_guest_state();
+  void report_resume();
   void check_size_marks();
   uint64_t get_size_to_announce() const;
 
@@ -75,6 +78,7 @@ class Backend {
   bool is_logging_all_pages_ = false;
   bool is_guest_refused_ = false;
   bool has_read_config_ = false;
+  bool has_unreported_resume_ = false;
   std::optional<InflightRegion> inflight_region_;
   std::map<uint32_t, Queue> queues_;
   uint32_t first_resumed_index_ = 0;  // Rotates, so that the queues share the executor's capacity.

@@ -39,8 +39,9 @@ std::optional<Session::State> Session::get_state() const {
                deferred_message_,
                reader_.get_partial_message(),
                backend_->has_started_guest(),
-               !backend_->tolerates_disconnection(),
-               executor_.list_committed_blocks()};
+               needs_keeper(),
+               executor_.list_committed_blocks(),
+               backend_->has_unreported_resume()};
 }
 
 const FileDescriptor* Session::get_request_socket() const {
@@ -53,7 +54,7 @@ absl::Status Session::restore_state(State state) {
     REMORA_RETURN_IF_ERROR(apply_message(message, unsent_reply).status());
     backend_->reset_announced_size();
   }
-  if (state.has_started_guest) backend_->restore_started_guest();
+  if (state.has_started_guest) backend_->restore_started_guest(state.has_unreported_resume);
   reader_.continue_message(std::move(state.partial_message));
   if (!state.unanswered_request) return absl::OkStatus();
   return answer_message(*std::move(state.unanswered_request));
@@ -165,7 +166,7 @@ void Session::invalidate_saved_state() {
 
 void Session::save_state() {
   std::optional<State> state = get_state();
-  if (!state || !state->needs_keeper) return;
+  if (!state || !state->needs_keeper) return keeper_->handle_unkept_connection();
   state->committed_blocks.clear();  // Later requests reuse the keys while the state is saved.
   absl::StatusOr<SharedDescriptor> descriptor = keeper_->save_state(*std::move(state));
   if (descriptor.ok()) {
@@ -192,6 +193,7 @@ void Session::close_on_error(const absl::Status& status) {
   memory_ = {};  // Last, so that the thread that unmaps a file also frees it.
   reactor_.remove_descriptor(socket_->get(), *this);
   socket_.reset();
+  if (keeper_ != nullptr) keeper_->handle_unkept_connection();
   context_.schedule_update();
 }
 

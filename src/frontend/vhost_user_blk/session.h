@@ -22,6 +22,7 @@ class Session final : private Reactor::DescriptorHandler {
     bool has_started_guest = false;
     bool needs_keeper = false;  // See Backend::tolerates_disconnection().
     CommittedBlocksByRequest committed_blocks{};
+    bool has_unreported_resume = false;
   };
 
   // Another process, which continues a connection if this one is killed.
@@ -32,6 +33,8 @@ class Session final : private Reactor::DescriptorHandler {
     virtual absl::StatusOr<SharedDescriptor> save_state(State state) = 0;
     // Continues the connection in such a socket.
     virtual absl::Status resume_state(const FileDescriptor& saved_state) = 0;
+    // A connection has closed, or no longer needs the keeper.
+    virtual void handle_unkept_connection() {}
   };
 
   // A new connection's state has only its socket. `keeper` is null, or outlives the session.
@@ -47,6 +50,7 @@ class Session final : private Reactor::DescriptorHandler {
   void announce_size();
 
   bool is_connected() const { return socket_ != nullptr; }
+  bool needs_keeper() const { return is_connected() && !backend_->tolerates_disconnection(); }
   // Null unless the connection can deliver requests.
   const FileDescriptor* get_request_socket() const;
   bool is_finished() const { return !is_connected() && executor_.is_idle(); }

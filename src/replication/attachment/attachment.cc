@@ -88,10 +88,12 @@ void Attachment::handle_guest_event(GuestEvent event) {
   if (event == GuestEvent::kDisconnected) {
     if (--started_guest_count_ == 0 && std::exchange(facts_.is_return_requested, false))
       request_record_();
+    if (started_guest_count_ == 0) was_paused_as_owner_ = false;
     disconnection_timer_.start(Duration::zero(), [this] { handle_disconnection(); });
   } else if (event == GuestEvent::kPaused) {
-    was_paused_as_owner_ = !is_ended();  // It may be in a takeover of its own.
-  } else if (event == GuestEvent::kStarted || !was_paused_as_owner_) {
+    // It may be in a takeover of its own. A connection from the keeper reports its pause again.
+    if (!was_paused_as_owner_) was_paused_as_owner_ = !is_ended();
+  } else if (event == GuestEvent::kStarted || !std::exchange(was_paused_as_owner_, false)) {
     request_handover_for_guest();
   } else if (get_serving_owner({}).ok()) {
     resume_time_ = host_.loop.get_time();

@@ -1,0 +1,54 @@
+"""A paused vhost-user guest whose attachment has ended, across a crash of its daemon."""
+
+import time
+
+import pytest
+
+from tests.support.cluster import MIB
+from tests.support.guest import BLOCK_BYTES, connect_nbd
+from tests.support.vhost_user import VhostUserClient
+from tests.support.volume import Volume
+
+BLOCK = b"x" * BLOCK_BYTES
+
+
+@pytest.mark.parametrize("resumes_during_outage", [False, True])
+@pytest.mark.parametrize("steps, may_return", [
+    ("migrate pause kill", False),
+    ("pause migrate write kill", False),
+    ("pause kill fence", False),
+    ("pause migrate kill", True),
+])
+def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_outage):
+    volume = Volume(cluster, "db", MIB)
+    addresses = volume.run("attach", "--host host0")
+    client = VhostUserClient(addresses["vhost_user_socket"])
+    client.start_ring()
+    client.write(0, bytes(BLOCK_BYTES))
+    destination_uri = volume.prepare_migration("host1")
+
+    def pause_guest():
+        client.stop_ring()
+        # The volume's thread saves the connection after 2 ms, and so before this handshake ends.
+        time.sleep(0.002)
+        connect_nbd(addresses["nbd_uri"])
+
+    actions = {"pause": pause_guest,
+               "migrate": lambda: volume.migrate("host1"),
+               "write": lambda: connect_nbd(destination_uri).pwrite(BLOCK, BLOCK_BYTES),
+               "fence": lambda: volume.attach("host2", is_forced=True),
+               "kill": lambda: cluster.kill("host0")}
+    for step in steps.split():
+        actions[step]()
+    if not resumes_during_outage:
+        cluster.restart("host0")
+    client.start_ring()
+    client.start_write(0, BLOCK)
+    if resumes_during_outage:
+        cluster.restart("host0")
+    if may_return:
+        client.wait_for_completion()
+        assert client.read(0, BLOCK_BYTES) == BLOCK
+    else:
+        with pytest.raises(OSError, match="status=1"):
+            client.wait_for_completion()
