@@ -16,4 +16,4 @@ has answered.
 
 **Limit.** The requests still wait if the volume was deleted during the outage, as they do for any guest whose socket is gone.
 
-**Test.** `test_kept_former_owner.py`.
+**Test.** `test_kept_former_owner.py`, with an expected failure for the deletion.

@@ -6,10 +6,18 @@ import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd
-from tests.support.vhost_user import VhostUserClient
+from tests.support.known_bugs import expect_bug
+from tests.support.vhost_user import COMMAND_WRITE, VhostUserClient, VhostUserRing
 from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 BLOCK = b"x" * BLOCK_BYTES
+
+
+def wait_until_saved(nbd_uri):
+    """The volume's thread saves a stopped connection after 2 ms, and so before this handshake."""
+    time.sleep(0.002)
+    connect_nbd(nbd_uri)
 
 
 @pytest.mark.parametrize("resumes_during_outage", [False, True])
@@ -29,9 +37,7 @@ def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_ou
 
     def pause_guest():
         client.stop_ring()
-        # The volume's thread saves the connection after 2 ms, and so before this handshake ends.
-        time.sleep(0.002)
-        connect_nbd(addresses["nbd_uri"])
+        wait_until_saved(addresses["nbd_uri"])
 
     actions = {"pause": pause_guest,
                "migrate": lambda: volume.migrate("host1"),
@@ -52,3 +58,21 @@ def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_ou
     else:
         with pytest.raises(OSError, match="status=1"):
             client.wait_for_completion()
+
+
+def test_resumed_write_fails_after_a_deletion_during_the_outage(cluster):
+    volume = Volume(cluster, "db", MIB)
+    addresses = volume.run("attach", "--host host0")
+    ring = VhostUserRing(addresses["vhost_user_socket"], TIMEOUT_S)
+    ring.connect()
+    ring.start()
+    ring.stop()
+    wait_until_saved(addresses["nbd_uri"])
+    cluster.kill("host0")
+    volume.run("detach", "--force")
+    volume.run("delete", "--force")
+    cluster.restart("host0")
+    ring.start()
+    ring.submit_request(0, COMMAND_WRITE, 0, BLOCK)
+    with expect_bug("G59", TimeoutError):
+        wait_until(ring.has_completion, description="the write to fail", timeout_s=3)
