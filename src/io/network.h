@@ -57,6 +57,9 @@ class Stream {
   // As write(), but may keep a reference instead of a copy, so nobody may modify `buffer` again.
   virtual void write_buffer(const Buffer& buffer) { write(buffer.bytes()); }
   virtual size_t get_queued_bytes() const = 0;
+  // Returns true if the peer's host has not acknowledged all output. The stream's destruction then
+  // discards that output, which would otherwise still be retransmitted.
+  virtual bool prepare_reset() { return false; }
   virtual void pause_input() = 0;
   virtual void resume_input() = 0;
   // Valid from the first handle_input().

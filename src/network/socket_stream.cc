@@ -1,5 +1,7 @@
 #include "network/socket_stream.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -75,6 +77,15 @@ size_t SocketStream::get_queued_bytes() const {
 }
 
 // The socket stays watched until an event arrives, so a short pause costs no system call.
+bool SocketStream::prepare_reset() {
+  if (!socket_.is_open()) return get_queued_bytes() > 0;
+  int unacknowledged_bytes = 0;
+  ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes);
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  return (unacknowledged_bytes > 0 || get_queued_bytes() > 0) &&
+         setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option) == 0;
+}
+
 void SocketStream::pause_input() { is_input_paused_ = true; }
 
 void SocketStream::resume_input() {

@@ -44,6 +44,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void write(Bytes bytes) override;
   void write_buffer(const Buffer& buffer) override;
   size_t get_queued_bytes() const override;
+  bool prepare_reset() override;
   void pause_input() override;
   void resume_input() override;
   const PeerIdentity& get_peer() const override { return peer_; }

@@ -56,6 +56,10 @@ class Channel::Connection final : public StreamHandler,
 
   bool has_pending_calls() const { return !calls_.empty(); }
 
+  void discard_undelivered_requests() {
+    if (stream_ && stream_->prepare_reset()) fail_all_calls("the caller has reset the connection");
+  }
+
   void shut_down() {
     is_shut_down_ = true;
     close_stream();
@@ -209,6 +213,8 @@ Channel::~Channel() { connection_->shut_down(); }
 void Channel::connect() { connection_->connect(); }
 
 bool Channel::has_pending_calls() const { return connection_->has_pending_calls(); }
+
+void Channel::discard_undelivered_requests() { connection_->discard_undelivered_requests(); }
 
 void Channel::call_raw(const RawMethod& method, Payload request, Duration timeout,
                        RawCompletion done) {

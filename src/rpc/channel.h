@@ -45,6 +45,9 @@ class Channel {
   // Establishes the connection ahead of the first call.
   void connect();
   bool has_pending_calls() const;
+  // Fails the connection if a request may not have reached the peer's host, so that it is not
+  // delivered after a partition.
+  void discard_undelivered_requests();
 
   // Copies `request` before it returns, and allocates nothing in steady state. After `timeout`
   // this call alone fails with kDeadlineExceeded; kNoTimeout starts no timer. A request above

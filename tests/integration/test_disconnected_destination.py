@@ -7,7 +7,6 @@ import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 
@@ -59,6 +58,7 @@ def test_first_write_completes_after_a_request_to_disconnect(cluster):
 
 
 def test_source_keeps_the_volume_after_a_short_partition(cluster, firewall):
+    """W74"""
     guest = create_filled_guest(cluster, MIB)
     destination_uri = guest.volume.prepare_migration("host4")
     destination = connect_nbd(destination_uri)
@@ -68,9 +68,6 @@ def test_source_keeps_the_volume_after_a_short_partition(cluster, firewall):
         destination.flush()
         disconnect_client(destination, destination_uri)
         guest.write()
-    # This read follows the request for the release on its connection to the source.
-    guest.connect(destination_uri)
-    guest.check_content()
-    with expect_bug("W74", pytest.fail.Exception, is_deterministic=False):
-        with pytest.raises(TimeoutError):
-            wait_until(lambda: guest.volume.get_status()["owner"] == "host4", timeout_s=3)
+    # This read waits until the request for the release has ended.
+    assert connect_nbd(destination_uri).pread(BLOCK_BYTES, 0) == guest.expected[:BLOCK_BYTES]
+    guest.write()

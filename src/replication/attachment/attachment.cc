@@ -75,6 +75,8 @@ void Attachment::handle_disconnection() {
       !std::exchange(is_handover_requested_by_guest_, false)) {
     return;
   }
+  if (facts_.state == State::kSwitching && source_channel_ && !is_handover_requested())
+    return std::exchange(source_channel_, {})->discard_undelivered_requests();
   // A claim for the guest has no deadline, and may be waiting for etcd.
   if (has_source_failed_ && owner_ && owner_->get_epoch() == Epoch()) {
     set_state(State::kResolving);
@@ -385,6 +387,7 @@ void Attachment::start_direct_handover(const proto::HostMigrationRequest& comman
 void Attachment::send_release_request(proto::ReleaseRequest request) {
   const std::shared_ptr<rpc::Channel> channel = source_channel_;
   set_state(request.has_direct() ? State::kSwitchingDirectly : State::kSwitching);
+  source_channel_ = channel;
   release_start_time_ = host_.loop.get_time();
   call_release(std::move(request), channel);
 }
