@@ -1,16 +1,22 @@
-# W72: a grant counts a copy that has just missed acknowledged writes
+# W72: a grant counted a copy that had just missed acknowledged writes
 
-**Found by** an independent model tester of the operator's tools, as a lead. **Open.**
+**Found by** an independent model tester of the operator's tools, as a lead.
 
-**Symptom.** Just after one copy's partition from the owner, or its device's hang, another copy's host gets a grant. The missed
-writes are on the spare, so none is lost, but the reboot would leave one current full copy. A repeated command refuses a few seconds later.
+**Symptom.** Just after one copy's partition from the owner, or its device's hang, another copy's host got a grant. The missed
+writes were on the spare, so none was lost, but the reboot would have left one current full copy.
 
 **Cause.** The owner reports a member as complete until a request to it times out, which takes 3 s for a heartbeat.
 
-**Options,** none of which was built:
+**Fix.** Before it awaits the reports, the leader sends `confirm members` for each attached volume with a member on the host. The owner
+starts a round of heartbeats, and replies once each other member has failed, is incomplete, or is complete through the commit point
+at the request's arrival. A volume without that reply blocks the grant.
 
-- Report a member with an overdue append as incomplete. The planner reads the same field, and would react to every slow append.
-- Delay every grant by the timeout. A fault during the delay has the same result.
-- Let the owner confirm a new heartbeat round for the grant. That needs a new request, and looks best.
+**Cost.** One request and one heartbeat round for each such volume, only when the leader's caches already permit the grant. A silent
+member delays the refusal by up to 3 s, and a silent owner by 7 s. A volume that changes its owner at that moment costs another poll.
 
-**Test.** The expected failure `test_copy_that_lacks_acknowledged_writes_blocks_a_grant`.
+**Limit.** An owner of 0.4.0 lacks the request, so its report counts as before. A refusal would block the rolling upgrade.
+
+**Rejected.** Reporting a member with an overdue append as incomplete: the planner reads the same field, and would react to every
+slow append. Delaying every grant by the timeout: each grant would take 3 s.
+
+**Tests.** `test_copy_that_lacks_acknowledged_writes_blocks_a_grant` and `test_owner_of_the_previous_release_blocks_no_grant`.

@@ -89,7 +89,12 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
     run_with_record(request, std::move(responder), &VolumeCommands::handle_switchover);
   });
   server.add_handler(rpc::kChangeMembers, [this](const auto& request, rpc::Responder responder) {
-    change_members(request, std::move(responder));
+    if (Owner* owner = find_owner(VolumeId(request.volume_id()), responder))
+      owner->change_members(request, rpc::make_status_reply(std::move(responder)));
+  });
+  server.add_handler(rpc::kConfirmMembers, [this](const auto& request, rpc::Responder responder) {
+    if (Owner* owner = find_owner(VolumeId(request.volume_id()), responder))
+      owner->confirm_members(request.ignored_host(), rpc::make_status_reply(std::move(responder)));
   });
   server.add_handler(rpc::kCountConnections, [this](const auto& request, rpc::Responder responder) {
     proto::CountConnectionsResponse response;
@@ -323,16 +328,13 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
   });
 }
 
-void VolumeCommands::change_members(const proto::ChangeMembersRequest& request,
-                                    rpc::Responder responder) {
-  Attachment* attachment =
-      attachments_.find_attachment(VolumeId(request.volume_id()),
-                                   [](Attachment& other) { return other.get_owner() != nullptr; });
-  if (attachment == nullptr) {
-    return responder.fail(absl::FailedPreconditionError(
-        fmt::format("host {} does not own volume {:016x}", host_.host_name, request.volume_id())));
-  }
-  attachment->get_owner()->change_members(request, rpc::make_status_reply(std::move(responder)));
+Owner* VolumeCommands::find_owner(VolumeId volume, rpc::Responder& responder) {
+  Attachment* attachment = attachments_.find_attachment(
+      volume, [](Attachment& other) { return other.get_owner() != nullptr; });
+  if (attachment != nullptr) return attachment->get_owner();
+  responder.fail(absl::FailedPreconditionError(
+      fmt::format("host {} does not own volume {:016x}", host_.host_name, volume)));
+  return nullptr;
 }
 
 Attachment* VolumeCommands::find_live_attachment(const proto::Attachment& identity) const {

@@ -34,8 +34,9 @@ class VolumeCommands {
                         const metadata::VersionedVolume& volume, rpc::Responder responder);
   void update_volume(const proto::HostUpdateRequest& request,
                      const metadata::VersionedVolume& volume, rpc::Responder responder);
-  void change_members(const proto::ChangeMembersRequest& request, rpc::Responder responder);
 
+  // Returns null, and fails `responder`, if this host does not own `volume`.
+  Owner* find_owner(VolumeId volume, rpc::Responder& responder);
   absl::StatusOr<Attachment*> open_destination(const proto::HostMigrationRequest& request,
                                                const proto::VolumeRecord& record);
   void migrate_directly(const proto::HostMigrationRequest& request, rpc::Responder responder);

@@ -13,6 +13,7 @@ class AttachmentStatistics;
 class ChangeMembersRequest;
 class ClusterStatus;
 class ClusterStatusRequest;
+class ConfirmMembersRequest;
 class CopyLimits;
 class CountConnectionsRequest;
 class CountConnectionsResponse;
@@ -136,6 +137,7 @@ inline constexpr Method<proto::HostCancelRequest, proto::Empty> kHostFenceSource
 // To the successor: returns once the record shows any switchover that has begun.
 inline constexpr Method<proto::VolumeRequest, proto::Empty> kAwaitSwitchover{{39, "await switchover", kAdministrators}};
 inline constexpr Method<proto::ChangeMembersRequest, proto::Empty> kChangeMembers{{40, "change members", kAdministrators}};
+inline constexpr Method<proto::ConfirmMembersRequest, proto::Empty> kConfirmMembers{{47, "confirm members", kAdministrators}};
 inline constexpr Method<proto::CountConnectionsRequest, proto::CountConnectionsResponse> kCountConnections{{176, "count connections", kAdministrators}};
 inline constexpr Method<proto::CountConnectionsRequest, proto::DomainReport> kInspectDomain{{178, "inspect domain", kAdministrators}};
 inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};

@@ -7,7 +7,6 @@ import pytest
 from tests.support.cluster import MIB, CommandError
 from tests.support.disk_faults import enable_disk_faults, inject_disk_fault
 from tests.support.guest import create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 
@@ -31,7 +30,5 @@ def test_copy_that_lacks_acknowledged_writes_blocks_a_grant(cluster, firewall, f
           else inject_disk_fault(cluster, silent_host, fault)):
         time.sleep(0.05)  # The daemon polls its disk_fault_file every 10 ms.
         guest.write()
-        is_granted = request_grant(cluster, rebooted_host)
-        wait_until(lambda: not request_grant(cluster, rebooted_host))
-    with expect_bug("W72", is_deterministic=False):
-        assert not is_granted
+        assert not request_grant(cluster, rebooted_host)
+    wait_until(lambda: request_grant(cluster, rebooted_host))

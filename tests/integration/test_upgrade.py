@@ -164,6 +164,15 @@ def test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader(cluster, 
     assert (volume.get_status()["owner"] == "host0") == (option == "")
 
 
+@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
+def test_owner_of_the_previous_release_blocks_no_grant(cluster):
+    """W72"""
+    volume = create_filled_guest(cluster, MIB).volume
+    install_current_program(cluster)
+    cluster.restart("placement")
+    cluster.run(f"host maintenance {volume.get_remote_hosts()[0]} --timeout {TIMEOUT_S}")
+
+
 @pytest.mark.skipif(not COMPATIBLE_PROGRAM, reason="the `upgrade` stage builds the release")
 def test_domain_from_the_previous_release_starts_again():
     """W73"""

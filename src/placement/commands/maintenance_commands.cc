@@ -1,6 +1,7 @@
 #include "placement/commands/maintenance_commands.h"
 
 #include "placement/commands/attachment_commands.h"
+#include "placement/commands/member_confirmation.h"
 #include "placement/commands/resumable_guests.h"
 #include "placement/health/maintenance_check.h"
 #include "placement/planning/maintenance_planner.h"
@@ -102,31 +103,39 @@ void MaintenanceCommands::check_request(const proto::StartMaintenanceRequest& re
   // A probe can take seconds, so the reports and records are read afterwards.
   control_plane_.probe_services(request, [this, &host, request,
                                           done = std::move(done)](const auto& liveness) mutable {
-    auto grant = [=, this, &host, done = std::move(done)](const absl::Status& status) mutable {
-      if (!status.ok()) return done(status);
-      if (request.allows_attached_volumes())
-        return grant_request(request, liveness, std::move(done));
-      check_resumable_guests(
-          context_, host, [=, this, done = std::move(done)](const auto& result) mutable {
-            result.is_ready() ? grant_request(request, liveness, std::move(done)) : done(result);
-          });
-    };
-    context_.monitor.await_reports(list_related_hosts(context_, host.name),
-                                   [this, &host, grant = std::move(grant)]() mutable {
-                                     read_volumes(host, std::move(grant));
-                                   });
+    confirm_members(context_, host, [=, this, done = std::move(done)](auto volumes) mutable {
+      refresh_state(request, {liveness, std::move(volumes)}, std::move(done));
+    });
   });
 }
 
+void MaintenanceCommands::refresh_state(const proto::StartMaintenanceRequest& request,
+                                        const ProbeResults& probes, ReadinessReply done) {
+  const HostView& host = context_.hosts.get_host(request.host());
+  auto grant = [=, this, &host, done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    if (request.allows_attached_volumes()) return grant_request(request, probes, std::move(done));
+    check_resumable_guests(
+        context_, host, [=, this, done = std::move(done)](const auto& result) mutable {
+          result.is_ready() ? grant_request(request, probes, std::move(done)) : done(result);
+        });
+  };
+  context_.monitor.await_reports(list_related_hosts(context_, host.name),
+                                 [this, &host, grant = std::move(grant)]() mutable {
+                                   read_volumes(host, std::move(grant));
+                                 });
+}
+
 void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& request,
-                                        const ControlPlaneGuard::Liveness& liveness,
-                                        ReadinessReply done) {
+                                        const ProbeResults& probes, ReadinessReply done) {
   const auto readiness = std::make_shared<proto::HostReadiness>();
-  auto change = [this, request, liveness, readiness](MaintenanceRegistry::Entry& entry) {
+  auto change = [this, request, probes, readiness](MaintenanceRegistry::Entry& entry) {
     if (!is_held_by(entry, request.cycle_id())) return make_ended_error(request.host());
-    *readiness = check_downtime(context_, context_.hosts.get_host(request.host()),
-                                request.allows_attached_volumes());
-    readiness->set_control_plane_risk(control_plane_.describe_risk(request.host(), liveness));
+    const HostView& host = context_.hosts.get_host(request.host());
+    *readiness = check_downtime(context_, host, request.allows_attached_volumes());
+    if (readiness->is_ready())
+      add_unconfirmed_volumes(context_, host, probes.confirmed_volumes, *readiness);
+    readiness->set_control_plane_risk(control_plane_.describe_risk(request.host(), probes.liveness));
     if (!readiness->control_plane_risk().empty()) readiness->set_is_ready(false);
     if (readiness->is_ready()) entry->set_state(proto::MAINTENANCE_STATE_GRANTED);
     return absl::OkStatus();

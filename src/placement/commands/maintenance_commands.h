@@ -20,7 +20,7 @@ class MaintenanceCommands {
         registry_(registry),
         control_plane_(control_plane) {}
 
-  // A grant rests on host reports and volume records that are newer than the call.
+  // A grant rests on heartbeats, host reports and volume records that are newer than the call.
   void start_maintenance(const proto::StartMaintenanceRequest& request, const CommandLimits& limits,
                          ReadinessReply done);
   void end_maintenance(const proto::NamedHostRequest& request, const CommandLimits& limits,
@@ -35,10 +35,17 @@ class MaintenanceCommands {
     Instant end_time;
   };
 
+  struct ProbeResults {
+    ControlPlaneGuard::Liveness liveness;
+    std::set<VolumeId> confirmed_volumes;
+  };
+
   bool is_reserved_by_other_cycle(const std::string& host, uint64_t cycle_id) const;
   void check_request(const proto::StartMaintenanceRequest& request, ReadinessReply done);
-  void grant_request(const proto::StartMaintenanceRequest& request,
-                     const ControlPlaneGuard::Liveness& liveness, ReadinessReply done);
+  void refresh_state(const proto::StartMaintenanceRequest& request, const ProbeResults& probes,
+                     ReadinessReply done);
+  void grant_request(const proto::StartMaintenanceRequest& request, const ProbeResults& probes,
+                     ReadinessReply done);
   void read_volumes(const HostView& host, StatusCallback done);
   void await_switchovers(Callback<void()> done);
 

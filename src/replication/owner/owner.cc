@@ -267,6 +267,7 @@ void Owner::handle_report() {
     exclusion_.exclude_failed_members();
     membership_.advance();
   }
+  heartbeat_barrier_.notify_waiters();
   if (!is_serving()) return;
   reads_->retry_waiting_reads();
   listener_.handle_write_progress();
@@ -293,6 +294,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   stream_.handle_link_change();
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
   start_serving_if_ready();
+  heartbeat_barrier_.notify_waiters();
 }
 
 void Owner::record_guest_request() {
@@ -348,6 +350,12 @@ void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCal
     return done(absl::FailedPreconditionError("the volume is changing its owner"));
   }
   membership_.change_members(request, std::move(done));
+}
+
+void Owner::confirm_members(const std::string& ignored_host, StatusCallback done) {
+  if (!is_serving()) return done(absl::FailedPreconditionError("the volume is changing its owner"));
+  heartbeat_barrier_.add_waiter(
+      {heartbeats_.start_round(), stream_.get_commit_point(), ignored_host, std::move(done)});
 }
 
 // Only an epoch that has served knows that the leases of all earlier ones have expired.

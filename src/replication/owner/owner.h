@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "replication/owner/epoch_closer.h"
+#include "replication/owner/heartbeat_barrier.h"
 #include "replication/owner/member_exclusion.h"
 #include "replication/owner/membership.h"
 #include "replication/owner/read_router.h"
@@ -69,6 +70,8 @@ class Owner final : public BlockReader,
   // returned.
   void send_heartbeats();
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
+  // See ConfirmMembersRequest. `done` may run at once, and is dropped if the epoch ends.
+  void confirm_members(const std::string& ignored_host, StatusCallback done);
   // If serving, stops for good and records that, so that the next takeover serves at once. `done`
   // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
   void release_lease(StatusCallback done);
@@ -126,6 +129,7 @@ class Owner final : public BlockReader,
   WriteStream stream_;
   ReadHeat heat_;
   Heartbeats heartbeats_;
+  HeartbeatBarrier heartbeat_barrier_{links_};
   ReadLease lease_;
   std::optional<ReadRouter> reads_;  // While serving.
   Membership membership_;
