@@ -16,7 +16,8 @@ CommandResult limit_copies(PlacementClient& client, const CopyArguments& argumen
   if (request.ByteSizeLong() == 0) {
     return absl::InvalidArgumentError("expected --host-rate or --domain-rate");
   }
-  REMORA_ASSIGN_OR_RETURN(const auto limits, client.call_idempotent(rpc::kLimitCopies, request));
+  REMORA_ASSIGN_OR_RETURN(const auto limits,
+                          client.call_without_late_resend(rpc::kLimitCopies, request));
   const std::string text = format_copy_limits(limits);
   return Output{make_copy_limits_json(limits),
                 fmt::format("Copying: {}.\n", text.empty() ? "no cluster-wide limit" : text)};

@@ -15,7 +15,7 @@ absl::Status set_host_draining(PlacementClient& client, const std::string& host,
   proto::SetHostDrainingRequest request;
   request.set_host(host);
   request.set_is_draining(is_draining);
-  return client.call_idempotent(rpc::kSetHostDraining, request).status();
+  return client.call_without_late_resend(rpc::kSetHostDraining, request).status();
 }
 
 absl::StatusOr<proto::ListHostsResponse> list_current_hosts(PlacementClient& client,

@@ -29,7 +29,8 @@ CommandResult wait_until_ready(PlacementClient& client, const HostArguments& arg
                                const rpc::Method<Request, proto::HostReadiness>& method,
                                Request request, WaitMessages messages) {
   request.set_host(arguments.name);
-  REMORA_ASSIGN_OR_RETURN(proto::HostReadiness readiness, client.call_idempotent(method, request));
+  REMORA_ASSIGN_OR_RETURN(proto::HostReadiness readiness,
+                          client.call_without_late_resend(method, request));
   absl::Status status = poll_until_done(arguments.timeout, [&]() -> absl::StatusOr<std::string> {
     if (request.is_repeated()) {
       REMORA_ASSIGN_OR_RETURN(readiness, client.call_idempotent(method, request));
@@ -53,7 +54,7 @@ CommandResult end_maintenance(PlacementClient& client, const HostArguments& argu
         {"is not yet up with all its copies complete", "is out of maintenance, and has caught up"});
   }
   REMORA_ASSIGN_OR_RETURN(const proto::HostReadiness readiness,
-                          client.call_idempotent(rpc::kEndMaintenance, request));
+                          client.call_without_late_resend(rpc::kEndMaintenance, request));
   return Output{make_readiness_json(arguments.name, readiness),
                 fmt::format("Host {} is out of maintenance.\n", arguments.name)};
 }

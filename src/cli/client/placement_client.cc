@@ -184,8 +184,9 @@ bool PlacementClient::is_late_silence(const absl::Status& status, Instant send_t
 
 absl::Status PlacementClient::annotate_unknown_outcome(const absl::Status& status) {
   if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
-  return {status.code(), std::string(status.message()) +
-                             "; the request may have been applied, so check with `volume show`"};
+  return {status.code(),
+          std::string(status.message()) +
+              "; the request may have been applied, so check with `volume show` or `status`"};
 }
 
 }  // namespace remora::cli

@@ -112,7 +112,8 @@ CommandResult limit_volume(PlacementClient& client, const VolumeArguments& argum
   update.set_name(arguments.name);
   if (arguments.iops) update.set_iops(*arguments.iops);
   if (arguments.bytes_per_second) update.set_bytes_per_second(*arguments.bytes_per_second);
-  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kLimitVolume, update));
+  REMORA_ASSIGN_OR_RETURN(const auto volume,
+                          client.call_without_late_resend(rpc::kLimitVolume, update));
   const std::string limits = format_limits(volume.limits());
   return Output{make_summary_json(volume),
                 fmt::format("Volume {} is {}.\n", volume.name(),
