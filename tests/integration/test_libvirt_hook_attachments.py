@@ -1,6 +1,7 @@
 """The libvirt hook, and an abort, change only the attachments of the instance that they concern."""
 
 import fcntl
+import os
 from contextlib import suppress
 
 import pytest
@@ -82,6 +83,21 @@ def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, 
         Domain(deployment, "host1").receive_migration()
     handle.pwrite(BLOCK, 0)
     connect_nbd(uris[1]).pwrite(BLOCK, 0)
+
+
+def test_refused_migration_with_an_expired_mark_keeps_a_connected_client(deployment, volumes):
+    """W57"""
+    Domain(deployment, "host0").start()
+    handles = [connect_nbd(volume.attach("host1", is_forced=True)) for volume in volumes]
+    domain = Domain(deployment, "host1")
+    domain.run_hook("migrate")
+    (mark_path,) = domain.link_directory.glob(".incoming-*")
+    os.utime(mark_path, (1, 1))
+    with suppress(CommandError):  # Otherwise `started` refuses the incoming QEMU.
+        domain.run_hook("prepare")
+    domain.run_hook("release")
+    for handle in handles:
+        handle.pwrite(BLOCK, 0)
 
 
 def test_pending_release_keeps_the_disk_of_a_restarted_source(deployment, volumes):

@@ -32,13 +32,16 @@ absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
     if (!attachments.is_never_attached() || domain.attachment_ids.contains(volume))
       has_used_volume = true;
-    if (!is_migration_expected || !attachments.has_owner()) return absl::OkStatus();
-    if (attachments.owner().host() == host) {
+    // `started` may still refuse a domain whose mark has expired. Its release would then detach
+    // the client whose attachment it has adopted.
+    if (attachments.owner().host() == host &&
+        (is_migration_expected || attachments.owner().connection_count() != 0)) {
       return absl::FailedPreconditionError(
           fmt::format("volume {} is attached to the migration's destination {}: if domain {} uses "
                       "it on the source, that instance was fenced",
                       volume, host, domain.name));
     }
+    if (!is_migration_expected || !attachments.has_owner()) return absl::OkStatus();
     has_source = true;
     REMORA_RETURN_IF_ERROR(check_sender_is_owner(domain, volume, attachments));
     return links.set_source_attachment_id(volume, attachments.owner().attachment_id());
