@@ -1,7 +1,9 @@
 #include "replication/member/copy_throttle.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <deque>
 #include <functional>
 #include <random>
 
@@ -89,6 +91,29 @@ TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
   scheduler.run_for(2s);
   const int64_t first_write_delay_ms = (queue_end_time - process.get_time()) / 1ms;
   EXPECT_LT(first_write_delay_ms, 25);
+}
+
+// P16, an expected failure. Each throttle keeps kMinStoreRequestCount slices queued at any latency.
+TEST_F(CopyThrottleTest, KeepsTheQueueOfASharedDeviceShort) {
+  constexpr int kStoreCount = 8;
+  constexpr Duration kSliceTime = 2ms;
+  std::deque<CopyRateController> controllers;
+  std::deque<CopyThrottle> throttles;
+  Instant queue_end_time = process.get_time();
+  std::function<void(int)> copy_slice = [&](int store) {
+    throttles[store].acquire(128 * kKiB, {proto::FILL_PURPOSE_LOCALITY}, [&, store] {
+      queue_end_time = std::max(queue_end_time, process.get_time()) + kSliceTime;
+      process.start_timer(queue_end_time,
+                          throttles[store].track_store_request([&, store] { copy_slice(store); }));
+    });
+  };
+  for (int store = 0; store < kStoreCount; ++store) {
+    throttles.emplace_back(process, controllers.emplace_back(controller));
+    for (int index = 0; index < CopyThrottle::kMaxStoreRequestCount; ++index) copy_slice(store);
+  }
+  scheduler.run_for(2s);
+  const int64_t queued_slice_count = (queue_end_time - process.get_time()) / kSliceTime;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_slice_count, kStoreCount), "queued_slice_count");
 }
 
 TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {
