@@ -6,7 +6,8 @@
 
 **Fix.** Hosts drain together only if three domains each keep hosts in service with space for the copies of their draining hosts.
 
-**Limit.** The drain of a host that is alone in one of three domains still waits for another host, and prints that reason.
-`--dry-run` does not predict it: see the expected failure `test_dry_run_refuses_a_drain_without_a_target_domain`.
+**Second fix.** The drain of a host that is alone in one of three domains waited for another host. A plan with `--drain` now refuses
+such a host if it has a copy, so the cycle fails before it changes anything (`test_patch_refuses_a_drain_without_a_target_domain`).
+A drain whose targets are down or full still waits, and prints that reason.
 
 **Tests.** `MaintenancePlannerTest.LeavesDrainTargetsInThreeDomains` and `DrainsOneOfFourDomainsAtATime`.

@@ -101,12 +101,12 @@ void MaintenanceCommands::check_request(const proto::StartMaintenanceRequest& re
       check_downtime(context_, host, request.allows_attached_volumes());
   if (!readiness.is_ready()) return done(readiness);
   // A probe can take seconds, so the reports and records are read afterwards.
-  control_plane_.probe_services(request, [this, &host, request,
-                                          done = std::move(done)](const auto& liveness) mutable {
-    confirm_members(context_, host, [=, this, done = std::move(done)](auto volumes) mutable {
-      refresh_state(request, {liveness, std::move(volumes)}, std::move(done));
-    });
-  });
+  control_plane_.probe_services(
+      request, [this, &host, request, done = std::move(done)](const auto& liveness) mutable {
+        confirm_members(context_, host, [=, this, done = std::move(done)](auto volumes) mutable {
+          refresh_state(request, {liveness, std::move(volumes)}, std::move(done));
+        });
+      });
 }
 
 void MaintenanceCommands::refresh_state(const proto::StartMaintenanceRequest& request,
@@ -120,10 +120,9 @@ void MaintenanceCommands::refresh_state(const proto::StartMaintenanceRequest& re
           result.is_ready() ? grant_request(request, probes, std::move(done)) : done(result);
         });
   };
-  context_.monitor.await_reports(list_related_hosts(context_, host.name),
-                                 [this, &host, grant = std::move(grant)]() mutable {
-                                   read_volumes(host, std::move(grant));
-                                 });
+  context_.monitor.await_reports(
+      list_related_hosts(context_, host.name),
+      [this, &host, grant = std::move(grant)]() mutable { read_volumes(host, std::move(grant)); });
 }
 
 void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& request,
@@ -135,7 +134,8 @@ void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& re
     *readiness = check_downtime(context_, host, request.allows_attached_volumes());
     if (readiness->is_ready())
       add_unconfirmed_volumes(context_, host, probes.confirmed_volumes, *readiness);
-    readiness->set_control_plane_risk(control_plane_.describe_risk(request.host(), probes.liveness));
+    readiness->set_control_plane_risk(
+        control_plane_.describe_risk(request.host(), probes.liveness));
     if (!readiness->control_plane_risk().empty()) readiness->set_is_ready(false);
     if (readiness->is_ready()) entry->set_state(proto::MAINTENANCE_STATE_GRANTED);
     return absl::OkStatus();
@@ -225,6 +225,7 @@ void MaintenanceCommands::plan_maintenance(const proto::PlanMaintenanceRequest& 
       }
     };
     auto plan_batches = [this, planner, done = std::move(done)]() mutable {
+      if (absl::Status status = planner->check_drain_targets(); !status.ok()) return done(status);
       const auto plan = std::make_shared<proto::MaintenancePlan>();
       visit_in_slices(
           context_.loop, lifetime_, planner->form_batches(), 1,

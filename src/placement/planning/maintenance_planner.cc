@@ -1,5 +1,7 @@
 #include "placement/planning/maintenance_planner.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -62,6 +64,7 @@ void MaintenancePlanner::add_volume(const VolumeLayout& layout) {
     const std::optional<HostIndex> host = find_host(member.host->name);
     if (!host) continue;
     member_hosts.push_back(*host);
+    hosts_[*host].has_copy |= member.is_full();
     if (member.is_online_full() && member.is_kept) disk.copy_hosts.push_back(*host);
   }
   for (const HostIndex host : member_hosts) {
@@ -85,6 +88,20 @@ size_t MaintenancePlanner::get_max_batch_size() const {
   size_t max_size = hosts_.size() / kDefaultBatchDivisor;
   for (const Host& host : hosts_) max_size = std::max(max_size, ++domain_sizes[host.domain]);
   return max_size;
+}
+
+absl::Status MaintenancePlanner::check_drain_targets() const {
+  std::map<std::string, size_t> domain_sizes;
+  for (const Host& host : hosts_) ++domain_sizes[host.domain];
+  if (!request_.assumes_drains() || domain_sizes.size() != kCopyCount) return absl::OkStatus();
+  for (const Host& host : hosts_) {
+    if (!host.is_pending || !host.has_copy || domain_sizes.at(host.domain) != 1) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("host '{}' cannot drain: it is the only host of domain '{}', and a volume's "
+                    "copies need all three domains; add a host, or omit --drain",
+                    host.name, host.domain));
+  }
+  return absl::OkStatus();
 }
 
 // A drain never puts two copies into one domain. So three domains must each keep hosts in service

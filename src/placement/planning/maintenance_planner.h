@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <map>
 #include <optional>
 #include <string>
@@ -21,6 +23,9 @@ class MaintenancePlanner {
                      const proto::PlanMaintenanceRequest& request);
 
   void add_volume(const VolumeLayout& layout);
+  // Fails if the request assumes the drain of a host whose copies have no target in any state of
+  // the other hosts.
+  absl::Status check_drain_targets() const;
   // No two hosts of a batch have members of the same volume, unless they drain in one domain.
   // Hosts drain together only if three domains can still hold their copies.
   std::vector<Batch> form_batches() const;
@@ -58,6 +63,7 @@ class MaintenancePlanner {
     uint64_t free_bytes;
     std::vector<bool> peers;  // By host: whether the two have members of the same volume.
     std::vector<Guest> guests;
+    bool has_copy = false;
     size_t volume_count = 0;      // Of `guests`.
     size_t visitor_count = 0;     // Volumes that return to their source after the current batch.
     uint64_t incoming_bytes = 0;  // What the current batch's moves copy to it.

@@ -10,7 +10,8 @@ void HeartbeatBarrier::add_waiter(Waiter waiter) {
 bool HeartbeatBarrier::has_pending_member(const Waiter& waiter) const {
   return links_.select([&](const MemberLink& link) {
     const MemberLink::Session& session = link.session;
-    if (link.state == MemberLink::State::kFailed || link.member.host() == waiter.ignored_host) return false;
+    if (link.state == MemberLink::State::kFailed || link.member.host() == waiter.ignored_host)
+      return false;
     return session.report_round < waiter.round ||
            (session.is_complete && session.report->get_complete_through() < waiter.commit_point);
   }) != 0;

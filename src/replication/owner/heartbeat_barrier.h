@@ -19,8 +19,9 @@ class HeartbeatBarrier {
 
   explicit HeartbeatBarrier(const MemberLinks& links) : links_(links) {}
 
-  // Calls `done` once each member outside `ignored_host` has failed, or has answered a heartbeat of `round` and is either
-  // incomplete or complete through `commit_point`. Fails unless three hosts have answered.
+  // Calls `done` once each member outside `ignored_host` has failed, or has answered a heartbeat of
+  // `round` and is either incomplete or complete through `commit_point`. Fails unless three hosts
+  // have answered.
   void add_waiter(Waiter waiter);
   // Call after every report and link failure.
   void notify_waiters();
