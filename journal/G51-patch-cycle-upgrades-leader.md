@@ -8,7 +8,11 @@ and ignored the cycle's release.
 **Fix.** The list of hosts says whether the leader records cycle ids. If it does not, the cycle requests and releases that
 batch's hosts as an operator does, and its state file lists them. The new leader cannot decide this, because an operator's entry is identical.
 
-**Limits.** For such a batch, the cycle also ends an operator's maintenance of the same host, as 0.4.0 does. If the leadership
-passes from a newer instance to one of 0.4.0 and back within one batch, a grant or drain can still remain.
+**Limits.** For such a batch, the cycle also ends an operator's maintenance of the same host, as 0.4.0 does.
+
+**Second fix.** The leadership could also pass to an instance of 0.4.0 and back within one batch. The cycle now asks after each
+host's drain request, and before and after its wait for the grant, at a cost of three requests for each host
+(`test_patch_cycle_releases_the_grant_of_a_temporary_leader_of_the_previous_release`). It still misses a term that begins between such a
+check and the next request, and ends before the following check. `host maintenance --end` or `host undrain` then removes the entry.
 
 **Test.** `test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader`.

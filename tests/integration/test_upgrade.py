@@ -165,6 +165,21 @@ def test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader(cluster, 
 
 
 @pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
+def test_patch_cycle_releases_the_grant_of_a_temporary_leader_of_the_previous_release(cluster):
+    """G51"""
+    volume = create_filled_guest(cluster, MIB).volume
+    install_current_program(cluster)
+    cluster.restart("placement")
+    run_cycle(cluster, f"host0 --timeout {TIMEOUT_S}", f"""({MIGRATE_SCRIPT}) || exit
+        directory={BUILD_DIRECTORY}
+        [ "$1 $2" = "migrate host0" ] && directory={Path(COMPATIBLE_PROGRAM).parent}
+        $directory/remora dev restart placement --cluster {cluster.directory}""")
+    assert cluster.read_log("placement").count("starting remora 0.4.0") == 2
+    assert cluster.get_host("host0")["maintenance"] is None
+    assert volume.get_status()["owner"] == "host0"
+
+
+@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
 def test_owner_of_the_previous_release_blocks_no_grant(cluster):
     """W72"""
     volume = create_filled_guest(cluster, MIB).volume

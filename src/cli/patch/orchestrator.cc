@@ -207,12 +207,26 @@ void Orchestrator::start_drain(const std::string& host, StatusCallback done) {
 
 void Orchestrator::maintain_host(const std::string& host, StatusCallback done) {
   std::deque<Step> steps;
-  for (const HostStep step :
-       {&Orchestrator::migrate_guests, &Orchestrator::await_drain, &Orchestrator::await_grant,
-        &Orchestrator::reboot_host, &Orchestrator::end_maintenance}) {
+  for (const HostStep step : {&Orchestrator::check_leader_version, &Orchestrator::migrate_guests,
+                              &Orchestrator::await_drain, &Orchestrator::check_leader_version,
+                              &Orchestrator::await_grant, &Orchestrator::check_leader_version,
+                              &Orchestrator::reboot_host, &Orchestrator::end_maintenance}) {
     steps.emplace_back(std::bind_front(step, this, host));
   }
   run_steps(std::move(steps), std::move(done));
+}
+
+// Runs before and after each request that records a holder, because the leader can change.
+void Orchestrator::check_leader_version(const std::string& host, StatusCallback done) {
+  proto::ListHostsRequest request;
+  request.set_host(host);
+  client_.call_idempotent(rpc::kListHosts, request,
+                          [this, host, done = std::move(done)](const auto& response) mutable {
+                            if (!response.ok() || response->records_cycle_ids())
+                              return done(response.status());
+                            state_.hosts_without_cycle_id.insert(host);
+                            done(environment_.save_state(state_));
+                          });
 }
 
 void Orchestrator::migrate_guests(const std::string& host, StatusCallback done) {

@@ -78,6 +78,7 @@ class Orchestrator {
   void maintain_host(const std::string& host, StatusCallback done);
   void migrate_guests(const std::string& host, StatusCallback done);
   void migrate_remaining_guests(const std::string& host, StatusCallback done);
+  void check_leader_version(const std::string& host, StatusCallback done);
   void await_drain(const std::string& host, StatusCallback done);
   void await_grant(const std::string& host, StatusCallback done);
   void reboot_host(const std::string& host, StatusCallback done);
