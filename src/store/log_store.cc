@@ -114,7 +114,7 @@ class LogStore final : public Store {
   Replica& publish_replica(ReplicaState& state) {
     parts_->segments.set_replica_count(replicas_.size() + 1);
     return *(replicas_[state.get_info().id] = std::make_unique<LogReplica>(
-                 state, parts_->mutations, parts_->reader, parts_->lister));
+                 state, parts_->mutations, parts_->reader, parts_->lister, parts_->verifier));
   }
 
   void start_recovery(LoadedStore store) {

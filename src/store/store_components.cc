@@ -32,6 +32,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       mutations(device, segments, trigger, log, extent_writer, replicas),
       reader(device, geometry, segments, log, replicas, memory),
       lister(device, replicas),
+      verifier(replicas, mutations, reader),
       checkpointer(device, geometry, segments, trigger, cache, merger, log, replicas,
                    [this] {
                      pool.schedule_maintenance();

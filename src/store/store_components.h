@@ -4,6 +4,7 @@
 #include "store/background/cleaner.h"
 #include "store/background/scrubber.h"
 #include "store/log/log_attester.h"
+#include "store/replica/append_verifier.h"
 #include "store/replica/block_lister.h"
 #include "store/replica/block_reader.h"
 #include "store/replica/mutation_log.h"
@@ -40,6 +41,7 @@ struct StoreComponents {
   MutationLog mutations;
   BlockReader reader;
   BlockLister lister;
+  AppendVerifier verifier;
   Checkpointer checkpointer;
   Cleaner cleaner;
   Scrubber scrubber;

@@ -112,7 +112,8 @@ class Replica {
   // version, or mark_promoted(), ends that for them. Never called after mark_promoted().
   virtual void trim(Sequence through) = 0;
 
-  // Copies `record` to the tail, unless the tail has that epoch and sequence, and merges a release.
+  // Copies `record` to the tail, and merges a release. If the tail has that epoch and sequence, the
+  // store verifies its copy instead, and rewrites a corrupt one or passes the error to `done`.
   // `done` runs when it is durable. If the result is an error, nothing changed and `done` never
   // runs. Records without data may use the space reserve. Allocates nothing in steady state.
   // A replica whose changes outrun the checkpoints is slowed down by delaying `done`, here and in

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/replica/append_verifier.h"
 #include "store/replica/block_lister.h"
 #include "store/replica/block_reader.h"
 #include "store/replica/mutation_log.h"
@@ -11,8 +12,13 @@ namespace remora::store {
 // The Replica interface of one ReplicaState.
 class LogReplica final : public Replica {
  public:
-  LogReplica(ReplicaState& state, MutationLog& mutations, BlockReader& reader, BlockLister& lister)
-      : state_(state), mutations_(mutations), reader_(reader), lister_(lister) {}
+  LogReplica(ReplicaState& state, MutationLog& mutations, BlockReader& reader, BlockLister& lister,
+             AppendVerifier& verifier)
+      : state_(state),
+        mutations_(mutations),
+        reader_(reader),
+        lister_(lister),
+        verifier_(verifier) {}
 
   ReplicaState& get_state() { return state_; }
 
@@ -54,7 +60,7 @@ class LogReplica final : public Replica {
   }
   void trim(Sequence through) override { mutations_.record(state_, TrimEntry{through}); }
   IoError append(const RecordView& record, Completion done) override {
-    return mutations_.append(state_, record, std::move(done));
+    return verifier_.append(state_, record, std::move(done));
   }
   void flush(Completion done) override { mutations_.flush(state_, std::move(done)); }
   void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums, Bytes data,
@@ -87,6 +93,7 @@ class LogReplica final : public Replica {
   MutationLog& mutations_;
   BlockReader& reader_;
   BlockLister& lister_;
+  AppendVerifier& verifier_;
 };
 
 }  // namespace remora::store

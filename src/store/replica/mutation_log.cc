@@ -58,6 +58,25 @@ IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica
   return IoError::kNone;
 }
 
+void MutationLog::complete_append(ReplicaState& state, Replica::Completion done) {
+  Completions* const throttled = find_throttled_completions(state);
+  throttled != nullptr ? throttled->push_back(std::move(done))
+                       : wait_until_durable(state, std::move(done));
+}
+
+IoError MutationLog::rewrite_tail_record(ReplicaState& state, const RecordHeader& header,
+                                         Bytes data) {
+  const TailRecord* stored = state.find_tail_record(header.epoch, header.sequence);
+  if (stored == nullptr) return IoError::kNone;
+  const TailRecord original = *stored;
+  const auto checksums =
+      std::span(original.checksums).first(original.header.get_data_block_count());
+  if (data.size() != checksums.size() * kBlockBytes) return IoError::kDamaged;
+  const IoError error = admit_record(checksums, data);
+  if (error == IoError::kNone) record(state, AppendEntry{original.header}, checksums, data);
+  return error;
+}
+
 void MutationLog::flush(ReplicaState& state, Replica::Completion done) {
   const ReplicaState::LogProgress& progress = state.get_log_progress();
   if (progress.synced_fill_number == progress.fill_number) {

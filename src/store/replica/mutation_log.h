@@ -23,7 +23,12 @@ class MutationLog {
               Bytes data = {});
   void commit(ReplicaState& state, const CommitEntry& entry);
   void set_label(ReplicaState& state, std::string_view label);
+  // Does not verify the tail's copy of a repeated record; see AppendVerifier.
   IoError append(ReplicaState& state, const RecordView& view, Replica::Completion done);
+  // Runs `done` after the replica's earlier appends have completed, when its mutations are durable.
+  void complete_append(ReplicaState& state, Replica::Completion done);
+  // Stores `data` again, unless the record with `header` has left the tail.
+  IoError rewrite_tail_record(ReplicaState& state, const RecordHeader& header, Bytes data);
   void flush(ReplicaState& state, Replica::Completion done);
   void write_blocks(ReplicaState& state, std::span<const BlockRun> runs,
                     std::span<const uint32_t> checksums, Bytes data, Replica::Completion done);

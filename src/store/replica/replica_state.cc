@@ -137,7 +137,10 @@ void ReplicaState::merge_release(const Release& release) {
 void ReplicaState::append(const RecordHeader& header, std::span<const uint32_t> checksums,
                           Address address) {
   const auto [position, is_new] = tail_.try_emplace({header.epoch, header.sequence});
-  if (!is_new) return;
+  if (!is_new) {  // A rewrite of corrupt data.
+    erase_tail_record(position);
+    return append(header, checksums, address);
+  }
   TailRecord& record = position->second;
   record.header = header;
   record.address = address;
