@@ -9,12 +9,19 @@ A host that returned after its replacement did the same, whatever had happened t
 **Fix.** The host first reads the record, and asks the members whether three of them hold everything that its replica
 does. Until then it keeps the replica, and a salvage reads it. It is no member, so `min_durable_copies` omits it.
 
-**Cost.** One etcd read and one probe of each member for a removal. A drain waits for that. A store without room for a
-second copy still deletes at once, because the replica would block the repair that it waits for. The first version took the
+**Cost.** One etcd read and one probe of each member for a removal. A drain waits for that.
+
+**Second fix.** A store without room for a second copy still deleted at once, so that the replica would not block the repair.
+It now needs two hosts that confirm all of its data and later writes, a new member of the volume in its own store, and no
+copy to another store. Those later writes have two full copies until the repair, so an unconditional wait is not safer for them.
+Otherwise the repair waits for space or a host. A host also took an absent record for a deletion after a recovery had dropped
+the tombstone; it now reads the tombstone again.
+
+**Failed attempts.** The first check for room took the
 replica's own size for that copy's, and an independent model tester of the fix blocked a repair by growing the volume.
 The second counted written chunks, which deleted sparse replicas. Members now report their live bytes.
 
 **Rejected.** etcd has no condition on time, and a second swap for the tombstone can be as late as the first. Listing the
 member again races with its deletion, and a listed member with a deletion marker means that etcd has lost data.
 
-**Test.** `test_removal_that_etcd_applies_late_keeps_the_last_two_copies`.
+**Tests.** `test_retained_replicas.py`, `RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombstone`.

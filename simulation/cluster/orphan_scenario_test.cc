@@ -84,6 +84,23 @@ TEST_P(OrphanScenarioTest, ReplicaOfAnUnknownVolumeIsKeptUntilTwoHostsHaveDelete
   check_recovery_after_healing();
 }
 
+// L46: a recovery that omits a volume leaves neither its record nor its tombstones.
+TEST_P(OrphanScenarioTest, RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombstone) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(remove_first_peer());
+  partition_hosts({first_peer}, {owner, second_peer, spare});
+  first_peer->start_daemon();
+  ASSERT_TRUE(simulation->run_for(5s));
+  KeyValueService& etcd = cluster->environment.etcd;
+  const auto tombstones = etcd.read_prefix(metadata::get_tombstone_prefix(first_peer->get_name()));
+  ASSERT_TRUE(etcd.execute({.deletes = {tombstones.at(0).key}}).ok());
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(run_command(Command::kDelete, *owner));
+  expect_orphan_is_kept();
+  get_fabric().heal_partitions();
+  EXPECT_TRUE(wait_for_collection());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, OrphanScenarioTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace

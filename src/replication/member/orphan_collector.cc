@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "metadata/keys.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/stored_record.h"
 
@@ -88,6 +89,19 @@ bool OrphanCollector::has_space_for_another_copy(const Candidate& candidate) con
          live_bytes <= usage.capacity_bytes / 100 * kMaxRetentionPercent;
 }
 
+// True if `record` lists a new member in this store, which cannot become a copy beside the replica,
+// and no copy to another store.
+bool OrphanCollector::is_blocking_repair(const Candidate& candidate,
+                                         const proto::VolumeRecord& record) const {
+  bool is_store_listed = false;
+  for (const proto::Member& member : record.members()) {
+    const bool is_local = StoreId(member.store_id()) == store_.get_watermark().store_id;
+    if (!is_local && member.role() == proto::ROLE_INCOMING && !member.is_excluded()) return false;
+    is_store_listed |= is_local;
+  }
+  return is_store_listed && !has_space_for_another_copy(candidate);
+}
+
 void OrphanCollector::delete_candidate(ReplicaId id, Revision revision) {
   Candidate candidate = std::move(candidates_.extract(id).mapped());
   if (candidate.tombstone_revision == 0) spdlog::warn("no volume lists replica {:016x}", id);
@@ -100,32 +114,52 @@ void OrphanCollector::handle_record(Candidate& candidate,
   const ReplicaId id = candidate.info.id;
   const proto::VersionedRecord& stored = candidate.stored_record;
   const bool has_tombstone = candidate.tombstone_revision != 0;
-  if (absl::IsNotFound(volume.status())) {
-    if (has_tombstone) return delete_candidate(id, candidate.tombstone_revision);
-    if (++candidate.unrecorded_count == kUnrecordedWarningCount) {
-      spdlog::warn(
-          "volume {}: etcd has no record of it, but no deletion is confirmed, so replica {:016x} "
-          "is kept; run `remora metadata recover` when all hosts are up",
-          stored.record().name(), id);
-    }
-    // A member without a replica may never have created it, so only a deletion marker counts.
-    return collect_proofs(
-        id, stored.record(), stored.revision(), kCopyCount - 1,
-        [](const auto& response) { return response.ok() && response->is_deleted(); });
-  }
+  if (absl::IsNotFound(volume.status()))
+    return has_tombstone ? check_tombstone(id) : collect_deletion_proofs(candidate);
   if (!volume.ok() || volume->record.has_missing_proof()) return;
   candidate.has_lost_writes |= has_lost_writes(stored, candidate.commit_point, volume->record);
   if (candidate.has_lost_writes) return;
   if (metadata::find_member(volume->record, id) != nullptr) return remove_candidate(id);
-  // The replica must not occupy the space for the repair that it waits for.
-  if (has_tombstone && !has_space_for_another_copy(candidate))
-    return delete_candidate(id, volume->revision);
   if (volume->revision < stored.revision() ||
       volume->record.opened_epoch() < stored.record().opened_epoch()) {
     return;
   }
-  collect_proofs(id, volume->record, volume->revision, kCopyCount,
-                 [this, id, through = candidate.required_sequence](const auto& response) {
+  collect_copy_proofs(id, *volume, kCopyCount, candidate.required_sequence);
+  // Later writes have only two copies until the repair. Without any, the replica is the third copy.
+  if (has_tombstone && is_blocking_repair(candidate, volume->record)) {
+    collect_copy_proofs(id, *volume, kCopyCount - 1,
+                        store_.find_replica(id)->get_coverage().get_highest_sequence() + 1);
+  }
+}
+
+// An absent record shows a deletion only if etcd still has the tombstone. Otherwise a recovery may
+// have omitted the volume.
+void OrphanCollector::check_tombstone(ReplicaId id) {
+  host_.key_values.read(metadata::get_tombstone_key(host_.host_name, id),
+                        lifetime_.guard([this, id](const absl::StatusOr<KeyValue>& entry) {
+                          if (!entry.ok() || !candidates_.contains(id)) return;
+                          if (entry->revision != 0) return delete_candidate(id, entry->revision);
+                          collect_deletion_proofs(candidates_.at(id));
+                        }));
+}
+
+void OrphanCollector::collect_deletion_proofs(Candidate& candidate) {
+  const proto::VersionedRecord& stored = candidate.stored_record;
+  if (++candidate.unrecorded_count == kUnrecordedWarningCount) {
+    spdlog::warn(
+        "volume {}: etcd has no record of it, but no deletion is confirmed, so replica {:016x} "
+        "is kept; run `remora metadata recover` when all hosts are up",
+        stored.record().name(), candidate.info.id);
+  }
+  // A member without a replica may never have created it, so only a deletion marker counts.
+  collect_proofs(candidate.info.id, stored.record(), stored.revision(), kCopyCount - 1,
+                 [](const auto& response) { return response.ok() && response->is_deleted(); });
+}
+
+void OrphanCollector::collect_copy_proofs(ReplicaId id, const metadata::VersionedVolume& volume,
+                                          size_t host_count, Sequence through) {
+  collect_proofs(id, volume.record, volume.revision, host_count,
+                 [this, id, through](const auto& response) {
                    if (!response.ok() || response->is_deleted() || !candidates_.contains(id))
                      return false;
                    uint64_t& member_bytes = candidates_.at(id).member_bytes;

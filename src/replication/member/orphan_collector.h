@@ -55,6 +55,12 @@ class OrphanCollector {
   void check_candidate(const Candidate& candidate);
   void handle_record(Candidate& candidate, const absl::StatusOr<metadata::VersionedVolume>& volume);
   bool has_space_for_another_copy(const Candidate& candidate) const;
+  bool is_blocking_repair(const Candidate& candidate, const proto::VolumeRecord& record) const;
+  void check_tombstone(ReplicaId id);
+  void collect_deletion_proofs(Candidate& candidate);
+  // Deletes the replica once members on `host_count` hosts are complete through `through`.
+  void collect_copy_proofs(ReplicaId id, const metadata::VersionedVolume& volume, size_t host_count,
+                           Sequence through);
   // Deletes the replica once `host_count` hosts of the other members of `record` supply `proof`.
   void collect_proofs(ReplicaId id, const proto::VolumeRecord& record, Revision revision,
                       size_t host_count, Proof proof);
