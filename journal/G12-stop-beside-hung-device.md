@@ -21,6 +21,8 @@ guests, the stop now waits for the stores' closing and the data directories' blo
 and the stop waits for that (`StopWaitsForTheRequestsOfAnOpeningStore`, `CloseDuringOpeningTest`). Waiting for the opening instead
 might never end on a full file system.
 
-**Open.** From the code, without a test: a stop does not close a store that has opened but is not in service, such as an outdated one.
+**Fourth fix.** A stop did not close a store that had opened but was not in service, such as an outdated one or a copy. Its
+destructor then waited for the device while the guests were suspended. The data directory now closes any store that the node
+has left open, and the stop waits for that (`StopWaitsForTheClosingOfAnOpenStore`, `test_stop_with_hung_device.py`).
 
 **Tests.** `test_reload_is_refused_while_an_idle_device_hangs`, `test_restart_serves_guests_until_a_hung_device_answers`.

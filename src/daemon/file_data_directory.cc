@@ -28,7 +28,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kSpacePollInterval = 250ms;
-constexpr Duration kStopPollInterval = 50ms;
 
 uint64_t get_log_bytes(const DeviceConfig& device) {
   return device.capacity_bytes / kBlockBytes * kBlockBytes;
@@ -113,7 +112,7 @@ class FileDataDirectory final : public StoppableDataDirectory {
       run_on_thread<absl::StatusOr<Files>>(
           [this, mode](const std::stop_token& stop) {
             absl::StatusOr<Files> files = open_files(mode, stop);
-            is_recovering_ = files.ok();
+            has_open_files_ = files.ok();
             return files;
           },
           [this, done = std::move(done)](absl::StatusOr<Files> files) mutable {
@@ -125,7 +124,16 @@ class FileDataDirectory final : public StoppableDataDirectory {
       reactor_.defer(std::move(reopen));
     };
     // Unlike the destructor, close() leaves the waiting for RocksDB to another thread.
-    store_ ? store_->close(std::move(defer_reopen)) : defer_reopen();
+    store_ ? close_open_store(*store_, std::move(defer_reopen)) : defer_reopen();
+  }
+
+  void close_open_store(Store& store, Callback<void()> done) override {
+    // Only a call that follows try_stop() finds the store closing.
+    if (std::exchange(is_store_closing_, true)) return;
+    store.close([this, done = std::move(done)]() mutable {
+      has_open_files_ = false;
+      done();
+    });
   }
 
   void write_label(DirectoryLabel label, StatusCallback done) override {
@@ -142,8 +150,8 @@ class FileDataDirectory final : public StoppableDataDirectory {
 
   bool try_stop() override {
     const std::scoped_lock lock(mutex_);
-    stop_source_.request_stop();
-    return pending_task_count_ == 0 && !is_recovering_;
+    if (stop_source_.request_stop()) reactor_.post(std::move(on_stop_));
+    return pending_task_count_ == 0 && !has_open_files_;
   }
 
  private:
@@ -268,7 +276,7 @@ class FileDataDirectory final : public StoppableDataDirectory {
     log_descriptor_ = files.log.get();
     auto disk = RingDisk::create(reactor_, std::move(files.log), log_path_, size_bytes_);
     if (!disk.ok()) {
-      is_recovering_ = false;
+      has_open_files_ = false;
       return done(disk.status());
     }
     disk_ = *std::move(disk);
@@ -277,20 +285,16 @@ class FileDataDirectory final : public StoppableDataDirectory {
         remora::open_store(reactor_, *disk_, std::move(files.database), std::move(files.options),
                            [this, done = std::move(done)](absl::Status status) mutable {
                              if (stop_source_.stop_requested()) return;
-                             stop_timer_.cancel();
-                             is_recovering_ = false;
                              status.ok() ? done(store_.get()) : done(std::move(status));
                            });
-    close_store_on_stop();
+    is_store_closing_ = false;
+    close_store_if_stopping();
     if (options_.is_thin && !std::exchange(is_polling_space_, true)) poll_free_space();
   }
 
-  // The caller of open_store() cannot close a store that it has not received.
-  void close_store_on_stop() {
-    stop_timer_.start(kStopPollInterval, [this] {
-      if (!stop_source_.stop_requested()) return close_store_on_stop();
-      store_->close([this] { is_recovering_ = false; });
-    });
+  // The node closes only the stores that are in service.
+  void close_store_if_stopping() {
+    if (store_ && stop_source_.stop_requested()) close_open_store(*store_, [] {});
   }
 
   void poll_free_space() {
@@ -316,13 +320,14 @@ class FileDataDirectory final : public StoppableDataDirectory {
   std::unique_ptr<Disk> disk_;
   int log_descriptor_ = -1;  // Belongs to `disk_`.
   std::unique_ptr<Store> store_;
-  std::atomic<bool> is_recovering_ =
-      false;  // From open_files() until `store_` is returned or closed.
-  Timer stop_timer_{reactor_};
+  std::atomic<bool> has_open_files_ = false;  // From open_files() until `store_` is closed.
+  bool is_store_closing_ = false;
   bool is_polling_space_ = false;
   bool is_file_system_full_ = false;
   Timer space_timer_{reactor_};
   Lifetime lifetime_;
+  // Created here because try_stop(), on another thread, must not use `lifetime_`.
+  Callback<void()> on_stop_ = lifetime_.guard([this] { close_store_if_stopping(); });
   std::mutex mutex_;
   size_t pending_task_count_ = 0;
   std::stop_source stop_source_;

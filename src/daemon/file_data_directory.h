@@ -11,7 +11,7 @@ namespace remora {
 
 class StoppableDataDirectory : public DataDirectory {
  public:
-  // Interrupts the creation of a data file, and closes a store that is still opening. Later calls
+  // Interrupts the creation of a data file, and closes a store that is opening or open. Later calls
   // never complete. Returns false while an earlier call still blocks, for which the destructor
   // would wait. Thread-safe.
   virtual bool try_stop() = 0;

@@ -95,5 +95,20 @@ TEST_F(FileDataDirectoryTest, StopWaitsForTheRequestsOfAnOpeningStore) {
   EXPECT_TRUE(run_until(*reactor, [&] { return directory->try_stop(); }));
 }
 
+// G12: the node does not close a store that is out of service.
+TEST_F(FileDataDirectoryTest, StopWaitsForTheClosingOfAnOpenStore) {
+  const DeviceConfig device{parent.get_path("store"), 128 * kMiB, parent.get_path("fault")};
+  StoreOptions options;
+  options.host_name = "host0";
+  options.is_thin = true;
+  const auto directory = create_file_data_directory(*reactor, device, options);
+  Store* store = nullptr;
+  directory->open_store(DataDirectory::OpenMode::kRecover,
+                        [&](const auto& result) { store = result.value_or(nullptr); });
+  ASSERT_TRUE(run_until(*reactor, [&] { return store != nullptr; }));
+  EXPECT_FALSE(directory->try_stop());
+  EXPECT_TRUE(run_until(*reactor, [&] { return directory->try_stop(); }));
+}
+
 }  // namespace
 }  // namespace remora

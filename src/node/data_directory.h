@@ -45,6 +45,10 @@ class DataDirectory {
   virtual void inspect(ResultCallback<State> done) = 0;
   // The store is valid until the next call of this method. See open_store() in store/log_store.h.
   virtual void open_store(OpenMode mode, ResultCallback<Store*> done) = 0;
+  // `store` is the result of open_store(). See Store::close().
+  virtual void close_open_store(Store& store, Callback<void()> done) {
+    store.close(std::move(done));
+  }
   // Durably replaces State::label.
   virtual void write_label(DirectoryLabel label, StatusCallback done) = 0;
   // True if the data file of the open store has no name any more, so that its next sync fails.

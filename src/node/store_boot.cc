@@ -66,6 +66,12 @@ void StoreBoot::format_store(Revision watermark_revision) {
   }));
 }
 
+void StoreBoot::cancel_boot() {
+  timer_.cancel();
+  lifetime_.reset();
+  directory_.release_store();
+}
+
 void StoreBoot::check_directory(StatusCallback done) {
   directory_.inspect([opened = state_, label = get_label(), done = std::move(done)](
                          const absl::StatusOr<DataDirectory::State>& state) mutable {

@@ -64,6 +64,8 @@ class StoreBoot {
   void readmit_store() { count_boot(); }
   // Reports kFoundOutdated for the open store.
   void report_outdated_store(Outdated cause);
+  // Ends the opening and the checks for ever, so that the directory can close the store.
+  void cancel_boot();
   // Precedes a format. Until the next event, no other directory takes the store for its copy.
   void release_store_id() { opened_watermark_ = {}; }
   // Fails if the path no longer leads to the directory that was opened, as after an unmount.

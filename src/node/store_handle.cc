@@ -56,9 +56,7 @@ void StoreHandle::start_label_write() {
 }
 
 void StoreHandle::open_store(DataDirectory::OpenMode mode, StatusCallback done) {
-  store_ = nullptr;
-  is_refreshing_ = false;
-  lifetime_.reset();
+  release_store();
   auto finish = bind_to_loop(
       loop_, lifetime_.guard([this, done = std::move(done)](const absl::StatusOr<Store*>& store,
                                                             StoreSummary summary) mutable {
@@ -107,9 +105,16 @@ void StoreHandle::refresh_summary(Callback<void()> done) {
 }
 
 void StoreHandle::close_store(Callback<void()> done) {
-  get_store_loop().post(
-      [store = std::exchange(store_, nullptr),
-       done = bind_to_loop(loop_, std::move(done))]() mutable { store->close(std::move(done)); });
+  get_store_loop().post([&directory = directory_, store = std::exchange(store_, nullptr),
+                         done = bind_to_loop(loop_, std::move(done))]() mutable {
+    directory.close_open_store(*store, std::move(done));
+  });
+}
+
+void StoreHandle::release_store() {
+  store_ = nullptr;
+  is_refreshing_ = false;
+  lifetime_.reset();
 }
 
 }  // namespace remora

@@ -54,6 +54,8 @@ class StoreHandle {
   void refresh_summary(Callback<void()> done = [] {});
   // The store is open. No task runs afterwards.
   void close_store(Callback<void()> done);
+  // Leaves the closing to the directory. No task starts or completes, nor a pending open_store().
+  void release_store();
 
  private:
   void start_label_write();

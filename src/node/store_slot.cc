@@ -28,6 +28,7 @@ StoreSlot::StoreSlot(BootContext& context, DataDirectory& directory, Listener& l
 void StoreSlot::apply_event(DirectoryEvent event, absl::Status failure) {
   const std::optional<DirectoryTransition> transition = find_transition(state_, event);
   REMORA_CHECK(transition.has_value());
+  if (event == kHostStopping && !is_open()) boot_.cancel_boot();
   const bool is_new_failure = failure != failure_;
   state_ = transition->next_state;
   failure_ =

@@ -12,7 +12,7 @@ import pytest
 from tests.integration.test_device_isolation import freeze_file_system, host  # noqa: F401
 from tests.integration.test_power_loss import pytestmark  # noqa: F401
 from tests.support.cluster import MIB, READY_MESSAGE
-from tests.support.guest import create_filled_guest
+from tests.support.guest import create_filled_guest, run_tool
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 STOP_STEP_TIMEOUTS_S = 9  # Those of the checkpoint, the closing and the release of the leases.
@@ -50,6 +50,26 @@ def test_reload_serves_guests_if_a_device_hangs_after_the_probe(host):  # noqa: 
                         STOP_STEP_TIMEOUTS_S + 2).result(TIMEOUT_S)
     wait_until(lambda: cluster.read_log("host0").count(READY_MESSAGE) == 2)
     host.check_recovery()
+
+
+def test_reload_serves_guests_if_a_store_hangs_while_it_is_out_of_service(host):  # noqa: F811
+    """G12. A copy of another store opens, and is then refused."""
+    host.start_guests(host.directory)
+    cluster = host.cluster
+    original_directory = host.directory.with_name("device1")
+    cluster.kill("host0")
+    run_tool("find", host.directory, "-mindepth", "1", "-delete")
+    run_tool("cp", "--archive", "--no-target-directory", original_directory, host.directory)
+    cluster.restart("host0")
+    wait_until(lambda: f"it is a copy of the store in {original_directory}"
+               in cluster.read_log("host0"))
+    guest = create_filled_guest(cluster, MIB)
+    with ThreadPoolExecutor(1) as executor, freeze_file_system(host.directory):
+        os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
+        wait_until(lambda: "reloading on a signal" in cluster.read_log("host0"))
+        executor.submit(repeat_requests, guest.write, STOP_STEP_TIMEOUTS_S + 2).result(TIMEOUT_S)
+    wait_until(lambda: "boot 3, listening" in cluster.read_log("host0"))
+    guest.check_content()
 
 
 @pytest.mark.cluster(nodes=4)
