@@ -114,6 +114,16 @@ def test_fenced_domain_is_not_restored_over_newer_data(site):
     assert read_block(site.source, "vdb") == "newer"
 
 
+def test_saved_domain_is_not_restored_on_a_recreated_volume(site):
+    """L37"""
+    site.source.wait_for_metadata()
+    site.source.run_domain_command("managedsave")
+    site.volumes[0].run("delete")
+    site.volumes[0].run("create", f"--size {site.volumes[0].size_bytes}")
+    with pytest.raises(CommandError, match="vdb was created after"):
+        site.source.run_domain_command("start")
+
+
 def test_saved_domain_is_restored_until_another_instance_has_written(site):
     """L37"""
     host = site.destination

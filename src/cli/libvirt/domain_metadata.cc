@@ -36,13 +36,14 @@ absl::StatusOr<AttachmentIds> read_previous_writer_ids(
   for (const auto& [volume, id] : attachment_ids) {
     const auto attachments = list_attachments(client, volume);
     if (!attachments.ok() && !absl::IsNotFound(attachments.status())) return attachments.status();
+    if (attachments.ok() && !attachments->has_last_writer_id()) continue;
     if (attachments.ok() &&
         (attachments->has_running_takeover() || attachments->destination().attachment_id() == id)) {
       return absl::UnavailableError(fmt::format("volume {} is changing its owner", volume));
     }
     if (!attachments.ok() || attachments->owner().attachment_id() != id) {
       writer_ids[volume] = id;  // The instance is fenced, so the last writer may be a later one.
-    } else if (attachments->has_last_writer_id()) {
+    } else {
       writer_ids[volume] = attachments->last_writer_id();
     }
   }
@@ -51,8 +52,9 @@ absl::StatusOr<AttachmentIds> read_previous_writer_ids(
 
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
                                    const proto::VolumeAttachments& attachments) {
-  if (!domain.attachment_ids.contains(volume)) return absl::OkStatus();
   const auto& owner = attachments.owner();
+  if (!domain.attachment_ids.contains(volume) || owner.attachment_id() == 0)
+    return absl::OkStatus();
   const uint64_t id = domain.attachment_ids.at(volume);
   // Right after a migration, and on a host of 0.4.0, the metadata still names the source.
   if (id == owner.attachment_id() ||
@@ -76,7 +78,8 @@ AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_di
   for (const std::string& volume : domain.volumes) {
     const auto attachments = list_attachments(*client, volume);
     if (!attachments.ok()) break;
-    if (attachments->has_owner() && check_sender_is_owner(domain, volume, *attachments).ok())
+    if (attachments->owner().attachment_id() != 0 &&
+        check_sender_is_owner(domain, volume, *attachments).ok())
       ids[volume] = attachments->owner().attachment_id();
   }
   return ids;
@@ -93,6 +96,12 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
   }
   if (attachments.has_running_takeover())
     return absl::UnavailableError(fmt::format("volume {} has an unfinished takeover", volume));
+  if (attachments.is_never_attached()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} was created after domain {} was saved; discard the state, as with "
+                    "`virsh start --force-boot`",
+                    volume, domain.name));
+  }
   const uint64_t writer_id = attachments.last_writer_id();
   if (!attachments.has_last_writer_id() || writer_id == id ||
       writer_id == domain.previous_writer_ids.at(volume)) {

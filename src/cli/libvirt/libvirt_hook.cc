@@ -145,7 +145,7 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
                                  const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
     const uint64_t attachment_id = links.get_attachment_id(volume);
-    if (attachment_id == 0 || attachment_id != attachments.owner().attachment_id()) {
+    if (attachment_id == 0 || !is_attachment(attachments.owner(), host, attachment_id)) {
       return absl::FailedPreconditionError(
           fmt::format("domain {} does not have the current attachment of volume {}: it was fenced, "
                       "or is migrating",
@@ -156,7 +156,8 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
         request_attachment(client, rpc::kAttachVolume, volume, host, domain, Deadline()));
     absl::Status status = links.reserve_linked_sockets(volume, attachment);
     // The volume was detached between the two requests, so the second has attached it again.
-    if (absl::IsAborted(status)) {
+    // Without a listed id, it may instead be the attachment of a fenced domain's replacement.
+    if (absl::IsAborted(status) && attachments.owner().attachment_id() != 0) {
       status.Update(end_attachment(client, volume, host,
                                    parse_attachment_id(get_nbd_socket(attachment.nbd_uri()))));
     }
@@ -202,10 +203,12 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
 
 absl::StatusOr<bool> owns_all_volumes(const fs::path& cluster_directory,
                                       const LibvirtDomain& domain, const LibvirtLinks& links) {
+  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
   std::atomic<bool> is_owner = true;
   const auto check_owner = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    if (attachments.owner().attachment_id() != links.get_attachment_id(volume)) is_owner = false;
+    if (!is_attachment(attachments.owner(), host, links.get_attachment_id(volume)))
+      is_owner = false;
     return absl::OkStatus();
   };
   REMORA_RETURN_IF_ERROR(run_for_each_volume(cluster_directory, domain.volumes, check_owner));
