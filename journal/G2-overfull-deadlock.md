@@ -40,6 +40,10 @@ its move ends. A fix must move a spare's writes to another host, or reserve a co
 Removing redundant spares by the same rule was tried and withdrawn. Stalled volumes added them again at once, in a loop, and
 the case failed 1 of 10 runs with the placement changes in force.
 
+The tester's case still deadlocks in some runs. The likely cause is that two full stores accept records in turn, so that each
+holds third copies. An attempt sent a member no more data after a refusal, while a quorum had space. The case then passed
+4 of 4 runs, against 2 of 4, which is too few to judge. The attempt sends more to spares and is not merged.
+
 **Cost.** One inspection of each member per attempt. While the owner refuses, an attempt runs every 1.6 s.
 
 **Tests.** `PartialRemovalTest` for the owner's rule, `FullStoreTest` for the whole path, and the planner's scenarios. `OvercommitTest` for the second cause.
