@@ -102,6 +102,18 @@ def test_dry_run_and_bad_input_patch_nothing(cluster):
     assert list_patched_hosts(cluster) == [] and cluster.run("status")["hosts"] == []
 
 
+def test_hook_must_be_a_single_command(cluster):
+    """W76"""
+    hook = create_hook(cluster, "true")
+    for command in (f"true && {hook}", f"{hook} | cat", f"{hook};", f"{hook} &", f"{hook} # patch",
+                    f"true\n{hook}", f'"{hook}'):
+        with pytest.raises(CommandError, match="--hook must be a single command"):
+            cluster.run(f"host patch host1 --hook '{command}'")
+    assert list_patched_hosts(cluster) == []
+    cluster.run(f"""host patch host1 --hook 'env "A=;|&" {hook} >/dev/null 2>&1'""")
+    assert list_patched_hosts(cluster) == ["host1"]
+
+
 def test_second_orchestrator_is_refused(cluster):
     assert run_cycle(cluster, "host1", "remora host patch --resume --hook true 2>&1 | "
                      "grep -q 'another .* is using'")["host_count"] == 1

@@ -1,5 +1,6 @@
 #include "cli/patch/hook_environment.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <sys/wait.h>
@@ -10,8 +11,21 @@ namespace remora::cli {
 namespace {
 
 constexpr Duration kExitPollInterval = 20ms;
+constexpr Duration kSyntaxCheckTimeout = 60s;
 
 }  // namespace
+
+// The word list of `for` has the syntax of a simple command without redirections.
+absl::Status validate_hook(const std::string& hook) {
+  const std::string words =
+      absl::StrReplaceAll(hook, {{">&", " "}, {"<&", " "}, {">", " "}, {"<", " "}});
+  const auto output = run_subprocess(
+      {"/bin/sh", "-n", "-c", "for word in " + words + " \"$@\"; do :; done"}, kSyntaxCheckTimeout);
+  if (output.ok()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "--hook must be a single command with balanced quotes, and without `|`, `&`, `;`, a comment "
+      "or a line break; put several commands in a script");
+}
 
 void HookEnvironment::migrate_guests(const std::string& source, const Destinations& destinations,
                                      StatusCallback done) {

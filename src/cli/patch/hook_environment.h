@@ -6,6 +6,10 @@
 
 namespace remora::cli {
 
+// Fails unless `hook` is one simple shell command. In a list or pipeline, another command would get
+// the appended arguments, or decide the exit status.
+absl::Status validate_hook(const std::string& hook);
+
 // The environment of `remora host patch`: the operator's hook, a state file, and stderr.
 class HookEnvironment final : public PatchEnvironment {
  public:

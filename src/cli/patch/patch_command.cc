@@ -114,6 +114,7 @@ CommandResult patch_hosts(PlacementClient& client, const HostArguments& argument
   if (!arguments.is_dry_run && arguments.hook.find_first_not_of(" \t\n") == std::string::npos) {
     return absl::InvalidArgumentError("expected --hook COMMAND or --dry-run");
   }
+  REMORA_RETURN_IF_ERROR(validate_hook(arguments.hook));
   const fs::path state_path = arguments.state_path.empty() ? cluster_directory / "patch-state.json"
                                                            : fs::path(arguments.state_path);
   // Unlike the cycle's own calls, this one fails soon if the cluster is unreachable.
