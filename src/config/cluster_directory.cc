@@ -85,6 +85,16 @@ absl::Status ClusterDirectory::archive_certificate(const std::string& name,
   return copy_file(path, (archive_directory / info.key_id).string(), kCertificateMode);
 }
 
+absl::Status ClusterDirectory::check_key_is_not_revoked(const ClusterDirectory& source,
+                                                        const std::string& name) const {
+  const std::string path = source.get_tls_files(name).certificate_path;
+  REMORA_ASSIGN_OR_RETURN(const CertificateInfo info, read_certificate(path));
+  REMORA_ASSIGN_OR_RETURN(const auto key_ids, read_revoked_keys(get_tls_files(name).ca_path));
+  if (!key_ids.contains(info.key_id)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the certificate {} is revoked; export or issue a current one", path));
+}
+
 absl::Status ClusterDirectory::copy_credentials(const ClusterDirectory& source,
                                                 const std::string& name,
                                                 std::optional<uid_t> key_owner) const {

@@ -56,6 +56,9 @@ class ClusterDirectory {
   absl::Status archive_certificate(const std::string& name,
                                    const std::filesystem::path& archive_directory) const;
 
+  // Fails if this directory lists the key that `source` has for `name` as revoked.
+  absl::Status check_key_is_not_revoked(const ClusterDirectory& source,
+                                        const std::string& name) const;
   // Copies one certificate, its key and the authority's certificate. Replaces existing files.
   // The key belongs to `key_owner`, if given, from the moment that it appears.
   absl::Status copy_credentials(const ClusterDirectory& source, const std::string& name,

@@ -220,6 +220,19 @@ def test_completed_revocation_has_closed_the_open_connections_to_etcd(deployment
     assert not is_connection_served(connection)
 
 
+def test_revoked_key_is_not_installed(deployment):
+    """W77"""
+    client = Cluster(deployment.issue("client alice --role read-only"))
+    earlier_export = deployment.export("alice")
+    deployment.administrator.run("cluster renew alice")
+    deployment.administrator.run("cluster revoke alice --superseded --force")
+    client.run(f"cluster install {deployment.export('alice')}")
+    for option in ("", "--force"):
+        with pytest.raises(CommandError, match="alice.crt is revoked"):
+            client.run(f"cluster install {earlier_export} {option}")
+    client.run("host list")
+
+
 def test_earlier_export_does_not_undo_a_revocation_in_etcd(deployment):
     """A7."""
     deployment.issue("host host3")

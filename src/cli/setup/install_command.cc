@@ -52,6 +52,7 @@ CommandResult install_credentials(const fs::path& path, const ClusterArguments& 
     }
     REMORA_ASSIGN_OR_RETURN(key_owners[name], get_file_owner(installed.key_path));
     REMORA_RETURN_IF_ERROR(TlsContext::load(source.get_tls_files(name)).status());
+    REMORA_RETURN_IF_ERROR(target.check_key_is_not_revoked(source, name));
     if (arguments.is_forced) continue;
     REMORA_RETURN_IF_ERROR(check_compatibility(installed, source.get_tls_files(name)));
     if (name == kEtcdName) {

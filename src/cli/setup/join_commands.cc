@@ -137,6 +137,9 @@ absl::Status copy_credentials(Join& join, const std::vector<std::string>& names)
           fmt::format("{} has no credentials for {}", join.source.get_directory().string(), name));
     }
     REMORA_RETURN_IF_ERROR(check_users_are_separate(join, name));
+    REMORA_RETURN_IF_ERROR(join.target.check_key_is_not_revoked(join.source, name));
+  }
+  for (const std::string& name : names) {
     REMORA_RETURN_IF_ERROR(join.target.copy_credentials(join.source, name, join.user_id));
   }
   return join.target.copy_etcd_authority(join.config);
