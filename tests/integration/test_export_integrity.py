@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import struct
+import subprocess
 
 import pytest
 
@@ -14,6 +15,7 @@ from tests.integration.test_backup import (assert_image_equals, start_command,
 from tests.integration.test_stored_clusters import StoredVolume, stored_cluster  # noqa: F401
 from tests.support.cluster import BUILD_DIRECTORY, KIB, MIB, REPOSITORY_DIRECTORY, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest, run_tool
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S
 
@@ -265,3 +267,36 @@ def test_stored_chain_is_restored_and_extended(stored_cluster):  # noqa: F811
     assert_volume_equals(cluster, "extended", guest.expected)
     invert_byte(paths[0], block_offset)
     assert_refused(cluster, f"restore corrupt {paths[-1]} --host host0", "checksum")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_import_reports_that_a_modified_export_is_not_verified(cluster, tmp_path):
+    """L62"""
+    guest = create_filled_guest(cluster, MIB)
+    path = tmp_path / "db.qcow2"
+    guest.volume.run("export", str(path))
+
+    def import_image(name):
+        return subprocess.run([BUILD_DIRECTORY / "remora", "volume", "import", name, path, "--host",
+                               "host0", "--cluster", cluster.directory],
+                              capture_output=True, text=True, check=True, timeout=TIMEOUT_S).stderr
+
+    assert "checksum" not in import_image("intact")
+    run_tool("qemu-io", "-c", "read 0 512", path)
+    corrupt_data(path, guest.expected[:BLOCK_BYTES])
+    assert "no checksum to verify" in import_image("damaged")
+    with expect_bug("L62", pytest.fail.Exception):
+        assert_refused(cluster, f"import refused {path} --host host0", "checksum")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_image_that_qemu_marked_corrupt_is_refused(cluster, tmp_path):
+    """L61"""
+    path = tmp_path / "image.qcow2"
+    run_tool("qemu-img", "create", "-f", "qcow2", path, "1M")
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), struct.pack(">Q", 1 << 1), 72)  # incompatible_features
+    for command in ("import", "restore"):
+        assert_refused(cluster, f"{command} db {path} --host host0", "marked .* as corrupt")
+    run_tool("qemu-img", "check", "-r", "all", path)
+    cluster.run(f"volume import db {path} --host host0")

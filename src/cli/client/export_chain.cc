@@ -141,7 +141,14 @@ absl::StatusOr<std::string> encode_export_header(const ExportFile& file) {
   return encoded + extensions + name;
 }
 
-absl::StatusOr<ExportFile> read_export_header(const fs::path& path) {
+namespace {
+
+bool is_unmodified(const Qcow2Header& header) {
+  return (header.autoclear_features & kUnmodifiedFeature) != 0;
+}
+
+// Also accepts an export that has been opened for writing.
+absl::StatusOr<ExportFile> read_header_unchecked(const fs::path& path) {
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(path, O_RDONLY | O_NONBLOCK));
   std::string start(kMaxHeaderBytes, '\0');
   if (pread(descriptor.get(), start.data(), start.size(), 0) < 0) {
@@ -152,18 +159,28 @@ absl::StatusOr<ExportFile> read_export_header(const fs::path& path) {
   if (header.magic != Qcow2Header::kMagic || header.version != 3)
     return make_invalid_base_error(path);
   std::optional<ExportFile> file = decode_export_header(header, start);
-  const bool is_unmodified = (header.autoclear_features & kUnmodifiedFeature) != 0;
-  if (!file) return is_unmodified ? make_corrupt_header_error(path) : make_invalid_base_error(path);
-  if (!is_unmodified) {
-    // No overlay depends on an export through a socket, so a guest may use it as an ordinary image.
-    if (!file->can_be_base()) return make_invalid_base_error(path);
-    return absl::FailedPreconditionError(
-        fmt::format("{} has been opened for writing since its export; to use its content, convert "
-                    "it with qemu-img",
-                    path.string()));
-  }
+  if (!file)
+    return is_unmodified(header) ? make_corrupt_header_error(path) : make_invalid_base_error(path);
   file->path = path;
   return *std::move(file);
+}
+
+}  // namespace
+
+bool is_modified_export(const fs::path& path) {
+  const auto file = read_header_unchecked(path);
+  return file.ok() && !is_unmodified(file->header);
+}
+
+absl::StatusOr<ExportFile> read_export_header(const fs::path& path) {
+  REMORA_ASSIGN_OR_RETURN(ExportFile file, read_header_unchecked(path));
+  if (is_unmodified(file.header)) return file;
+  // No overlay depends on an export through a socket, so a guest may use it as an ordinary image.
+  if (!file.can_be_base()) return make_invalid_base_error(path);
+  return absl::FailedPreconditionError(
+      fmt::format("{} has been opened for writing since its export; to use its content, convert "
+                  "it with qemu-img",
+                  path.string()));
 }
 
 absl::StatusOr<std::vector<ExportFile>> read_export_chain(const fs::path& path) {

@@ -15,6 +15,7 @@ namespace remora::cli {
 // Names follow QEMU's specification of qcow2.
 struct Qcow2Header {
   static constexpr uint32_t kMagic = 0x5146'49fb;
+  static constexpr uint64_t kCorruptFeature = 1 << 1;
   static constexpr uint64_t kDataFileFeature = 1 << 2;
   static constexpr uint64_t kZstdFeature = 1 << 3;
   static constexpr uint64_t kExtendedL2Feature = 1 << 4;
@@ -95,6 +96,8 @@ absl::StatusOr<std::string> encode_export_header(const ExportFile& file);
 // Fails with kInvalidArgument unless an export wrote the image, with kFailedPrecondition if it has
 // been opened for writing since, and with kDataLoss if its header is corrupt.
 absl::StatusOr<ExportFile> read_export_header(const std::filesystem::path& path);
+// Whether an export wrote the image, and QEMU has opened it for writing since.
+bool is_modified_export(const std::filesystem::path& path);
 // Returns the image and its backing files, newest first. Each must be the export on which its
 // overlay was based, so an image cannot name any other file of this machine.
 absl::StatusOr<std::vector<ExportFile>> read_export_chain(const std::filesystem::path& path);

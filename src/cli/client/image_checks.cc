@@ -142,6 +142,10 @@ class Qcow2Check {
         incompatible_features_(header.version >= 3 ? uint64_t{header.incompatible_features} : 0) {}
 
   absl::Status check_l1_table() const {
+    if ((incompatible_features_ & Qcow2Header::kCorruptFeature) != 0) {
+      return absl::DataLossError(fmt::format(
+          "QEMU has marked {} as corrupt; repair it with `qemu-img check -r all`", file_.path));
+    }
     REMORA_ASSIGN_OR_RETURN(const std::string table, read_table(l1_offset_, l1_entry_count_ * 8));
     for (uint64_t index = 0; index < l1_entry_count_; ++index) {
       const uint64_t l2_offset = load_entry(table, index * 8) & Qcow2Layout::kOffsetMask;

@@ -81,6 +81,12 @@ absl::StatusOr<SourceImage> inspect_source(const ImageArguments& arguments) {
   }
   if (image.format == "qcow2") {
     REMORA_RETURN_IF_ERROR(check_qcow2_image(arguments.path));
+    if (is_modified_export(arguments.path)) {
+      print_diagnostic(
+          fmt::format("remora: {} has been opened for writing since its export, so it has no "
+                      "checksum to verify",
+                      arguments.path));
+    }
   } else if (arguments.format.empty()) {
     const absl::Status status = check_raw_image(arguments.path);
     if (absl::IsInvalidArgument(status)) {
