@@ -58,6 +58,12 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
       ->type_name(type_name);
 }
 
+// An empty path, as from an unset shell variable, must not select the option's default.
+inline absl::StatusOr<std::string> parse_path(const std::string& text) {
+  if (text.empty()) return absl::InvalidArgumentError("expected a path, found an empty argument");
+  return text;
+}
+
 // CLI11's own conversion would read "010" as octal.
 inline absl::StatusOr<int> parse_count(const std::string& text) {
   int count = 0;

@@ -162,8 +162,8 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
   const auto values = std::make_shared<Arguments>();
   CLI::App app("A replicated block store whose data follows each VM to its host.", "remora");
   app.set_version_flag("--version", "remora " REMORA_VERSION);
-  app.add_option("--cluster", values->cluster_directory, "The cluster's directory")
-      ->type_name("DIR")
+  add_parsed_option(app, "--cluster", "DIR", values->cluster_directory, parse_path,
+                    "The cluster's directory")
       ->envname("REMORA_CLUSTER");
   app.add_flag("--json", values->is_json, "Print one JSON value on stdout");
   // Commands inherit these three settings. Fallthrough passes the two options above to `app`.

@@ -56,6 +56,17 @@ TEST(CommandLineTest, VolumeMayHaveTheNameOfACommand) {
   }
 }
 
+// W78
+TEST(CommandLineTest, EmptyPathDoesNotSelectTheDefault) {
+  for (const char* option : {"--backup", "--config", "--cluster"}) {
+    const std::array arguments{"remora", "metadata", "recover", option, ""};
+    testing::internal::CaptureStderr();
+    const auto parsed = parse_command_line(arguments.size(), arguments.data());
+    EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("found an empty argument"));
+    EXPECT_TRUE(std::holds_alternative<int>(parsed)) << option;
+  }
+}
+
 TEST(CommandLineTest, UsageErrorsNameTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "expected a command: volume, host, "},

@@ -202,10 +202,8 @@ void add_metadata_commands(CLI::App& app, CommonArguments& common) {
     CLI::App& command = add_command(group, common, name, description, [&common, arguments, run] {
       return run(common.get_directory_or_default(), *arguments);
     });
-    command
-        .add_option("--config", arguments->config_path,
-                    "The placement service's configuration (default: the cluster directory's)")
-        ->type_name("FILE");
+    add_parsed_option(command, "--config", "FILE", arguments->config_path, parse_path,
+                      "The placement service's configuration (default: the cluster directory's)");
     return command;
   };
 
@@ -216,8 +214,8 @@ void add_metadata_commands(CLI::App& app, CommonArguments& common) {
 
   auto& recover = add_metadata_command(
       "recover", recover_metadata, "Rebuild the records from the hosts, after etcd has lost data");
-  recover.add_option("--backup", arguments->backup_path, "Adds what no host knows")
-      ->type_name("FILE");
+  add_parsed_option(recover, "--backup", "FILE", arguments->backup_path, parse_path,
+                    "Adds what no host knows");
   recover.add_option("--lost", arguments->lost_hosts, "Hosts that cannot take part")
       ->type_name("HOST")
       ->delimiter(',');
