@@ -89,6 +89,24 @@ void VolumeMonitor::handle_recovery(bool is_partial) {
   }
 }
 
+void VolumeMonitor::check_confirmed_changes() {
+  for (const auto& [id, volume] : volumes_) {
+    const auto record = metadata::decode_value<proto::VolumeRecord>(read_key(*volume));
+    if (!record.ok()) continue;
+    const auto report_if = [&](bool is_undone, const char* command) {
+      if (!is_undone) return;
+      environment_.report_violation("confirmed {} undone: volume={}", command, record->name());
+    };
+    report_if(volume->confirmed.is_deleted, "deletion");
+    report_if(record->size_bytes() < volume->confirmed.size_bytes, "resize");
+    report_if(record->limits_version() < volume->confirmed.limits_version, "limit");
+  }
+}
+
+void VolumeMonitor::clear_confirmed_changes() {
+  for (const auto& [id, volume] : volumes_) volume->confirmed = {};
+}
+
 bool VolumeMonitor::has_rollback_hidden(const MonitoredVolume& volume, AttachmentId id) const {
   if (!is_restore_detectable_ || !volume.is_rolled_back) return false;
   const auto outdated = metadata::decode_value<proto::VolumeRecord>(read_key(volume));
@@ -181,7 +199,7 @@ void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,
   count_if(next.epoch() > previous.epoch() && previous.opened_epoch() < previous.epoch(),
            "record: claim over a running takeover");
   count_if(next.size_bytes() > previous.size_bytes(), "record: resize");
-  count_if(next.size_bytes() < previous.size_bytes(), "record: resize undone (known issue W23)");
+  count_if(next.size_bytes() < previous.size_bytes(), "record: resize undone");
   count_if(next.members_size() > previous.members_size(), "record: member added");
   count_if(next.members_size() < previous.members_size(), "record: member removed");
 }

@@ -10,6 +10,13 @@
 
 namespace remora::sim {
 
+// The effects of the commands that have succeeded.
+struct ConfirmedChanges {
+  uint64_t size_bytes = 0;
+  uint64_t limits_version = 0;
+  bool is_deleted = false;
+};
+
 // One volume's current record and its checkers.
 struct MonitoredVolume {
   MonitoredVolume(Environment& environment, proto::VolumeRecord initial_record)
@@ -24,6 +31,7 @@ struct MonitoredVolume {
   proto::VolumeRecord record;   // Keeps only its id, name and size after deletion.
   bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
   uint64_t max_size_bytes = 0;  // Above the record's size if a recovery has undone a resize.
+  ConfirmedChanges confirmed;
   DataChecker data;
   DurabilityChecker durability;
   OwnershipChecker ownership;
@@ -55,6 +63,10 @@ class VolumeMonitor {
   // A recovery has finished. A volume that it has not rebuilt must not have had data, unless the
   // recovery `is_partial`: it lacked hosts that will return.
   void handle_recovery(bool is_partial);
+  // A recovery that had every store has finished, so etcd must show each confirmed change.
+  void check_confirmed_changes();
+  // A recovery lacks stores, which may be those that have confirmed a change.
+  void clear_confirmed_changes();
 
   // The volume must have existed.
   MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }

@@ -38,16 +38,21 @@ void MetadataLoss::check_generation(const KeyValue& change) {
   if (!generation.is_frozen()) return check_rebuilt_records();
   freeze_time_ = environment_.scheduler.get_time();
   is_partial_ = !absent_hosts_.empty();
+  if (is_partial_) cluster_.monitor.clear_confirmed_changes();
   if (is_pending_) return;
   environment_.report_violation("intact metadata frozen: cause={}", generation.cause());
 }
 
 void MetadataLoss::check_rebuilt_records() {
+  bool lacks_store = false;
   for (const auto& host : cluster_.hosts) {
     for (const auto& device : host->get_devices()) {
       is_partial_ |= device->has_write_fault_since(freeze_time_);
+      lacks_store |= host->is_lost() || device->is_damaged() || device->has_failed_since(freeze_time_);
     }
   }
+  if (is_partial_ || lacks_store) cluster_.monitor.clear_confirmed_changes();
+  cluster_.monitor.check_confirmed_changes();
   cluster_.monitor.handle_recovery(is_partial_);
   for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     if (!is_partial_ && volume->record.has_missing_proof() &&

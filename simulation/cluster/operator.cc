@@ -112,7 +112,7 @@ void Operator::send_command(Command command, MonitoredVolume& volume, const std:
     case Command::kCreate:
       return create_volume();
     case Command::kDelete:
-      return call_leader(rpc::kDeleteVolume, make_request(volume), ignore_response);
+      return call_leader(rpc::kDeleteVolume, make_request(volume), [&volume](const proto::Empty& /*response*/) { volume.confirmed.is_deleted = true; });
     case Command::kAttach:
     case Command::kForcedAttach:
       return attach_volume(volume, host, command == Command::kForcedAttach);
@@ -246,7 +246,7 @@ void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,
   });
 }
 
-void Operator::resize_volume(const MonitoredVolume& volume) {
+void Operator::resize_volume(MonitoredVolume& volume) {
   const uint64_t growth_bytes =
       environment_.get_random().draw_integer(1, 2 * kChunkBytes / kSectorBytes) * kSectorBytes;
   auto request = make_request<proto::VolumeUpdate>(volume);
@@ -254,7 +254,7 @@ void Operator::resize_volume(const MonitoredVolume& volume) {
       std::min(volume.record.size_bytes() + growth_bytes,
                (cluster_.parameters.max_initial_chunk_count + kMaxAddedChunkCount) * kChunkBytes));
   call_leader(rpc::kResizeVolume, request,
-              [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
+              [this, &volume](const proto::VolumeSummary& summary) { volume.confirmed.size_bytes = std::max(volume.confirmed.size_bytes, summary.size_bytes()); cluster_.schedule_bursts(5ms); });
 }
 
 void Operator::repeat_resize(const MonitoredVolume& volume) {
@@ -270,10 +270,12 @@ void Operator::force_deletion(const MonitoredVolume& volume) {
   call_leader(rpc::kDeleteVolume, request, [](const proto::Empty& /*response*/) {});
 }
 
-void Operator::limit_volume(const MonitoredVolume& volume, uint64_t iops) {
+void Operator::limit_volume(MonitoredVolume& volume, uint64_t iops) {
   auto request = make_request<proto::VolumeUpdate>(volume);
   request.set_iops(iops);
-  call_leader(rpc::kLimitVolume, request, [](const proto::VolumeSummary& /*summary*/) {});
+  call_leader(rpc::kLimitVolume, request, [&volume, version = volume.record.limits_version() + 1](const proto::VolumeSummary& /*summary*/) {
+ // A recovery may have lowered the version before the request arrived.
+ volume.confirmed.limits_version = std::min(version, volume.record.limits_version()); });
 }
 
 void Operator::start_first_write(MonitoredVolume& volume) {

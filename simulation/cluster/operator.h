@@ -26,7 +26,7 @@ class Operator {
   void send_command(Command command, MonitoredVolume& volume, const std::string& host);
   void force_deletion(const MonitoredVolume& volume);
   void repeat_resize(const MonitoredVolume& volume);
-  void limit_volume(const MonitoredVolume& volume, uint64_t iops);
+  void limit_volume(MonitoredVolume& volume, uint64_t iops);
   void set_draining(const std::string& host, bool is_draining);
   void send_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
                           const std::string& host, const std::string& path, bool is_forced = false);
@@ -53,7 +53,7 @@ class Operator {
   void attach_volume(MonitoredVolume& volume, const std::string& host, bool is_forced);
   void detach_volume(MonitoredVolume& volume, bool is_forced);
   void migrate_volume(MonitoredVolume& volume, const std::string& host, bool is_preparation);
-  void resize_volume(const MonitoredVolume& volume);
+  void resize_volume(MonitoredVolume& volume);
   void start_first_write(MonitoredVolume& volume);
   void show_volume(const MonitoredVolume& volume);
   void verify_volume(const MonitoredVolume& volume);

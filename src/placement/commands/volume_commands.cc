@@ -7,6 +7,7 @@
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
+#include "placement/commands/change_confirmation.h"
 #include "placement/commands/unserved_volumes.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_listing.h"
@@ -145,7 +146,7 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request,
     const VolumeId id(volume.record.id());
     end_internal_attachment(
         context_, volume.record,
-        [this, id, deletion = Deletion{deadline, request.is_forced(), request.requires_importing()},
+        [this, id, deletion = Deletion{deadline, volume, request.is_forced(), request.requires_importing()},
          done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
           attempt_deletion(id, deletion, std::move(done));
         });
@@ -156,10 +157,11 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request,
 
 // The host of a remaining attachment ends it when it sees its key disappear.
 void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done) {
-  context_.catalog.read_volume(volume, [this, deletion, done = std::move(done)](
+  context_.catalog.read_volume(volume, [this, deletion = std::move(deletion), done = std::move(done)](
                                            const absl::StatusOr<VersionedVolume>& current) mutable {
-    if (absl::IsNotFound(current.status())) return done(proto::Empty());
+    if (absl::IsNotFound(current.status())) return confirm_deletion(deletion, std::move(done));
     if (!current.ok()) return done(current.status());
+    deletion.last_volume = *current;
     const proto::VolumeRecord& record = current->record;
     if (deletion.requires_importing && !record.is_importing()) {
       return done(absl::FailedPreconditionError(
@@ -205,12 +207,20 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
   if (absl::Status status = deletion.deadline.check(); !status.ok()) return done(status);
   Transaction transaction = metadata::make_volume_transaction(volume, nullptr);
   transaction.puts.push_back({.key = metadata::kLastDeletionKey});
-  auto handle_result = [this, id = VolumeId(volume.record.id()), deletion,
+  auto handle_result = [this, id = VolumeId(volume.record.id()), deletion = std::move(deletion),
                         done = std::move(done)](const auto& result) mutable {
-    if (result.ok() && result->is_applied) return done(proto::Empty());
+    if (result.ok() && result->is_applied) return confirm_deletion(deletion, std::move(done));
     attempt_deletion(id, deletion, std::move(done));
   };
   context_.store.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+}
+
+void VolumeCommands::confirm_deletion(const Deletion& deletion, EmptyCallback done) {
+  confirm_change(context_, lifetime_, deletion.last_volume,
+                 deletion.is_forced ? ChangeKind::kForcedDeletion : ChangeKind::kDeletion,
+                 [done = std::move(done)](const absl::Status& status) mutable {
+                   status.ok() ? done(proto::Empty()) : done(status);
+                 });
 }
 
 void VolumeCommands::update_volume(const proto::VolumeUpdate& update, const CommandLimits& limits,

@@ -52,6 +52,7 @@ class VolumeCommands {
   };
   struct Deletion {
     CommandDeadline deadline;
+    VersionedVolume last_volume;  // From the latest read that found the record.
     bool is_forced = false;
     bool requires_importing = false;
     int attempt_count = 0;
@@ -66,6 +67,7 @@ class VolumeCommands {
   void reply_to_creation(const VersionedVolume& volume, StatusReply done);
   void attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done);
   void execute_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
+  void confirm_deletion(const Deletion& deletion, EmptyCallback done);
 
   Context context_;
   ReadLimiter verification_limiter_{context_.loop};

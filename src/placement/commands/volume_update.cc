@@ -5,6 +5,7 @@
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
+#include "placement/commands/change_confirmation.h"
 #include "placement/commands/volume_listing.h"
 
 namespace remora::placement {
@@ -47,7 +48,10 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (!status.ok()) return done_(status);
     if (!needs_new_limits_version_ &&
         next.SerializeAsString() == volume.record.SerializeAsString()) {
-      return done_(summarize_volume(next));
+      return confirm_change(context_, lifetime_, volume, ChangeKind::kSettings,
+          [self = shared_from_this(), summary = summarize_volume(next)](const absl::Status& result) {
+            result.ok() ? self->done_(summary) : self->done_(result);
+          });
     }
     if (++attempt_count_ > kMaxAttemptCount || !limits_.deadline.check().ok()) {
       last_failure_.Update(limits_.deadline.check());

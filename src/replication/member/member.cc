@@ -174,6 +174,30 @@ void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Re
                        });
 }
 
+// Stores the record as a boot does.
+void Member::store_settings(const proto::VolumeRecord& record, Revision revision,
+                            StatusCallback done) {
+  const auto has_settings = [&] {
+    const proto::VolumeRecord stored = load_record(replica_).record();
+    return stored.size_bytes() >= record.size_bytes() &&
+           stored.limits_version() >= record.limits_version() &&
+           stored.limits().SerializeAsString() == record.limits().SerializeAsString() &&
+           stored.is_importing() == record.is_importing();
+  };
+  if (!has_settings()) {
+    replica_.raise_promised_epoch(Epoch(record.epoch()));
+    store_record(replica_, record, revision);
+    direct_successor_ = load_record(replica_).direct_successor();
+  }
+  if (!has_settings()) {
+    return done(absl::AbortedError(
+        fmt::format("the replica's stored record outranks revision {}", revision)));
+  }
+  replica_.flush([done = std::move(done)](IoError error) mutable {
+    done(error == IoError::kNone ? absl::OkStatus() : convert_to_status(error));
+  });
+}
+
 void Member::handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder) {
   if (!has_valid_sequences(request)) {
     return responder.fail(absl::InvalidArgumentError(

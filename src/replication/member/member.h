@@ -45,6 +45,8 @@ class Member {
   void handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder);
   void handle_read_tail(const proto::ReadTailRequest& request, rpc::Responder responder);
   void handle_fill(const proto::FillRequest& request, rpc::Responder responder);
+  // `record` is from etcd. Succeeds once the durable label has its settings.
+  void store_settings(const proto::VolumeRecord& record, Revision revision, StatusCallback done);
   void handle_inspect(rpc::Responder responder);
 
  private:

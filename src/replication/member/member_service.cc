@@ -64,7 +64,18 @@ void MemberService::add_handlers() {
   for (const auto& method : {rpc::kInspectReplica, rpc::kProbeReplica}) {
     server_.add_handler(method, [this](const auto& request, rpc::Responder responder) {
       const ReplicaAddress address = decode_address(request.replica());
-      if (request.reports_deletion() && find_marker(context_.store, address.replica_id)) {
+      if (request.required_revision() != 0 && address.store_id == store_id_) {
+        auto reply = [is_deleted = request.reports_deletion(),
+                      responder = std::move(responder)](const absl::Status& status) mutable {
+          proto::InspectReplicaResponse response;
+          response.set_is_deleted(is_deleted);
+          if (status.ok()) return responder.reply(response);
+          responder.fail(absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status);
+        };
+        request.reports_deletion()
+            ? store_deletion(address, request.required_revision(), std::move(reply))
+            : store_settings(address, request.required_revision(), std::move(reply));
+      } else if (request.reports_deletion() && find_marker(context_.store, address.replica_id)) {
         proto::InspectReplicaResponse response;
         response.set_is_deleted(true);
         responder.reply(response);
@@ -120,10 +131,60 @@ void MemberService::handle_heartbeat(const proto::HeartbeatRequest& request,
     }
     return;
   }
-  // Only the record can create a replica: a delayed request must not revive a deleted one.
+  start_creation(address, [this, request, responder = std::move(responder)](const absl::Status& status) mutable {
+    if (status.ok()) return handle_heartbeat(request, std::move(responder));
+    responder.fail(absl::IsFailedPrecondition(status) ? status : absl::UnavailableError(status.message()));
+  });
+}
+
+void MemberService::store_settings(const ReplicaAddress& address, Revision revision,
+                                   StatusCallback done) {
+  auto apply_record = [=, this, done = std::move(done)](
+                          const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
+    if (!volume.ok()) return done(volume.status());
+    if (volume->revision < revision || volume->record.has_missing_proof() ||
+        metadata::find_member(volume->record, address.replica_id) == nullptr) {
+      return done(absl::UnavailableError(fmt::format(
+          "no proven record of revision {} or later lists replica {:016x}", revision, address.replica_id)));
+    }
+    if (const auto entry = members_.find(address.replica_id); entry != members_.end()) {
+      return entry->second->store_settings(volume->record, volume->revision, std::move(done));
+    }
+    start_creation(address, [=, this, done = std::move(done)](const absl::Status& status) mutable {
+      status.ok() ? store_settings(address, revision, std::move(done)) : done(status);
+    });
+  };
+  metadata::read_volume(host_.key_values, address.volume_id, lifetime_.guard(std::move(apply_record)));
+}
+
+// Deletes no data, because the request may be older than a recovery that has rebuilt the volume. A
+// replica that was never created gets a marker too, which outranks a backup of the metadata.
+void MemberService::store_deletion(const ReplicaAddress& address, Revision revision,
+                                   StatusCallback done) {
+  auto write_marker = [=, this, done = std::move(done)](
+                          const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
+    const ReplicaId id = address.replica_id;
+    if (volume.ok()) return done(absl::UnavailableError("etcd still has the volume's record"));
+    if (!absl::IsNotFound(volume.status())) return done(volume.status());
+    if (absl::Status health = context_.store.get_health(); !health.ok()) return done(health);
+    if (members_.contains(id)) {
+      return done(absl::AbortedError(fmt::format("replica {:016x} awaits its tombstone", id)));
+    }
+    if (!find_marker(context_.store, address.replica_id)) {
+      context_.store.create_replica({id, address.volume_id, get_chunk_count(kChunkBytes)}, Epoch());
+    }
+    delete_member(id, revision, [done = std::move(done)](const absl::Status& status) mutable {
+      done(absl::IsNotFound(status) ? absl::OkStatus() : status);
+    });
+  };
+  metadata::read_volume(host_.key_values, address.volume_id, lifetime_.guard(std::move(write_marker)));
+}
+
+// Only the record can create a replica: a delayed request must not revive a deleted one.
+void MemberService::start_creation(const ReplicaAddress& address, StatusCallback done) {
   Creation& creation = creations_[address.replica_id];
-  creation.heartbeats.push_back({request, std::move(responder)});
-  if (creation.heartbeats.size() > 1) return;
+  creation.waiters.push_back(std::move(done));
+  if (creation.waiters.size() > 1) return;
   metadata::read_volume(
       host_.key_values, address.volume_id,
       creation.lifetime.guard([this, address](absl::StatusOr<metadata::VersionedVolume> volume) {
@@ -143,16 +204,10 @@ void MemberService::handle_heartbeat(const proto::HeartbeatRequest& request,
 
 void MemberService::finish_creation(const ReplicaAddress& address,
                                     const absl::StatusOr<metadata::VersionedVolume>& volume) {
-  std::vector<WaitingHeartbeat> heartbeats =
-      std::move(creations_.at(address.replica_id).heartbeats);
+  std::vector<StatusCallback> waiters = std::move(creations_.at(address.replica_id).waiters);
   creations_.erase(address.replica_id);
   const absl::Status status = volume.ok() ? create_member(address, *volume) : volume.status();
-  for (WaitingHeartbeat& heartbeat : heartbeats) {
-    status.ok() ? handle_heartbeat(heartbeat.request, std::move(heartbeat.responder))
-                : heartbeat.responder.fail(absl::IsFailedPrecondition(status)
-                                               ? status
-                                               : absl::UnavailableError(status.message()));
-  }
+  for (StatusCallback& done : waiters) done(status);
 }
 
 absl::Status MemberService::create_member(const ReplicaAddress& address,

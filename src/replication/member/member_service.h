@@ -31,12 +31,8 @@ class MemberService {
   void fill_report(proto::HostReport& report) const;
 
  private:
-  struct WaitingHeartbeat {
-    proto::HeartbeatRequest request;
-    rpc::Responder responder;
-  };
   struct Creation {
-    std::vector<WaitingHeartbeat> heartbeats;
+    std::vector<StatusCallback> waiters;
     Lifetime lifetime;
   };
 
@@ -50,6 +46,10 @@ class MemberService {
   Member* admit_guest_request(const absl::StatusOr<RequestHeader>& header,
                               rpc::Responder& responder);
   void handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder);
+  // These two serve InspectReplicaRequest.required_revision.
+  void store_settings(const ReplicaAddress& address, Revision revision, StatusCallback done);
+  void store_deletion(const ReplicaAddress& address, Revision revision, StatusCallback done);
+  void start_creation(const ReplicaAddress& address, StatusCallback done);
   void finish_creation(const ReplicaAddress& address,
                        const absl::StatusOr<metadata::VersionedVolume>& volume);
   absl::Status create_member(const ReplicaAddress& address,
@@ -62,6 +62,7 @@ class MemberService {
   std::map<ReplicaId, Creation> creations_;
   OrphanCollector orphans_;
   rpc::Server server_;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora

@@ -1,40 +1,60 @@
-"""Open bugs of the recovery of the metadata."""
+"""Changes that a recovery of the metadata must learn from the hosts."""
 
 import pytest
 
 from tests.integration.test_partial_recovery import (list_member_hosts, recover_metadata,
                                                      replace_etcd,
                                                      stop_two_members_and_wipe_another_host)
-from tests.support.cluster import MIB
+from tests.support.cluster import MIB, CommandError
 from tests.support.guest import create_filled_guest
 from tests.support.known_bugs import expect_bug
+from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster(nodes=3)
 
+COMMANDS = {"delete": "", "resize": "--size 8MiB", "limit": "--iops 500"}
 
-def recover_after_unseen_command(cluster, verb, options=""):
-    """Runs the command on a detached volume while its hosts are down, and then loses etcd."""
+
+def create_detached_volume(cluster):
     volume = create_filled_guest(cluster, 4 * MIB).volume
     volume.run("detach")
+    return volume
+
+
+@pytest.mark.parametrize("verb", COMMANDS)
+def test_command_fails_while_only_etcd_has_its_change(cluster, verb):
+    """W22, W23."""
+    volume = create_detached_volume(cluster)
+    cluster.kill(*list_member_hosts(volume))
+    with pytest.raises(CommandError, match="a loss of etcd's data may undo that"):
+        volume.run(verb, COMMANDS[verb])
+
+
+def test_forced_deletion_needs_no_host(cluster):
+    volume = create_detached_volume(cluster)
+    cluster.kill(*list_member_hosts(volume))
+    volume.run("delete", "--force")
+
+
+@pytest.mark.parametrize("was_attached", [False, True])
+@pytest.mark.parametrize("verb", COMMANDS)
+def test_recovery_keeps_an_acknowledged_change(cluster, tmp_path, verb, was_attached):
+    """W22, W23."""
+    volume = create_detached_volume(cluster) if was_attached else Volume(cluster, "db", 4 * MIB)
+    cluster.run(f"metadata backup {tmp_path}/backup")
     hosts = list_member_hosts(volume)
-    cluster.kill(*hosts)
-    volume.run(verb, options)
+    cluster.kill(hosts[0])
+    volume.run(verb, COMMANDS[verb])
+    cluster.kill(*hosts[1:])
     replace_etcd(cluster)
-    return recover_metadata(cluster, started_hosts=hosts)
-
-
-def test_recovery_keeps_an_acknowledged_resize(cluster):
-    recover_after_unseen_command(cluster, "resize", "--size 8MiB")
-    size_bytes = cluster.run("volume show db")["size_bytes"]
-    with expect_bug("W23"):
-        assert size_bytes == 8 * MIB
-
-
-def test_recovery_keeps_an_acknowledged_deletion(cluster):
-    report = recover_after_unseen_command(cluster, "delete")
-    with expect_bug("W22"):
+    report = recover_metadata(cluster, started_hosts=hosts, options=f"--backup {tmp_path}/backup")
+    if verb == "delete":
         assert report["volume_count"] == 0
+    elif verb == "resize":
+        assert volume.get_status()["size_bytes"] == 8 * MIB
+    else:
+        assert volume.get_status()["limits"]["iops"] == 500
 
 
 @pytest.mark.cluster(nodes=6)

@@ -1,0 +1,132 @@
+#include "placement/commands/change_confirmation.h"
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "proto/peer.pb.h"
+
+namespace remora::placement {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 10s;
+constexpr Duration kCallTimeout = 3s;
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+constexpr int kMinHostCount = kCopyCount - 1;  // etcd has the third copy.
+
+class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmation> {
+ public:
+  ChangeConfirmation(Context context, const Lifetime& lifetime, VersionedVolume volume,
+                     ChangeKind kind, StatusCallback done)
+      : context_(context),
+        lifetime_(lifetime),
+        volume_(std::move(volume)),
+        kind_(kind),
+        deadline_(context.loop.get_time() + kConfirmationTimeout),
+        done_(std::move(done)) {}
+
+  void call_members() {
+    for (const proto::Member& member : volume_.record.members()) {
+      unconfirmed_members_[&member] = absl::AbortedError(member.host() + " has not answered");
+    }
+    for (const proto::Member& member : volume_.record.members()) {
+      call_member(member, kMinRetryDelay);
+    }
+  }
+
+ private:
+  bool is_deletion() const { return kind_ != ChangeKind::kSettings; }
+
+  void call_member(const proto::Member& member, Duration retry_delay) {
+    proto::InspectReplicaRequest request;
+    *request.mutable_replica() =
+        metadata::make_replica_address(VolumeId(volume_.record.id()), member);
+    request.set_reports_deletion(is_deletion());
+    request.set_required_revision(volume_.revision + (is_deletion() ? 1 : 0));
+    context_.monitor.call_host(
+        member.host(), rpc::kInspectReplica, request, kCallTimeout,
+        [self = shared_from_this(), &member, retry_delay](const auto& response) {
+          self->handle_reply(member, self->check_response(response), retry_delay);
+        });
+  }
+
+  // Version 0.4.0 ignores `required_revision`, and fails with kNotFound if it has no replica.
+  absl::Status check_response(const absl::StatusOr<proto::InspectReplicaResponse>& response) const {
+    if (response.ok() && is_deletion() && !response->is_deleted()) {
+      return absl::AbortedError("a replica still exists");
+    }
+    return absl::IsNotFound(response.status()) ? absl::OkStatus() : response.status();
+  }
+
+  void handle_reply(const proto::Member& member, const absl::Status& status, Duration retry_delay) {
+    if (!done_) return;
+    if (status.ok()) {
+      unconfirmed_members_.erase(&member);
+      confirmed_hosts_.insert(member.host());
+    } else {
+      unconfirmed_members_[&member] = status;
+    }
+    const bool has_expired = context_.loop.get_time() >= deadline_;
+    const bool expects_confirmation =
+        std::ssize(confirmed_hosts_) < kCopyCount &&
+        std::ranges::any_of(unconfirmed_members_,
+                            [](const auto& entry) { return absl::IsAborted(entry.second); });
+    if (has_quorum() && (has_expired || !expects_confirmation)) return check_metadata();
+    if (has_expired) {
+      return std::exchange(done_, {})(make_error(unconfirmed_members_.begin()->second));
+    }
+    if (status.ok()) return;
+    context_.loop.start_timer(context_.loop.get_time() + retry_delay,
+                              lifetime_.guard([self = shared_from_this(), &member, retry_delay] {
+                                self->call_member(member,
+                                                  std::min(2 * retry_delay, kMaxRetryDelay));
+                              }));
+  }
+
+  // A recovery rebuilds a volume of which it finds three replicas.
+  bool has_quorum() const {
+    return kind_ == ChangeKind::kForcedDeletion ||
+           (std::ssize(confirmed_hosts_) >= kMinHostCount &&
+            (!is_deletion() || std::ssize(unconfirmed_members_) < kCopyCount));
+  }
+
+  // A recovery freezes the metadata before it takes the inventories. So if this read succeeds, they
+  // include what the hosts have confirmed.
+  void check_metadata() {
+    context_.catalog.read_volume(
+        VolumeId(volume_.record.id()),
+        [self = shared_from_this(), done = std::exchange(done_, {})](const auto& current) mutable {
+          const bool is_readable = current.ok() || absl::IsNotFound(current.status());
+          done(is_readable ? absl::OkStatus() : self->make_error(current.status()));
+        });
+  }
+
+  absl::Status make_error(const absl::Status& cause) const {
+    return absl::UnknownError(fmt::format(
+        "volume '{}' was {}, but a loss of etcd's data may undo that until its hosts have stored "
+        "the change: {}",
+        volume_.record.name(), is_deletion() ? "deleted" : "changed",
+        std::string(cause.message())));
+  }
+
+  Context context_;
+  const Lifetime& lifetime_;
+  const VersionedVolume volume_;
+  const ChangeKind kind_;
+  const Instant deadline_;
+  StatusCallback done_;
+  std::set<std::string> confirmed_hosts_;
+  // The last failure of each. kAborted means that a confirmation is expected soon.
+  std::map<const proto::Member*, absl::Status> unconfirmed_members_;
+};
+
+}  // namespace
+
+void confirm_change(Context context, const Lifetime& lifetime, VersionedVolume volume,
+                    ChangeKind kind, StatusCallback done) {
+  std::make_shared<ChangeConfirmation>(context, lifetime, std::move(volume), kind, std::move(done))
+      ->call_members();
+}
+
+}  // namespace remora::placement

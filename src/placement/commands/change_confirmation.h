@@ -1,0 +1,20 @@
+// Waits until a volume's hosts have stored a change that etcd has, so that a recovery of the
+// metadata keeps it. See docs/recovery.md.
+#pragma once
+
+#include "placement/control/context.h"
+
+namespace remora::placement {
+
+enum class ChangeKind : uint8_t {
+  kSettings,
+  kDeletion,
+  kForcedDeletion,  // Waits only for the hosts that answer.
+};
+
+// `volume` has the new settings, or is the last record before the deletion. Fails with kUnknown if
+// too few hosts confirm the change, which stays in effect.
+void confirm_change(Context context, const Lifetime& lifetime, VersionedVolume volume,
+                    ChangeKind kind, StatusCallback done);
+
+}  // namespace remora::placement
