@@ -55,9 +55,10 @@ absl::StatusOr<std::optional<proto::Superblock>> read_superblock(
 }
 
 std::string encode_label(const DirectoryLabel& label) {
-  return fmt::format("{} {:016x} {:016x} {:016x} {:x} {:x}\n", label.watermark_revision,
+  return fmt::format("{} {:016x} {:016x} {:016x} {:x} {:x} {:x} {:x}\n", label.watermark_revision,
                      label.generation_id, label.cluster_id, label.store_id, label.host_count,
-                     label.rolled_back_store_id);
+                     label.rolled_back_store_id, label.lost_store_digest,
+                     label.replacement_revision);
 }
 
 // The fields from the first absent or malformed one on are unknown.
@@ -66,7 +67,8 @@ DirectoryLabel parse_label(const std::string& text) {
   uint64_t store_id = 0;
   uint64_t rolled_back_store_id = 0;
   std::istringstream(text) >> label.watermark_revision >> std::hex >> label.generation_id >>
-      label.cluster_id >> store_id >> label.host_count >> rolled_back_store_id;
+      label.cluster_id >> store_id >> label.host_count >> rolled_back_store_id >>
+      label.lost_store_digest >> label.replacement_revision;
   label.rolled_back_store_id = StoreId(rolled_back_store_id);
   label.store_id = StoreId(store_id);
   return label;

@@ -16,7 +16,9 @@ struct DirectoryLabel {
   uint64_t cluster_id = 0;
   StoreId store_id;         // Of the store that last served from the directory.
   uint32_t host_count = 0;  // Of the cluster, so that a recovery notices hosts that nothing names.
-  StoreId rolled_back_store_id;  // Was behind its watermark, and has not served since.
+  StoreId rolled_back_store_id;       // Was behind its watermark, and has not served since.
+  uint64_t lost_store_digest = 0;     // The last BootContext.lost_store_digest other than zero.
+  Revision replacement_revision = 0;  // The host may have lost a store with records up to it.
 
   bool operator==(const DirectoryLabel&) const = default;
 };

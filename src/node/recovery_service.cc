@@ -36,6 +36,7 @@ void add_identity(const StoreHandle& handle, bool is_rolled_back, proto::Invento
   store.set_path(handle.get_path());
   store.set_is_rolled_back(is_rolled_back ||
                            handle.get_label().rolled_back_store_id == StoreId(store.id()));
+  store.set_replacement_revision(handle.get_label().replacement_revision);
   store.set_is_new(handle.get_label().watermark_revision == 0 &&
                    handle.get_summary().replicas.empty());
   for (const auto& replica : handle.get_summary().replicas) {

@@ -86,8 +86,26 @@ void StoreBoot::check_directory(StatusCallback done) {
 }
 
 StoreBoot::LabelInputs StoreBoot::get_label_inputs(uint64_t cluster_id) const {
-  return {context_.key_values.get_generation(), cluster_id, context_.host_count,
-          store_->get_summary().replicas.size(), store_->get_summary().deleted_count};
+  return {context_.key_values.get_generation(),
+          cluster_id,
+          context_.host_count,
+          store_->get_summary().replicas.size(),
+          store_->get_summary().deleted_count,
+          context_.lost_store_digest};
+}
+
+// A loss of etcd would erase the only other evidence that the host has had another store.
+void StoreBoot::record_store_loss(DirectoryLabel& label, Revision watermark_revision) const {
+  if (context_.lost_store_digest != 0 && context_.lost_store_digest != label.lost_store_digest) {
+    label.lost_store_digest = context_.lost_store_digest;
+    label.replacement_revision = watermark_revision;
+  }
+  // A recovery has deleted the watermark that listed the predecessor of a new store, if any.
+  const uint64_t generation = metadata::get_generation(watermark_revision);
+  if (label.watermark_revision == 0 && generation != 0) {
+    label.replacement_revision =
+        std::max(label.replacement_revision, metadata::tag_revision(generation, 1));
+  }
 }
 
 bool StoreBoot::is_label_outdated(uint64_t cluster_id) const {
@@ -106,6 +124,7 @@ void StoreBoot::renew_label(Revision watermark_revision, uint64_t cluster_id, St
   label.rolled_back_store_id = StoreId();
   if (label.cluster_id == 0) label.cluster_id = cluster_id;
   if (context_.host_count != 0) label.host_count = context_.host_count;
+  record_store_loss(label, watermark_revision);
   needs_another_save_ = has_missed_recovery();
   if (!needs_another_save_) {
     has_saved_revision_ = true;

@@ -23,7 +23,8 @@ struct BootContext {
   metadata::Versioned<proto::HostWatermark> previous;  // As the previous boot left it in etcd.
   std::set<StoreId> lost_ids;                          // Declared lost in this boot.
   std::vector<StoreBoot*> boots;                       // One for each directory.
-  uint32_t host_count = 0;  // Of the cluster. Zero until etcd has listed the hosts.
+  uint32_t host_count = 0;         // Of the cluster. Zero until etcd has listed the hosts.
+  uint64_t lost_store_digest = 0;  // The sum of the ids in the current HostWatermark.lost_stores.
 };
 
 // Opens the store of one data directory and decides whether it can be trusted. Erases data only in
@@ -92,7 +93,7 @@ class StoreBoot {
 
  private:
   // The generation, the cluster's id, and the numbers of hosts, replicas and deleted ones.
-  using LabelInputs = std::array<uint64_t, 5>;
+  using LabelInputs = std::array<uint64_t, 6>;
 
   absl::Status check_mount_point() const;
   const proto::StoreWatermark* find_last_watermark(StoreId id) const;
@@ -116,6 +117,7 @@ class StoreBoot {
   void raise_promise(const ReplicaInfo& replica);
   void finish_boot();
   void fail_boot(const absl::Status& failure);
+  void record_store_loss(DirectoryLabel& label, Revision watermark_revision) const;
   LabelInputs get_label_inputs(uint64_t cluster_id) const;
 
   const BootContext& context_;

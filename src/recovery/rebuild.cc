@@ -241,7 +241,7 @@ class Rebuild {
         // A record without an address is from add_host(), so it shows no list to be complete.
         const auto host = metadata::decode_value<proto::HostRecord>(entry);
         if (!host.ok() || host->address().empty()) continue;
-        scope_.add_host_record(*host);
+        scope_.add_host_record(*host, entry.revision);
         if (!scope_.get_unsurveyed_hosts().contains(host->name())) continue;
         for (const uint64_t id : host->store_ids()) add_unsurveyed_store(id);
       }

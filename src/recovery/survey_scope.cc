@@ -23,6 +23,13 @@ proto::MissingProof make_missing_proof(const std::set<std::string>& hosts, bool 
 
 }  // namespace
 
+// A snapshot from after the replacement has each record that its generation has proven.
+bool SurveyScope::Replacement::may_have_lost_record_after(int64_t record_revision) const {
+  return record_revision < revision &&
+         (host_revision < revision ||
+          metadata::get_generation(record_revision) < metadata::get_generation(host_revision));
+}
+
 void SurveyScope::add_inventory(const std::string& host, const proto::Inventory& inventory) {
   registered_hosts_.insert(host);
   raise_min_host_count(inventory.registered_hosts_size());
@@ -36,6 +43,10 @@ void SurveyScope::add_inventory(const std::string& host, const proto::Inventory&
   // The host record has no store_ids after a start without a watermark.
   for (const proto::Inventory::Store& store : inventory.stores()) {
     if (store.is_new()) hosts_with_missing_stores_.insert(host);
+    if (store.replacement_revision() != 0) {
+      int64_t& revision = replacements_[host].revision;
+      revision = std::max(revision, store.replacement_revision());
+    }
     if (store.is_rolled_back()) store_ids_.erase(store.id());
     if (!store_ids_.contains(store.id())) unsurveyed_hosts_.insert(host);
   }
@@ -45,7 +56,10 @@ void SurveyScope::add_registered_host(const std::string& host) {
   if (registered_hosts_.insert(host).second) unsurveyed_hosts_.insert(host);
 }
 
-void SurveyScope::add_host_record(const proto::HostRecord& host) {
+void SurveyScope::add_host_record(const proto::HostRecord& host, int64_t revision) {
+  if (const auto entry = replacements_.find(host.name()); entry != replacements_.end()) {
+    entry->second.host_revision = std::max(entry->second.host_revision, revision);
+  }
   add_registered_host(host.name());
   for (const uint64_t id : host.store_ids()) {
     if (!store_ids_.contains(id)) hosts_with_missing_stores_.insert(host.name());
@@ -119,6 +133,9 @@ std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
   // An unsurveyed host may have the last copy of a record whose other stores were replaced.
   if (!candidates.empty()) {
     candidates.insert(hosts_with_missing_stores_.begin(), hosts_with_missing_stores_.end());
+    for (const auto& [host, replacement] : replacements_) {
+      if (replacement.may_have_lost_record_after(newest.revision())) candidates.insert(host);
+    }
     if (!was_proven) {
       candidates.insert(hosts_with_earlier_losses_.begin(), hosts_with_earlier_losses_.end());
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,7 +19,7 @@ class SurveyScope {
   // `host` is on a list of the cluster's hosts: that of etcd, a backup or a daemon.
   void add_registered_host(const std::string& host);
   // `host` is from etcd or a backup, so it may list stores that were replaced since.
-  void add_host_record(const proto::HostRecord& host);
+  void add_host_record(const proto::HostRecord& host, int64_t revision);
   // An earlier recovery has found that `host` may have lost a store.
   void add_earlier_store_loss(const std::string& host) { hosts_with_earlier_losses_.insert(host); }
   void add_lost_host(const std::string& host) { unsurveyed_hosts_.insert(host); }
@@ -66,6 +67,13 @@ class SurveyScope {
       const proto::VolumeRecord& record) const;
 
  private:
+  struct Replacement {
+    int64_t revision = 0;
+    int64_t host_revision = 0;  // Of the host's newest record in etcd or the backup.
+
+    bool may_have_lost_record_after(int64_t record_revision) const;
+  };
+
   bool has_surveyed_host(const std::string& host) const {
     return registered_hosts_.contains(host) && !unsurveyed_hosts_.contains(host);
   }
@@ -78,6 +86,7 @@ class SurveyScope {
   std::set<std::string> unsurveyed_hosts_;
   std::set<std::string> hosts_with_missing_stores_;
   std::set<std::string> hosts_with_earlier_losses_;
+  std::map<std::string, Replacement> replacements_;  // The last one of a store, by host.
   std::set<uint64_t> store_ids_;
   std::set<uint64_t> deleted_replica_ids_;
 };

@@ -75,13 +75,28 @@ def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path):
         assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
 
 
-@pytest.mark.cluster(nodes=5)
-def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(cluster):
-    lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
+def start_with_new_store(cluster, wiped_host):
     cluster.restart(wiped_host)
     wait_until((cluster.get_data_directory(wiped_host) / "watermark-revision").exists,
                description="the label of the new store")
+
+
+@pytest.mark.cluster(nodes=5)
+def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(cluster):
+    """L57."""
+    lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
+    start_with_new_store(cluster, wiped_host)
     replace_etcd(cluster)
     report = recover_metadata(cluster, lost_hosts)
-    with expect_bug("L57"):
-        assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
+    assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
+
+
+@pytest.mark.cluster(nodes=5)
+def test_store_replaced_between_two_recoveries_proves_nothing(cluster):
+    """L57."""
+    lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
+    replace_etcd(cluster)
+    recover_metadata(cluster, [*lost_hosts, wiped_host])
+    start_with_new_store(cluster, wiped_host)
+    report = recover_metadata(cluster, lost_hosts)
+    assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
