@@ -55,10 +55,14 @@ absl::StatusOr<std::optional<proto::Superblock>> read_superblock(
 }
 
 std::string encode_label(const DirectoryLabel& label) {
-  return fmt::format("{} {:016x} {:016x} {:016x} {:x} {:x} {:x} {:x}\n", label.watermark_revision,
-                     label.generation_id, label.cluster_id, label.store_id, label.host_count,
-                     label.rolled_back_store_id, label.lost_store_digest,
-                     label.replacement_revision);
+  std::string text =
+      fmt::format("{} {:016x} {:016x} {:016x} {:x} {:x} {:x} {:x}", label.watermark_revision,
+                  label.generation_id, label.cluster_id, label.store_id, label.host_count,
+                  label.rolled_back_store_id, label.lost_store_digest, label.replacement_revision);
+  for (const auto& [revision, name] : label.removed_hosts) {
+    text += fmt::format(" {:x} {}", revision, name);
+  }
+  return text + "\n";
 }
 
 // The fields from the first absent or malformed one on are unknown.
@@ -66,11 +70,15 @@ DirectoryLabel parse_label(const std::string& text) {
   DirectoryLabel label;
   uint64_t store_id = 0;
   uint64_t rolled_back_store_id = 0;
-  std::istringstream(text) >> label.watermark_revision >> std::hex >> label.generation_id >>
-      label.cluster_id >> store_id >> label.host_count >> rolled_back_store_id >>
-      label.lost_store_digest >> label.replacement_revision;
+  std::istringstream stream(text);
+  stream >> label.watermark_revision >> std::hex >> label.generation_id >> label.cluster_id >>
+      store_id >> label.host_count >> rolled_back_store_id >> label.lost_store_digest >>
+      label.replacement_revision;
   label.rolled_back_store_id = StoreId(rolled_back_store_id);
   label.store_id = StoreId(store_id);
+  for (RemovedHosts::value_type host; stream >> host.first >> host.second;) {
+    label.removed_hosts.insert(host);
+  }
   return label;
 }
 

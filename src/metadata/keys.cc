@@ -25,6 +25,10 @@ std::string get_host_policy_key(std::string_view host) {
   return fmt::format("{}{}", kHostPolicyPrefix, host);
 }
 
+std::string get_removed_host_key(std::string_view host) {
+  return fmt::format("{}{}", kRemovedHostPrefix, host);
+}
+
 std::string get_watermark_key(std::string_view host) {
   return fmt::format("{}{}", kWatermarkPrefix, host);
 }

@@ -16,6 +16,7 @@
 //   unsurveyed-stores/STORE_ID           (empty)         a recovery
 //   names/NAME                           VolumeName      placement
 //   policies/HOST                        HostPolicy      placement
+//   removed-hosts/HOST                   RemovedHost     placement
 //   maintenance                          MaintenanceRecord  placement
 //   copy-limits                          CopyLimits      placement
 //   last-deletion                        (empty)         placement
@@ -48,6 +49,7 @@ inline constexpr const char* kClusterIdKey = "/remora/v1/orders/.cluster-id";
 // See etcd/restore_detector.h. A recovery deletes it.
 inline constexpr const char* kRaftIndexKey = "/remora/v1/orders/.raft-index";
 inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
+inline constexpr const char* kRemovedHostPrefix = "/remora/v1/removed-hosts/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
 inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
@@ -60,6 +62,7 @@ std::string get_volume_key(VolumeId volume);
 std::string get_volume_name_key(std::string_view name);
 std::string get_host_key(std::string_view host);
 std::string get_host_policy_key(std::string_view host);
+std::string get_removed_host_key(std::string_view host);
 std::string get_watermark_key(std::string_view host);
 // Exists if a recovery has found the store listed, but could not read its cluster id.
 std::string get_unsurveyed_store_key(StoreId store);

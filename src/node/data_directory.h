@@ -1,11 +1,15 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "io/key_value_store.h"
 #include "store/contract/store.h"
 
 namespace remora {
+
+// The revision and name of each proto::RemovedHost.
+using RemovedHosts = std::set<std::pair<Revision, std::string>>;
 
 // What a directory records beside its store, to be known even if the store does not open. It
 // survives a format. Each field is zero if it is unknown; releases before 0.4.1 wrote only the
@@ -19,6 +23,7 @@ struct DirectoryLabel {
   StoreId rolled_back_store_id;       // Was behind its watermark, and has not served since.
   uint64_t lost_store_digest = 0;     // The last BootContext.lost_store_digest other than zero.
   Revision replacement_revision = 0;  // The host may have lost a store with records up to it.
+  RemovedHosts removed_hosts;         // The latest ones.
 
   bool operator==(const DirectoryLabel&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "metadata/keys.h"
 #include "node/host_reporter.h"
 #include "node/peer_connector.h"
 #include "node/request_router.h"
@@ -83,6 +84,13 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
              }),
       stores_(loop_, key_values_, options_.host_name, directories,
               [this] { handle_store_change(); }),
+      removed_hosts_(
+          key_values_, metadata::kRemovedHostPrefix,
+          [this](const std::string& /*key*/, const auto* /*previous*/, const auto* current) {
+            if (current == nullptr) return;
+            stores_.add_removed_host(current->record.revision(), current->record.name());
+          },
+          [] {}),
       recovery_(key_values, key_values_, hosts_, stores_, [this] { return make_host_record(); }),
       timer_(loop_) {}
 

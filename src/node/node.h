@@ -91,6 +91,7 @@ class Node {
   DuplicateHostCheck duplicate_check_{loop_, network_, batching_store_, options_.host_name,
                                       options_.listen_address};
   StoreSet stores_;
+  metadata::RecordCache<proto::RemovedHost> removed_hosts_;
   RecoveryService recovery_;
   std::unique_ptr<Services> services_;
   // Answers instead of the services while they wait for a recovery.

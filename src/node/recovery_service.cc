@@ -42,6 +42,11 @@ void add_identity(const StoreHandle& handle, bool is_rolled_back, proto::Invento
   for (const auto& replica : handle.get_summary().replicas) {
     store.add_volume_ids(replica.info.volume_id.value());
   }
+  for (const auto& [revision, name] : handle.get_label().removed_hosts) {
+    proto::RemovedHost& host = *inventory.add_removed_hosts();
+    host.set_name(name);
+    host.set_revision(revision);
+  }
   inventory.set_recorded_host_count(
       std::max(inventory.recorded_host_count(), handle.get_label().host_count));
   inventory.set_generation(std::max(

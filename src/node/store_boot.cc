@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kFilePollInterval = 500ms;
 constexpr Duration kCopyPollInterval = 10ms;
+constexpr size_t kMaxRemovedHostCount = 64;  // In a label.
 
 // A mount below `expected` is an addition, not a loss.
 absl::Status check_mount_is_present(const std::string& expected, const std::string& actual) {
@@ -91,7 +92,8 @@ StoreBoot::LabelInputs StoreBoot::get_label_inputs(uint64_t cluster_id) const {
           context_.host_count,
           store_->get_summary().replicas.size(),
           store_->get_summary().deleted_count,
-          context_.lost_store_digest};
+          context_.lost_store_digest,
+          context_.removed_hosts.size()};
 }
 
 // A loss of etcd would erase the only other evidence that the host has had another store.
@@ -125,6 +127,9 @@ void StoreBoot::renew_label(Revision watermark_revision, uint64_t cluster_id, St
   if (label.cluster_id == 0) label.cluster_id = cluster_id;
   if (context_.host_count != 0) label.host_count = context_.host_count;
   record_store_loss(label, watermark_revision);
+  RemovedHosts& removed_hosts = label.removed_hosts;
+  removed_hosts.insert(context_.removed_hosts.begin(), context_.removed_hosts.end());
+  while (removed_hosts.size() > kMaxRemovedHostCount) removed_hosts.erase(removed_hosts.begin());
   needs_another_save_ = has_missed_recovery();
   if (!needs_another_save_) {
     has_saved_revision_ = true;

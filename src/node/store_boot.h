@@ -25,6 +25,7 @@ struct BootContext {
   std::vector<StoreBoot*> boots;                       // One for each directory.
   uint32_t host_count = 0;         // Of the cluster. Zero until etcd has listed the hosts.
   uint64_t lost_store_digest = 0;  // The sum of the ids in the current HostWatermark.lost_stores.
+  RemovedHosts removed_hosts;      // All that etcd has shown in this boot.
 };
 
 // Opens the store of one data directory and decides whether it can be trusted. Erases data only in
@@ -93,7 +94,7 @@ class StoreBoot {
 
  private:
   // The generation, the cluster's id, and the numbers of hosts, replicas and deleted ones.
-  using LabelInputs = std::array<uint64_t, 6>;
+  using LabelInputs = std::array<uint64_t, 7>;
 
   absl::Status check_mount_point() const;
   const proto::StoreWatermark* find_last_watermark(StoreId id) const;

@@ -49,7 +49,10 @@ class StoreSet final : private StoreSlot::Listener {
   // `on_change` runs inside the call, and never afterwards. `done` may run inside it too.
   void close_stores(Callback<void()> done);
 
-  // The labels record it after the next refresh.
+  // The labels record these two after the next refresh.
+  void add_removed_host(Revision revision, const std::string& name) {
+    context_.removed_hosts.emplace(revision, name);
+  }
   void set_host_count(uint32_t count) { context_.host_count = count; }
 
   size_t get_directory_count() const { return slots_.size(); }

@@ -122,7 +122,8 @@ void MetadataRecovery::skip_unneeded_hosts() {
   Declarations declarations = options_.declarations;
   if (!declarations.accepted_volumes.empty()) return;
   for (const auto& [host, status] : host_failures_) {
-    if (!status.ok()) declarations.lost_hosts.insert(host);
+    if (!status.ok() && !rebuilt_.removed_hosts.contains(host))
+      declarations.lost_hosts.insert(host);
   }
   RebuiltMetadata rebuilt =
       rebuild_metadata(etcd_, options_.backup, inventories_, generation_, declarations);
@@ -143,6 +144,7 @@ std::string MetadataRecovery::describe_missing_hosts() const {
   std::string text;
   for (const auto& [host, status] : failures) {
     if (status.ok() || options_.declarations.lost_hosts.contains(host)) continue;
+    if (rebuilt_.removed_hosts.contains(host)) continue;
     text += fmt::format("\n  {}: {}", host, std::string(status.message()));
   }
   return text;

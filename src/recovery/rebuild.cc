@@ -92,6 +92,10 @@ class Rebuild {
     for (const auto& [key, entry] : etcd_) {
       if (is_volume_key(key) && !result_.values.contains(key)) result_.obsolete_keys.insert(key);
     }
+    for (const std::string& host : result_.removed_hosts) {
+      if (!result_.named_hosts.contains(host))
+        result_.obsolete_keys.insert(metadata::get_host_key(host));
+    }
     return std::move(result_);
   }
 
@@ -235,15 +239,43 @@ class Rebuild {
                                  inventory.registered_hosts().end());
     }
     for (const std::string& host : result_.named_hosts) scope_.add_registered_host(host);
+    find_removed_hosts(backup);
     for (const Snapshot* snapshot : {&etcd_, &backup}) {
       for (const auto& [key, entry] : *snapshot) {
         if (!key.starts_with(metadata::kHostPrefix)) continue;
         // A record without an address is from add_host(), so it shows no list to be complete.
         const auto host = metadata::decode_value<proto::HostRecord>(entry);
         if (!host.ok() || host->address().empty()) continue;
+        if (result_.removed_hosts.contains(host->name())) continue;
         scope_.add_host_record(*host, entry.revision);
         if (!scope_.get_unsurveyed_hosts().contains(host->name())) continue;
         for (const uint64_t id : host->store_ids()) add_unsurveyed_store(id);
+      }
+    }
+  }
+
+  // A removed host can register again, so any other mention of it outranks the removal.
+  void find_removed_hosts(const Snapshot& backup) {
+    std::map<std::string, Revision> member_revisions;  // Of the newest record with each host.
+    for (const auto& [id, volume] : volumes_) {
+      for (const proto::Member& member : volume.get_newest_copy().record().members()) {
+        Revision& revision = member_revisions[member.host()];
+        revision = std::max(revision, volume.get_newest_copy().revision());
+      }
+    }
+    for (const auto& [source, inventory] : inventories_) {
+      for (const proto::RemovedHost& host : inventory.removed_hosts()) {
+        const std::string key = metadata::get_host_key(host.name());
+        const Revision revision =
+            std::max(find_entry(etcd_, key).revision, find_entry(backup, key).revision);
+        if (revision == 0 || std::max(revision, member_revisions[host.name()]) >= host.revision() ||
+            inventories_.contains(host.name()) || result_.named_hosts.contains(host.name()) ||
+            declarations_.lost_hosts.contains(host.name()) ||
+            etcd_.contains(metadata::get_address_key(host.name()))) {
+          continue;
+        }
+        result_.removed_hosts.insert(host.name());
+        scope_.add_removed_host(host.name());
       }
     }
   }

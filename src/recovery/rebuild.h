@@ -24,6 +24,7 @@ struct RebuiltMetadata {
   std::map<std::string, std::string> values;
   std::set<std::string> obsolete_keys;  // Of etcd.
   std::set<std::string> named_hosts;    // By a volume's record, or by another host.
+  std::set<std::string> removed_hosts;  // Since the backup or the snapshot that lists them.
   size_t min_host_count = 0;            // For proto::Generation.
   bool has_all_volumes = false;         // A volume that `values` lacks was deleted.
   proto::RecoveryReport report;

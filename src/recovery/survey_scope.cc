@@ -127,8 +127,9 @@ std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
   // Lists that lack one host may lack any number.
   const bool are_hosts_known =
       count_named_hosts() >= (was_proven ? min_host_count_ : get_host_count()) &&
-      std::ranges::all_of(
-          hosts, [&](const std::string& host) { return registered_hosts_.contains(host); });
+      std::ranges::all_of(hosts, [&](const std::string& host) {
+        return registered_hosts_.contains(host) || removed_hosts_.contains(host);
+      });
   std::set<std::string> candidates = unsurveyed_hosts_;
   // An unsurveyed host may have the last copy of a record whose other stores were replaced.
   if (!candidates.empty()) {

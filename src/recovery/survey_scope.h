@@ -22,6 +22,8 @@ class SurveyScope {
   void add_host_record(const proto::HostRecord& host, int64_t revision);
   // An earlier recovery has found that `host` may have lost a store.
   void add_earlier_store_loss(const std::string& host) { hosts_with_earlier_losses_.insert(host); }
+  // `host` was removed after etcd's snapshot or the backup listed it.
+  void add_removed_host(const std::string& host) { removed_hosts_.insert(host); }
   void add_lost_host(const std::string& host) { unsurveyed_hosts_.insert(host); }
   // The cluster has had `count` hosts, whose names may be unknown.
   void raise_min_host_count(size_t count) { min_host_count_ = std::max(min_host_count_, count); }
@@ -52,7 +54,7 @@ class SurveyScope {
   std::set<std::string> list_unsurveyed_members(const proto::VolumeRecord& record) const;
   bool has_surveyed_member_hosts(const proto::VolumeRecord& record) const {
     return std::ranges::all_of(record.members(), [this](const proto::Member& member) {
-      return has_surveyed_host(member.host());
+      return has_surveyed_host(member.host()) || removed_hosts_.contains(member.host());
     });
   }
   // True if a surveyed host has taken part in any change of members or owner after `record`.
@@ -84,6 +86,7 @@ class SurveyScope {
   proto::Generation previous_generation_;
   std::set<std::string> registered_hosts_;  // Includes those with an inventory.
   std::set<std::string> unsurveyed_hosts_;
+  std::set<std::string> removed_hosts_;
   std::set<std::string> hosts_with_missing_stores_;
   std::set<std::string> hosts_with_earlier_losses_;
   std::map<std::string, Replacement> replacements_;  // The last one of a store, by host.

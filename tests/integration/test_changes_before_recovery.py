@@ -5,9 +5,9 @@ import pytest
 from tests.integration.test_partial_recovery import (list_member_hosts, recover_metadata,
                                                      replace_etcd,
                                                      stop_two_members_and_wipe_another_host)
+from tests.integration.test_store_identity import read_label
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -58,7 +58,9 @@ def test_recovery_keeps_an_acknowledged_change(cluster, tmp_path, verb, was_atta
 
 
 @pytest.mark.cluster(nodes=6)
-def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path):
+@pytest.mark.parametrize("restarts_daemons", [False, True])
+def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path, restarts_daemons):
+    """G52."""
     guest = create_filled_guest(cluster, MIB)
     cluster.run(f"metadata backup {tmp_path}/backup")
     removed_hosts = set(cluster.get_host_names()) - set(list_member_hosts(guest.volume))
@@ -67,12 +69,17 @@ def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path):
         cluster.kill(host)
     guest.volume.wait_until_converged()
     lost_host = guest.volume.get_remote_hosts()[0]
+    hosts = set(list_member_hosts(guest.volume)) - {lost_host}
+    wait_until(lambda: all(removed_hosts <= set(read_label(cluster.get_data_directory(host)))
+                           for host in hosts), description="the removals in every label")
+    started_hosts = hosts if restarts_daemons else []
+    for host in started_hosts:
+        cluster.kill(host)
     replace_etcd(cluster)
     cluster.kill(lost_host)
-    report = recover_metadata(cluster, [lost_host, *removed_hosts],
-                              options=f"--backup {tmp_path}/backup")
-    with expect_bug("G52"):
-        assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
+    report = recover_metadata(cluster, [lost_host], started_hosts, f"--backup {tmp_path}/backup",
+                              removed_hosts)
+    assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
 
 
 def start_with_new_store(cluster, wiped_host):

@@ -29,10 +29,10 @@ def replace_etcd(cluster):
     cluster.restart("etcd")
 
 
-def recover_metadata(cluster, lost_hosts=(), started_hosts=(), options=""):
+def recover_metadata(cluster, lost_hosts=(), started_hosts=(), options="", removed_hosts=()):
     """Also starts `started_hosts`, which may not become ready before the recovery."""
     command = f"metadata recover {options}" + "".join(f" --lost {host}" for host in lost_hosts)
-    hosts = set(cluster.get_host_names()) - set(lost_hosts)
+    hosts = set(cluster.get_host_names()) - {*lost_hosts, *removed_hosts}
 
     def count_hosts():
         try:

@@ -7,6 +7,7 @@
 #include "placement/health/maintenance_check.h"
 #include "placement/health/volume_reasons.h"
 #include "placement/state/continuation.h"
+#include "proto/recovery.pb.h"
 
 namespace remora::placement {
 namespace {
@@ -145,8 +146,13 @@ void HostCommands::unregister_if_empty(const HostView& host, Revision policy_rev
     if (!status.ok()) return done(status);
     // An abort may have returned a volume meanwhile.
     if (const auto readiness = check_removal(host); !readiness.is_ready()) return done(readiness);
+    proto::RemovedHost removal;
+    removal.set_name(host.name);
+    removal.set_revision(policy_revision);
     execute_if_unchanged(
-        host.name, policy_revision, deadline, {.deletes = {metadata::get_host_key(host.name)}},
+        host.name, policy_revision, deadline,
+        {.puts = {{metadata::get_removed_host_key(host.name), metadata::encode_value(removal)}},
+         .deletes = {metadata::get_host_key(host.name)}},
         on_success(std::move(done), [](Revision, auto done) { done(make_ready_result()); }));
   };
   check_resumable_guests(
