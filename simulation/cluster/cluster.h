@@ -19,6 +19,7 @@ class PlacementInstance {
   // Does nothing if it runs.
   void start_service();
 
+  const std::string& get_address() const { return options_.listen_address; }
   Process& get_process() { return process_; }
   SimulatedKeyValueStore& get_key_values() { return key_values_; }
 

@@ -383,6 +383,38 @@ TEST_P(MetadataLossTest, StoreThatTheRecoveryDidNotSeeIsNotErased) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(MetadataLossTest, StoreThatTheRecoveryHasNotSeenIsReadmitted) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  Device& device = first_peer->get_device();
+  const StoreId store_id = device.get_store()->get_watermark().store_id;
+  first_peer->get_process().crash();
+  restore_backup({});
+  const StorageSnapshot hidden_store = restart_from_snapshot(*first_peer, {});
+  recover_metadata();
+  ASSERT_TRUE(simulation->run_for(30s));
+  restart_from_snapshot(*first_peer, hidden_store);
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_TRUE(first_peer->find_store_failure("has not seen it"));
+
+  EXPECT_TRUE(simulation->check_recovery());
+  EXPECT_GT(cluster->environment.counters["command: host readmit-store"], 0);
+  EXPECT_FALSE(first_peer->find_store_failure("has not seen it"));
+  EXPECT_EQ(device.get_store()->get_watermark().store_id, store_id);
+}
+
+// W22, W23. VolumeMonitor checks each recovery.
+TEST_P(MetadataLossTest, PowerLossAfterACommandDoesNotUndoIt) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  for (const Command command : {Command::kResize, Command::kLimit, Command::kDetach,
+                                Command::kResize, Command::kLimit, Command::kDelete}) {
+    ASSERT_TRUE(run_command(command, *owner));
+    restart_cluster();
+    restore_backup({});
+    ASSERT_NO_FATAL_FAILURE(recover_metadata());
+    ASSERT_TRUE(simulation->run_for(15s));
+  }
+}
+
 // G21.
 TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryRejoins) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));

@@ -39,6 +39,20 @@ bool is_applicable(Command command, const MonitoredVolume& volume) {
   }
 }
 
+std::string read_leader_address(const Cluster& cluster) {
+  return metadata::decode_value<proto::Leader>(cluster.environment.etcd.read(metadata::kLeaderKey))
+      .value_or(proto::Leader())
+      .address();
+}
+
+bool is_rollback_known_to_leader(const Cluster& cluster) {
+  return cluster.monitor.is_metadata_frozen() ||
+         std::ranges::any_of(cluster.placements, [&](const auto& placement) {
+           return placement->get_address() == read_leader_address(cluster) &&
+                  placement->get_key_values().has_seen_rollback();
+         });
+}
+
 }  // namespace
 
 Operator::Operator(Cluster& cluster)
@@ -112,7 +126,9 @@ void Operator::send_command(Command command, MonitoredVolume& volume, const std:
     case Command::kCreate:
       return create_volume();
     case Command::kDelete:
-      return call_leader(rpc::kDeleteVolume, make_request(volume), [&volume](const proto::Empty& /*response*/) { volume.confirmed.is_deleted = true; });
+      return call_leader(
+          rpc::kDeleteVolume, make_request(volume),
+          [&volume](const proto::Empty& /*response*/) { volume.confirmed.is_deleted = true; });
     case Command::kAttach:
     case Command::kForcedAttach:
       return attach_volume(volume, host, command == Command::kForcedAttach);
@@ -148,10 +164,7 @@ void Operator::send_command(Command command, MonitoredVolume& volume, const std:
 }
 
 rpc::Channel& Operator::get_leader_channel() {
-  const std::string address =
-      metadata::decode_value<proto::Leader>(environment_.etcd.read(metadata::kLeaderKey))
-          .value_or(proto::Leader())
-          .address();
+  const std::string address = read_leader_address(cluster_);
   auto connect = [this, address] { return network_.connect(address, "placement"); };
   return channels_.try_emplace(address, process_, "placement", std::move(connect)).first->second;
 }
@@ -206,11 +219,11 @@ void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
                                              : OwnershipCommand::kDetach);
   const AttachmentId id(volume.record.attachment().id());
   const bool is_open = volume.has_guest() && volume.ownership.can_read(id);
-  const bool was_frozen = cluster_.monitor.is_metadata_frozen();
+  const bool was_rollback_known = is_rollback_known_to_leader(cluster_);
   call_leader(
       rpc::kDetachVolume, request,
       [=, this, &volume](const proto::DetachVolumeResponse& /*response*/) {
-        if (!was_frozen && cluster_.monitor.has_rollback_hidden(volume, id)) {
+        if (!was_rollback_known && cluster_.monitor.has_rollback_hidden(volume, id)) {
           ++cluster_.environment.counters["command: detach missed a guest (known issue L19)"];
           return;
         }
@@ -253,8 +266,10 @@ void Operator::resize_volume(MonitoredVolume& volume) {
   request.set_size_bytes(
       std::min(volume.record.size_bytes() + growth_bytes,
                (cluster_.parameters.max_initial_chunk_count + kMaxAddedChunkCount) * kChunkBytes));
-  call_leader(rpc::kResizeVolume, request,
-              [this, &volume](const proto::VolumeSummary& summary) { volume.confirmed.size_bytes = std::max(volume.confirmed.size_bytes, summary.size_bytes()); cluster_.schedule_bursts(5ms); });
+  call_leader(rpc::kResizeVolume, request, [this, &volume](const proto::VolumeSummary& summary) {
+    volume.confirmed.size_bytes = std::max(volume.confirmed.size_bytes, summary.size_bytes());
+    cluster_.schedule_bursts(5ms);
+  });
 }
 
 void Operator::repeat_resize(const MonitoredVolume& volume) {
@@ -273,9 +288,12 @@ void Operator::force_deletion(const MonitoredVolume& volume) {
 void Operator::limit_volume(MonitoredVolume& volume, uint64_t iops) {
   auto request = make_request<proto::VolumeUpdate>(volume);
   request.set_iops(iops);
-  call_leader(rpc::kLimitVolume, request, [&volume, version = volume.record.limits_version() + 1](const proto::VolumeSummary& /*summary*/) {
- // A recovery may have lowered the version before the request arrived.
- volume.confirmed.limits_version = std::min(version, volume.record.limits_version()); });
+  call_leader(rpc::kLimitVolume, request,
+              [&volume, version = volume.record.limits_version() +
+                                  1](const proto::VolumeSummary& /*summary*/) {
+                // A recovery may have lowered the version before the request arrived.
+                volume.confirmed.limits_version = std::min(version, volume.record.limits_version());
+              });
 }
 
 void Operator::start_first_write(MonitoredVolume& volume) {

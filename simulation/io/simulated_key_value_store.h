@@ -43,6 +43,10 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   void set_stale_source(KeyValueService* source) { stale_source_ = source; }
   // Reads, transactions and lease calls since construction.
   uint64_t get_request_count() const { return request_count_; }
+  // True if a reply has shown the running process that etcd's revision has decreased.
+  bool has_seen_rollback() const {
+    return history_.has_seen_rollback && history_.crash_count == process_.get_crash_count();
+  }
 
  private:
   class PrefixWatch;
