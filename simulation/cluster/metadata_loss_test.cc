@@ -330,6 +330,21 @@ TEST_P(MetadataLossTest, RecoveryFinishesWithoutAHostThatFailsDuringTheSeal) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+// N7.
+TEST_P(MetadataLossTest, RecoveryOutlastsAnOutageOfEtcdAfterItsSeal) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_metadata_loss().start_recovery();
+  ASSERT_TRUE(cluster->run_until([&] { return is_frozen(); }, 10s));
+  spare->get_process().pause();
+  ASSERT_TRUE(simulation->run_for(100ms));
+  get_etcd().set_available(false);
+  ASSERT_TRUE(simulation->run_for(40s));
+  spare->get_process().resume();
+  get_etcd().set_available(true);
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 60s));
+  EXPECT_EQ(cluster->environment.counters["command: recover failed"], 0);
+}
+
 // Known issue N7.
 TEST_P(MetadataLossTest, GuestResumesAfterARecoveryIsKilledPastItsSeal) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -101,6 +102,19 @@ absl::Status check_backup_is_older(const std::string& path, const recovery::Snap
       path));
 }
 
+void print_interrupt_warning(int /*signal_number*/) {
+  constexpr std::string_view kWarning =
+      "Guests wait until the recovery finishes. Repeat the signal to abort it.\n";
+  std::ignore = write(STDERR_FILENO, kWarning.data(), kWarning.size());
+}
+
+void ignore_first_interrupt() {
+  struct sigaction action = {};
+  action.sa_handler = print_interrupt_warning;
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
+}
+
 CommandResult back_up_metadata(const fs::path& directory, const MetadataArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(Connections connections, connect_to_cluster(directory, arguments));
   recovery::SnapshotReader reader(*connections.reactor, *connections.etcd);
@@ -187,8 +201,9 @@ CommandResult recover_metadata(const fs::path& directory, const MetadataArgument
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   recovery::MetadataRecovery recovery(*connections.reactor, *connections.network, *connections.etcd,
                                       std::move(options));
-  REMORA_ASSIGN_OR_RETURN(const auto report, connections.wait_for_result<proto::RecoveryReport>(
-                                                 [&](auto done) { recovery.start(done); }));
+  REMORA_ASSIGN_OR_RETURN(const auto report,
+                          connections.wait_for_result<proto::RecoveryReport>(
+                              [&](auto done) { recovery.start(done, ignore_first_interrupt); }));
   return describe_recovery(report, arguments.is_dry_run);
 }
 

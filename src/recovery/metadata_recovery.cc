@@ -48,7 +48,8 @@ MetadataRecovery::MetadataRecovery(EventLoop& loop, Network& network, KeyValueSt
       channels_(loop, network, [this](const std::string& host) { return addresses_.at(host); }),
       timer_(loop) {}
 
-void MetadataRecovery::start(ResultCallback<proto::RecoveryReport> done) {
+void MetadataRecovery::start(ResultCallback<proto::RecoveryReport> done, Callback<void()> on_seal) {
+  on_seal_ = std::move(on_seal);
   done_ = std::move(done);
   deadline_ = loop_.get_time() + kPhaseTimeout;
   start_round();
@@ -56,7 +57,9 @@ void MetadataRecovery::start(ResultCallback<proto::RecoveryReport> done) {
 
 void MetadataRecovery::start_round() {
   reader_.read_snapshot([this](absl::StatusOr<Snapshot> snapshot) {
-    if (!snapshot.ok()) return retry_round(snapshot.status());
+    if (!snapshot.ok()) {
+      return retry_round(snapshot.status(), is_sealing() ? kWriteTimeout : Duration::zero());
+    }
     etcd_ = *std::move(snapshot);
     if (is_sealing() && find_entry(etcd_, metadata::kGenerationKey).revision != lock_revision_) {
       return finish(make_superseded_error());
@@ -150,8 +153,8 @@ std::string MetadataRecovery::describe_missing_hosts() const {
   return text;
 }
 
-void MetadataRecovery::retry_round(const absl::Status& cause) {
-  if (loop_.get_time() >= deadline_) return finish(cause);
+void MetadataRecovery::retry_round(const absl::Status& cause, Duration deadline_extension) {
+  if (loop_.get_time() >= deadline_ + deadline_extension) return finish(cause);
   timer_.start(kRoundInterval, [this] { start_round(); });
 }
 
@@ -168,6 +171,7 @@ void MetadataRecovery::freeze_generation() {
                    lock_revision_ = result->revision;
                    generation_ = rebuilt_.report.generation();
                    surveyed_volume_count_ = rebuilt_.report.volume_count();
+                   on_seal_();
                    spdlog::info("sealing {} hosts for generation {}", inventories_.size(),
                                 generation_);
                    deadline_ = loop_.get_time() + kPhaseTimeout;

@@ -27,7 +27,8 @@ class MetadataRecovery {
   MetadataRecovery(EventLoop& loop, Network& network, KeyValueStore& store,
                    RecoveryOptions options);
 
-  void start(ResultCallback<proto::RecoveryReport> done);
+  // `on_seal` runs just before step 3.
+  void start(ResultCallback<proto::RecoveryReport> done, Callback<void()> on_seal = [] {});
 
  private:
   bool is_sealing() const { return lock_revision_ != 0; }
@@ -36,7 +37,7 @@ class MetadataRecovery {
   void finish_round();
   void skip_unneeded_hosts();
   std::string describe_missing_hosts() const;
-  void retry_round(const absl::Status& cause);
+  void retry_round(const absl::Status& cause, Duration deadline_extension = {});
   void freeze_generation();
   void plan_transactions();
   void write_next_transaction();
@@ -48,6 +49,7 @@ class MetadataRecovery {
   KeyValueStore& store_;
   RecoveryOptions options_;
   ResultCallback<proto::RecoveryReport> done_;
+  Callback<void()> on_seal_;
   SnapshotReader reader_;
   Instant deadline_;  // Of the survey, and then of the seal.
 

@@ -329,14 +329,15 @@ def test_replaced_store_proves_nothing_without_a_backup(cluster):
 
 
 @pytest.mark.cluster(nodes=3)
-def test_recovery_outlasts_its_terminal(cluster):
+@pytest.mark.parametrize("signal_name", ["SIGHUP", "SIGINT", "SIGTERM"])
+def test_recovery_outlasts_its_terminal(cluster, signal_name):
     """N7."""
     guest = create_filled_guest(cluster, MIB)
     with subprocess.Popen(
             [BUILD_DIRECTORY / "remora", "metadata", "recover", "--cluster", cluster.directory],
             stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
         assert any(b"sealing" in line for line in process.stderr)
-        process.send_signal(signal.SIGHUP)
+        process.send_signal(signal.Signals[signal_name])
         process.stderr.close()
         assert process.wait(TIMEOUT_S) == 0
     guest.write()

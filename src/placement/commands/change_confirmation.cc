@@ -70,8 +70,8 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     const bool has_expired = context_.loop.get_time() >= deadline_;
     const bool expects_confirmation =
         std::ssize(confirmed_hosts_) < kCopyCount &&
-        std::ranges::any_of(unconfirmed_members_,
-                            [](const auto& entry) { return absl::IsAborted(entry.second); });
+        std::ranges::any_of(
+            unconfirmed_members_, [](const auto& entry) { return absl::IsAborted(entry.second); });
     if (has_quorum() && (has_expired || !expects_confirmation)) return check_metadata();
     if (has_expired) {
       return std::exchange(done_, {})(make_error(unconfirmed_members_.begin()->second));

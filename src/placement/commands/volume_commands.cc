@@ -146,7 +146,8 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request,
     const VolumeId id(volume.record.id());
     end_internal_attachment(
         context_, volume.record,
-        [this, id, deletion = Deletion{deadline, volume, request.is_forced(), request.requires_importing()},
+        [this, id,
+         deletion = Deletion{deadline, volume, request.is_forced(), request.requires_importing()},
          done = reconciler_.suspend_until_done(id, std::move(done))]() mutable {
           attempt_deletion(id, deletion, std::move(done));
         });
@@ -157,48 +158,49 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request,
 
 // The host of a remaining attachment ends it when it sees its key disappear.
 void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done) {
-  context_.catalog.read_volume(volume, [this, deletion = std::move(deletion), done = std::move(done)](
-                                           const absl::StatusOr<VersionedVolume>& current) mutable {
-    if (absl::IsNotFound(current.status())) return confirm_deletion(deletion, std::move(done));
-    if (!current.ok()) return done(current.status());
-    deletion.last_volume = *current;
-    const proto::VolumeRecord& record = current->record;
-    if (deletion.requires_importing && !record.is_importing()) {
-      return done(absl::FailedPreconditionError(
-          fmt::format("an import or restore has completed volume '{}'", record.name())));
-    }
-    if (record.has_missing_proof() && !deletion.is_forced) {
-      return done(metadata::check_record_is_proven(record));
-    }
-    if (has_guest(record) && !deletion.is_forced) {
-      return done(absl::FailedPreconditionError(
-          fmt::format("volume '{}' is attached to host '{}'; detach it first, or pass --force if "
-                      "its takeover cannot finish",
-                      record.name(), record.attachment().host())));
-    }
-    if (deletion.attempt_count++ == kMaxDeletionAttempts) {
-      return done(
-          absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
-                                         record.name(), kMaxDeletionAttempts)));
-    }
-    auto delete_if_unserved = [this, current, deletion,
-                               done = std::move(done)](const absl::Status& status) mutable {
-      if (!status.ok()) return done(status);
-      execute_deletion(*current, deletion, std::move(done));
-    };
-    const auto salvage = salvages_.find(VolumeId(record.id()));
-    if (!deletion.is_forced || salvage == salvages_.end() ||
-        salvage->second.opened_epoch != record.opened_epoch())
-      return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
-    // The silent hosts may have returned to the owner only.
-    find_commit_above(context_, record, salvage->second.end_sequence,
-                      [this, record, time = salvage->second.time,
-                       done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
-                        check_unserved(context_, record,
-                                       has_later_commit ? std::nullopt : std::optional(time),
-                                       std::move(done));
-                      });
-  });
+  context_.catalog.read_volume(
+      volume, [this, deletion = std::move(deletion),
+               done = std::move(done)](const absl::StatusOr<VersionedVolume>& current) mutable {
+        if (absl::IsNotFound(current.status())) return confirm_deletion(deletion, std::move(done));
+        if (!current.ok()) return done(current.status());
+        deletion.last_volume = *current;
+        const proto::VolumeRecord& record = current->record;
+        if (deletion.requires_importing && !record.is_importing()) {
+          return done(absl::FailedPreconditionError(
+              fmt::format("an import or restore has completed volume '{}'", record.name())));
+        }
+        if (record.has_missing_proof() && !deletion.is_forced) {
+          return done(metadata::check_record_is_proven(record));
+        }
+        if (has_guest(record) && !deletion.is_forced) {
+          return done(absl::FailedPreconditionError(fmt::format(
+              "volume '{}' is attached to host '{}'; detach it first, or pass --force if "
+              "its takeover cannot finish",
+              record.name(), record.attachment().host())));
+        }
+        if (deletion.attempt_count++ == kMaxDeletionAttempts) {
+          return done(absl::AbortedError(
+              fmt::format("volume '{}' still exists after {} attempts to delete it", record.name(),
+                          kMaxDeletionAttempts)));
+        }
+        auto delete_if_unserved = [this, current, deletion,
+                                   done = std::move(done)](const absl::Status& status) mutable {
+          if (!status.ok()) return done(status);
+          execute_deletion(*current, deletion, std::move(done));
+        };
+        const auto salvage = salvages_.find(VolumeId(record.id()));
+        if (!deletion.is_forced || salvage == salvages_.end() ||
+            salvage->second.opened_epoch != record.opened_epoch())
+          return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
+        // The silent hosts may have returned to the owner only.
+        find_commit_above(context_, record, salvage->second.end_sequence,
+                          [this, record, time = salvage->second.time,
+                           done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
+                            check_unserved(context_, record,
+                                           has_later_commit ? std::nullopt : std::optional(time),
+                                           std::move(done));
+                          });
+      });
 }
 
 // A takeover changes the record before it serves, which fails the transaction.

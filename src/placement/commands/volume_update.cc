@@ -49,9 +49,10 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (!needs_new_limits_version_ &&
         next.SerializeAsString() == volume.record.SerializeAsString()) {
       return confirm_change(context_, lifetime_, volume, ChangeKind::kSettings,
-          [self = shared_from_this(), summary = summarize_volume(next)](const absl::Status& result) {
-            result.ok() ? self->done_(summary) : self->done_(result);
-          });
+                            [self = shared_from_this(),
+                             summary = summarize_volume(next)](const absl::Status& result) {
+                              result.ok() ? self->done_(summary) : self->done_(result);
+                            });
     }
     if (++attempt_count_ > kMaxAttemptCount || !limits_.deadline.check().ok()) {
       last_failure_.Update(limits_.deadline.check());

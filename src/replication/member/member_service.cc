@@ -70,7 +70,8 @@ void MemberService::add_handlers() {
           proto::InspectReplicaResponse response;
           response.set_is_deleted(is_deleted);
           if (status.ok()) return responder.reply(response);
-          responder.fail(absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status);
+          responder.fail(absl::IsNotFound(status) ? absl::UnavailableError(status.message())
+                                                  : status);
         };
         request.reports_deletion()
             ? store_deletion(address, request.required_revision(), std::move(reply))
@@ -131,9 +132,11 @@ void MemberService::handle_heartbeat(const proto::HeartbeatRequest& request,
     }
     return;
   }
-  start_creation(address, [this, request, responder = std::move(responder)](const absl::Status& status) mutable {
+  start_creation(address, [this, request,
+                           responder = std::move(responder)](const absl::Status& status) mutable {
     if (status.ok()) return handle_heartbeat(request, std::move(responder));
-    responder.fail(absl::IsFailedPrecondition(status) ? status : absl::UnavailableError(status.message()));
+    responder.fail(absl::IsFailedPrecondition(status) ? status
+                                                      : absl::UnavailableError(status.message()));
   });
 }
 
@@ -144,8 +147,9 @@ void MemberService::store_settings(const ReplicaAddress& address, Revision revis
     if (!volume.ok()) return done(volume.status());
     if (volume->revision < revision || volume->record.has_missing_proof() ||
         metadata::find_member(volume->record, address.replica_id) == nullptr) {
-      return done(absl::UnavailableError(fmt::format(
-          "no proven record of revision {} or later lists replica {:016x}", revision, address.replica_id)));
+      return done(absl::UnavailableError(
+          fmt::format("no proven record of revision {} or later lists replica {:016x}", revision,
+                      address.replica_id)));
     }
     if (const auto entry = members_.find(address.replica_id); entry != members_.end()) {
       return entry->second->store_settings(volume->record, volume->revision, std::move(done));
@@ -154,7 +158,8 @@ void MemberService::store_settings(const ReplicaAddress& address, Revision revis
       status.ok() ? store_settings(address, revision, std::move(done)) : done(status);
     });
   };
-  metadata::read_volume(host_.key_values, address.volume_id, lifetime_.guard(std::move(apply_record)));
+  metadata::read_volume(host_.key_values, address.volume_id,
+                        lifetime_.guard(std::move(apply_record)));
 }
 
 // Deletes no data, because the request may be older than a recovery that has rebuilt the volume. A
@@ -177,7 +182,8 @@ void MemberService::store_deletion(const ReplicaAddress& address, Revision revis
       done(absl::IsNotFound(status) ? absl::OkStatus() : status);
     });
   };
-  metadata::read_volume(host_.key_values, address.volume_id, lifetime_.guard(std::move(write_marker)));
+  metadata::read_volume(host_.key_values, address.volume_id,
+                        lifetime_.guard(std::move(write_marker)));
 }
 
 // Only the record can create a replica: a delayed request must not revive a deleted one.
