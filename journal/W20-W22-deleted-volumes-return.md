@@ -10,10 +10,20 @@
 | It returned after three disk replacements. | The markers were gone. | etcd lacks the record, and has deleted a volume since the backup. | `LaterDeletionInEtcdOutranksABackupWhoseStoresWereReplaced` |
 | The same with an empty etcd, as an unproven volume. | Replaced stores counted as unseen. | A volume that only a backup or a restored etcd lists is omitted if it was ever attached, and its hosts were all surveyed. | `BackupWhoseStoresWereReplacedRevivesNoVolume`, `RestoredEtcdWhoseStoresWereReplacedKeepsOnlyUnattachedVolumes` |
 
-**Cost.** None.
+## W22, W23: only etcd had the change
 
-**Remains.** `volume delete` returns once etcd has the deletion. If etcd is lost before two hosts act on it, the volume
-returns with its data.
-The same holds for a resize or a limit (W23), and without a time bound for a volume that was never
-attached, which no host knows. Only etcd had the change, so no recovery can find it. The commands would have to wait
-for the hosts, and so fail while those are down; that was not attempted.
+**Cause.** `volume delete`, `resize` and `limit` returned once etcd had the change, so a recovery undid it if etcd was lost
+before the hosts acted. No host ever learned of a change to a volume that was never attached.
+
+**Fix.** The placement service asks each member's store to apply etcd's record durably. The store reads the record itself,
+so a delayed request changes nothing else, and it deletes data only for a tombstone. A volume that was never attached gets
+empty replicas, or deletion markers. The command waits for three hosts if they answer, and needs two. It then reads etcd
+again, because a recovery may have taken its inventories meanwhile.
+
+**Cost.** Two etcd reads and one sync more. With fewer than two hosts, the command fails after 10 s and says that the change
+is in effect, but not on the hosts.
+
+**Limits.** `delete --force` needs no host. A host of 0.4.0 counts without storing a resize, a limit, or a marker for an absent
+replica. A recovery that lacks the confirming hosts can still undo the change.
+
+**Tests.** `test_changes_before_recovery.py`, `PowerLossAfterACommandDoesNotUndoIt`, and each simulated recovery that has all stores.

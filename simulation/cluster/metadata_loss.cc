@@ -48,7 +48,8 @@ void MetadataLoss::check_rebuilt_records() {
   for (const auto& host : cluster_.hosts) {
     for (const auto& device : host->get_devices()) {
       is_partial_ |= device->has_write_fault_since(freeze_time_);
-      lacks_store |= host->is_lost() || device->is_damaged() || device->has_failed_since(freeze_time_);
+      lacks_store |=
+          host->is_lost() || device->is_damaged() || device->has_failed_since(freeze_time_);
     }
   }
   if (is_partial_ || lacks_store) cluster_.monitor.clear_confirmed_changes();
