@@ -14,6 +14,7 @@ namespace remora {
 namespace {
 
 constexpr size_t kMaxPassCount = 32;
+constexpr int kMaxSliceRetryCount = 8;
 constexpr size_t kMaxCoverageSetCount = 8;
 constexpr Duration kHotChunksLifetime = 2s;
 constexpr uint64_t kSliceBytes = kMaxTransferBlocks * kBlockBytes;
@@ -153,6 +154,20 @@ void FillTarget::start_attempt(PassIterator pass) {
   pass->source_coverage =
       pass->is_repair_only ? SequenceSet() : SequenceSet(Sequence(1), kMaxSequence);
   pass->data_chunk_count = 0;
+  pass->slice_retry_count = 0;
+}
+
+// A new attempt would copy the chunk's earlier slices again. Any source can continue, because the
+// pass adds only the coverage that every slice has noted.
+bool FillTarget::retry_slice(PassIterator pass) {
+  if (pass->slice_retry_count == 0 || order_.sources().empty()) return false;
+  --pass->slice_retry_count;
+  const auto& sources = order_.sources();
+  const auto failed =
+      std::ranges::find(sources, pass->source.replica_id(), &proto::Member::replica_id);
+  pass->source = sources[static_cast<int>(failed - sources.begin() + 1) % sources.size()];
+  acquire_slice(pass);
+  return true;
 }
 
 void FillTarget::acquire_slice(PassIterator pass) {
@@ -189,6 +204,7 @@ void FillTarget::request_slice(PassIterator pass) {
             spdlog::debug("replica {:016x}: fill of chunk {} from {} failed: {}",
                           replica_.get_info().id, get_chunk(pass->next_block), pass->source.host(),
                           status.ToString());
+            if (absl::IsUnavailable(status) && retry_slice(pass)) return;
             // Each source may be damaged in another of the chunks.
             if (absl::IsDataLoss(status)) {
               queue_.truncate_claim(pass->claim, get_chunk(pass->next_block) + 1);
@@ -267,6 +283,7 @@ void FillTarget::record_unreadable_block(PassIterator pass, BlockIndex end_block
 void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
   if (pass->unreadable_block) return record_unreadable_block(pass, end_block);
   pass->next_block = end_block;
+  pass->slice_retry_count = kMaxSliceRetryCount;
   if (end_block < get_first_block(pass->claim.chunks.get_end())) return acquire_slice(pass);
   // Coverage without the damage mark would count as a copy of the block.
   if (std::exchange(pass->needs_checkpoint, false)) {

@@ -39,7 +39,8 @@ class FillTarget {
     Sequence through;
     uint64_t first_source_index = 0;
     int attempt_count = 0;
-    int round_count = 1;  // Over the sources. The second one accepts blocks without data.
+    int slice_retry_count = 0;  // That remain for the slice at `next_block`.
+    int round_count = 1;        // Over the sources. The second one accepts blocks without data.
     proto::Member source;
     BlockIndex next_block;
     SequenceSet source_coverage;  // What the source covered during every slice.
@@ -56,6 +57,8 @@ class FillTarget {
   void start_pass();
   uint64_t choose_source_index();
   void start_attempt(PassIterator pass);
+  // Returns false for an attempt's first slice, and if no retry remains.
+  bool retry_slice(PassIterator pass);
   void acquire_slice(PassIterator pass);
   void request_slice(PassIterator pass);
   absl::Status store_slice(PassIterator pass, const proto::FillResponse& response, Bytes data);
