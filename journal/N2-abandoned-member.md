@@ -18,3 +18,7 @@ the new epoch's commit points before its record. Exempting members that know the
 was rolled back between two requests. The label now names the last epoch that sent a commit point.
 
 **Test.** `test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost`.
+
+**Remains.** `test_read_after_two_rollbacks_returns_the_last_write` is an expected failure. Suppose that the two members
+had instead crashed before those writes, and that the third was destroyed. etcd and every running host would have the same
+state, and the volume would have to serve. Only a record of each commit outside the members could tell the two apart.

@@ -76,7 +76,10 @@ TEST_P(OrphanScenarioTest, ReplicaOfAnUnknownVolumeIsKeptUntilTwoHostsHaveDelete
   ASSERT_TRUE(run_command(Command::kDetach, *owner));
   first_peer->get_process().crash();
   for (Host* host : {second_peer, spare}) host->get_key_values().set_reachable(false);
-  ASSERT_TRUE(run_command(Command::kDelete, *owner));
+  Operator& client = simulation->get_operator();
+  client.force_deletion(*volume);
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 5s));
+  ASSERT_EQ(client.get_last_status(), absl::OkStatus());
   ASSERT_NO_FATAL_FAILURE(start_first_peer_without_tombstone());
   expect_orphan_is_kept();
   second_peer->get_key_values().set_reachable(true);

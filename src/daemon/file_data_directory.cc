@@ -172,7 +172,7 @@ class FileDataDirectory final : public StoppableDataDirectory {
   };
 
   template <class Result, class Function>
-  void run_on_thread(Function function, Callback<void(Result)> done) {
+  void run_on_thread(const Function& function, Callback<void(Result)> done) {
     const std::scoped_lock lock(mutex_);
     if (stop_source_.stop_requested()) return;
     ++pending_task_count_;

@@ -8,6 +8,7 @@ from tests.integration.test_partial_recovery import list_member_hosts
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, run_tool
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -79,13 +80,8 @@ def list_hosts_with_lost_writes(cluster):
             if condition["code"] == "writes_lost"]
 
 
-@pytest.mark.sanitized
-@pytest.mark.parametrize("is_replaced", [
-    pytest.param(True, marks=pytest.mark.cluster(nodes=5, replacement_delay=3)),
-    pytest.param(False, marks=pytest.mark.cluster(nodes=3, replacement_delay=3))])
-def test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost(cluster, firewall, tmp_path,
-                                                                   is_replaced):
-    """N2"""
+def roll_back_two_members(cluster, firewall, tmp_path):
+    """Returns the guest, and the stopped host that alone has its last writes."""
     guest = create_filled_guest(cluster, MIB)
     volume = guest.volume
     volume.wait_until_converged()
@@ -110,6 +106,26 @@ def test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost(cluster, fire
         run_tool("mv", "--no-target-directory", tmp_path / host, cluster.get_data_directory(host))
     cluster.restart(*crashed_hosts)
     guest.connect(guest.uri)
+    return guest, absent_host
+
+
+@pytest.mark.cluster(nodes=3, replacement_delay=3)
+def test_read_after_two_rollbacks_returns_the_last_write(cluster, firewall, tmp_path):
+    guest, _ = roll_back_two_members(cluster, firewall, tmp_path)
+    block = guest.handle.pread(BLOCK_BYTES, 0)
+    with expect_bug("N2"):
+        assert block == guest.expected[:BLOCK_BYTES]
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("is_replaced", [
+    pytest.param(True, marks=pytest.mark.cluster(nodes=5, replacement_delay=3)),
+    pytest.param(False, marks=pytest.mark.cluster(nodes=3, replacement_delay=3))])
+def test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost(cluster, firewall, tmp_path,
+                                                                   is_replaced):
+    """N2"""
+    guest, absent_host = roll_back_two_members(cluster, firewall, tmp_path)
+    volume = guest.volume
     old_block = guest.handle.pread(BLOCK_BYTES, 0)
     assert old_block != guest.expected[:BLOCK_BYTES]
     if is_replaced:

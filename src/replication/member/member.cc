@@ -187,7 +187,8 @@ void Member::store_settings(const proto::VolumeRecord& record, Revision revision
   if (!has_settings()) {
     replica_.raise_promised_epoch(Epoch(record.epoch()));
     store_record(replica_, record, revision);
-    direct_successor_ = load_record(replica_).direct_successor();
+    const proto::VersionedRecord stored = load_record(replica_);
+    direct_successor_ = stored.direct_successor();
   }
   if (!has_settings()) {
     return done(absl::AbortedError(
