@@ -104,13 +104,18 @@ def run_mutation(mutation: Mutation, directory: Path, seed_count: int, job_count
     originals = {path: (directory / path).read_text() for path in mutation.mutated_files}
     for path, text in mutation.mutated_files.items():
         (directory / path).write_text(WARNING_PRAGMA + text)
-    failure = (
-        run_scenario(directory, mutation.scenario, job_count)
-        if mutation.scenario
-        else find_first_failure(directory, seed_count, job_count)
-    )
-    for path, text in originals.items():
-        (directory / path).write_text(text)
+    try:
+        failure = (
+            run_scenario(directory, mutation.scenario, job_count)
+            if mutation.scenario
+            else find_first_failure(directory, seed_count, job_count)
+        )
+    except subprocess.CalledProcessError:
+        print(f"| `{mutation.name}` | none | the mutated source does not compile |", flush=True)
+        return False
+    finally:
+        for path, text in originals.items():
+            (directory / path).write_text(text)
     detector, violation = failure or ("none", "")
     print(f"| `{mutation.name}` | {detector} | {violation} |", flush=True)
     return failure is not None
