@@ -261,8 +261,8 @@ TEST_F(EtcdStoreTest, ShortLivedWatchesDoNotDisturbOtherCalls) {
 
 TEST_F(EtcdStoreTest, CallTimesOutWhileEtcdIsPaused) {
   cluster.signal_member(0, SIGSTOP);
-  run_for(*reactor, 100ms);
-  EXPECT_TRUE(absl::IsDeadlineExceeded(client.put("a")));
+  const absl::Status status = client.put("a");
+  EXPECT_TRUE(absl::IsDeadlineExceeded(status)) << status;
   cluster.signal_member(0, SIGCONT);
   EXPECT_TRUE(client.wait_until_available());
 }

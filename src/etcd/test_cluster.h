@@ -72,7 +72,15 @@ class TestCluster {
     _exit(EXIT_FAILURE);
   }
 
-  void signal_member(size_t index, int signal) const { kill(process_ids_[index], signal); }
+  // After SIGSTOP, waits until every thread of the member has stopped, which kill() does not.
+  void signal_member(size_t index, int signal) const {
+    kill(process_ids_[index], signal);
+    if (signal != SIGSTOP) return;
+    siginfo_t child_state{};
+    while (waitid(P_PID, process_ids_[index], &child_state, WSTOPPED | WEXITED | WNOWAIT) != 0 &&
+           errno == EINTR) {
+    }
+  }
 
   void kill_member(size_t index) {
     if (process_ids_[index] == 0) return;
