@@ -57,7 +57,7 @@ class DelayedCommandTest : public IdleClusterFixture {
     const uint64_t epoch = volume->record.epoch();
     Host& expected_owner = get_owner();
     ASSERT_TRUE(simulation->run_for(kDelay));
-    // The ownership checker allows a command to take effect at any time.
+    // CommandChecker runs only with random commands, and does not check releases.
     if (volume->record.epoch() != epoch || !volume->has_guest()) {
       cluster->environment.report_violation("delayed command changed the owner");
     }
@@ -221,6 +221,18 @@ TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsC
     ASSERT_NO_FATAL_FAILURE(expect_unchanged_owner());
     EXPECT_FALSE(volume->record.has_successor());
   }
+  // The swaps above expire unapplied. This one is sent before the deadline, and applied after it.
+  SimulatedKeyValueStore& client = first_peer->get_key_values();
+  client.get_options() = {.latency = {6s, 6s}, .timeout = 20s};
+  simulation->get_operator().send_command(Command::kPrepareMigration, *volume,
+                                          second_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(50ms));
+  client.get_options() = {};
+  ASSERT_FALSE(wait_for_commands().ok());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_successor(); }, 6s));
+  ASSERT_TRUE(simulation->run_for(7s));
+  if (volume->record.has_successor())
+    cluster->environment.report_violation("failed command left its preparation");
 }
 
 // W43

@@ -39,11 +39,13 @@ class TakeoverScenarioTest : public IdleClusterFixture {
 
 TEST_P(TakeoverScenarioTest, TwoHostsAreDestroyedWhileADeadMemberIsListed) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  stop_placement();  // It would replace the offline spare.
   spare->lose_host();
   std::ignore = wait_for_exclusion(*spare, true);
   ASSERT_TRUE(write_block(*owner));
   restart_from_snapshot(*owner, {});
   restart_from_snapshot(*first_peer, {});
+  start_placement();
   ASSERT_TRUE(simulation->run_for(20s));
   if (!write_block(*owner))
     cluster->environment.report_violation("takeover waits for a dead member");
