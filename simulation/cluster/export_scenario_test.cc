@@ -225,6 +225,9 @@ TEST_P(ExportScenarioTest, VolumesStopAtOneInstantWhateverTheirBacklogs) {
   start_export();
   ASSERT_TRUE(cluster->run_until([&] { return client->get_completed_fraction() > 0.9999; }, 10s));
   suspend_export(20ms);  // Gives the second volume a backlog of many responses.
+  // The guest also writes between the last responses for the two volumes.
+  for (int pause_count = 0; pause_count < 100 && !wait_for_export(500us); ++pause_count)
+    suspend_export(3ms);
   ASSERT_TRUE(wait_for_export(10s));
   ASSERT_TRUE(client->results->ok()) << client->results->status();
   const auto& results = **client->results;

@@ -1,0 +1,39 @@
+# Review of changed tests, and a run of all mutations
+
+A model reviewer who wrote none of these changes read their diffs, up to 6b52dfa.
+
+| Change | Verdict |
+|---|---|
+| PostgreSQL's test timeout, 600 to 1800 s | Looser for the whole test only. Each step keeps its timeout. |
+| P7 | The expected failure asked for a standing spare, a rejected design. Its replacement checks the write latency. |
+| G8 | Stricter: a full map must refuse writes again. The test of a refused capacity was inverted with the behavior. |
+| N24 | **Weaker:** 6bc1571 dropped the ext4 case and the `sanitized` mark without a reason. Not restored yet. |
+| P10 | **Narrower:** the test now copies for another purpose than a repair. Repairs still delay guests, by design. |
+| N2 | **Narrower:** a process test requires that the writes are kept, no longer that they return to the volume. |
+| G52 | An expected failure again, because its fix was withdrawn. |
+| W61, `TakeoverRecordsTheLastWriter`, `control_plane_guard_test.cc` | As strict or stricter. |
+| The fence test for omitted volumes | Gained a salvage before its forced deletion. The assertions are unchanged. |
+| `metadata_loss` | Stricter in seeds. `SecondLossIsRecoveredWithTwoHostsLost` now needs the operator's acceptance. |
+| `convergence.cc` | **Weaker:** with a metadata loss and any damaged store, a deleted volume's guest may keep a pending request. |
+
+## Mutations
+
+Of 98 rules, 91 were detected, and the two that are declared redundant were not. Five more survived:
+
+| Rule | Change |
+|---|---|
+| `seal_ignores_excluded` | The scenario stops the placement service, which could replace the dead spare. |
+| `expired_preparation_is_cancelled` | The scenario adds a swap that etcd applies after the deadline. |
+| `export_one_instant` | The scenario pauses the export repeatedly while it stops. |
+| `only_answering_copies_count` | Its edit no longer compiled, which also ended the run. It now counts a silent member as complete. |
+| `rebuild_applies_last_removal` | **Still survives.** Probably the removed replica is now retained (L46), and answers the seal. |
+
+Seeds first detect `recovery_needs_proof` at seed 7864.
+
+## Tests without their fixes
+
+With the fixes removed, the tests of L54, W69, A6 (four), G49 (the package's), W61 (both), G48 (second fix) and A7 (third fix) fail.
+W40's passes, because a domain's start now cancels the earlier preparation.
+
+`ReservedHeapOfAThreadDoesNotGrow` failed after other tests, whose heaps its thread could reuse. It now runs in a new process.
+`CallTimesOutWhileEtcdIsPaused` assumed that SIGSTOP acts within 100 ms, and now waits for the stop. Its one failure was not reproduced.
