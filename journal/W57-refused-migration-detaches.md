@@ -13,3 +13,6 @@
 **Second fix,** from a tester's lead. With an expired mark (L51), `prepare` still adopted the attachment. It now refuses one that has a
 connected client, whatever the mark's age (`test_refused_migration_with_an_expired_mark_keeps_a_connected_client`). A plain start with
 an old mark and such a client therefore fails once. An attachment without a connection is still adopted and released, as by any start.
+
+**Third fix,** found by an independent model tester of the second. If the daemon did not answer, the connection count was read as zero.
+`prepare` now refuses then too, which also fails a plain start with an old mark in that state. The same test covers it with `pause_s=8`.

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import threading
 from contextlib import suppress
 
 import pytest
@@ -85,7 +86,9 @@ def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, 
     connect_nbd(uris[1]).pwrite(BLOCK, 0)
 
 
-def test_refused_migration_with_an_expired_mark_keeps_a_connected_client(deployment, volumes):
+@pytest.mark.parametrize("pause_s", [0, 8])
+def test_refused_migration_with_an_expired_mark_keeps_a_connected_client(deployment, volumes,
+                                                                         pause_s):
     """W57"""
     Domain(deployment, "host0").start()
     handles = [connect_nbd(volume.attach("host1", is_forced=True)) for volume in volumes]
@@ -93,8 +96,13 @@ def test_refused_migration_with_an_expired_mark_keeps_a_connected_client(deploym
     domain.run_hook("migrate")
     (mark_path,) = domain.link_directory.glob(".incoming-*")
     os.utime(mark_path, (1, 1))
+    if pause_s:  # The request for the connection count times out.
+        deployment.pause("host1")
+    resume_timer = threading.Timer(pause_s, deployment.resume, ["host1"])
+    resume_timer.start()
     with suppress(CommandError):  # Otherwise `started` refuses the incoming QEMU.
         domain.run_hook("prepare")
+    resume_timer.join()
     domain.run_hook("release")
     for handle in handles:
         handle.pwrite(BLOCK, 0)

@@ -41,6 +41,12 @@ absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
                       "it on the source, that instance was fenced",
                       volume, host, domain.name));
     }
+    if (attachments.owner().host() == host && !attachments.owner().has_connection_count()) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume {} is attached to {}, whose daemon did not report its connection "
+                      "count, and domain {} may be an incoming migration",
+                      volume, host, domain.name));
+    }
     if (!is_migration_expected || !attachments.has_owner()) return absl::OkStatus();
     has_source = true;
     REMORA_RETURN_IF_ERROR(check_sender_is_owner(domain, volume, attachments));
