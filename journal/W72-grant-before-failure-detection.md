@@ -20,3 +20,6 @@ member delays the refusal by up to 3 s, and a silent owner by 7 s. A volume that
 slow append. Delaying every grant by the timeout: each grant would take 3 s.
 
 **Tests.** `test_copy_that_lacks_acknowledged_writes_blocks_a_grant` and `test_owner_of_the_previous_release_blocks_no_grant`.
+
+**Remaining,** found by an independent model tester of this fix. An idle member answers a heartbeat without device I/O, so a grant counted
+a copy 12 s after its device's hang, though not after 20 s. That copy lacks no write. A device probe in the confirmation was not built.
