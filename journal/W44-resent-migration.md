@@ -15,3 +15,11 @@ less than an election takes. Otherwise they fail, and say that it may have been 
 defect: with the reply lost, the resent request undid a later command. They now follow the same rule, at the same cost. A waiting
 command's polls change nothing, and are still resent. So are a patch cycle's requests, which change only its own grants and drains.
 Test: `test_command_is_not_resent_after_its_reply_is_lost`.
+
+**Third fix,** found by an independent model tester of the second. If etcd failed after the leader had recorded a `host maintenance`,
+the leader replied kUnavailable, and the resent request undid a later `--end`. It now replies "not ready", so the client polls
+(`RecordedMaintenanceRequestDoesNotFailAsUnavailable`). The second fix also made that command fail if placement restarted during its
+first request. It now continues if a poll finds the request recorded (`MaintenanceContinuesWithPollsAfterALostReply`). With
+`--max-downtime` it still fails, because a poll does not show whether that value was recorded.
+
+**Remaining,** from reading only: a request is still resent if its own etcd transaction fails with an unknown outcome.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/client/host_commands.h"
+#include "cli/client/maintenance_commands.h"
 #include "cli/client/volume_commands.h"
 #include "cli/dev/dev_setup.h"
 #include "config/config.h"
@@ -144,6 +145,27 @@ TEST_F(ClientCommandsTest, DeletionIsNotResentAfterALostReply) {
   EXPECT_THAT(delete_volume(client, {.name = "db"}).status().ToString(),
               HasSubstr("may have been applied"));
   EXPECT_EQ(*call_count, 1);
+}
+
+TEST_F(ClientCommandsTest, MaintenanceContinuesWithPollsAfterALostReply) {
+  get_follower().add_handler(rpc::kStartMaintenance, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::UnavailableError("not the leader"));
+  });
+  get_leader().add_handler(rpc::kStartMaintenance,
+                           [](const auto& request, rpc::Responder responder) {
+                             if (!request.is_repeated())
+                               return std::this_thread::sleep_for(1s);  // kMaxResendDelay
+                             proto::HostReadiness readiness;
+                             readiness.set_is_ready(true);
+                             responder.reply(readiness);
+                           });
+  PlacementClient client = connect_client();
+  HostArguments arguments;
+  arguments.name = "host0";
+  EXPECT_EQ(change_maintenance(client, arguments).status(), absl::OkStatus());
+  arguments.max_downtime = 60s;
+  EXPECT_THAT(change_maintenance(client, arguments).status().ToString(),
+              HasSubstr("may have been applied"));
 }
 
 TEST_F(ClientCommandsTest, ShowsADetachedVolumeWithoutItsSpareAmongReplicaHosts) {

@@ -25,12 +25,29 @@ Json make_readiness_json(const std::string& host, const proto::HostReadiness& re
 }
 
 template <class Request>
+absl::StatusOr<proto::HostReadiness> send_first_request(
+    PlacementClient& client, const rpc::Method<Request, proto::HostReadiness>& method,
+    const Request& request) {
+  absl::StatusOr<proto::HostReadiness> readiness = client.call_without_late_resend(method, request);
+  if constexpr (std::is_same_v<Request, proto::StartMaintenanceRequest>) {
+    // A poll succeeds only if a request is recorded, but does not compare max_downtime_seconds.
+    if (PlacementClient::has_unknown_outcome(readiness.status()) &&
+        request.max_downtime_seconds() == 0) {
+      Request poll_request = request;
+      poll_request.set_is_repeated(true);
+      if (auto result = client.call_idempotent(method, poll_request); result.ok()) return result;
+    }
+  }
+  return readiness;
+}
+
+template <class Request>
 CommandResult wait_until_ready(PlacementClient& client, const HostArguments& arguments,
                                const rpc::Method<Request, proto::HostReadiness>& method,
                                Request request, WaitMessages messages) {
   request.set_host(arguments.name);
   REMORA_ASSIGN_OR_RETURN(proto::HostReadiness readiness,
-                          client.call_without_late_resend(method, request));
+                          send_first_request(client, method, request));
   absl::Status status = poll_until_done(arguments.timeout, [&]() -> absl::StatusOr<std::string> {
     if (request.is_repeated()) {
       REMORA_ASSIGN_OR_RETURN(readiness, client.call_idempotent(method, request));

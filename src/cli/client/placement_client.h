@@ -85,6 +85,9 @@ class PlacementClient {
     return responses;
   }
 
+  // True for the error of a request that was not resent because it may have been applied.
+  static bool has_unknown_outcome(const absl::Status& status);
+
   const ClientConfig& get_config() const { return config_; }
   // Selects the leader's endpoint with a read-only call.
   absl::Status find_leader();

@@ -57,6 +57,18 @@ std::vector<std::string> list_related_hosts(Context context, const std::string& 
   return {names.begin(), names.end()};
 }
 
+// After kUnavailable a client resends its first request, which would undo an `--end` that followed
+// the recording. After a reply with is_ready=false it polls, which records nothing.
+ResultCallback<proto::HostReadiness> prevent_resend(const proto::StartMaintenanceRequest& request,
+                                                    ResultCallback<proto::HostReadiness> done) {
+  if (request.is_repeated() || request.cycle_id() != 0) return done;
+  return [done = std::move(done)](absl::StatusOr<proto::HostReadiness> result) mutable {
+    if (absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status()))
+      result = proto::HostReadiness();
+    done(std::move(result));
+  };
+}
+
 }  // namespace
 
 void MaintenanceCommands::start_maintenance(const proto::StartMaintenanceRequest& request,
@@ -76,7 +88,7 @@ void MaintenanceCommands::start_maintenance(const proto::StartMaintenanceRequest
     registry_.run_command(
         host->name, deadline, change,
         [this, request, done = std::move(done)](const absl::Status& status) mutable {
-          if (status.ok()) return check_request(request, std::move(done));
+          if (status.ok()) return check_request(request, prevent_resend(request, std::move(done)));
           if (!absl::IsAlreadyExists(status)) return done(status);
           proto::HostReadiness readiness;
           readiness.set_is_held_by_other_cycle(true);
