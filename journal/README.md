@@ -133,7 +133,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [L55-nbd-write-repeated-over-a-zeroing](L55-nbd-write-repeated-over-a-zeroing.md),
   [L56-absent-hosts-counted-as-removed](L56-absent-hosts-counted-as-removed.md),
   [L57-replaced-store-counted-as-surveyed](L57-replaced-store-counted-as-surveyed.md),
-  [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md).
+  [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md), [L60-corrupt-tail-record](L60-corrupt-tail-record.md),
+  [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -167,7 +168,9 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W67-read-fails-before-repair](W67-read-fails-before-repair.md), [W68-successive-migrations](W68-successive-migrations.md),
   [W69-delayed-hook-request](W69-delayed-hook-request.md), [W70-enospc-after-disc](W70-enospc-after-disc.md),
   [W71-repeated-recovery-fails-a-guest](W71-repeated-recovery-fails-a-guest.md), [W72-grant-before-failure-detection](W72-grant-before-failure-detection.md),
-  [W73-source-of-the-previous-release](W73-source-of-the-previous-release.md).
+  [W73-source-of-the-previous-release](W73-source-of-the-previous-release.md), [W74-release-after-a-short-partition](W74-release-after-a-short-partition.md),
+  [W75-hook-under-a-previous-leader](W75-hook-under-a-previous-leader.md), [W76-compound-hook](W76-compound-hook.md),
+  [W77-revoked-key-installed](W77-revoked-key-installed.md), [W78-empty-path](W78-empty-path.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -201,7 +204,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G52-removed-hosts-in-a-backup](G52-removed-hosts-in-a-backup.md), [G53-drain-of-whole-domain](G53-drain-of-whole-domain.md),
   [G54-vm-exceeds-default-limit](G54-vm-exceeds-default-limit.md), [G55-late-release](G55-late-release.md),
   [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md), [G57-host-count-outlasts-removal](G57-host-count-outlasts-removal.md),
-  [G58-size-before-the-members](G58-size-before-the-members.md).
+  [G58-size-before-the-members](G58-size-before-the-members.md), [G59-paused-guest-of-a-former-owner](G59-paused-guest-of-a-former-owner.md),
+  [G60-fill-restarts-its-chunk](G60-fill-restarts-its-chunk.md), [G61-isolated-leader-keeps-leading](G61-isolated-leader-keeps-leading.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

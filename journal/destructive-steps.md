@@ -35,6 +35,7 @@ later becomes defective.
 |---|---|---|
 | OrphanCollector, no record | Deletes a replica | Deletion markers from members on two hosts |
 | OrphanCollector, unlisted | Deletes a replica | A proven record at least as new as the stored one, and three hosts complete through the replica's highest sequence |
+| OrphanCollector, tombstone | Deletes a replica | The volume's record is absent while etcd still has the tombstone, or as above. Two hosts suffice if they also have later writes, whose only repair needs the replica's space ([L46](L46-removal-during-an-etcd-disk-stall.md)) |
 | Rebuild::add_tombstones | Tombstone | A proven or accepted record omits the replica, and a listed one has at least its commit point |
 | Rebuild::has_deletion_begun | Tombstones, and drops the record | A proven record, markers or tombstones on two hosts, fewer than three replicas left |
 | Rebuild::add_snapshot | Copies a tombstone | etcd or the backup holds it |
