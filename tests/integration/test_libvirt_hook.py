@@ -158,6 +158,24 @@ def test_domain_stays_recorded_if_its_migration_was_prepared_before_its_start(de
     destination.write_all()
 
 
+def test_domain_stays_recorded_if_its_migration_was_prepared_before_its_activation(deployment,
+                                                                                   volumes):
+    """W40: unlike a domain's start, the operation `record` cancels no earlier preparation."""
+    socket_path = volumes[0].attach("host0").partition("socket=")[2]
+    volumes[0].prepare_migration("host1")
+    source = Domain(deployment, "host0", ["data"])
+    (source.link_directory / "data").mkdir(parents=True)
+    (source.link_directory / "data/nbd").symlink_to(socket_path)
+    (source.link_directory / "data/domain").write_text(str(DOMAIN_UUID))
+    source.run_hook("record")
+    destination = Domain(deployment, "host1", ["data"]).receive_migration()
+    volumes[0].run("migrate", "--to host1 --force")
+    volumes[0].wait_for_status(lambda status: status["owner"] == "host1", "the switchover")
+    with pytest.raises(CommandError, match="in use by the libvirt domain"):
+        volumes[0].run("detach")
+    destination.write_all()
+
+
 def test_unreachable_destination_keeps_its_preparation(deployment, volumes):
     source = Domain(deployment, "host0", ["data"]).start()
     destination = Domain(deployment, "host1", ["data"]).receive_migration()
