@@ -82,6 +82,24 @@ def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path, restar
     assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
 
 
+def test_host_removed_after_a_recovery_is_not_required_by_the_next(cluster):
+    """G63."""
+    cluster.run("metadata recover")
+    cluster.wait_for_leader()
+    cluster.run("host remove host3")
+    cluster.kill("host3")
+    assert cluster.run("metadata recover")["unsurveyed_hosts"] == []
+
+
+def test_repeated_recovery_restores_no_deleted_volume(cluster, tmp_path):
+    """W79."""
+    volume = Volume(cluster, "db", MIB)
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    volume.run("delete")
+    for _ in range(2):
+        assert cluster.run(f"metadata recover --backup {tmp_path}/backup")["volume_count"] == 0
+
+
 def start_with_new_store(cluster, wiped_host):
     cluster.restart(wiped_host)
     wait_until((cluster.get_data_directory(wiped_host) / "watermark-revision").exists,

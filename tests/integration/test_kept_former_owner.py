@@ -7,11 +7,13 @@ import pytest
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd
 from tests.support.known_bugs import expect_bug
-from tests.support.vhost_user import COMMAND_WRITE, VhostUserClient, VhostUserRing
+from tests.support.vhost_user import (COMMAND_WRITE, FEATURE_VERSION_1, VhostUserClient,
+                                      VhostUserRing)
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 BLOCK = b"x" * BLOCK_BYTES
+FEATURE_LOG_ALL = 1 << 26
 
 
 def wait_until_saved(nbd_uri):
@@ -58,6 +60,24 @@ def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_ou
     else:
         with pytest.raises(OSError, match="status=1"):
             client.wait_for_completion()
+
+
+def test_guest_that_the_keeper_paused_takes_the_volume_back(cluster):
+    volume = Volume(cluster, "db", MIB)
+    addresses = volume.run("attach", "--host host0")
+    ring = VhostUserRing(addresses["vhost_user_socket"], TIMEOUT_S)
+    ring.connect()
+    ring.start(FEATURE_VERSION_1 | FEATURE_LOG_ALL)
+    volume.prepare_migration("host1")
+    wait_until_saved(addresses["nbd_uri"])
+    cluster.kill("host0")
+    ring.stop()
+    volume.migrate("host1")
+    cluster.restart("host0")
+    ring.start()
+    ring.submit_request(0, COMMAND_WRITE, 0, BLOCK)
+    wait_until(ring.has_completion, description="the write")
+    assert ring.take_completion() == (0, 0)
 
 
 def test_resumed_write_fails_after_a_deletion_during_the_outage(cluster):

@@ -142,3 +142,17 @@ def test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost(cluster, fire
         volume.run("detach")
         volume.run("delete")
         cluster.wait_until_empty(absent_host)
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_idle_volume_is_repaired_on_the_host_of_its_retained_replica(cluster):
+    volume = create_filled_guest(cluster, 125 * MIB).volume
+    volume.wait_until_converged()
+    returning_host, lost_host = volume.get_remote_hosts()
+    cluster.kill(returning_host)
+    volume.wait_until_converged(excluded_host=returning_host)
+    cluster.kill(lost_host)
+    cluster.restart(returning_host)
+    with expect_bug("G62", TimeoutError):
+        wait_until(lambda: returning_host in volume.get_status()["replica_hosts"],
+                   description="the repair", timeout_s=15)

@@ -152,7 +152,7 @@ void HostCommands::unregister_if_empty(const HostView& host, Revision policy_rev
     execute_if_unchanged(
         host.name, policy_revision, deadline,
         {.puts = {{metadata::get_removed_host_key(host.name), metadata::encode_value(removal)}},
-         .deletes = {metadata::get_host_key(host.name)}},
+         .deletes = {metadata::get_host_key(host.name), metadata::get_address_key(host.name)}},
         on_success(std::move(done), [](Revision, auto done) { done(make_ready_result()); }));
   };
   check_resumable_guests(

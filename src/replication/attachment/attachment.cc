@@ -94,7 +94,7 @@ void Attachment::handle_guest_event(GuestEvent event) {
     disconnection_timer_.start(Duration::zero(), [this] { handle_disconnection(); });
   } else if (event == GuestEvent::kPaused) {
     // It may be in a takeover of its own. A connection from the keeper reports its pause again.
-    if (!was_paused_as_owner_) was_paused_as_owner_ = !is_ended();
+    was_paused_as_owner_ |= std::exchange(was_active_before_restart_, false) || !is_ended();
   } else if (event == GuestEvent::kStarted || !std::exchange(was_paused_as_owner_, false)) {
     request_handover_for_guest();
   } else if (get_serving_owner({}).ok()) {
@@ -119,6 +119,7 @@ proto::AttachmentRestartState Attachment::make_restart_state() const {
   if (!is_ended() && facts_.last_handover.attachment().id() == identity_.id())
     *state.mutable_received_handover() = facts_.last_handover;
   state.set_was_paused_as_owner(was_paused_as_owner_);
+  state.set_is_active(!is_ended());
   state.set_is_return_requested(facts_.is_return_requested);
   return state;
 }
@@ -126,6 +127,7 @@ proto::AttachmentRestartState Attachment::make_restart_state() const {
 void Attachment::restore_state(const proto::AttachmentRestartState& state) {
   facts_.last_handover = state.received_handover();
   was_paused_as_owner_ = state.was_paused_as_owner();
+  was_active_before_restart_ = state.is_active();
   facts_.is_return_requested = state.is_return_requested();
 }
 
@@ -459,6 +461,7 @@ void Attachment::handle_serving_change() {
   queue_.set_owner(owner);
   if (owner == nullptr) return;
   has_served_ = true;
+  was_active_before_restart_ = false;
   last_failure_ = absl::OkStatus();
   facts_.may_claim |= Epoch(facts_.last_handover.reserved_epoch()) == owner->get_epoch();
   facts_.is_return_requested = false;

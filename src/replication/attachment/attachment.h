@@ -147,6 +147,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   AttachmentId released_to_;
   std::string unrecorded_destination_;
   bool was_paused_as_owner_ = false;
+  // A pause during the outage is reported late, possibly after the record has ended this object.
+  bool was_active_before_restart_ = false;
   std::optional<Instant> resume_time_;  // Of a guest that resumed while `owner_` seemed to serve.
 
   std::optional<RecordWriter> successor_writer_;
