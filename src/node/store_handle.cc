@@ -35,7 +35,7 @@ void StoreHandle::inspect(ResultCallback<DataDirectory::State> done) {
 }
 
 void StoreHandle::write_label(DirectoryLabel label, StatusCallback done) {
-  label_ = label;
+  label_ = std::move(label);
   label_waiters_.push_back(std::move(done));
   if (!is_writing_label_) start_label_write();
 }
