@@ -259,8 +259,8 @@ def test_revoked_certificate_of_etcd_is_refused(deployment):
     wait_until(lambda: "the peer's certificate is revoked" in deployment.read_log("host0"))
 
     update_etcd(deployment)
-    administrator.run("cluster revoke etcd --superseded")
     deployment.wait_until_up("host0")
+    administrator.run("cluster revoke etcd --superseded")
 
 
 def revoke_running_placement_service(deployment):
