@@ -28,6 +28,7 @@ saved before its background process has finished.
 **Corrections**, found by an independent model tester of the fix. A recovery raises the epoch of a detached volume, which
 counted as a running takeover, so no saved domain could be restored. A fence counted as the last writer, so a current
 state was refused; the record now keeps the displaced attachment. A host of 0.4.0 records no writer, which stays open.
+Refusing whenever such a host has advanced `last_end` was rejected: the writer may be the saved domain itself, whose state would be lost.
 Both open cases are expected failures in `tests/qemu/test_known_issues.py`.
 
 A recreated volume has no last writer, which matched the state of a domain that was its predecessor's first. `restore` now refuses

@@ -17,6 +17,24 @@ TEST_P(ReconnectionTest, WriteWithoutASpareResumesSoonAfterAShortRestart) {
   check_recovery_after_healing();
 }
 
+// L63
+TEST_P(ReconnectionTest, MemberThatRestartsBetweenTwoHeartbeatsReceivesUncommittedRecordsAgain) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  const auto has_tail = [&] {
+    return !first_peer->get_device().get_store()->get_replicas().at(0)->get_tails().empty();
+  };
+  ASSERT_FALSE(has_tail());
+  StorageSnapshot snapshot = prepare_rollback(*first_peer);
+  partition_hosts({owner}, {second_peer});
+  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 20ms));
+  ASSERT_TRUE(has_tail());
+
+  restart_from_snapshot(*first_peer, std::move(snapshot));
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_TRUE(has_tail());
+  check_recovery_after_healing();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, ReconnectionTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace

@@ -1,5 +1,8 @@
 """Corruption of a record that a member has stored before its commit."""
 
+import os
+import signal
+
 import pytest
 
 from tests.support.cluster import MIB
@@ -13,11 +16,13 @@ def test_member_rewrites_a_corrupt_record_before_it_acknowledges_the_repetition(
     """L60"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
-    cluster.kill("host2")
+    # The owner sequences no write once it has noticed the failure of host2.
+    os.kill(cluster.get_processes()["host2"]["pid"], signal.SIGSTOP)
     cookie = guest.start_write(0, BLOCK_BYTES)
     block = bytes(guest.expected[:BLOCK_BYTES])
     log_path = cluster.get_data_directory("host1") / "log"
     wait_until(lambda: block in log_path.read_bytes(), description="the append on host1")
+    cluster.kill("host2")
     cluster.terminate("host1")  # After a crash, the store may take the corruption for a torn write.
     wait_until(lambda: cluster.get_processes()["host1"]["state"] == "stopped")
     corrupt_stored_data(cluster, "host1", block)

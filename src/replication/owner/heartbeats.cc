@@ -137,6 +137,11 @@ proto::FillOrder Heartbeats::make_fill_order(const MemberLink& target) const {
 void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& request,
                               ReplicaReport report) {
   MemberLink::Session& session = link.session;
+  // The restart may have dropped or damaged a record whose acknowledgement would still count.
+  if (session.report && session.report->boot_count != report.boot_count &&
+      session.acknowledged_sequence > stream_.get_commit_point()) {
+    return listener_.handle_link_failure(link, absl::UnavailableError("it has restarted"));
+  }
   const bool is_first_report = !session.report;
   if (is_first_report) session.first_report_time = loop_.get_time();
   if (!session.has_applied_ends || session.report->boot_count != report.boot_count) {
