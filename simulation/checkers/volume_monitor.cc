@@ -64,8 +64,8 @@ std::vector<MonitoredVolume*> VolumeMonitor::list_revived_volumes() {
 
 void VolumeMonitor::observe_release(MonitoredVolume& volume, const RecordHeader& release) {
   volume.ownership.observe_release(release);
-  if (on_change_ && (volume.record.has_successor() || release.successor_id != AttachmentId()))
-    on_change_(volume);
+  if (!on_change_ || volume.is_deleted()) return;
+  if (volume.record.has_successor() || release.successor_id != AttachmentId()) on_change_(volume);
 }
 
 void VolumeMonitor::handle_restore() {

@@ -92,6 +92,17 @@ class VolumeMonitorTest : public ::testing::Test {
   proto::VolumeRecord record;
 };
 
+// FaultInjector draws a member of the volume, and a deleted one has none.
+TEST_F(VolumeMonitorTest, DelayedReleaseOfADeletedVolumeIsNoChange) {
+  record.clear_attachment();
+  store_record();
+  ASSERT_TRUE(environment.etcd.execute({.deletes = {metadata::get_volume_key(kVolume)}}).ok());
+  monitor.set_change_callback([](const MonitoredVolume& /*volume*/) { ADD_FAILURE(); });
+  monitor.observe_release(
+      get_volume(),
+      {.epoch = Epoch(1), .kind = RecordKind::kRelease, .successor_id = kDestination});
+}
+
 TEST_F(VolumeMonitorTest, RejectsAnAcknowledgementWithTwoCopies) {
   acknowledge_first_write({1, 2});
   EXPECT_THAT(environment.violation, HasSubstr("acknowledged without three copies"));
