@@ -430,6 +430,45 @@ TEST_P(MetadataLossTest, PowerLossAfterACommandDoesNotUndoIt) {
   }
 }
 
+// W80: the hosts confirm the rebuilt record, whose revision is higher but which lacks the resize.
+TEST_P(MetadataLossTest, ResizeThatARecoveryHasUndoneFails) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(simulation->run_for(5s));
+  const uint64_t size_bytes = volume->record.size_bytes();
+  const KeyValueService::Backup backup = get_etcd().take_backup();
+  const auto set_hosts_connected = [this](bool is_connected) {
+    for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(is_connected);
+  };
+  set_hosts_connected(false);
+  Operator& administrator = simulation->get_operator();
+  administrator.send_command(Command::kResize, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.size_bytes() > size_bytes; }, 1s));
+  ASSERT_TRUE(simulation->run_for(100ms));
+  restore_backup(backup);
+  set_hosts_connected(true);
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  ASSERT_EQ(volume->record.size_bytes(), size_bytes);
+  ASSERT_EQ(administrator.get_pending_count(), 1);
+  ASSERT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 20s));
+  EXPECT_FALSE(administrator.get_last_status().ok());
+}
+
+// G64: etcd applies an earlier process's publication after the host has registered a new address.
+TEST_P(MetadataLossTest, RecoveryIgnoresADelayedPublicationOfAnAddress) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  const std::string outdated_record =
+      get_etcd().read(metadata::get_host_key(spare->get_name())).value;
+  for (Host* host : {spare, first_peer}) host->get_process().crash();
+  spare->swap_addresses(*first_peer);
+  for (Host* host : {spare, first_peer}) host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(5s));
+  const Transaction::Put put{metadata::get_address_key(spare->get_name()), outdated_record};
+  ASSERT_TRUE(get_etcd().execute({.puts = {put}}).ok());
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  EXPECT_EQ(cluster->environment.counters["command: recover failed"], 0);
+}
+
 // G21.
 TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryRejoins) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));

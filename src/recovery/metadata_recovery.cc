@@ -22,8 +22,11 @@ absl::Status make_superseded_error() {
   return absl::AbortedError("another recovery has started, or etcd has changed again");
 }
 
-// A host's record and its address key may be from different boots, so the later write wins.
+// A host's record and its address key may be from different boots, so the later write wins. Hosts
+// correct their address keys only while the metadata is frozen, so otherwise the record wins.
 void add_addresses(const Snapshot& snapshot, std::map<std::string, std::string>& addresses) {
+  const bool is_frozen = metadata::decode_generation(find_entry(snapshot, metadata::kGenerationKey))
+                             .record.is_frozen();
   std::map<std::string, Revision> revisions;
   for (const auto& [key, entry] : snapshot) {
     if (!key.starts_with(metadata::kHostPrefix) && !metadata::is_address_key(key)) continue;
@@ -31,8 +34,9 @@ void add_addresses(const Snapshot& snapshot, std::map<std::string, std::string>&
     if (!host.ok()) continue;
     addresses.try_emplace(host->name());
     // An earlier recovery has written a record without an address for a host that was absent.
-    if (host->address().empty() || entry.revision < revisions[host->name()]) continue;
-    revisions[host->name()] = entry.revision;
+    const Revision revision = is_frozen || !metadata::is_address_key(key) ? entry.revision : 0;
+    if (host->address().empty() || revision < revisions[host->name()]) continue;
+    revisions[host->name()] = revision;
     addresses[host->name()] = host->address();
   }
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "metadata/generation.h"
 #include "proto/peer.pb.h"
 
 namespace remora::placement {
@@ -97,9 +98,20 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     context_.catalog.read_volume(
         VolumeId(volume_.record.id()),
         [self = shared_from_this(), done = std::exchange(done_, {})](const auto& current) mutable {
-          const bool is_readable = current.ok() || absl::IsNotFound(current.status());
-          done(is_readable ? absl::OkStatus() : self->make_error(current.status()));
+          done(self->check_current_record(current));
         });
+  }
+
+  // After a recovery, the hosts confirm the rebuilt record, which may lack the change.
+  absl::Status check_current_record(const absl::StatusOr<VersionedVolume>& current) const {
+    if (absl::IsNotFound(current.status())) return absl::OkStatus();
+    if (!current.ok()) return make_error(current.status());
+    if (metadata::get_generation(current->revision) == metadata::get_generation(volume_.revision)) {
+      return absl::OkStatus();
+    }
+    return absl::UnknownError(fmt::format(
+        "a recovery of the metadata may have undone the {} of volume '{}'; repeat the command",
+        is_deletion() ? "deletion" : "change", volume_.record.name()));
   }
 
   absl::Status make_error(const absl::Status& cause) const {
