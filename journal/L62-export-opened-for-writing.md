@@ -1,12 +1,17 @@
-# L62: an export that QEMU has opened for writing is not verified
+# L62: an export that QEMU had opened for writing was not verified
 
 **Found by** an independent model tester of the operator's tools. After `qemu-io -c read` and one flipped bit, `volume import`, and
 `volume restore` of an export with `--host`, copied wrong data silently. docs/backup.md promised a refusal.
 
-**Cause.** Such a file is treated as an ordinary image ([L15](L15-export-checksums.md)).
+**Cause.** Such a file was treated as an ordinary image ([L15](L15-export-checksums.md)).
 
-**No full fix is possible.** QEMU does not update the checksum, so a flipped bit and a guest's write leave the same file. Refusing
-every mismatch would break exporting a volume, repairing the image and importing it, which 0.4.0 allows. The commands now say that
-they verify nothing, and the manual says when.
+**Fix.** Both commands verify every image that has the checksum's header extension, also an overlay into which `qemu-img rebase` has
+merged its base. They refuse a mismatch unless `--allow-modified` is given.
 
-**Test.** `test_import_reports_that_a_modified_export_is_not_verified`, which ends with an expected failure.
+**Rejected.** The first change only printed a notice. A persistent dirty bitmap in each export would show whether QEMU has written,
+but would leave an image unverified that was written and then damaged.
+
+**Cost.** QEMU does not update the checksum, so a flipped bit and a guest's write leave the same file. A script that exports a volume,
+changes the image in place and imports it therefore needs the option. Exports of 0.4.0 have no checksum, and do not need it.
+
+**Tests.** `test_export_opened_for_writing_is_verified` and `test_overlay_merged_with_its_base_is_verified`.

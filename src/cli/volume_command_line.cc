@@ -51,6 +51,8 @@ void add_image_commands(CLI::App& group, CommonArguments& common, ImageArguments
                       "The host on whose machine this command runs")
         ->required();
     add_format_option(command, image.format);
+    command.add_flag("--allow-modified", image.allows_modified_export,
+                     "Do not verify an export that QEMU has opened for writing");
     return command;
   };
   add_image_command("import", import_volume, "Create a volume from a raw or qcow2 image");

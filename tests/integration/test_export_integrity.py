@@ -6,7 +6,6 @@ import random
 import shutil
 import signal
 import struct
-import subprocess
 
 import pytest
 
@@ -15,7 +14,6 @@ from tests.integration.test_backup import (assert_image_equals, start_command,
 from tests.integration.test_stored_clusters import StoredVolume, stored_cluster  # noqa: F401
 from tests.support.cluster import BUILD_DIRECTORY, KIB, MIB, REPOSITORY_DIRECTORY, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest, run_tool
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S
 
@@ -104,7 +102,7 @@ def test_modified_chain_file_is_refused(cluster, tmp_path, modify_file, message)
 
 
 @pytest.mark.cluster(nodes=3)
-def test_export_through_a_socket_has_a_checksum_until_a_guest_uses_it(cluster, tmp_path):
+def test_export_through_a_socket_has_a_checksum(cluster, tmp_path):
     """L15"""
     guest = create_filled_guest(cluster, MIB + 512)
     guest.volume.run("detach")
@@ -118,7 +116,9 @@ def test_export_through_a_socket_has_a_checksum_until_a_guest_uses_it(cluster, t
     corrupt_data(path, guest.expected[:BLOCK_BYTES])
     assert_refused(cluster, f"restore copy {path} --host host0 --overwrite", "checksum")
     run_tool("qemu-io", "-c", "write -P 7 0 4k", path)
-    cluster.run(f"volume restore copy {path} --host host0 --overwrite")
+    assert_refused(cluster, f"restore copy {path} --host host0 --overwrite", "--allow-modified")
+    assert_volume_equals(cluster, "copy", guest.expected)
+    cluster.run(f"volume restore copy {path} --host host0 --overwrite --allow-modified")
     assert_volume_equals(cluster, "copy", b"\x07" * BLOCK_BYTES + guest.expected[BLOCK_BYTES:])
 
 
@@ -270,23 +270,48 @@ def test_stored_chain_is_restored_and_extended(stored_cluster):  # noqa: F811
 
 
 @pytest.mark.cluster(nodes=3)
-def test_import_reports_that_a_modified_export_is_not_verified(cluster, tmp_path):
+@pytest.mark.sanitized
+@pytest.mark.parametrize("export_options, commands", [("", ["import"]),
+                                                      ("--host host0", ["import", "restore"])])
+def test_export_opened_for_writing_is_verified(cluster, tmp_path, export_options, commands):
+    """L62"""
+    guest = create_filled_guest(cluster, MIB + 512)
+    guest.volume.run("detach")
+    path = tmp_path / "db.qcow2"
+    guest.volume.run("export", f"{path} {export_options}")
+    run_tool("qemu-io", "-c", "read 0 512", path)
+    intact_content = path.read_bytes()
+    for command in commands:
+        for modify_file in (corrupt_data, clear_l1_entry, corrupt_sequence):
+            modify_file(path, guest.expected[:BLOCK_BYTES])
+            assert_refused(cluster, f"{command} {command} {path} --host host0",
+                           "db.qcow2 .*checksum.*--allow-modified")
+            path.write_bytes(intact_content)
+        cluster.run(f"volume {command} {command} {path} --host host0")
+        assert_volume_equals(cluster, command, guest.expected)
+    run_tool("qemu-img", "resize", path, "2M")
+    assert_refused(cluster, f"import resized {path} --host host0", "--allow-modified")
+    cluster.run(f"volume import resized {path} --host host0 --allow-modified")
+    assert_volume_equals(cluster, "resized", guest.expected.ljust(2 * MIB, b"\0"))
+
+
+@pytest.mark.cluster(nodes=3)
+def test_overlay_merged_with_its_base_is_verified(cluster, tmp_path):
     """L62"""
     guest = create_filled_guest(cluster, MIB)
-    path = tmp_path / "db.qcow2"
-    guest.volume.run("export", str(path))
-
-    def import_image(name):
-        return subprocess.run([BUILD_DIRECTORY / "remora", "volume", "import", name, path, "--host",
-                               "host0", "--cluster", cluster.directory],
-                              capture_output=True, text=True, check=True, timeout=TIMEOUT_S).stderr
-
-    assert "checksum" not in import_image("intact")
-    run_tool("qemu-io", "-c", "read 0 512", path)
-    corrupt_data(path, guest.expected[:BLOCK_BYTES])
-    assert "no checksum to verify" in import_image("damaged")
-    with expect_bug("L62", pytest.fail.Exception):
-        assert_refused(cluster, f"import refused {path} --host host0", "checksum")
+    full, top = tmp_path / "full.qcow2", tmp_path / "top.qcow2"
+    guest.volume.run("export", str(full))
+    guest.write(0)
+    guest.volume.run("export", f"{top} --base {full}")
+    run_tool("qemu-img", "rebase", "-b", "", top)
+    cluster.run(f"volume restore copy {top} --host host0")
+    assert_volume_equals(cluster, "copy", guest.expected)
+    for path in (top, full):
+        corrupt_data(path, guest.expected[-BLOCK_BYTES:])
+    for command in ("import", "restore"):
+        assert_refused(cluster, f"{command} corrupt {top} --host host0", "checksum")
+        assert_refused(cluster, f"{command} corrupt {full} --host host0 --allow-modified",
+                       "checksum")
 
 
 @pytest.mark.cluster(nodes=3)

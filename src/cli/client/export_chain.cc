@@ -65,13 +65,11 @@ Bytes find_extension(Bytes extensions, uint32_t type) {
 
 bool has_protocol_prefix(const std::string& name) { return name.find(':') < name.find('/'); }
 
-std::optional<ExportFile> decode_export_header(const Qcow2Header& header, std::string_view start) {
-  if ((header.incompatible_features & Qcow2Header::kDataFileFeature) != 0 ||
-      header.header_length > start.size() || header.backing_file_size > kMaxBackingNameBytes ||
-      header.backing_file_offset > start.size() - kMaxBackingNameBytes) {
-    return std::nullopt;
-  }
-  const Bytes extensions = view_text(start.substr(header.header_length));
+Bytes get_extensions(const Qcow2Header& header, std::string_view start) {
+  return view_text(start.substr(std::min<size_t>(header.header_length, start.size())));
+}
+
+std::optional<ExportFile> decode_extensions(const Qcow2Header& header, Bytes extensions) {
   Bytes content = find_extension(extensions, kExportExtension);
   const auto points = consume_struct<std::array<backup::ExportPoint, 2>>(content);
   if (!points) return std::nullopt;
@@ -82,12 +80,22 @@ std::optional<ExportFile> decode_export_header(const Qcow2Header& header, std::s
       return std::nullopt;
     file.identity = extension->identity;
   }
-  const bool is_overlay = file.base.size_bytes != 0;
-  if (is_overlay != (header.backing_file_offset != 0)) return std::nullopt;
-  if (!is_overlay) return file;
-  file.backing_name = start.substr(header.backing_file_offset, header.backing_file_size);
-  if (file.backing_name.empty() || has_protocol_prefix(file.backing_name) ||
-      file.backing_name.find('\0') != std::string::npos ||
+  return file;
+}
+
+std::optional<ExportFile> decode_export_header(const Qcow2Header& header, std::string_view start) {
+  if ((header.incompatible_features & Qcow2Header::kDataFileFeature) != 0 ||
+      header.backing_file_size > kMaxBackingNameBytes ||
+      header.backing_file_offset > start.size() - kMaxBackingNameBytes) {
+    return std::nullopt;
+  }
+  const Bytes extensions = get_extensions(header, start);
+  std::optional<ExportFile> file = decode_extensions(header, extensions);
+  if (!file || file->is_overlay() != (header.backing_file_offset != 0)) return std::nullopt;
+  if (!file->is_overlay()) return file;
+  file->backing_name = start.substr(header.backing_file_offset, header.backing_file_size);
+  if (file->backing_name.empty() || has_protocol_prefix(file->backing_name) ||
+      file->backing_name.find('\0') != std::string::npos ||
       !std::ranges::equal(find_extension(extensions, kBackingFormatExtension),
                           view_text(kBackingFormat))) {
     return std::nullopt;
@@ -147,29 +155,50 @@ bool is_unmodified(const Qcow2Header& header) {
   return (header.autoclear_features & kUnmodifiedFeature) != 0;
 }
 
-// Also accepts an export that has been opened for writing.
-absl::StatusOr<ExportFile> read_header_unchecked(const fs::path& path) {
+struct ImageStart {
+  std::string content;
+  Qcow2Header header;  // Decoded from `content`.
+
+  bool is_version_3() const { return header.magic == Qcow2Header::kMagic && header.version == 3; }
+};
+
+absl::StatusOr<ImageStart> read_image_start(const fs::path& path) {
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(path, O_RDONLY | O_NONBLOCK));
-  std::string start(kMaxHeaderBytes, '\0');
-  if (pread(descriptor.get(), start.data(), start.size(), 0) < 0) {
+  ImageStart start{.content = std::string(kMaxHeaderBytes, '\0')};
+  if (pread(descriptor.get(), start.content.data(), start.content.size(), 0) < 0) {
     return make_errno_status("cannot read {}", path.string());
   }
-  Bytes bytes = view_text(start);
-  const Qcow2Header header = consume_struct<Qcow2Header>(bytes).value_or(Qcow2Header());
-  if (header.magic != Qcow2Header::kMagic || header.version != 3)
-    return make_invalid_base_error(path);
-  std::optional<ExportFile> file = decode_export_header(header, start);
-  if (!file)
-    return is_unmodified(header) ? make_corrupt_header_error(path) : make_invalid_base_error(path);
+  Bytes bytes = view_text(start.content);
+  start.header = consume_struct<Qcow2Header>(bytes).value_or(Qcow2Header());
+  return start;
+}
+
+// Also accepts an export that has been opened for writing.
+absl::StatusOr<ExportFile> read_header_unchecked(const fs::path& path) {
+  REMORA_ASSIGN_OR_RETURN(const ImageStart start, read_image_start(path));
+  if (!start.is_version_3()) return make_invalid_base_error(path);
+  std::optional<ExportFile> file = decode_export_header(start.header, start.content);
+  if (!file) {
+    return is_unmodified(start.header) ? make_corrupt_header_error(path)
+                                       : make_invalid_base_error(path);
+  }
   file->path = path;
   return *std::move(file);
 }
 
 }  // namespace
 
-bool is_modified_export(const fs::path& path) {
-  const auto file = read_header_unchecked(path);
-  return file.ok() && !is_unmodified(file->header);
+absl::StatusOr<std::optional<ExportFile>> read_modified_export_header(const fs::path& path) {
+  REMORA_ASSIGN_OR_RETURN(const ImageStart start, read_image_start(path));
+  const Bytes extensions = get_extensions(start.header, start.content);
+  if (!start.is_version_3() || is_unmodified(start.header) ||
+      find_extension(extensions, kIdentityExtension).empty()) {
+    return std::nullopt;
+  }
+  std::optional<ExportFile> file = decode_extensions(start.header, extensions);
+  if (!file || !file->identity) return make_corrupt_header_error(path);
+  file->path = path;
+  return file;
 }
 
 absl::StatusOr<ExportFile> read_export_header(const fs::path& path) {

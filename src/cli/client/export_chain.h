@@ -86,6 +86,7 @@ struct ExportFile {
   std::optional<ExportIdentity> identity;  // Absent in an export of release 0.4.0.
 
   bool can_be_base() const { return point.volume_id != VolumeId(); }
+  bool is_overlay() const { return base.size_bytes != 0; }
 };
 
 absl::Status make_corrupt_header_error(const std::filesystem::path& path);
@@ -96,8 +97,10 @@ absl::StatusOr<std::string> encode_export_header(const ExportFile& file);
 // Fails with kInvalidArgument unless an export wrote the image, with kFailedPrecondition if it has
 // been opened for writing since, and with kDataLoss if its header is corrupt.
 absl::StatusOr<ExportFile> read_export_header(const std::filesystem::path& path);
-// Whether an export wrote the image, and QEMU has opened it for writing since.
-bool is_modified_export(const std::filesystem::path& path);
+// Returns nullopt unless `path` is an export with a checksum that QEMU has opened for writing
+// since. Ignores the backing file, which `qemu-img rebase` may have merged into it.
+absl::StatusOr<std::optional<ExportFile>> read_modified_export_header(
+    const std::filesystem::path& path);
 // Returns the image and its backing files, newest first. Each must be the export on which its
 // overlay was based, so an image cannot name any other file of this machine.
 absl::StatusOr<std::vector<ExportFile>> read_export_chain(const std::filesystem::path& path);

@@ -50,7 +50,7 @@ absl::StatusOr<ExportReader> ExportReader::open_chain(std::span<const ExportFile
 
 absl::Status ExportReader::add_layer(const ExportFile& description) {
   const Qcow2Header& header = description.header;
-  const Qcow2Layout layout{.is_overlay = !description.backing_name.empty()};
+  const Qcow2Layout layout{.is_overlay = description.is_overlay()};
   const uint64_t range_bytes = layout.get_l2_range_bytes();
   const uint64_t entry_count = divide_rounding_up(header.size, range_bytes);
   if (header.size != description.point.size_bytes || header.size > kMaxVolumeBytes ||

@@ -41,6 +41,12 @@ struct SourceImage : ImageInfo {
   std::string descriptor_path;
 };
 
+absl::Status replace_descriptor_path(const absl::Status& status, const ImageArguments& arguments,
+                                     const SourceImage& image) {
+  return {status.code(),
+          absl::StrReplaceAll(status.message(), {{image.descriptor_path, arguments.path}})};
+}
+
 // Confirms that the preceding checks of `file.path` apply to `file.descriptor`.
 absl::Status check_not_replaced(const ImageFile& file) {
   struct stat opened{};
@@ -81,12 +87,6 @@ absl::StatusOr<SourceImage> inspect_source(const ImageArguments& arguments) {
   }
   if (image.format == "qcow2") {
     REMORA_RETURN_IF_ERROR(check_qcow2_image(arguments.path));
-    if (is_modified_export(arguments.path)) {
-      print_diagnostic(
-          fmt::format("remora: {} has been opened for writing since its export, so it has no "
-                      "checksum to verify",
-                      arguments.path));
-    }
   } else if (arguments.format.empty()) {
     const absl::Status status = check_raw_image(arguments.path);
     if (absl::IsInvalidArgument(status)) {
@@ -105,6 +105,19 @@ absl::StatusOr<SourceImage> inspect_source(const ImageArguments& arguments) {
 absl::StatusOr<VerifiedExport> open_verified_export(const std::string& path) {
   REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(path));
   return verify_export(chain);
+}
+
+// QEMU does not update an export's checksum, so only the user can tell a write from corruption.
+absl::Status verify_modified_export(const ImageArguments& arguments, const SourceImage& image) {
+  if (image.format != "qcow2" || arguments.allows_modified_export) return absl::OkStatus();
+  const auto file = read_modified_export_header(image.descriptor_path);
+  absl::Status status = file.status();
+  if (file.ok() && file->has_value()) status = verify_export({&**file, 1}).status();
+  if (!absl::IsDataLoss(status)) return replace_descriptor_path(status, arguments, image);
+  return absl::DataLossError(
+      fmt::format("{} has been opened for writing since its export, and does not match its "
+                  "checksum; if it was changed on purpose, pass --allow-modified",
+                  arguments.path));
 }
 
 absl::StatusOr<std::string> attach_for_transfer(PlacementClient& client,
@@ -146,9 +159,7 @@ absl::Status copy_source(const std::string& title, const ImageArguments& argumen
   std::vector<std::string> conversion = target_options;
   conversion.insert(conversion.end(), {"-f", image.format, "-n", "--target-is-zero", "-W",
                                        image.descriptor_path, target});
-  const absl::Status status = copy_image(title, arguments, conversion);
-  return {status.code(),
-          absl::StrReplaceAll(status.message(), {{image.descriptor_path, arguments.path}})};
+  return replace_descriptor_path(copy_image(title, arguments, conversion), arguments, image);
 }
 
 absl::Status copy_to_zeroed_volume(const std::string& title, const ImageArguments& arguments,
@@ -362,7 +373,7 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const SourceImage image, inspect_source(arguments));
   if (image.format == "qcow2") {
-    // An export that has been opened for writing is an ordinary image.
+    REMORA_RETURN_IF_ERROR(verify_modified_export(arguments, image));
     const absl::Status status = read_export_header(arguments.path).status();
     if (!absl::IsInvalidArgument(status) && !absl::IsFailedPrecondition(status))
       REMORA_RETURN_IF_ERROR(open_verified_export(arguments.path).status());
@@ -392,7 +403,10 @@ CommandResult restore_volume(PlacementClient& client, const ImageArguments& argu
     REMORA_ASSIGN_OR_RETURN(image, inspect_source(arguments));
   }
   const auto verify_source = [&]() -> absl::Status {
-    if (chain.empty()) return volume.ok() ? read_whole_image(arguments, image) : absl::OkStatus();
+    if (chain.empty()) {
+      REMORA_RETURN_IF_ERROR(verify_modified_export(arguments, image));
+      return volume.ok() ? read_whole_image(arguments, image) : absl::OkStatus();
+    }
     REMORA_ASSIGN_OR_RETURN(source, verify_export(chain));
     return absl::OkStatus();
   };

@@ -17,6 +17,7 @@ struct ImageArguments {
   std::string host;
   std::string format;  // "raw", "qcow2", or empty to go by the file's extension.
   bool may_overwrite = false;
+  bool allows_modified_export = false;
 };
 
 using ContentWriter = absl::FunctionRef<absl::Status(const std::string& nbd_uri)>;
