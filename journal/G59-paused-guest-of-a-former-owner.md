@@ -10,6 +10,11 @@ that a record names.
 The next daemon opens those attachments as after a planned restart, so the record decides. The keeper also reports a resume that it
 has answered.
 
+**Correction.** A guest that paused during the outage could not take its volume back. The keeper reports that pause only when it
+returns the connection, and by then the record may have ended the attachment, so it did not count as an owner's pause. The restart state
+now has `is_active`, and the first pause of an attachment that was active and has not served since counts
+(`test_guest_that_the_keeper_paused_takes_the_volume_back`).
+
 **Rejected.** The keeper could fail the requests itself, but a missing socket does not prove that the attachment has ended.
 
 **Cost.** One small file, without a sync, for each pause, start or migration.
