@@ -8,4 +8,11 @@
 **Fix.** Before a cycle starts, `sh -n` parses the hook as the word list of a `for` loop, which refuses lists, pipelines and
 comments. Redirections remain allowed. Dropping `exec` would have fixed only the first form.
 
-**Test.** `test_hook_must_be_a_single_command`.
+**Correction**, found by an independent model tester of the fix. A final `>` took the first argument as its file, a final backslash
+changed that argument, and `>|log` was refused. The hook must now also parse by itself, so it cannot consume what is appended. A hook
+that expanded to nothing, like an unset variable, ran patch(1), which succeeded; it now fails.
+
+**Rejected.** Passing the arguments in the environment would break the hooks of 0.4.0. Appending them in a shell function would still
+need both checks: a pipeline hides the hook's exit status, and a syntax error should precede the cycle.
+
+**Tests.** Those marked W76 in `test_patch_cycles.py`.

@@ -106,12 +106,28 @@ def test_hook_must_be_a_single_command(cluster):
     """W76"""
     hook = create_hook(cluster, "true")
     for command in (f"true && {hook}", f"{hook} | cat", f"{hook};", f"{hook} &", f"{hook} # patch",
-                    f"true\n{hook}", f'"{hook}'):
+                    f"true\n{hook}", f'"{hook}', f"{hook} >", f"{hook} 2>", f"{hook} <",
+                    f"{hook} >&", f"{hook} \\", f"{hook} \\>|cat"):
         with pytest.raises(CommandError, match="--hook must be a single command"):
             cluster.run(f"host patch host1 --hook '{command}'")
     assert list_patched_hosts(cluster) == []
     cluster.run(f"""host patch host1 --hook 'env "A=;|&" {hook} >/dev/null 2>&1'""")
     assert list_patched_hosts(cluster) == ["host1"]
+
+
+def test_hook_may_force_a_redirection(cluster, tmp_path):
+    """W76"""
+    hook = create_hook(cluster, "echo $1; echo $2 >&2")
+    cluster.run(f"host patch host1 --hook '{hook} >|{tmp_path}/$2.log'")
+    assert (tmp_path / "host1.log").read_text() == "patch\nhost1\n"
+
+
+def test_hook_that_expands_to_no_command_fails(cluster, tmp_path, monkeypatch):
+    """W76"""
+    (tmp_path / "patch").symlink_to("/bin/true")
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    with pytest.raises(CommandError, match="status 127"):
+        cluster.run("host patch host1 --hook '$UNSET_VARIABLE'")
 
 
 def test_second_orchestrator_is_refused(cluster):

@@ -13,18 +13,42 @@ namespace {
 constexpr Duration kExitPollInterval = 20ms;
 constexpr Duration kSyntaxCheckTimeout = 60s;
 
+bool has_valid_syntax(const std::string& script) {
+  return run_subprocess({"/bin/sh", "-n", "-c", script}, kSyntaxCheckTimeout).ok();
+}
+
+// The first operand of exec_hook is the number of appended arguments. If `hook` expands to no word,
+// as an unset variable does, `exec` would run the first of them, such as patch(1).
+std::string make_hook_script(const std::string& hook) {
+  return R"(exec_hook() {
+  [ $# -gt $(($1 + 1)) ] || { echo '--hook expands to no command'; exit 127; }
+  shift; exec "$@"
+}; exec_hook $# )" +
+         hook + R"( "$@" 2>&1)";
+}
+
 }  // namespace
 
-// The word list of `for` has the syntax of a simple command without redirections.
 absl::Status validate_hook(const std::string& hook) {
-  const std::string words =
-      absl::StrReplaceAll(hook, {{">&", " "}, {"<&", " "}, {">", " "}, {"<", " "}});
-  const auto output = run_subprocess(
-      {"/bin/sh", "-n", "-c", "for word in " + words + " \"$@\"; do :; done"}, kSyntaxCheckTimeout);
-  if (output.ok()) return absl::OkStatus();
+  // The word list of `for` has the syntax of a simple command without redirections. An escaped
+  // character starts none.
+  const std::string words = absl::StrReplaceAll(hook, {{"\\\\", "_"},
+                                                       {"\\>", "_"},
+                                                       {"\\<", "_"},
+                                                       {">|", " "},
+                                                       {">&", " "},
+                                                       {"<&", " "},
+                                                       {">", " "},
+                                                       {"<", " "}});
+  // A command that is complete at a line break cannot consume the text that is appended to it.
+  if (has_valid_syntax("{ : " + hook + "\n}") &&
+      has_valid_syntax("for word in " + words + " \"$@\"; do :; done")) {
+    return absl::OkStatus();
+  }
   return absl::InvalidArgumentError(
-      "--hook must be a single command with balanced quotes, and without `|`, `&`, `;`, a comment "
-      "or a line break; put several commands in a script");
+      "--hook must be a single command with balanced quotes and complete redirections, and without "
+      "`|`, `&`, `;`, a comment, a line break or a final backslash; put several commands in a "
+      "script");
 }
 
 void HookEnvironment::migrate_guests(const std::string& source, const Destinations& destinations,
@@ -50,7 +74,7 @@ void HookEnvironment::report_progress(const std::string& message) {
 
 void HookEnvironment::run_hook(std::vector<std::string> arguments, StatusCallback done) {
   const std::string label = fmt::format("hook `{} {}`", arguments[0], arguments[1]);
-  arguments.insert(arguments.begin(), {"/bin/sh", "-c", "exec " + hook_ + " \"$@\" 2>&1", "sh"});
+  arguments.insert(arguments.begin(), {"/bin/sh", "-c", make_hook_script(hook_), "sh"});
   auto child = Subprocess::start(arguments);
   if (!child.ok()) return done(child.status());
   auto watchdog = SessionWatchdog::start((*child)->get_pid());
