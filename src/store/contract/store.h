@@ -114,6 +114,7 @@ class Replica {
 
   // Copies `record` to the tail, and merges a release. If the tail has that epoch and sequence, the
   // store verifies its copy instead, and rewrites a corrupt one or passes the error to `done`.
+  // A write or read of that copy in the same boot and promised epoch counts as its verification.
   // `done` runs when it is durable. If the result is an error, nothing changed and `done` never
   // runs. Records without data may use the space reserve. Allocates nothing in steady state.
   // A replica whose changes outrun the checkpoints is slowed down by delaying `done`, here and in

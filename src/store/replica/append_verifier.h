@@ -7,7 +7,9 @@ namespace remora::store {
 
 // An owner repeats an append after a reconnection or in a takeover, when the tail's copy may be
 // arbitrarily old. This class delays its completion until that copy is verified, or rewritten.
-// An unconditional rewrite would need space that a full store lacks.
+// An unconditional rewrite would need space that a full store lacks. A write or a read of the
+// copy remains valid until the store restarts or the promised epoch changes, so that a slow store's
+// progress survives a reconnection.
 class AppendVerifier {
  public:
   AppendVerifier(ReplicaTable& replicas, MutationLog& mutations, BlockReader& reader)
@@ -20,12 +22,12 @@ class AppendVerifier {
   // The completions of one replica that wait for its verifications, in call order.
   struct Queue {
     std::vector<Replica::Completion> completions;
-    size_t pending_read_count = 0;
+    absl::btree_set<std::pair<Epoch, Sequence>> pending_reads;
     IoError error = IoError::kNone;
   };
 
   void verify_record(ReplicaState& state, const RecordView& record);
-  void finish_verification(ReplicaKey key, IoError error);
+  void finish_verification(ReplicaKey key, const RecordHeader& header, IoError error);
 
   ReplicaTable& replicas_;
   MutationLog& mutations_;

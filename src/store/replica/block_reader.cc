@@ -45,8 +45,13 @@ void BlockReader::read_tail(ReplicaState& state, Epoch epoch, Sequence sequence,
                             Callback<void(IoError, const RecordView&)> done) {
   const TailRecord* record = state.find_tail_record(epoch, sequence);
   const auto read =
-      add_read(state, [header = record == nullptr ? RecordHeader() : record->header,
+      add_read(state, [this, key = state.get_key(), promised_epoch = state.get_promised_epoch(),
+                       header = record == nullptr ? RecordHeader() : record->header,
                        done = std::move(done)](IoError error, const BlockData& data) mutable {
+        if (ReplicaState* current = replicas_.find_replica(key)) {
+          current->set_verified_epoch(
+              header, error == IoError::kNone ? std::optional(promised_epoch) : std::nullopt);
+        }
         done(error, {header, data.checksums, data.data});
       });
   if (record == nullptr) {

@@ -46,9 +46,8 @@ IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica
   Completions* const throttled = find_throttled_completions(state);
   if (throttled != nullptr && throttled->size() >= kMaxThrottledCount) return IoError::kQueueFull;
   if (state.find_tail_record(view.header.epoch, view.header.sequence) == nullptr) {
-    const IoError error = admit_record(view.checksums, view.data);
+    const IoError error = write_tail_record(state, view);
     if (error != IoError::kNone) return error;
-    record(state, AppendEntry{view.header}, view.checksums, view.data);
   }
   if (throttled != nullptr) {
     throttled->push_back(std::move(done));
@@ -72,9 +71,15 @@ IoError MutationLog::rewrite_tail_record(ReplicaState& state, const RecordHeader
   const auto checksums =
       std::span(original.checksums).first(original.header.get_data_block_count());
   if (data.size() != checksums.size() * kBlockBytes) return IoError::kDamaged;
-  const IoError error = admit_record(checksums, data);
-  if (error == IoError::kNone) record(state, AppendEntry{original.header}, checksums, data);
-  return error;
+  return write_tail_record(state, {original.header, checksums, data});
+}
+
+IoError MutationLog::write_tail_record(ReplicaState& state, const RecordView& view) {
+  const IoError error = admit_record(view.checksums, view.data);
+  if (error != IoError::kNone) return error;
+  record(state, AppendEntry{view.header}, view.checksums, view.data);
+  state.set_verified_epoch(view.header, state.get_promised_epoch());
+  return IoError::kNone;
 }
 
 void MutationLog::flush(ReplicaState& state, Replica::Completion done) {

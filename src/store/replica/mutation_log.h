@@ -51,6 +51,7 @@ class MutationLog {
   void finish_fill(ReplicaKey key, Replica::Completion done);
   // On a full file system, a thin store must have `min_reserved_count` reserved segments.
   bool has_space_for_data(uint64_t min_reserved_count) const;
+  IoError write_tail_record(ReplicaState& state, const RecordView& view);
   IoError admit_record(std::span<const uint32_t> checksums, Bytes data) const;
   void log_pending_commit(ReplicaState& state);
   void apply_record(ReplicaState& state, const LogRecord& record);

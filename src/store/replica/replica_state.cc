@@ -157,7 +157,7 @@ void ReplicaState::commit(Epoch epoch, Sequence through) {
   commit_point_ = std::max(commit_point_, through);
   auto position = tail_.lower_bound({epoch, Sequence()});
   while (position != tail_.end() && position->first <= std::pair(epoch, through)) {
-    const auto& [header, address, checksums] = position->second;
+    const auto& [header, address, checksums, verified_epoch] = position->second;
     if (header.kind != RecordKind::kRelease) {
       write_run(header.first_block, header.block_count, header.sequence, address, checksums);
     }
@@ -281,6 +281,11 @@ void ReplicaState::clear_damage(BlockIndex first_block, BlockIndex end_block, Se
 const TailRecord* ReplicaState::find_tail_record(Epoch epoch, Sequence sequence) const {
   const auto position = tail_.find({epoch, sequence});
   return position == tail_.end() ? nullptr : &position->second;
+}
+
+void ReplicaState::set_verified_epoch(const RecordHeader& header, std::optional<Epoch> epoch) {
+  const auto position = tail_.find({header.epoch, header.sequence});
+  if (position != tail_.end()) position->second.verified_epoch = epoch;
 }
 
 std::vector<EpochTail> ReplicaState::get_tails() const {

@@ -18,6 +18,8 @@ struct TailRecord {
   RecordHeader header;
   Address address;
   BlockChecksums checksums;
+  // The promised epoch at the last write or successful read of the data in this boot. Not stored.
+  std::optional<Epoch> verified_epoch;
 
   BlockEntry get_entry(uint64_t offset) const {
     return {header.sequence, address + offset, checksums.at(offset)};
@@ -92,6 +94,8 @@ class ReplicaState {
   const std::string& get_label() const { return label_; }
   const BlockSet& get_damaged_blocks() const { return damaged_blocks_; }
   const TailRecord* find_tail_record(Epoch epoch, Sequence sequence) const;
+  // Sets TailRecord::verified_epoch, unless the record with `header` has left the tail.
+  void set_verified_epoch(const RecordHeader& header, std::optional<Epoch> epoch);
   std::vector<EpochTail> get_tails() const;
   BlockMap& get_map() { return map_; }
   LogProgress& get_log_progress() { return log_progress_; }
