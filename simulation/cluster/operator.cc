@@ -63,6 +63,7 @@ Operator::Operator(Cluster& cluster)
 
 void Operator::start_random_commands() {
   is_active_ = true;
+  command_checker_.enable_checks();
   schedule_random_command();
 }
 
@@ -176,12 +177,15 @@ void Operator::call_leader(const rpc::Method<Request, Response>& method, const R
       spdlog::should_log(spdlog::level::info) ? request.ShortDebugString() : "";
   spdlog::info("{} {}", method.name, description);
   ++pending_count_;
+  const size_t index = command_checker_.begin_command(method.name, request);
   get_leader_channel().call(
       method, request, kCommandTimeout,
-      [this, name = method.name, description, on_success](absl::StatusOr<Response> response) {
+      [this, index, name = method.name, description,
+       on_success](absl::StatusOr<Response> response) {
         spdlog::info("{} {} returned {}", name, description, response.status().ToString());
         ++environment_.counters[fmt::format("command: {}{}", name, response.ok() ? "" : " failed")];
         --pending_count_;
+        command_checker_.end_command(index, response.ok());
         last_status_ = response.status();
         if (response.ok()) on_success(*response);
       });

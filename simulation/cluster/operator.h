@@ -5,6 +5,7 @@
 #include <string>
 
 #include "rpc/channel.h"
+#include "simulation/checkers/command_checker.h"
 #include "simulation/cluster/cluster.h"
 
 namespace remora::sim {
@@ -60,6 +61,7 @@ class Operator {
 
   Cluster& cluster_;
   Environment& environment_;
+  CommandChecker command_checker_{environment_};
   Process process_;
   SimulatedNetwork network_;
   std::map<std::string, rpc::Channel> channels_;  // By address.

@@ -49,6 +49,10 @@ class KeyValueService {
   void set_rollback_known(bool is_known) { is_rollback_known_ = is_known; }
   bool is_rollback_known() const { return is_rollback_known_; }
 
+  // When the client of the running transaction sent it.
+  void set_send_time(Duration time) { send_time_ = time; }
+  Duration get_send_time() const { return send_time_; }
+
   // `observer` runs inside each later modification until it is removed, and must not modify keys.
   // A restore calls it with no changes. Modifications of no key under `prefix` are omitted.
   uint64_t add_observer(Observer observer, const std::string& prefix = "");
@@ -81,6 +85,7 @@ class KeyValueService {
   bool is_available_ = true;
   bool is_restored_ = false;
   bool is_rollback_known_ = false;
+  Duration send_time_{};
   Lifetime lifetime_;
 };
 

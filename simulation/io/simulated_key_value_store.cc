@@ -126,8 +126,10 @@ void SimulatedKeyValueStore::execute(Transaction transaction,
   if (history_.crash_count != process_.get_crash_count()) history_ = {process_.get_crash_count()};
   send_request(
       [source, is_known = history_.has_seen_rollback,
+       send_time = process_.get_scheduler().get_time(),
        transaction = std::move(transaction)](KeyValueService&) {
         source->set_rollback_known(is_known);
+        source->set_send_time(send_time);
         return source->execute(transaction);
       },
       ResultCallback<TransactionResult>(
