@@ -159,13 +159,15 @@ def test_discard_resumes_a_preallocated_store_whose_map_is_full(cluster):
 
 
 @requires_root
-@pytest.mark.parametrize("allocation", [
-    pytest.param("thin", marks=pytest.mark.cluster(nodes=3, capacity="4GiB")),
-    pytest.param("preallocated",
-                 marks=pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate=""))])
-def test_store_without_its_reserve_opens_on_a_full_file_system(cluster, allocation):
+@pytest.mark.sanitized
+@pytest.mark.parametrize("file_system", [
+    pytest.param("tmpfs", marks=pytest.mark.cluster(nodes=3, capacity="4GiB"), id="thin"),
+    pytest.param("tmpfs", marks=pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate=""),
+                 id="preallocated"),
+    pytest.param("ext4", marks=pytest.mark.cluster(nodes=3, capacity="4GiB"), id="thin-ext4")])
+def test_store_without_its_reserve_opens_on_a_full_file_system(cluster, file_system):
     """N24."""
-    with mount_small_file_systems(cluster) as filler_paths:
+    with mount_small_file_systems(cluster, file_system) as filler_paths:
         guest = create_filled_guest(cluster, 4 * MIB)
         cluster.kill("host1")
         (cluster.get_data_directory("host1") / "map/reserve").unlink()
