@@ -7,7 +7,7 @@ A model reviewer who wrote none of these changes read their diffs, up to 6b52dfa
 | PostgreSQL's test timeout, 600 to 1800 s | Looser for the whole test only. Each step keeps its timeout. |
 | P7 | The expected failure asked for a standing spare, a rejected design. Its replacement checks the write latency. |
 | G8 | Stricter: a full map must refuse writes again. The test of a refused capacity was inverted with the behavior. |
-| N24 | **Weaker:** 6bc1571 dropped the ext4 case and the `sanitized` mark without a reason. Not restored yet. |
+| N24 | **Weaker:** 6bc1571 dropped the ext4 case and the `sanitized` mark without a reason. Both are restored. |
 | P10 | **Narrower:** the test now copies for another purpose than a repair. Repairs still delay guests, by design. |
 | N2 | **Narrower:** a process test requires that the writes are kept, no longer that they return to the volume. |
 | G52 | An expected failure again, because its fix was withdrawn. |
@@ -26,9 +26,9 @@ Of 98 rules, 91 were detected, and the two that are declared redundant were not.
 | `expired_preparation_is_cancelled` | The scenario adds a swap that etcd applies after the deadline. |
 | `export_one_instant` | The scenario pauses the export repeatedly while it stops. |
 | `only_answering_copies_count` | Its edit no longer compiled, which also ended the run. It now counts a silent member as complete. |
-| `rebuild_applies_last_removal` | **Still survives.** Probably the removed replica is now retained (L46), and answers the seal. |
+| `rebuild_applies_last_removal` | **Still survives.** Probably the removed replica is now retained (L46), and answers the seal. With the owner cut off until that replica was deleted, the rebuilt record omitted it even without the rule; the reason was not found. |
 
-Seeds first detect `recovery_needs_proof` at seed 7864.
+Seeds first detect `recovery_needs_proof` at seed 7864. With `command_has_deadline` removed, the command checker fails 1 of 4,000 seeds.
 
 ## Tests without their fixes
 
