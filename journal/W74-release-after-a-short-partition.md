@@ -12,4 +12,4 @@ partition ended within 2 s, and the running source lost its volume.
 **Limit.** A request that has reached the source's host cannot be withdrawn, nor is one that was repeated after a failed connection.
 `volume abort-migration` returns the volume then, as after any failed migration.
 
-**Test.** `test_source_keeps_the_volume_after_a_short_partition`.
+**Tests.** `test_source_keeps_the_volume_after_a_short_partition`, and the expected failure that follows it.

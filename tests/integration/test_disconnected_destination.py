@@ -1,12 +1,15 @@
 """A prepared destination whose client disconnects during the switchover (L45)."""
 
 import os
+import signal
 import socket
 
+import nbd
 import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 
@@ -71,3 +74,23 @@ def test_source_keeps_the_volume_after_a_short_partition(cluster, firewall):
     # This read waits until the request for the release has ended.
     assert connect_nbd(destination_uri).pread(BLOCK_BYTES, 0) == guest.expected[:BLOCK_BYTES]
     guest.write()
+
+
+def test_source_keeps_the_volume_after_a_short_pause_of_its_daemon(cluster):
+    """W74: the request for the release has reached the source's host."""
+    guest = create_filled_guest(cluster, MIB)
+    destination_uri = guest.volume.prepare_migration("host4")
+    destination = connect_nbd(destination_uri)
+    destination.pread(BLOCK_BYTES, 0)
+    source_process_id = cluster.get_processes()["host0"]["pid"]
+    os.kill(source_process_id, signal.SIGSTOP)
+    try:
+        destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
+        destination.flush()
+        disconnect_client(destination, destination_uri)
+    finally:
+        os.kill(source_process_id, signal.SIGCONT)
+    assert connect_nbd(destination_uri).pread(BLOCK_BYTES, 0) == guest.expected[:BLOCK_BYTES]
+    # Under load, the request can expire before the source reads it.
+    with expect_bug("W74", nbd.Error, is_deterministic=False):
+        guest.write()
