@@ -471,12 +471,13 @@ void StoreBoot::report_outdated_store(Outdated cause) {
                                             "has no watermark in etcd"};
   outdated_cause_ = cause;
   opened_watermark_ = store_->get_summary().watermark;
-  on_event_(kFoundOutdated,
-            absl::DataLossError(
-                fmt::format("the store {0}. It is formatted once other copies of its volumes "
-                            "answer. If there are none, run `remora host readmit-store {1} {2}`",
-                            kDescriptions.at(static_cast<size_t>(cause)), context_.host_name,
-                            directory_.get_path())));
+  on_event_(
+      kFoundOutdated,
+      absl::DataLossError(fmt::format(
+          "the store {0}. It is formatted once other copies of its volumes "
+          "answer. If there are none, run `remora host readmit-store {1} {2}{3}",
+          kDescriptions.at(static_cast<size_t>(cause)), context_.host_name, directory_.get_path(),
+          cause == Outdated::kLost ? "`" : " --force`, which may lose acknowledged writes")));
 }
 
 void StoreBoot::count_boot() {

@@ -261,6 +261,14 @@ def test_rolled_back_store_is_unsurveyed(cluster):
 
 
 @pytest.mark.cluster(nodes=3)
+def test_suggested_command_readmits_a_rolled_back_store(cluster):
+    roll_back_store(cluster)
+    failure = wait_until(lambda: cluster.get_host("host1")["store_failure"] or "",
+                         lambda text: "readmit-store" in text, "the suggested command")
+    cluster.run(failure.split("`")[1].removeprefix("remora "))
+
+
+@pytest.mark.cluster(nodes=3)
 def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
     """L49."""
     roll_back_store(cluster)
