@@ -9,4 +9,6 @@
 - **Cost:** one more etcd watch for each host, and one key for each removed host.
 - **Limit:** a removal under 0.4.0, or in the last seconds before the loss, is not recorded. That host counts as absent.
 - **Failed attempt:** inferring the removal from a daemon's later list of hosts [lost writes](L56-absent-hosts-counted-as-removed.md).
-- **Test:** `test_hosts_removed_since_the_backup_are_not_absent`.
+- **Later correction:** the labels lag by seconds, so a recovery with an intact etcd and an older backup still required a host
+  that had just been removed. It now also reads the keys in etcd.
+- **Tests:** `test_hosts_removed_since_the_backup_are_not_absent`, `test_recovery_reads_a_host_removal_from_etcd`.

@@ -263,21 +263,33 @@ class Rebuild {
         revision = std::max(revision, volume.get_newest_copy().revision());
       }
     }
-    for (const auto& [source, inventory] : inventories_) {
-      for (const proto::RemovedHost& host : inventory.removed_hosts()) {
-        const std::string key = metadata::get_host_key(host.name());
-        const Revision revision =
-            std::max(find_entry(etcd_, key).revision, find_entry(backup, key).revision);
-        if (revision == 0 || std::max(revision, member_revisions[host.name()]) >= host.revision() ||
-            inventories_.contains(host.name()) || result_.named_hosts.contains(host.name()) ||
-            declarations_.lost_hosts.contains(host.name()) ||
-            etcd_.contains(metadata::get_address_key(host.name()))) {
-          continue;
-        }
-        result_.removed_hosts.insert(host.name());
-        scope_.add_removed_host(host.name());
+    for (const proto::RemovedHost& host : list_host_removals()) {
+      const std::string key = metadata::get_host_key(host.name());
+      const Revision revision =
+          std::max(find_entry(etcd_, key).revision, find_entry(backup, key).revision);
+      if (revision == 0 || std::max(revision, member_revisions[host.name()]) >= host.revision() ||
+          inventories_.contains(host.name()) || result_.named_hosts.contains(host.name()) ||
+          declarations_.lost_hosts.contains(host.name()) ||
+          etcd_.contains(metadata::get_address_key(host.name()))) {
+        continue;
       }
+      result_.removed_hosts.insert(host.name());
+      scope_.add_removed_host(host.name());
     }
+  }
+
+  // The hosts' labels lag etcd by seconds.
+  std::vector<proto::RemovedHost> list_host_removals() const {
+    std::vector<proto::RemovedHost> removals;
+    for (const auto& [source, inventory] : inventories_) {
+      std::ranges::copy(inventory.removed_hosts(), std::back_inserter(removals));
+    }
+    for (const auto& [key, entry] : etcd_) {
+      if (!key.starts_with(metadata::kRemovedHostPrefix)) continue;
+      const auto removal = metadata::decode_value<proto::RemovedHost>(entry);
+      if (removal.ok()) removals.push_back(*removal);
+    }
+    return removals;
   }
 
   // Its cluster id may be on no surveyed store. The key lets it add that id when it returns.

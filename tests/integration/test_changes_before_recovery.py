@@ -7,6 +7,7 @@ from tests.integration.test_partial_recovery import (list_member_hosts, recover_
                                                      stop_two_members_and_wipe_another_host)
 from tests.integration.test_store_identity import read_label
 from tests.support.cluster import MIB, CommandError
+from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import create_filled_guest
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -82,6 +83,7 @@ def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path, restar
     assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
 
 
+@pytest.mark.cluster(nodes=4)
 def test_host_removed_after_a_recovery_is_not_required_by_the_next(cluster):
     """G63."""
     cluster.run("metadata recover")
@@ -89,6 +91,15 @@ def test_host_removed_after_a_recovery_is_not_required_by_the_next(cluster):
     cluster.run("host remove host3")
     cluster.kill("host3")
     assert cluster.run("metadata recover")["unsurveyed_hosts"] == []
+
+
+@pytest.mark.cluster(nodes=4)
+def test_recovery_reads_a_host_removal_from_etcd(cluster, tmp_path):
+    """G52: the labels record the removal only seconds later."""
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    cluster.run("host remove host3")
+    cluster.kill("host3")
+    assert cluster.run(f"metadata recover --backup {tmp_path}/backup")["unsurveyed_hosts"] == []
 
 
 def test_repeated_recovery_restores_no_deleted_volume(cluster, tmp_path):
@@ -117,11 +128,15 @@ def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(
 
 
 @pytest.mark.cluster(nodes=5)
-def test_store_replaced_between_two_recoveries_proves_nothing(cluster):
-    """L57."""
+def test_store_replaced_between_two_recoveries_proves_nothing(cluster, tmp_path):
+    """L57: the backup lists the absent hosts, but not `wiped_host` with its former store."""
     lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
+    run_dev_etcdctl(cluster, "administrator",
+                    f"del /remora/v1/hosts/{wiped_host}").check_returncode()
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    options = f"--backup {tmp_path}/backup"
     replace_etcd(cluster)
-    recover_metadata(cluster, [*lost_hosts, wiped_host])
+    recover_metadata(cluster, [*lost_hosts, wiped_host], options=options)
     start_with_new_store(cluster, wiped_host)
-    report = recover_metadata(cluster, lost_hosts)
+    report = recover_metadata(cluster, lost_hosts, options=options)
     assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
