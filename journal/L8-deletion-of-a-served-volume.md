@@ -17,4 +17,11 @@ connection as evidence of a dead daemon: a firewall gives the same answer.
 **Cost.** Three silent hosts look like a partition, so deleting their attached volume now needs a salvage or `host
 remove` first. The leader remembers a salvage only in memory; after a change of leader the error names both remedies.
 
+**Not in force.** No owner sets `has_promised_epoch`, so a blocked takeover rules out no member. The check is stricter for that,
+as the manual describes it. Setting the field would need a check that the takeover's epoch is the record's, and was not tried.
+
+Simulator seed 731002802 reported such a refusal as a leaked replica. A recovery had revived a deleted volume, two of whose hosts
+were lost, and the simulated operator only repeated `volume delete --force`. It now replaces those hosts, as for a blocked
+takeover: `RevivedVolumeIsDeletedAfterTwoHostsAreLost`.
+
 **Tests.** `test_deletion_guard.py`.

@@ -104,6 +104,25 @@ TEST_P(OrphanScenarioTest, RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombsto
   EXPECT_TRUE(wait_for_collection());
 }
 
+// The forced deletion is refused until the lost hosts are replaced.
+TEST_P(OrphanScenarioTest, RevivedVolumeIsDeletedAfterTwoHostsAreLost) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  first_peer->get_process().crash();
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(run_command(Command::kDelete, *owner));
+  ASSERT_TRUE(simulation->run_for(1s));
+  for (Host* host : {owner, second_peer}) {
+    host->get_device().mark_damaged();
+    host->lose_host();
+  }
+  restore_backup(backup);
+  first_peer->start_daemon();
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  ASSERT_EQ(cluster->monitor.list_revived_volumes().size(), 1);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, OrphanScenarioTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace

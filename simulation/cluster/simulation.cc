@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
 #include "simulation/cluster/convergence.h"
 
 namespace remora::sim {
@@ -136,15 +138,26 @@ void Simulation::send_recovery_commands() {
 
 // With two members lost or damaged, a seal cannot tell a restarted third one from a rolled-back
 // one. It waits until the missing stores are known to be lost, which takes their hosts' return.
+// So does the forced deletion of a volume that a recovery has revived.
 void Simulation::replace_lost_hosts_if_blocked() {
   const auto is_damaged = [this](const proto::Member& member) {
     return cluster_.get_host(member.host()).is_storage_damaged();
   };
+  const auto has_two_damaged_members = [&](const proto::VolumeRecord& record) {
+    return std::ranges::count_if(record.members(), is_damaged) >= kCopyCount - 1;
+  };
+  const auto is_takeover_blocked = [&](const MonitoredVolume* volume) {
+    return volume->record.opened_epoch() < volume->record.epoch() &&
+           has_two_damaged_members(volume->record);
+  };
+  const auto is_deletion_blocked = [&](const MonitoredVolume* volume) {
+    const auto record = metadata::decode_value<proto::VolumeRecord>(
+        environment_.etcd.read(metadata::get_volume_key(VolumeId(volume->record.id()))));
+    return record.ok() && has_two_damaged_members(*record);
+  };
   const bool is_blocked =
-      std::ranges::any_of(cluster_.monitor.list_live_volumes(), [&](const MonitoredVolume* volume) {
-        return volume->record.opened_epoch() < volume->record.epoch() &&
-               std::ranges::count_if(volume->record.members(), is_damaged) >= kCopyCount - 1;
-      });
+      std::ranges::any_of(cluster_.monitor.list_live_volumes(), is_takeover_blocked) ||
+      std::ranges::any_of(cluster_.monitor.list_revived_volumes(), is_deletion_blocked);
   blocked_duration_ = is_blocked ? blocked_duration_ + kPollInterval : 0s;
   if (blocked_duration_ < kHostReplacementDelay) return;
   for (const auto& host : cluster_.hosts) {
