@@ -22,6 +22,6 @@ as the manual describes it. Setting the field would need a check that the takeov
 
 Simulator seed 731002802 reported such a refusal as a leaked replica. A recovery had revived a deleted volume, two of whose hosts
 were lost, and the simulated operator only repeated `volume delete --force`. It now replaces those hosts, as for a blocked
-takeover: `RevivedVolumeIsDeletedAfterTwoHostsAreLost`.
+takeover, and detaches the volume: `RevivedVolumeIsDeletedAfterTwoHostsAreLost`.
 
 **Tests.** `test_deletion_guard.py`.

@@ -62,6 +62,11 @@ std::vector<MonitoredVolume*> VolumeMonitor::list_revived_volumes() {
   return volumes;
 }
 
+proto::VolumeRecord VolumeMonitor::read_record(const MonitoredVolume& volume) const {
+  return metadata::decode_value<proto::VolumeRecord>(read_key(volume))
+      .value_or(proto::VolumeRecord());
+}
+
 void VolumeMonitor::observe_release(MonitoredVolume& volume, const RecordHeader& release) {
   volume.ownership.observe_release(release);
   if (!on_change_ || volume.is_deleted()) return;

@@ -75,6 +75,8 @@ class VolumeMonitor {
   std::vector<MonitoredVolume*> list_live_volumes();
   // Deleted volumes that a recovery has rebuilt. Their records are not followed.
   std::vector<MonitoredVolume*> list_revived_volumes();
+  // Returns etcd's current record, which `volume.record` does not follow after a deletion.
+  proto::VolumeRecord read_record(const MonitoredVolume& volume) const;
 
  private:
   void handle_restore();

@@ -178,8 +178,14 @@ void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
       administrator.repeat_resize(*volume);
     }
   }
-  for (const MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
-    if (is_due()) administrator.force_deletion(*volume);
+  for (MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
+    if (!is_due()) continue;
+    const proto::Attachment attachment = cluster_.monitor.read_record(*volume).attachment();
+    if (attachment.id() != 0 && !attachment.is_internal() &&
+        !cluster_.get_host(attachment.host()).is_lost()) {
+      administrator.send_command(Command::kForcedDetach, *volume, "");
+    }
+    administrator.force_deletion(*volume);
   }
 }
 

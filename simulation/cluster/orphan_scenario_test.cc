@@ -105,7 +105,7 @@ TEST_P(OrphanScenarioTest, RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombsto
 }
 
 // The forced deletion is refused until the lost hosts are replaced.
-TEST_P(OrphanScenarioTest, DISABLED_RevivedVolumeIsDeletedAfterTwoHostsAreLost) {
+TEST_P(OrphanScenarioTest, RevivedVolumeIsDeletedAfterTwoHostsAreLost) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
   first_peer->get_process().crash();

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "metadata/encoding.h"
-#include "metadata/keys.h"
 #include "simulation/cluster/convergence.h"
 
 namespace remora::sim {
@@ -151,9 +149,7 @@ void Simulation::replace_lost_hosts_if_blocked() {
            has_two_damaged_members(volume->record);
   };
   const auto is_deletion_blocked = [&](const MonitoredVolume* volume) {
-    const auto record = metadata::decode_value<proto::VolumeRecord>(
-        environment_.etcd.read(metadata::get_volume_key(VolumeId(volume->record.id()))));
-    return record.ok() && has_two_damaged_members(*record);
+    return has_two_damaged_members(cluster_.monitor.read_record(*volume));
   };
   const bool is_blocked =
       std::ranges::any_of(cluster_.monitor.list_live_volumes(), is_takeover_blocked) ||
