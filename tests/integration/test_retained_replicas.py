@@ -1,12 +1,15 @@
 """Replicas that a host keeps although their volume no longer uses them."""
 
 import time
+from contextlib import ExitStack, suppress
 
 import pytest
 
+from tests.integration.test_device_isolation import freeze_file_system
+from tests.integration.test_devices import run_or_skip
 from tests.integration.test_partial_recovery import list_member_hosts
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
-from tests.support.cluster import MIB
+from tests.support.cluster import MIB, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, run_tool
 from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
@@ -14,6 +17,59 @@ from tests.support.waiting import wait_until
 
 # The members' reports justify a removal for this duration.
 REPORT_VALIDITY_S = 2
+
+
+def is_cluster_healthy(cluster):
+    with suppress(CommandError):
+        return cluster.run("status")["health"] == "ok"
+    return False
+
+
+@pytest.fixture
+def etcd_mount_point(cluster, firewall, tmp_path):
+    """Moves etcd's data directory to a dedicated ext4 file system."""
+    mount_point, image_path = cluster.get_data_directory("etcd"), tmp_path / "etcd.image"
+    cluster.kill("etcd")
+    run_or_skip("mkfs.ext4", "-q", "-d", mount_point, image_path, "400M")
+    run_or_skip("mount", "--options", "loop", image_path, mount_point)
+    try:
+        mount_point.chmod(0o700)
+        cluster.restart("etcd")
+        wait_until(lambda: is_cluster_healthy(cluster), description="health ok")
+        yield mount_point
+    finally:
+        run_tool("umount", "--lazy", mount_point)
+        image_path.unlink()
+
+
+@pytest.mark.cluster(nodes=7, copy_rate="2MiB")
+def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firewall,
+                                                                  etcd_mount_point, tmp_path):
+    guest = create_filled_guest(cluster, 8 * MIB)
+    volume = guest.volume
+    drained_host, other_host = volume.get_remote_hosts()
+    destination_host = volume.get_hosts_without_copy()[0]
+    volume.prepare_migration(destination_host)
+    wait_until(lambda: len(list_member_hosts(volume, "full")) == 4, description="four full copies")
+    # No command reports a pending removal, so its phases are timed.
+    with ExitStack() as disk_stall:
+        with firewall.block_links([("host0", "etcd")]):
+            cluster.run(f"host drain {drained_host}")
+            time.sleep(REPORT_VALIDITY_S / 2)
+            disk_stall.enter_context(freeze_file_system(etcd_mount_point))
+        time.sleep(REPORT_VALIDITY_S)
+        cluster.kill(other_host, destination_host)
+        time.sleep(REPORT_VALIDITY_S)
+    # On a slow machine, the removal may expire before it reaches etcd.
+    if drained_host in list_member_hosts(volume, "full"):
+        pytest.skip("etcd did not apply the removal")
+    wait_until(lambda: "its removed replica stays" in cluster.run_as_text("status"))
+    kill_hosts(cluster, *set(cluster.get_host_names())
+               - {drained_host, other_host, destination_host})
+    run_incomplete_salvage(volume, f"--output {tmp_path}/db.raw")
+    assert (tmp_path / "db.raw").read_bytes() == guest.expected
+    cluster.restart(*set(cluster.get_host_names()) - {drained_host})
+    cluster.wait_until_empty(drained_host)
 
 
 @pytest.mark.parametrize("size_mib", [
@@ -144,8 +200,8 @@ def test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost(cluster, fire
         cluster.wait_until_empty(absent_host)
 
 
-@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
-def test_idle_volume_is_repaired_on_the_host_of_its_retained_replica(cluster):
+def block_repair_with_retained_replica(cluster):
+    """Returns the volume, the host that retains its replica, and the member's host that is down."""
     volume = create_filled_guest(cluster, 125 * MIB).volume
     volume.wait_until_converged()
     returning_host, lost_host = volume.get_remote_hosts()
@@ -153,6 +209,24 @@ def test_idle_volume_is_repaired_on_the_host_of_its_retained_replica(cluster):
     volume.wait_until_converged(excluded_host=returning_host)
     cluster.kill(lost_host)
     cluster.restart(returning_host)
+    return volume, returning_host, lost_host
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_status_names_the_retained_replica_that_blocks_a_repair(cluster):
+    """G62"""
+    volume, returning_host, lost_host = block_repair_with_retained_replica(cluster)
+    expected_reason = f"{returning_host} retains a removed replica of 125 MiB"
+    wait_until(lambda: expected_reason in cluster.run_as_text("status"), description="the reason")
+    assert expected_reason in volume.get_status()["wait_reason"]
+    cluster.restart(lost_host)
+    volume.wait_until_converged()
+    wait_until(lambda: "deleting replica" in cluster.read_log(returning_host))
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_idle_volume_is_repaired_on_the_host_of_its_retained_replica(cluster):
+    volume, returning_host, _ = block_repair_with_retained_replica(cluster)
     with expect_bug("G62", TimeoutError):
         wait_until(lambda: returning_host in volume.get_status()["replica_hosts"],
                    description="the repair", timeout_s=15)

@@ -127,6 +127,22 @@ std::string add_down_owner(Context context, const proto::VolumeRecord& record,
   return wait_reason.empty() || wait_reason == cause ? cause : cause + "; " + wait_reason;
 }
 
+std::string describe_retained_replicas(Context context, VolumeId volume) {
+  std::string suffix;
+  for (const auto& [name, host] : context.hosts.get_hosts()) {
+    if (!host.is_in_service()) continue;
+    for (const auto& replica : context.monitor.get_reported_state(name).get_retained_replicas()) {
+      if (VolumeId(replica.volume_id()) != volume || replica.truncated_epoch() != 0) continue;
+      const uint64_t bytes = host.get_replica_bytes(ReplicaId(replica.member().replica_id()));
+      suffix += fmt::format(
+          "; {0} retains a removed replica of {1} MiB in store {2:016x} until three other copies "
+          "are complete: bring back the missing copy, free space on {0}, or add a store or a host",
+          name, (bytes + kMiB - 1) / kMiB, replica.member().store_id());
+    }
+  }
+  return suffix;
+}
+
 std::string describe_condition(Context context, const VolumeLayout& layout,
                                const VolumeCondition& condition, const std::string& wait_reason) {
   const proto::VolumeRecord& record = layout.get_record();

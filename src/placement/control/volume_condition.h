@@ -34,6 +34,10 @@ bool accepts_writes(const VolumeLayout& layout, const MemberView& member);
 // Returns a reason if no online copy is known to be able to repair the others, or an empty string.
 std::string describe_missing_source(Context context, const VolumeLayout& layout);
 
+// Returns a suffix for the wait reason of a repair without a target. It names each host in service
+// that retains a removed replica of the volume, and is empty if there is none.
+std::string describe_retained_replicas(Context context, VolumeId volume);
+
 // True if the member's own host reports its replica as unconfirmed, damaged or missing.
 bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
                         const MemberView& member);

@@ -195,6 +195,8 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   }
 
   Plan plan = plan_members(layout, context_.hosts, admission_, move_);
+  if (plan.is_urgent && plan.space_request)
+    plan.wait_reason += describe_retained_replicas(context_, id_);
   if (!layout.is_takeover_waiting()) wait_reason_ = plan.wait_reason;
   if (wait_reason_.empty()) wait_reason_ = describe_missing_source(context_, layout);
   if (plan.is_copy_admitted && !may_start_copy) return plan;
