@@ -8,5 +8,6 @@
   ids are random, so such a store belongs to the cluster, and adds its cluster id before it opens.
 - **Rejected:** looking for the store's replicas in the records. That needs it open, which changes a foreign store.
 - **Cost:** one empty key for each such store, which is never deleted.
-- **Remains:** a store that nothing listed is accepted only once a listed one has added the id.
+- **Remains:** a store that nothing listed is accepted only once a listed one has added the id. Without opening it,
+  nothing tells it from another cluster's store. `test_unlisted_store_returns_with_the_only_copy_of_the_cluster_id` is an expected failure.
 - **Test:** `test_host_returns_with_the_only_copy_of_the_cluster_id`.

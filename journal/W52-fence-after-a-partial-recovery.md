@@ -6,5 +6,10 @@
 - **Fix:** after its detaches, the command fails while any volume is unproven, or if the last recovery has marked the
   host as one of three or more that it lacked after a loss of data.
 - **Cost:** those failures last until the volumes are resolved, or a recovery lacks fewer than three hosts.
-- **Remains:** an omitted volume's guest on a surveyed host without a replica. The command does not see it.
-- **Test:** `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`.
+- **Second fix:** an omitted volume's owner may be a surveyed host without a replica. Each inventory now lists the volumes
+  that the host owns, and the recovery also marks a host with one that it omits. That costs one query of the I/O threads,
+  which delays the seal by 1 s if one hangs.
+- **Limit:** a host of 0.4.0 lists none. Nor does one that has restarted since the loss: its guest cannot write, but a
+  recovery with the absent hosts restores its attachment.
+- **Tests:** `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`,
+  `test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume`.

@@ -54,7 +54,7 @@ struct Node::Services {
         reporter(host, node.stores_, workers, server) {
     host.renew_store_label = std::bind_front(&StoreSet::renew_label, &node.stores_);
     workers.update_stores(node.stores_.get_stores());
-    node.recovery_.add_handler(server);
+    node.recovery_.add_handler(server, &workers);
   }
 
   rpc::Server server;

@@ -80,11 +80,33 @@ void seal_store(Store& store, Epoch promised_epoch, proto::Inventory& inventory,
                   [done = std::move(done)]() mutable { done(absl::OkStatus()); });
 }
 
+void send_inventory(WorkerSet* workers, proto::Inventory inventory, rpc::Responder responder) {
+  if (workers == nullptr) return responder.reply(inventory);
+  workers->query_workers(
+      [](IoWorker& worker) {
+        proto::HostReport report;
+        worker.get_attachments().fill_report(report);
+        return report;
+      },
+      [inventory = std::move(inventory), responder = std::move(responder)](auto reports) mutable {
+        for (const std::optional<proto::HostReport>& report : reports) {
+          if (!report) {
+            inventory.add_owned_volume_ids(0);
+            continue;
+          }
+          for (const proto::OwnedVolumeReport& volume : report->owned_volumes()) {
+            inventory.add_owned_volume_ids(volume.volume_id());
+          }
+        }
+        responder.reply(inventory);
+      });
+}
+
 }  // namespace
 
-void RecoveryService::add_handler(rpc::Server& server) {
-  server.add_handler(rpc::kGetInventory, [this](const auto& request, rpc::Responder responder) {
-    handle_request(request, std::move(responder));
+void RecoveryService::add_handler(rpc::Server& server, WorkerSet* workers) {
+  server.add_handler(rpc::kGetInventory, [=, this](const auto& request, rpc::Responder responder) {
+    handle_request(request, workers, std::move(responder));
   });
 }
 
@@ -99,7 +121,7 @@ void RecoveryService::publish_address() {
              }));
 }
 
-void RecoveryService::handle_request(const proto::InventoryRequest& request,
+void RecoveryService::handle_request(const proto::InventoryRequest& request, WorkerSet* workers,
                                      rpc::Responder responder) {
   const auto stores = stores_.list_unchecked_stores();
   if (!stores.ok()) return responder.fail(stores.status());
@@ -140,9 +162,10 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request,
           finish();
         });
   };
-  run_in_parallel(*stores, add_store, [responder = std::move(responder), inventory]() mutable {
-    responder.reply(*inventory);
-  });
+  run_in_parallel(*stores, add_store,
+                  [responder = std::move(responder), inventory, workers]() mutable {
+                    send_inventory(workers, std::move(*inventory), std::move(responder));
+                  });
 }
 
 }  // namespace remora

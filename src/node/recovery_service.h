@@ -5,6 +5,7 @@
 #include "metadata/generation_guard.h"
 #include "metadata/host_directory.h"
 #include "node/store_set.h"
+#include "node/worker_set.h"
 #include "rpc/server.h"
 
 namespace remora {
@@ -24,12 +25,14 @@ class RecoveryService {
         stores_(stores),
         make_host_record_(std::move(make_host_record)) {}
 
-  void add_handler(rpc::Server& server);
+  // `workers` outlives `server`, and is null for a host that does not serve yet.
+  void add_handler(rpc::Server& server, WorkerSet* workers = nullptr);
   // One attempt to write the host's address key. Call it regularly while the metadata is frozen.
   void publish_address();
 
  private:
-  void handle_request(const proto::InventoryRequest& request, rpc::Responder responder);
+  void handle_request(const proto::InventoryRequest& request, WorkerSet* workers,
+                      rpc::Responder responder);
 
   KeyValueStore& etcd_;
   metadata::GenerationGuard& guard_;

@@ -80,6 +80,7 @@ class Rebuild {
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
     result_.values.try_emplace(metadata::kLastDeletionKey);
     mark_hosts_of_omitted_volumes();
+    mark_surveyed_owners_of_omitted_volumes();
     mark_hosts_with_replaced_stores();
     std::set<std::string> unsurveyed_hosts = scope_.get_unsurveyed_hosts();
     unsurveyed_hosts.merge(keep_markers_of_absent_hosts());
@@ -123,6 +124,19 @@ class Rebuild {
       const std::string key = metadata::get_omitted_volumes_key(host);
       if (has_loss_ || etcd_.contains(key) || !etcd_.contains(metadata::get_host_key(host))) {
         result_.values.try_emplace(key);
+      }
+    }
+  }
+
+  // An owner without a replica keeps writing to the absent hosts.
+  void mark_surveyed_owners_of_omitted_volumes() {
+    if (!scope_.may_lack_volumes()) return;
+    const auto is_omitted = [this](uint64_t id) {
+      return !result_.values.contains(metadata::get_volume_key(VolumeId(id)));
+    };
+    for (const auto& [host, inventory] : inventories_) {
+      if (std::ranges::any_of(inventory.owned_volume_ids(), is_omitted)) {
+        result_.values.try_emplace(metadata::get_omitted_volumes_key(host));
       }
     }
   }

@@ -15,6 +15,7 @@ from tests.integration.test_store_identity import copy_store, read_label
 from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import Guest, connect_nbd, create_filled_guest, is_command_complete
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -298,6 +299,23 @@ def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated
     cluster.run(f"host fence {outdated_guest.remaining_host} --force")
 
 
+def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
+    """W52."""
+    owner_host = "host0"
+    cluster.run(f"host drain {owner_host}")
+    guest = Guest(Volume(cluster, "db", MIB, "host1"))
+    guest.fill()
+    absent_hosts = list_member_hosts(guest.volume)
+    assert owner_host not in absent_hosts
+    replace_etcd(cluster)
+    assert recover_metadata(cluster, absent_hosts)["volume_count"] == 0
+    guest.write()
+    with pytest.raises(CommandError, match="volumes that etcd does not list"):
+        cluster.run(f"host fence {owner_host} --force")
+    recover_metadata(cluster)
+    assert cluster.run(f"host fence {owner_host} --force")["detached_volumes"] == ["db"]
+
+
 @pytest.mark.cluster(nodes=4)
 def test_host_list_of_an_empty_etcd_shows_no_removal(cluster, tmp_path):
     """L56: host3 registers in the empty etcd, and host2 reads that list."""
@@ -369,6 +387,33 @@ def test_host_returns_with_the_only_copy_of_the_cluster_id(cluster, tmp_path):
     assert recover_metadata(cluster)["unsurveyed_hosts"] == []
     guest.connect(guest.volume.attach(host))
     guest.check_content()
+
+
+def test_unlisted_store_returns_with_the_only_copy_of_the_cluster_id(cluster):
+    """G42: no volume lists the store, and the other hosts have the labels of release 0.4.0."""
+    volume = create_filled_guest(cluster, MIB).volume
+    volume.run("detach")
+    host = volume.get_hosts_without_copy()[0]
+    other_hosts = set(cluster.get_host_names()) - {host}
+
+    def wait_for_cluster_id(name):
+        wait_until(lambda: read_label(cluster.get_data_directory(name))[2:3],
+                   lambda ids: ids and int(ids[0], 16), f"a cluster id on {name}")
+
+    wait_for_cluster_id(host)
+    cluster.kill(host, *other_hosts)
+    for directory in map(cluster.get_data_directory, other_hosts):
+        (directory / "watermark-revision").write_text(read_label(directory)[0] + "\n")
+    replace_etcd(cluster)
+    recover_metadata(cluster, [host], started_hosts=other_hosts)
+    wait_for_cluster_id("host0")
+
+    with expect_bug("G42", CommandError):
+        try:
+            cluster.restart(host)
+        except CommandError:
+            assert "belongs to cluster" in cluster.read_log(host)
+            raise
 
 
 @pytest.mark.cluster(nodes=6)

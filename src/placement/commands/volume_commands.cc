@@ -289,7 +289,7 @@ void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCa
   auto check_volumes = [this](const KeyValue& marker, EmptyCallback done) {
     if (marker.revision != 0) {
       return done(absl::FailedPreconditionError(
-          "the last `remora metadata recover` lacked it and two or more other hosts, so it may "
+          "the last `remora metadata recover` lacked three or more hosts, so it may "
           "serve volumes that etcd does not list; repeat the recovery with them"));
     }
     for (const auto& [name, id] : context_.catalog.get_volumes_by_name()) {
