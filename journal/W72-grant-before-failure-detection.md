@@ -21,5 +21,8 @@ slow append. Delaying every grant by the timeout: each grant would take 3 s.
 
 **Tests.** `test_copy_that_lacks_acknowledged_writes_blocks_a_grant` and `test_owner_of_the_previous_release_blocks_no_grant`.
 
-**Remaining,** found by an independent model tester of this fix. An idle member answers a heartbeat without device I/O, so a grant counted
-a copy 12 s after its device's hang, though not after 20 s. That copy lacks no write. A device probe in the confirmation was not built.
+**Second fix,** found by an independent model tester of the first. An idle member answers a heartbeat without device I/O, so a grant counted
+a copy 12 s after its device's hang. The leader now also sends `probe device` to each store with another member of the host's volumes, which
+rewrites its attestation block. Only members of stores that reply within 3 s count. That costs one synced write of 4 KiB for each store and grant.
+A host of 0.4.0 lacks the request, and counts as before. `is_safe_to_reboot` in `status` still rests on reports alone.
+Test: `test_hung_device_of_an_idle_copy_blocks_a_grant`.

@@ -21,6 +21,7 @@ class TrackedStore final : public Store {
   StoreUsage get_usage() const override;
   StoreActivity get_activity() const override { return store_.get_activity(); }
   absl::Status get_health() const override { return store_.get_health(); }
+  void probe_device(StatusCallback done) override { store_.probe_device(std::move(done)); }
   void set_boot_count(uint64_t boot_count, StatusCallback done) override {
     store_.set_boot_count(boot_count, std::move(done));
   }

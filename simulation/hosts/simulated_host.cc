@@ -81,6 +81,16 @@ void SimulatedHost::add_handlers() {
     const auto response = inspect_replica(data_, ReplicaId(request.replica().replica_id()));
     response.ok() ? responder.reply(*response) : responder.fail(response.status());
   });
+  server_.add_handler(rpc::kProbeDevice, [this](const auto& request, rpc::Responder responder) {
+    const bool is_failed = data_.get_store(StoreId(request.replica().store_id())).is_failed;
+    responder.finish(is_failed ? absl::UnavailableError("the store has failed") : absl::OkStatus());
+  });
+  server_.add_handler(rpc::kConfirmMembers, [this](const auto& request, rpc::Responder responder) {
+    const VolumeId volume(request.volume_id());
+    const SimulatedOwner* owner = find_owner(volume);
+    responder.finish(owner != nullptr ? owner->confirm_members()
+                                      : make_not_owned_error(record_.name(), volume));
+  });
   server_.add_handler(rpc::kChangeMembers, [this](const auto& request, rpc::Responder responder) {
     const VolumeId volume(request.volume_id());
     SimulatedOwner* owner = find_owner(volume);

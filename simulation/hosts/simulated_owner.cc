@@ -121,6 +121,13 @@ void SimulatedOwner::await_swaps(StatusCallback done) {
   submit_change([](proto::VolumeRecord& /*record*/) {}, std::move(done));
 }
 
+absl::Status SimulatedOwner::confirm_members() const {
+  if (!is_serving_) return absl::FailedPreconditionError("the volume is changing its owner");
+  return data_.count_replicas(get_record(), &ModelledReplica::is_online) >= kCopyCount
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError("fewer than three hosts answered a heartbeat");
+}
+
 proto::OwnedVolumeReport SimulatedOwner::make_report() const {
   proto::OwnedVolumeReport report;
   report.set_volume_id(get_record().id());

@@ -28,6 +28,8 @@ class SimulatedOwner {
   void release(ResultCallback<metadata::VersionedVolume> done);
   void detach(StatusCallback done);
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
+  // Needs no heartbeats, because the DataModel is always current.
+  absl::Status confirm_members() const;
   void update_settings(const proto::VolumeUpdate& update, StatusCallback done);
   // Promotes complete incoming members, and prunes the epoch ends that every member has applied.
   void advance_record();

@@ -55,7 +55,7 @@ void RequestRouter::add_store_handlers(rpc::Server& server) {
     (add_forwarder(server, methods, forward), ...);
   };
   add_methods(rpc::kHeartbeat, rpc::kReadTail, rpc::kInspectTail, rpc::kFill, rpc::kInspectReplica,
-              rpc::kProbeReplica);
+              rpc::kProbeReplica, rpc::kProbeDevice);
 }
 
 void RequestRouter::add_volume_handlers(rpc::Server& server) {

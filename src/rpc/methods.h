@@ -126,6 +126,8 @@ inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{
 inline constexpr Method<proto::LeaderRevision, proto::LeaderRevision> kExchangeLeaderRevision{{127, "exchange leader revision", kAdministrators}};
 inline constexpr Method<proto::HostReportRequest, proto::HostReport> kGetHostReport{{32, "get host report", kAdministrators}};
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kInspectReplica{{33, "inspect replica", kAdministrators}};
+// Succeeds once the store has completed a synced write. Uses only `replica.store_id`.
+inline constexpr Method<proto::InspectReplicaRequest, proto::Empty> kProbeDevice{{48, "probe device", kAdministrators}};
 inline constexpr Method<proto::HostAttachRequest, proto::AttachmentInfo> kHostAttach{{34, "attach", kAdministrators}};
 inline constexpr Method<proto::HostDetachRequest, proto::Empty> kHostDetach{{35, "detach", kAdministrators}};
 inline constexpr Method<proto::HostMigrationRequest, proto::AttachmentInfo> kHostPrepareMigration{{36, "prepare migration", kAdministrators}};

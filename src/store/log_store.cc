@@ -53,6 +53,11 @@ class LogStore final : public Store {
     return parts_->device.get_health();
   }
 
+  void probe_device(StatusCallback done) override {
+    parts_->attester.attest_now(
+        [this, done = std::move(done)](IoError) mutable { done(parts_->device.get_health()); });
+  }
+
   void set_boot_count(uint64_t boot_count, StatusCallback done) override {
     parts_->checkpointer.get_next_checkpoint().set_boot_count(boot_count);
     write_checkpoint(std::move(done));

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from tests.support.cluster import MIB, CommandError
-from tests.support.disk_faults import enable_disk_faults, inject_disk_fault
+from tests.support.disk_faults import enable_disk_faults, inject_disk_fault, wait_for_disk_fault
 from tests.support.guest import create_filled_guest
 from tests.support.waiting import wait_until
 
@@ -30,5 +30,22 @@ def test_copy_that_lacks_acknowledged_writes_blocks_a_grant(cluster, firewall, f
           else inject_disk_fault(cluster, silent_host, fault)):
         time.sleep(0.05)  # The daemon polls its disk_fault_file every 10 ms.
         guest.write()
+        assert not request_grant(cluster, rebooted_host)
+    wait_until(lambda: request_grant(cluster, rebooted_host))
+
+
+@pytest.mark.cluster(nodes=4)
+@pytest.mark.parametrize("state", ["attached", "detached"])
+def test_hung_device_of_an_idle_copy_blocks_a_grant(cluster, state):
+    enable_disk_faults(cluster)
+    volume = create_filled_guest(cluster, MIB).volume
+    volume.wait_until_converged()
+    rebooted_host, hung_host = volume.get_remote_hosts()
+    if state == "detached":
+        volume.detach()
+    wait_until(lambda: request_grant(cluster, rebooted_host))
+    time.sleep(3)  # A write that follows the fault would reveal it without a probe.
+    with inject_disk_fault(cluster, hung_host, "hung"):
+        wait_for_disk_fault(cluster, hung_host)
         assert not request_grant(cluster, rebooted_host)
     wait_until(lambda: request_grant(cluster, rebooted_host))

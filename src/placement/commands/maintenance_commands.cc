@@ -1,7 +1,6 @@
 #include "placement/commands/maintenance_commands.h"
 
 #include "placement/commands/attachment_commands.h"
-#include "placement/commands/member_confirmation.h"
 #include "placement/commands/resumable_guests.h"
 #include "placement/health/maintenance_check.h"
 #include "placement/planning/maintenance_planner.h"
@@ -115,8 +114,8 @@ void MaintenanceCommands::check_request(const proto::StartMaintenanceRequest& re
   // A probe can take seconds, so the reports and records are read afterwards.
   control_plane_.probe_services(
       request, [this, &host, request, done = std::move(done)](const auto& liveness) mutable {
-        confirm_members(context_, host, [=, this, done = std::move(done)](auto volumes) mutable {
-          refresh_state(request, {liveness, std::move(volumes)}, std::move(done));
+        confirm_members(context_, host, [=, this, done = std::move(done)](auto results) mutable {
+          refresh_state(request, {liveness, std::move(results)}, std::move(done));
         });
       });
 }
@@ -143,9 +142,9 @@ void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& re
   auto change = [this, request, probes, readiness](MaintenanceRegistry::Entry& entry) {
     if (!is_held_by(entry, request.cycle_id())) return make_ended_error(request.host());
     const HostView& host = context_.hosts.get_host(request.host());
-    *readiness = check_downtime(context_, host, request.allows_attached_volumes());
+    *readiness = check_downtime(context_, host, request.allows_attached_volumes(), &probes.confirmations.stores);
     if (readiness->is_ready())
-      add_unconfirmed_volumes(context_, host, probes.confirmed_volumes, *readiness);
+      add_unconfirmed_volumes(context_, host, probes.confirmations.volumes, *readiness);
     readiness->set_control_plane_risk(
         control_plane_.describe_risk(request.host(), probes.liveness));
     if (!readiness->control_plane_risk().empty()) readiness->set_is_ready(false);

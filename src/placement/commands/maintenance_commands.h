@@ -2,6 +2,7 @@
 
 #include "placement/commands/command_limits.h"
 #include "placement/commands/control_plane_guard.h"
+#include "placement/commands/member_confirmation.h"
 #include "placement/control/context.h"
 #include "placement/control/maintenance_registry.h"
 #include "placement/control/reconciler.h"
@@ -37,7 +38,7 @@ class MaintenanceCommands {
 
   struct ProbeResults {
     ControlPlaneGuard::Liveness liveness;
-    std::set<VolumeId> confirmed_volumes;
+    Confirmations confirmations;
   };
 
   bool is_reserved_by_other_cycle(const std::string& host, uint64_t cycle_id) const;

@@ -1,5 +1,5 @@
-// Makes the owners' reports current before a grant. An owner reports a silent member as complete
-// until its heartbeat times out.
+// Collects current evidence before a grant. An owner reports a silent member as complete until its
+// heartbeat times out, and an idle member answers heartbeats although its device hangs.
 #pragma once
 
 #include <set>
@@ -8,10 +8,15 @@
 
 namespace remora::placement {
 
-// Sends kConfirmMembers for each attached volume with a member on `host`. `done` receives the
-// volumes for which it succeeded, and may run inside the call.
-void confirm_members(Context context, const HostView& host,
-                     Callback<void(std::set<VolumeId>)> done);
+struct Confirmations {
+  std::set<VolumeId> volumes;
+  std::set<StoreId> stores;
+};
+
+// Sends kConfirmMembers for each attached volume with a member on `host`, and kProbeDevice to each
+// store of another host that shares a volume with it. `done` receives those that succeeded, and may
+// run inside the call.
+void confirm_members(Context context, const HostView& host, Callback<void(Confirmations)> done);
 
 // Adds each such volume that `confirmed_volumes` lacks. If there is one, the host is not ready.
 void add_unconfirmed_volumes(Context context, const HostView& host,

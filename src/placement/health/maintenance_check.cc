@@ -30,7 +30,7 @@ bool is_current_copy(Context context, const proto::VolumeRecord& record, const M
 }
 
 std::string describe_downtime_risk(Context context, const proto::VolumeRecord& record,
-                                   const HostView& host) {
+const HostView& host, const std::set<StoreId>* confirmed_stores) {
   const VolumeLayout layout = context.make_layout(record);
   const MemberView* own_member = layout.find_member_on(host);
   if (own_member == nullptr) return "";
@@ -43,6 +43,10 @@ std::string describe_downtime_risk(Context context, const proto::VolumeRecord& r
     has_granted_copy |= member.host->has_grant() && member.is_live_copy();
     const char* cause =
         member.host->has_grant() ? "is in maintenance" : describe_outage(layout, member);
+    if (cause == nullptr && confirmed_stores != nullptr &&
+        !confirmed_stores->contains(StoreId(member.entry->store_id()))) {
+      cause = "has not completed a write to its device";
+    }
     if (cause == nullptr) {
       member_hosts.insert(member.host->name);
       if (is_current_copy(context, record, member)) {
@@ -83,13 +87,13 @@ proto::HostReadiness check_volumes(Context context, const HostView& host, Functi
 }  // namespace
 
 proto::HostReadiness check_downtime(Context context, const HostView& host,
-                                    bool allows_attached_volumes) {
+                                    bool allows_attached_volumes, const std::set<StoreId>* confirmed_stores) {
   proto::HostReadiness readiness =
       check_volumes(context, host, [&](const proto::VolumeRecord& record) {
         const std::string reason = allows_attached_volumes
                                        ? ""
                                        : describe_guest_on_host(context.catalog, record, host.name);
-        return reason.empty() ? describe_downtime_risk(context, record, host) : reason;
+        return reason.empty() ? describe_downtime_risk(context, record, host, confirmed_stores) : reason;
       });
   if (!allows_attached_volumes) add_arriving_volumes(context, host, readiness);
   return readiness;

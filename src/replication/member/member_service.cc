@@ -61,6 +61,10 @@ void MemberService::add_handlers() {
       member->handle_fill(request, std::move(responder));
     }
   });
+  server_.add_handler(rpc::kProbeDevice, [this](const auto& request, rpc::Responder responder) {
+    if (admit_store(StoreId(request.replica().store_id()), responder))
+      context_.store.probe_device(rpc::make_status_reply(std::move(responder)));
+  });
   for (const auto& method : {rpc::kInspectReplica, rpc::kProbeReplica}) {
     server_.add_handler(method, [this](const auto& request, rpc::Responder responder) {
       const ReplicaAddress address = decode_address(request.replica());
@@ -87,12 +91,15 @@ void MemberService::add_handlers() {
   }
 }
 
+bool MemberService::admit_store(StoreId store_id, rpc::Responder& responder) const {
+  if (store_id == store_id_) return true;
+  responder.fail(absl::UnavailableError(
+      fmt::format("the connection is for store {:016x}, not {:016x}", store_id_, store_id)));
+  return false;
+}
+
 Member* MemberService::find_member(const ReplicaAddress& address, rpc::Responder& responder) {
-  if (address.store_id != store_id_) {
-    responder.fail(absl::UnavailableError(fmt::format(
-        "the connection is for store {:016x}, not {:016x}", store_id_, address.store_id)));
-    return nullptr;
-  }
+  if (!admit_store(address.store_id, responder)) return nullptr;
   const auto entry = members_.find(address.replica_id);
   if (entry == members_.end() || entry->second->get_info().volume_id != address.volume_id) {
     responder.fail(

@@ -37,6 +37,8 @@ class MemberService {
   };
 
   void add_handlers();
+  // Returns false, and fails `responder`, if `store_id` is not this store's.
+  bool admit_store(StoreId store_id, rpc::Responder& responder) const;
   void delete_member(ReplicaId id, Revision revision, StatusCallback done);
   void report_retention(const Member& member, proto::HostReport& report) const;
   // These three fail `responder` if they return null.

@@ -208,6 +208,8 @@ class Store {
   // Not OK after a failed write or sync, and kDataLoss once the map has turned out to be corrupt,
   // which it may when the store opens. From then on every operation fails with kDeviceFailed.
   virtual absl::Status get_health() const = 0;
+  // Makes one synced write that changes no state. `done` does not run while the device hangs.
+  virtual void probe_device(StatusCallback done) = 0;
   virtual void set_boot_count(uint64_t boot_count, StatusCallback done) = 0;
   // The two steps of a clean shutdown, both optional. After the first, the next start need not
   // replay earlier mutations.
