@@ -1,6 +1,4 @@
 // A leader that reaches only the hosts, or only etcd.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/placement/service_fixture.h"
 
 namespace remora::placement {
@@ -12,7 +10,14 @@ class LeaderPartitionTest : public ServiceFixture {
     add_hosts(5);
     add_guest("db", "host0");
     scheduler.run_for(1s);
+    etcd.add_observer([this](const std::vector<KeyValue>& changes) {
+      for (const KeyValue& change : changes) {
+        if (change.key == metadata::kLeaderKey && change.revision != 0) ++leader_change_count;
+      }
+    });
   }
+
+  int leader_change_count = 0;
 };
 
 // W44: kUnavailable would make the client record its request again.
@@ -28,11 +33,62 @@ TEST_F(LeaderPartitionTest, RecordedMaintenanceRequestDoesNotFailAsUnavailable) 
   EXPECT_FALSE(readiness->is_ready());
 }
 
+// G61
 TEST_F(LeaderPartitionTest, LeaderWithoutHostsYieldsToAStandby) {
   start_instance("placement1");
   for (const auto& [name, host] : hosts) fabric.block_link("placement0", name);
+  const Instant deadline = client.process.get_time() + 30s;
+  while (!is_leading("placement1")) {
+    ASSERT_LT(client.process.get_time(), deadline);
+    scheduler.run_for(100ms);
+  }
+  EXPECT_FALSE(is_leading("placement0"));
+  scheduler.run_for(5s);
+  expect_no_change();
+}
+
+TEST_F(LeaderPartitionTest, OnlyTheStandbyThatReachesTheHostsSucceeds) {
+  for (const char* instance : {"placement1", "placement2", "placement3"}) start_instance(instance);
+  for (const char* instance : {"placement0", "placement1", "placement2"}) {
+    for (const auto& [name, host] : hosts) {
+      if (name != "host0") fabric.block_link(instance, name);
+    }
+  }
+  scheduler.run_for(30s);
+  EXPECT_TRUE(is_leading("placement3"));
+  EXPECT_EQ(leader_change_count, 1);
+}
+
+TEST_F(LeaderPartitionTest, LeaderReturnsIfItsSuccessorDiesAfterTheOffer) {
+  start_instance("placement1");
+  for (const auto& [name, host] : hosts) fabric.block_link("placement0", name);
+  ASSERT_TRUE(scheduler.run_until(
+      [this] { return etcd.read(metadata::kSuccessionKey).value.starts_with("offer"); }));
+  instances.at("placement1").process.crash();
+  scheduler.run_for(15s);
+  EXPECT_TRUE(is_leading("placement0"));
+}
+
+TEST_F(LeaderPartitionTest, HostsThatAreDownCauseNoLeaderChange) {
+  start_instance("placement1");
+  for (Duration downtime = 1s; downtime < 40s; downtime += 1300ms) {
+    scheduler.run_for(10s);
+    for (auto& [name, host] : hosts) host.process.pause();
+    scheduler.run_for(downtime);
+    for (auto& [name, host] : hosts) host.process.resume();
+  }
+  for (const auto& [name, host] : hosts) stop_host(name);
   scheduler.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_leading("placement1")) << "G61", "G61");
+  expect_no_change();
+  EXPECT_EQ(leader_change_count, 0);
+}
+
+// A standby of version 0.4.0 makes no offer either.
+TEST_F(LeaderPartitionTest, LeaderWithoutAnOfferKeepsLeading) {
+  for (const auto& [name, host] : hosts) fabric.block_link("placement0", name);
+  scheduler.run_for(60s);
+  EXPECT_TRUE(is_leading("placement0"));
+  EXPECT_EQ(leader_change_count, 0);
 }
 
 }  // namespace

@@ -23,6 +23,7 @@
 //   cluster                              (its name)      set-up, in an external etcd
 //   revocations/KEY_ID                   (empty)         set-up
 //   leader                               Leader          placement
+//   succession                           (text)          placement
 //
 // Ids are 16 hexadecimal digits. Names satisfy metadata/names.h, so they contain no '/'.
 #pragma once
@@ -57,6 +58,8 @@ inline constexpr const char* kRevocationPrefix = "/remora/v1/revocations/";
 inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
 inline constexpr const char* kCopyLimitsKey = "/remora/v1/copy-limits";
 inline constexpr const char* kLeaderKey = "/remora/v1/leader";
+// See placement/succession.h.
+inline constexpr const char* kSuccessionKey = "/remora/v1/succession";
 
 std::string get_volume_key(VolumeId volume);
 std::string get_volume_name_key(std::string_view name);

@@ -84,7 +84,7 @@ void LeaderElection::handle_lease_result(const absl::StatusOr<LeaseId>& lease) {
 
 // The watch reports the outcome. An attempt that fails is repeated after the next renewal.
 void LeaderElection::claim_key() {
-  if (lease_ == 0 || !vacant_revision_) return;
+  if (lease_ == 0 || !vacant_revision_ || loop_.get_time() < earliest_claim_time_) return;
   claim_lease_ = lease_;
   store_.execute({.conditions = {{metadata::kLeaderKey, *vacant_revision_}},
                   .puts = {{metadata::kLeaderKey, metadata::encode_value(identity_), lease_}}},

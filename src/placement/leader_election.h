@@ -12,7 +12,8 @@ namespace remora::placement {
 // Campaigns for the leader key, which is held under a lease.
 //
 // An instance stops leading only when it learns, from etcd or from a host, that another has
-// taken the key. Without a lease it continues to lead, so that migrations can still switch over.
+// taken the key, or for a Succession. Without a lease it continues to lead, so that migrations can
+// still switch over.
 class LeaderElection {
  public:
   // `on_change` runs when this instance starts (true) or stops (false) leading. If the key names
@@ -26,13 +27,18 @@ class LeaderElection {
   void handle_reported_revision(Revision revision);
   // Of the last attempt to obtain or renew a lease.
   const absl::Status& get_lease_status() const { return lease_status_; }
+  LeaseId get_lease() const { return lease_; }  // Zero if there is none.
+  bool is_leading() const { return is_leading_; }
+  // Runs `on_change` inside this call.
+  void resign_leadership();
+  // Lets another instance claim a vacant key first.
+  void postpone_claims(Duration delay) { earliest_claim_time_ = loop_.get_time() + delay; }
 
  private:
   void handle_update(const WatchUpdate& update);
   void maintain_lease();
   void handle_lease_result(const absl::StatusOr<LeaseId>& lease);
   void claim_key();
-  void resign_leadership();
   void set_leading(bool is_leading);
 
   EventLoop& loop_;
@@ -42,6 +48,7 @@ class LeaderElection {
   LeaseId lease_ = 0;
   LeaseId claim_lease_ = 0;  // Of the last claim.
   Instant lease_expiry_ = Instant::min();
+  Instant earliest_claim_time_ = Instant::min();
   absl::Status lease_status_;
   Revision key_revision_ = 0;
   bool is_leading_ = false;

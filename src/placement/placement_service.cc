@@ -11,6 +11,7 @@
 #include "placement/expiring_stream.h"
 #include "placement/leader.h"
 #include "placement/leader_election.h"
+#include "placement/succession.h"
 #include "rpc/server.h"
 
 namespace remora {
@@ -106,6 +107,7 @@ class PlacementService::Instance {
     election_.emplace(loop_, store_, get_address(),
                       [this](bool is_leading) { set_leading(is_leading); });
     standby_ = create_leader();
+    succession_.emplace(loop_, store_, *election_, get_address(), [this] { return count_hosts(); });
     return absl::OkStatus();
   }
 
@@ -193,6 +195,19 @@ class PlacementService::Instance {
     event_log_.get_recorder().record_event(event);
   }
 
+  placement::Succession::HostCounts count_hosts() const {
+    const Leader& term = leader_ ? *leader_ : *standby_;
+    if (!term.is_ready()) return {};
+    const placement::Context context = term.get_context();
+    placement::Succession::HostCounts counts;
+    for (const std::string& name : context.monitor.list_hosts()) {
+      const placement::HostView& host = context.hosts.get_host(name);
+      ++counts.registered_count;
+      if (host.is_up || host.is_awaiting_poll) ++counts.reachable_count;
+    }
+    return counts;
+  }
+
   std::unique_ptr<Leader> create_leader() {
     return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(), *election_,
                                     options_);
@@ -209,6 +224,7 @@ class PlacementService::Instance {
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Leader> standby_;
   std::optional<placement::LeaderElection> election_;
+  std::optional<placement::Succession> succession_;
 };
 
 PlacementService::PlacementService(EventLoop& loop, Network& network, KeyValueStore& store,

@@ -42,7 +42,7 @@ def test_hung_device_of_an_idle_copy_blocks_a_grant(cluster, state):
     volume.wait_until_converged()
     rebooted_host, hung_host = volume.get_remote_hosts()
     if state == "detached":
-        volume.detach()
+        cluster.run(f"volume detach {volume.name} --force")
     wait_until(lambda: request_grant(cluster, rebooted_host))
     time.sleep(3)  # A write that follows the fault would reveal it without a probe.
     with inject_disk_fault(cluster, hung_host, "hung"):
