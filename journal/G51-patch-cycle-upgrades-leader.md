@@ -14,5 +14,6 @@ batch's hosts as an operator does, and its state file lists them. The new leader
 host's drain request, and before and after its wait for the grant, at a cost of three requests for each host
 (`test_patch_cycle_releases_the_grant_of_a_temporary_leader_of_the_previous_release`). It still misses a term that begins between such a
 check and the next request, and ends before the following check. `host maintenance --end` or `host undrain` then removes the entry.
+The expected failure `CycleReleasesAGrantFromATermBetweenTwoVersionChecks` shows that. A fix needs a new field in the replies to both requests.
 
 **Test.** `test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader`.

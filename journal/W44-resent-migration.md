@@ -22,4 +22,7 @@ the leader replied kUnavailable, and the resent request undid a later `--end`. I
 first request. It now continues if a poll finds the request recorded (`MaintenanceContinuesWithPollsAfterALostReply`). With
 `--max-downtime` it still fails, because a poll does not show whether that value was recorded.
 
-**Remaining,** from reading only: a request is still resent if its own etcd transaction fails with an unknown outcome.
+**Fourth fix,** from reading. A request was still resent if its own etcd transaction failed with an unknown outcome, or the read after an attempt
+on a host. The leader now adds "may have been applied" to that error, and the client then does not resend. The code stays kUnavailable, so a patch
+cycle still retries. A leader or a client of 0.4.0 behaves as before. The cost is that such a command fails if etcd fails at that moment.
+Tests: `LeaderPartitionTest.*ReportsAnUnknownOutcome` and `RequestIsNotResentIfTheLeaderReportsAnUnknownOutcome`.

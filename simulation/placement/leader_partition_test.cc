@@ -1,4 +1,6 @@
 // A leader that reaches only the hosts, or only etcd.
+#include "proto/copy_limits.pb.h"
+#include "rpc/unknown_outcome.h"
 #include "simulation/placement/service_fixture.h"
 
 namespace remora::placement {
@@ -31,6 +33,44 @@ TEST_F(LeaderPartitionTest, RecordedMaintenanceRequestDoesNotFailAsUnavailable) 
   const auto readiness = call(rpc::kStartMaintenance, request);
   ASSERT_EQ(readiness.status(), absl::OkStatus());
   EXPECT_FALSE(readiness->is_ready());
+}
+
+// W44
+TEST_F(LeaderPartitionTest, CommandWhoseTransactionLosesItsReplyReportsAnUnknownOutcome) {
+  std::string trigger_prefix;
+  etcd.add_observer([&](const std::vector<KeyValue>& changes) {
+    for (const KeyValue& change : changes) {
+      if (!trigger_prefix.empty() && change.key.starts_with(trigger_prefix)) get_store().set_reachable(false);
+    }
+  });
+  const auto expect_unknown_outcome = [&](const char* prefix, const auto& method, const auto& request) {
+    trigger_prefix = prefix;
+    const absl::Status status = call(method, request).status();
+    EXPECT_TRUE(rpc::has_unknown_outcome(status)) << method.name << ": " << status;
+    trigger_prefix.clear();
+    get_store().set_reachable(true);
+    scheduler.run_for(10s);
+  };
+  proto::VolumeUpdate update;
+  update.set_name("db");
+  update.set_iops(100);
+  expect_unknown_outcome(metadata::kVolumePrefix, rpc::kLimitVolume, update);
+  proto::StartMaintenanceRequest maintenance;
+  maintenance.set_host("host1");
+  expect_unknown_outcome(metadata::kMaintenanceKey, rpc::kStartMaintenance, maintenance);
+  proto::SetHostDrainingRequest drain;
+  drain.set_host("host1");
+  expect_unknown_outcome(metadata::kHostPolicyPrefix, rpc::kSetHostDraining, drain);
+  expect_unknown_outcome(metadata::kCopyLimitsKey, rpc::kLimitCopies, proto::CopyLimits());
+}
+
+// W44: the leader cannot tell whether the destination has switched over.
+TEST_F(LeaderPartitionTest, MigrationWhoseDestinationAndRereadFailReportsAnUnknownOutcome) {
+  ASSERT_TRUE(call_on_volume(rpc::kPrepareMigration, "db", "host1").ok());
+  get_store().set_reachable(false);
+  stop_host("host1");
+  const absl::Status status = call_on_volume(rpc::kMigrateVolume, "db", "host1").status();
+  EXPECT_TRUE(rpc::has_unknown_outcome(status)) << status;
 }
 
 // G61

@@ -13,7 +13,8 @@ constexpr Duration kSnapshotTimeout = 60s;
 Snapshot make_snapshot(const std::vector<KeyValue>& entries) {
   Snapshot snapshot;
   for (const KeyValue& entry : entries) {
-    if (entry.key != metadata::kLeaderKey && entry.key != metadata::kSuccessionKey && entry.key != metadata::kMaintenanceKey &&
+    if (entry.key != metadata::kLeaderKey && entry.key != metadata::kSuccessionKey &&
+        entry.key != metadata::kMaintenanceKey &&
         !entry.key.starts_with(metadata::kWatermarkPrefix) &&
         !entry.key.starts_with(metadata::kEventPrefix)) {
       snapshot.emplace(entry.key, entry);

@@ -24,9 +24,6 @@ constexpr Duration kNextInstanceDelay = 100ms;
 // rpc::Channel puts the method's name and this before each error that is not the service's reply.
 constexpr std::string_view kChannelErrorMarker = "\" call to placement failed: ";
 
-constexpr const char* kUnknownOutcomeSuffix =
-    "; the request may have been applied, so check with `volume show` or `status`";
-
 bool is_channel_error(const absl::Status& status) {
   return std::string(status.message()).find(kChannelErrorMarker) != std::string::npos;
 }
@@ -183,15 +180,6 @@ absl::Status PlacementClient::retry_while_unavailable(
 
 bool PlacementClient::is_late_silence(const absl::Status& status, Instant send_time) const {
   return is_channel_error(status) && reactor_->get_time() - send_time >= kMaxResendDelay;
-}
-
-absl::Status PlacementClient::annotate_unknown_outcome(const absl::Status& status) {
-  if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
-  return {status.code(), std::string(status.message()) + kUnknownOutcomeSuffix};
-}
-
-bool PlacementClient::has_unknown_outcome(const absl::Status& status) {
-  return std::string(status.message()).ends_with(kUnknownOutcomeSuffix);
 }
 
 }  // namespace remora::cli

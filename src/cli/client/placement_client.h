@@ -13,6 +13,7 @@
 #include "proto/admin.pb.h"
 #include "reactor/reactor.h"
 #include "rpc/channel.h"
+#include "rpc/unknown_outcome.h"
 
 namespace remora::cli {
 
@@ -43,7 +44,8 @@ class PlacementClient {
   }
 
   // Like call_idempotent(), but does not resend a request that an instance has held before it fell
-  // silent. It may have been applied, and another command may have undone it since.
+  // silent, or whose outcome it reports as unknown. It may have been applied, and another command
+  // may have undone it since.
   template <class Request, class Response>
   absl::StatusOr<Response> call_without_late_resend(const rpc::Method<Request, Response>& method,
                                                     const Request& request) {
@@ -51,8 +53,8 @@ class PlacementClient {
     REMORA_RETURN_IF_ERROR(retry_while_unavailable([&] {
       const Instant send_time = reactor_->get_time();
       response = call_current_endpoint(method, request, kCallTimeout);
-      if (!is_late_silence(response.status(), send_time)) return response.status();
-      response = annotate_unknown_outcome(response.status());
+      if (!is_late_silence(response.status(), send_time) && !rpc::has_unknown_outcome(response.status())) return response.status();
+      response = rpc::annotate_unknown_outcome(response.status());
       return absl::OkStatus();
     }));
     return response;
@@ -77,16 +79,13 @@ class PlacementClient {
       endpoints_[current_index_].channel->call(
           method, requests[index], kCallTimeout, [&, index](absl::StatusOr<Response> reply) {
             responses[index] =
-                reply.ok() ? std::move(reply) : annotate_unknown_outcome(reply.status());
+                reply.ok() ? std::move(reply) : rpc::annotate_unknown_outcome(reply.status());
             if (--pending_count == 0) reactor_->stop();
           });
     }
     if (pending_count > 0) reactor_->run();
     return responses;
   }
-
-  // True for the error of a request that was not resent because it may have been applied.
-  static bool has_unknown_outcome(const absl::Status& status);
 
   const ClientConfig& get_config() const { return config_; }
   // Selects the leader's endpoint with a read-only call.
@@ -127,7 +126,6 @@ class PlacementClient {
   absl::Status ping_relay();
   absl::Status retry_while_unavailable(const std::function<absl::Status()>& attempt);
   bool is_late_silence(const absl::Status& status, Instant send_time) const;
-  static absl::Status annotate_unknown_outcome(const absl::Status& status);
 
   ClientConfig config_;
   std::unique_ptr<Reactor> reactor_;

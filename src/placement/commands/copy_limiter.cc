@@ -55,7 +55,7 @@ void CopyLimiter::limit_copies(const proto::CopyLimits& request,
                 context_.store.execute(
                     {.conditions = {{metadata::kCopyLimitsKey, next.revision}},
                      .puts = {{metadata::kCopyLimitsKey, metadata::encode_value(next.record)}}},
-                    lifetime_.guard(on_success(std::move(done), finish_swap)));
+                    lifetime_.guard(report_unknown_outcome(on_success(std::move(done), finish_swap))));
               });
 }
 

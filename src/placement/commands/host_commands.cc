@@ -96,7 +96,7 @@ void HostCommands::execute_if_unchanged(const std::string& host, Revision revisi
     done(absl::UnavailableError(fmt::format("another command has changed host '{}'", host)));
   };
   context_.store.execute(std::move(transaction),
-                         lifetime_.guard(on_success(std::move(done), check_result)));
+lifetime_.guard(report_unknown_outcome(on_success(std::move(done), check_result))));
 }
 
 void HostCommands::remove_host(const proto::NamedHostRequest& request, const CommandLimits& limits,

@@ -142,7 +142,8 @@ void MaintenanceCommands::grant_request(const proto::StartMaintenanceRequest& re
   auto change = [this, request, probes, readiness](MaintenanceRegistry::Entry& entry) {
     if (!is_held_by(entry, request.cycle_id())) return make_ended_error(request.host());
     const HostView& host = context_.hosts.get_host(request.host());
-    *readiness = check_downtime(context_, host, request.allows_attached_volumes(), &probes.confirmations.stores);
+    *readiness = check_downtime(context_, host, request.allows_attached_volumes(),
+                                &probes.confirmations.stores);
     if (readiness->is_ready())
       add_unconfirmed_volumes(context_, host, probes.confirmations.volumes, *readiness);
     readiness->set_control_plane_risk(

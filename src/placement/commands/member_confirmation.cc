@@ -34,12 +34,12 @@ void confirm_volumes(Context context, const HostView& host, std::set<VolumeId>& 
     proto::ConfirmMembersRequest request;
     request.set_ignored_host(host.name);
     request.set_volume_id(record.id());
-    context.monitor.call_host(metadata::get_owner(record).host(), rpc::kConfirmMembers, request,
-                              kConfirmationTimeout,
-                              [&confirmed_volumes, volume = entry.first, finish](const auto& reply) {
-                                if (is_confirmed(reply.status())) confirmed_volumes.insert(volume);
-                                finish();
-                              });
+    context.monitor.call_host(
+        metadata::get_owner(record).host(), rpc::kConfirmMembers, request, kConfirmationTimeout,
+        [&confirmed_volumes, volume = entry.first, finish](const auto& reply) {
+          if (is_confirmed(reply.status())) confirmed_volumes.insert(volume);
+          finish();
+        });
   };
   run_in_parallel(context.catalog.get_volumes_on(host.name), confirm_volume, std::move(done));
 }

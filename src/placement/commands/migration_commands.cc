@@ -87,7 +87,7 @@ void MigrationCommands::migrate_from_cache(OwnershipCommand command,
         if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
           return done(std::move(result));
         }
-        read_and_migrate(command, request, limits, std::move(done));
+        read_and_migrate(command, request, limits, report_unknown_outcome(std::move(done)));
       });
 }
 

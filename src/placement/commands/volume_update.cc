@@ -7,6 +7,7 @@
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/change_confirmation.h"
 #include "placement/commands/volume_listing.h"
+#include "rpc/unknown_outcome.h"
 
 namespace remora::placement {
 namespace {
@@ -33,7 +34,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   // The read also makes a prepared destination reload the record.
   void read_record() {
     read_current_volume(context_, update_.name(), [self = shared_from_this()](const auto& volume) {
-      volume.ok() ? self->handle_record(*volume) : self->done_(volume.status());
+      if (volume.ok()) return self->handle_record(*volume);
+      self->done_(self->attempt_count_ == 0 ? volume.status() : rpc::annotate_unknown_outcome(volume.status()));
     });
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/keys.h"
+#include "rpc/unknown_outcome.h"
 
 namespace remora::placement {
 namespace {
@@ -115,7 +116,7 @@ void MaintenanceRegistry::swap_record() {
       {.conditions = {{metadata::kMaintenanceKey, current.revision}},
        .puts = {{metadata::kMaintenanceKey, metadata::encode_value(next)}}},
       lifetime_.guard([this, next](const absl::StatusOr<TransactionResult>& result) {
-        if (!result.ok()) return finish_operation(make_store_error(result.status()));
+        if (!result.ok()) return finish_operation(rpc::annotate_unknown_outcome(make_store_error(result.status())));
         if (!result->is_applied) return read_record();
         cache_.merge(metadata::kMaintenanceKey, {next, result->revision});
         finish_operation(absl::OkStatus());

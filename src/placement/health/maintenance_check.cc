@@ -30,7 +30,8 @@ bool is_current_copy(Context context, const proto::VolumeRecord& record, const M
 }
 
 std::string describe_downtime_risk(Context context, const proto::VolumeRecord& record,
-const HostView& host, const std::set<StoreId>* confirmed_stores) {
+                                   const HostView& host,
+                                   const std::set<StoreId>* confirmed_stores) {
   const VolumeLayout layout = context.make_layout(record);
   const MemberView* own_member = layout.find_member_on(host);
   if (own_member == nullptr) return "";
@@ -87,13 +88,15 @@ proto::HostReadiness check_volumes(Context context, const HostView& host, Functi
 }  // namespace
 
 proto::HostReadiness check_downtime(Context context, const HostView& host,
-                                    bool allows_attached_volumes, const std::set<StoreId>* confirmed_stores) {
+                                    bool allows_attached_volumes,
+                                    const std::set<StoreId>* confirmed_stores) {
   proto::HostReadiness readiness =
       check_volumes(context, host, [&](const proto::VolumeRecord& record) {
         const std::string reason = allows_attached_volumes
                                        ? ""
                                        : describe_guest_on_host(context.catalog, record, host.name);
-        return reason.empty() ? describe_downtime_risk(context, record, host, confirmed_stores) : reason;
+        return reason.empty() ? describe_downtime_risk(context, record, host, confirmed_stores)
+                              : reason;
       });
   if (!allows_attached_volumes) add_arriving_volumes(context, host, readiness);
   return readiness;

@@ -11,7 +11,8 @@ namespace remora::placement {
 // online, if `host` and all hosts with a grant were down. Unless `confirmed_stores` is null, only
 // members in those stores count.
 proto::HostReadiness check_downtime(Context context, const HostView& host,
-                                    bool allows_attached_volumes, const std::set<StoreId>* confirmed_stores = nullptr);
+                                    bool allows_attached_volumes,
+                                    const std::set<StoreId>* confirmed_stores = nullptr);
 
 // Adds the volumes that a command may be moving to `host`. If there is one, the host is not ready.
 void add_arriving_volumes(Context context, const HostView& host, proto::HostReadiness& readiness);

@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "io/event_loop.h"
+#include "rpc/unknown_outcome.h"
 
 namespace remora::placement {
 
@@ -34,6 +35,16 @@ void visit_in_slices(EventLoop& loop, const Lifetime& lifetime, std::vector<Item
                     end);
   };
   loop.start_timer(loop.get_time(), lifetime.guard(std::move(visit_slice)));
+}
+
+// Wraps a completion that follows a command's attempt at its change. A client must not resend the
+// command after its failure.
+template <class Function>
+auto report_unknown_outcome(Function done) {
+  return [done = std::move(done)](auto result) mutable {
+    if (!result.ok()) result = rpc::annotate_unknown_outcome(result.status());
+    done(std::move(result));
+  };
 }
 
 }  // namespace remora::placement
