@@ -40,10 +40,12 @@ TEST_F(LeaderPartitionTest, CommandWhoseTransactionLosesItsReplyReportsAnUnknown
   std::string trigger_prefix;
   etcd.add_observer([&](const std::vector<KeyValue>& changes) {
     for (const KeyValue& change : changes) {
-      if (!trigger_prefix.empty() && change.key.starts_with(trigger_prefix)) get_store().set_reachable(false);
+      if (!trigger_prefix.empty() && change.key.starts_with(trigger_prefix))
+        get_store().set_reachable(false);
     }
   });
-  const auto expect_unknown_outcome = [&](const char* prefix, const auto& method, const auto& request) {
+  const auto expect_unknown_outcome = [&](const char* prefix, const auto& method,
+                                          const auto& request) {
     trigger_prefix = prefix;
     const absl::Status status = call(method, request).status();
     EXPECT_TRUE(rpc::has_unknown_outcome(status)) << method.name << ": " << status;

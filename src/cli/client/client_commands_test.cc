@@ -149,13 +149,15 @@ TEST_F(ClientCommandsTest, DeletionIsNotResentAfterALostReply) {
 
 // W44
 TEST_F(ClientCommandsTest, RequestIsNotResentIfTheLeaderReportsAnUnknownOutcome) {
-  get_leader().add_handler(rpc::kSetHostDraining,
-      [is_first = true](const auto&, rpc::Responder responder) mutable {
+  get_leader().add_handler(
+      rpc::kSetHostDraining, [is_first = true](const auto&, rpc::Responder responder) mutable {
         responder.finish(std::exchange(is_first, false)
-            ? rpc::annotate_unknown_outcome(absl::UnavailableError("etcd is down")) : absl::OkStatus());
+                             ? rpc::annotate_unknown_outcome(absl::UnavailableError("etcd is down"))
+                             : absl::OkStatus());
       });
-  EXPECT_THAT(connect_client().call_without_late_resend(rpc::kSetHostDraining, {}).status().ToString(),
-              HasSubstr("may have been applied"));
+  EXPECT_THAT(
+      connect_client().call_without_late_resend(rpc::kSetHostDraining, {}).status().ToString(),
+      HasSubstr("may have been applied"));
 }
 
 TEST_F(ClientCommandsTest, MaintenanceContinuesWithPollsAfterALostReply) {

@@ -31,8 +31,7 @@ absl::StatusOr<proto::HostReadiness> send_first_request(
   absl::StatusOr<proto::HostReadiness> readiness = client.call_without_late_resend(method, request);
   if constexpr (std::is_same_v<Request, proto::StartMaintenanceRequest>) {
     // A poll succeeds only if a request is recorded, but does not compare max_downtime_seconds.
-    if (rpc::has_unknown_outcome(readiness.status()) &&
-        request.max_downtime_seconds() == 0) {
+    if (rpc::has_unknown_outcome(readiness.status()) && request.max_downtime_seconds() == 0) {
       Request poll_request = request;
       poll_request.set_is_repeated(true);
       if (auto result = client.call_idempotent(method, poll_request); result.ok()) return result;

@@ -53,7 +53,9 @@ class PlacementClient {
     REMORA_RETURN_IF_ERROR(retry_while_unavailable([&] {
       const Instant send_time = reactor_->get_time();
       response = call_current_endpoint(method, request, kCallTimeout);
-      if (!is_late_silence(response.status(), send_time) && !rpc::has_unknown_outcome(response.status())) return response.status();
+      if (!is_late_silence(response.status(), send_time) &&
+          !rpc::has_unknown_outcome(response.status()))
+        return response.status();
       response = rpc::annotate_unknown_outcome(response.status());
       return absl::OkStatus();
     }));

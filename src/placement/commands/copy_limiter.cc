@@ -40,23 +40,22 @@ void CopyLimiter::limit_copies(const proto::CopyLimits& request,
                     "`remora copies pause` stops all other copies",
                     rate)));
   }
-  cache_.read(metadata::kCopyLimitsKey,
-              [this, request, done = std::move(done)](const auto& current) mutable {
-                if (!current.ok() && !absl::IsNotFound(current.status()))
-                  return done(current.status());
-                auto next = current.value_or(metadata::Versioned<proto::CopyLimits>());
-                next.record.MergeFrom(request);
-                auto finish_swap = [this, request, next](const TransactionResult& result,
-                                                         ResultCallback<proto::CopyLimits> done) {
-                  if (!result.is_applied) return limit_copies(request, std::move(done));
-                  cache_.merge(metadata::kCopyLimitsKey, {next.record, result.revision});
-                  done(next.record);
-                };
-                context_.store.execute(
-                    {.conditions = {{metadata::kCopyLimitsKey, next.revision}},
-                     .puts = {{metadata::kCopyLimitsKey, metadata::encode_value(next.record)}}},
-                    lifetime_.guard(report_unknown_outcome(on_success(std::move(done), finish_swap))));
-              });
+  cache_.read(metadata::kCopyLimitsKey, [this, request,
+                                         done = std::move(done)](const auto& current) mutable {
+    if (!current.ok() && !absl::IsNotFound(current.status())) return done(current.status());
+    auto next = current.value_or(metadata::Versioned<proto::CopyLimits>());
+    next.record.MergeFrom(request);
+    auto finish_swap = [this, request, next](const TransactionResult& result,
+                                             ResultCallback<proto::CopyLimits> done) {
+      if (!result.is_applied) return limit_copies(request, std::move(done));
+      cache_.merge(metadata::kCopyLimitsKey, {next.record, result.revision});
+      done(next.record);
+    };
+    context_.store.execute(
+        {.conditions = {{metadata::kCopyLimitsKey, next.revision}},
+         .puts = {{metadata::kCopyLimitsKey, metadata::encode_value(next.record)}}},
+        lifetime_.guard(report_unknown_outcome(on_success(std::move(done), finish_swap))));
+  });
 }
 
 void CopyLimiter::apply_limits(const proto::CopyLimits& limits) {

@@ -95,8 +95,9 @@ void HostCommands::execute_if_unchanged(const std::string& host, Revision revisi
     if (result.is_applied) return done(result.revision);
     done(absl::UnavailableError(fmt::format("another command has changed host '{}'", host)));
   };
-  context_.store.execute(std::move(transaction),
-lifetime_.guard(report_unknown_outcome(on_success(std::move(done), check_result))));
+  context_.store.execute(
+      std::move(transaction),
+      lifetime_.guard(report_unknown_outcome(on_success(std::move(done), check_result))));
 }
 
 void HostCommands::remove_host(const proto::NamedHostRequest& request, const CommandLimits& limits,

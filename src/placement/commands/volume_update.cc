@@ -35,7 +35,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   void read_record() {
     read_current_volume(context_, update_.name(), [self = shared_from_this()](const auto& volume) {
       if (volume.ok()) return self->handle_record(*volume);
-      self->done_(self->attempt_count_ == 0 ? volume.status() : rpc::annotate_unknown_outcome(volume.status()));
+      self->done_(self->attempt_count_ == 0 ? volume.status()
+                                            : rpc::annotate_unknown_outcome(volume.status()));
     });
   }
 

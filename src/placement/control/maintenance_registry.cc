@@ -116,7 +116,8 @@ void MaintenanceRegistry::swap_record() {
       {.conditions = {{metadata::kMaintenanceKey, current.revision}},
        .puts = {{metadata::kMaintenanceKey, metadata::encode_value(next)}}},
       lifetime_.guard([this, next](const absl::StatusOr<TransactionResult>& result) {
-        if (!result.ok()) return finish_operation(rpc::annotate_unknown_outcome(make_store_error(result.status())));
+        if (!result.ok())
+          return finish_operation(rpc::annotate_unknown_outcome(make_store_error(result.status())));
         if (!result->is_applied) return read_record();
         cache_.merge(metadata::kMaintenanceKey, {next, result->revision});
         finish_operation(absl::OkStatus());
