@@ -89,7 +89,7 @@ void send_inventory(WorkerSet* workers, proto::Inventory inventory, rpc::Respond
         return report;
       },
       [inventory = std::move(inventory), responder = std::move(responder)](auto reports) mutable {
-        for (const std::optional<proto::HostReport>& report : reports) {
+        for (const std::optional<proto::HostReport>& report : std::exchange(reports, {})) {
           if (!report) {
             inventory.add_owned_volume_ids(0);
             continue;
