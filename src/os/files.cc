@@ -53,7 +53,7 @@ absl::Status write_content(const FileDescriptor& file, const std::filesystem::pa
 }
 
 absl::Status create_file(const std::filesystem::path& path, const std::string& content) {
-  std::filesystem::create_directories(path.parent_path());
+  if (path.has_parent_path()) std::filesystem::create_directories(path.parent_path());
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
   REMORA_RETURN_IF_ERROR(write_content(file, path, content));
   return sync_file_and_directory(file, path);

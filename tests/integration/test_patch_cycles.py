@@ -130,6 +130,13 @@ def test_hook_that_expands_to_no_command_fails(cluster, tmp_path, monkeypatch):
         cluster.run("host patch host1 --hook '$UNSET_VARIABLE'")
 
 
+def test_state_file_may_be_in_the_working_directory(cluster, tmp_path):
+    """G65"""
+    with start_cycle(cluster, "host1 --state cycle.json", "test -s cycle.json",
+                     cwd=tmp_path) as cycle:
+        assert cycle.wait() == 0
+
+
 def test_second_orchestrator_is_refused(cluster):
     assert run_cycle(cluster, "host1", "remora host patch --resume --hook true 2>&1 | "
                      "grep -q 'another .* is using'")["host_count"] == 1
