@@ -72,6 +72,8 @@ run_upgrade_stage() {
   export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$previous_format_commit/build/release/remora"
   export REMORA_COMPATIBLE_PROGRAM="$PWD/build/releases/$same_format_commit/build/release/remora"
   run_pytest release tests/integration/test_{upgrade,compatible_destination}.py
+  scripts/build_guest.sh
+  run_pytest release tests/qemu/test_known_issues.py -k previous_release
 }
 
 run_simulator_stage() {
