@@ -19,6 +19,10 @@ now has `is_active`, and the first pause of an attachment that was active and ha
 
 **Cost.** One small file, without a sync, for each pause, start or migration.
 
-**Limit.** The requests still wait if the volume was deleted during the outage, as they do for any guest whose socket is gone.
+**A volume deleted during the outage** has no record to open the attachment with. Once etcd confirms the deletion, the daemon now builds one
+from the kept size, opens the attachment and ends it. The same applies to the connections of a planned restart, which were closed.
 
-**Test.** `test_kept_former_owner.py`, with an expected failure for the deletion.
+**Limit.** The keeper holds no running guest ([G16](G16-crash-under-a-running-guest.md)). If its attachment ends during the outage, its socket is gone, and
+QEMU keeps trying to reconnect. A kept guest also waits if the deletion preceded a recovery without some stores ([G45](G45-guest-of-a-deleted-volume.md)).
+
+**Test.** `test_kept_former_owner.py`.

@@ -87,8 +87,9 @@ struct ExportAddresses {
 };
 
 struct SuspendedAttachment {
-  VolumeId volume_id;  // Zero if unknown.
-  std::string state;   // A serialized AttachmentRestartState.
+  VolumeId volume_id;       // Zero if unknown.
+  std::string state;        // A serialized AttachmentRestartState.
+  uint64_t size_bytes = 0;  // Set only by Exporter::list_suspended_attachments().
 };
 
 // One attachment's sockets. Destruction closes them and their connections; completions of requests

@@ -107,9 +107,9 @@ void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_foun
         const bool has_guest = std::ranges::any_of(entries_, [id](const auto& entry) {
           return entry.second.guest_export && entry.second.attachment->get_volume_id() == id;
         });
-        if (!has_guest || result->current.at(0).revision >= result->current.at(1).revision) {
-          reconcile_volume(id, not_found);
-        }
+        const bool is_deleted = result->current.at(0).revision >= result->current.at(1).revision;
+        if (is_deleted) open_deleted_attachments(id);
+        if (!has_guest || is_deleted) reconcile_volume(id, not_found);
         done(not_found);
       }));
 }
@@ -141,6 +141,17 @@ void AttachmentTable::open_attachments(const proto::VolumeRecord& record) {
   for (const proto::Attachment* named : metadata::list_attachments(record)) open_if_local(*named);
   for (const auto& [id, suspended] : exporter_.list_suspended_attachments()) {
     if (suspended.volume_id == volume_id) open_if_local(parse_restart_state(suspended).identity());
+  }
+}
+
+void AttachmentTable::open_deleted_attachments(VolumeId volume_id) {
+  for (const auto& [id, suspended] : exporter_.list_suspended_attachments()) {
+    if (suspended.volume_id != volume_id) continue;
+    proto::VolumeRecord record;
+    record.set_id(volume_id.value());
+    record.set_name(fmt::format("{:016x}", volume_id));
+    record.set_size_bytes(suspended.size_bytes);
+    return open_attachments(record);
   }
 }
 

@@ -77,6 +77,8 @@ class AttachmentTable {
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
   // Opens those that `record` names, and those with connections from the previous daemon.
   void open_attachments(const proto::VolumeRecord& record);
+  // Opens those of a deleted volume that have connections, so that their requests can fail.
+  void open_deleted_attachments(VolumeId volume_id);
   static void apply_settings(Entry& entry, const metadata::VersionedVolume& volume);
   void notify_if_loaded();
   void sweep_entries();

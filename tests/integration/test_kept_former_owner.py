@@ -6,7 +6,6 @@ import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd
-from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import (COMMAND_WRITE, FEATURE_VERSION_1, VhostUserClient,
                                       VhostUserRing)
 from tests.support.volume import Volume
@@ -94,5 +93,5 @@ def test_resumed_write_fails_after_a_deletion_during_the_outage(cluster):
     cluster.restart("host0")
     ring.start()
     ring.submit_request(0, COMMAND_WRITE, 0, BLOCK)
-    with expect_bug("G59", TimeoutError):
-        wait_until(ring.has_completion, description="the write to fail", timeout_s=3)
+    wait_until(ring.has_completion, description="the write to fail")
+    assert ring.take_completion() == (0, 1)

@@ -40,7 +40,7 @@ void spawn_keeper(const std::string& socket_directory, const FileDescriptor& cha
 absl::StatusOr<SharedDescriptor> KeeperChannel::save_connection(
     AttachmentId id, const SuspendedAttachment& attachment, uint64_t device_bytes,
     vhost::Session::State state) {
-  write_kept_attachment(socket_directory_, id, attachment);
+  write_kept_attachment(socket_directory_, id, attachment, device_bytes);
   SuspendedExports exports;
   exports[id].device_bytes = device_bytes;
   exports[id].vhost_connections.push_back(std::move(state));

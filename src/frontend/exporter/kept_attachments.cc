@@ -16,12 +16,13 @@ constexpr const char* kSuffix = ".kept";
 }  // namespace
 
 void write_kept_attachment(const std::string& socket_directory, AttachmentId id,
-                           const SuspendedAttachment& attachment) {
+                           const SuspendedAttachment& attachment, uint64_t device_bytes) {
   if (attachment.volume_id == VolumeId()) return;
   proto::ExportState state;
   state.set_attachment_id(id.value());
   state.set_volume_id(attachment.volume_id.value());
   state.set_attachment_state(attachment.state);
+  state.set_device_bytes(device_bytes);
   // ext4 would flush a truncated file at its close.
   remove_kept_attachment(socket_directory, id);
   const std::string path = get_socket_prefix(socket_directory, id) + kSuffix;
@@ -46,8 +47,9 @@ SuspendedExports read_kept_attachments(const std::string& socket_directory,
         attachment.ParseFromString(state.attachment_state()) &&
         attachment.identity().host() == host_name) {
       attachment.clear_is_return_requested();  // The guest may have exited since.
-      exports[AttachmentId(state.attachment_id())].attachment = {VolumeId(state.volume_id()),
-                                                                 attachment.SerializeAsString()};
+      exports[AttachmentId(state.attachment_id())] = {
+          .attachment = {VolumeId(state.volume_id()), attachment.SerializeAsString()},
+          .device_bytes = state.device_bytes()};
     }
   }
   return exports;

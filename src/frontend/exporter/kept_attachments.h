@@ -11,7 +11,7 @@ namespace remora {
 
 // Does not sync the file, because a keeper does not outlive a reboot. Logs a failure.
 void write_kept_attachment(const std::string& socket_directory, AttachmentId id,
-                           const SuspendedAttachment& attachment);
+                           const SuspendedAttachment& attachment, uint64_t device_bytes);
 void remove_kept_attachment(const std::string& socket_directory, AttachmentId id);
 // Returns the attachments of `host_name`, without connections.
 SuspendedExports read_kept_attachments(const std::string& socket_directory,

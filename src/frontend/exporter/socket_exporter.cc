@@ -90,7 +90,10 @@ DomainState SocketExporter::get_domain_state(AttachmentId id) const {
 std::map<AttachmentId, SuspendedAttachment> SocketExporter::list_suspended_attachments() const {
   std::map<AttachmentId, SuspendedAttachment> attachments;
   const std::scoped_lock lock(mutex_);
-  for (const auto& [id, suspended] : suspended_) attachments.emplace(id, suspended.attachment);
+  for (const auto& [id, suspended] : suspended_) {
+    attachments[id] = suspended.attachment;
+    attachments[id].size_bytes = suspended.device_bytes;
+  }
   return attachments;
 }
 
