@@ -33,3 +33,7 @@ Both open cases are expected failures in `tests/qemu/test_known_issues.py`.
 
 A recreated volume has no last writer, which matched the state of a domain that was its predecessor's first. `restore` now refuses
 a volume that was never attached.
+
+`restore` attaches nothing, so another host could attach, write and detach before `prepare` had attached, which can take 90 s at a
+boot. `restore` now leaves the writers that it accepted in a file, and `prepare` checks them after its attach. If libvirt fails between
+the two hooks and another host writes, the next start on this host is refused once.

@@ -35,13 +35,20 @@ class Domain:
                      f"<devices>{disks}</devices></domain>")
 
     def run_hook(self, operation, *options):
+        assert self._run_hook(operation, self._xml, options) == ""
+
+    def run_restore_hook(self, metadata):
+        self._run_hook("restore", self._xml.replace("<devices>", metadata + "<devices>"), [])
+
+    def _run_hook(self, operation, xml, options):
         result = subprocess.run(
             [BUILD_DIRECTORY / "remora", "libvirt-hook", operation, "--link-directory",
              self.link_directory, "--cluster", self._cluster_directory, *options],
-            input=self._xml, capture_output=True, text=True, timeout=TIMEOUT_S)
-        assert result.returncode in (0, 1) and result.stdout == "", result
+            input=xml, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert result.returncode == 0 or (result.returncode == 1 and result.stdout == ""), result
         if result.returncode != 0:
             raise CommandError(result.stderr)
+        return result.stdout
 
     def start(self):
         try:

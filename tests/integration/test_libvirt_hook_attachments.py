@@ -129,3 +129,25 @@ def test_pending_release_keeps_the_disk_of_a_restarted_source(deployment, volume
     destination.wait_for_release()
     assert get_hosts(volumes) == {("host3", None)}
     source.write_all()
+
+
+@pytest.mark.parametrize("has_write", [False, True])
+def test_restore_fails_after_a_write_between_its_hooks(deployment, volumes, has_write):
+    """L37"""
+    domain = Domain(deployment, "host0", ["data"]).start()
+    domain.write_all()
+    attachment_id = (domain.link_directory / "data/nbd").readlink().stem
+    domain.stop()
+    domain.run_restore_hook(
+        "<metadata><r:attachments xmlns:r='urn:remora:attachments'><r:attachment volume='data' "
+        f"id='0x{attachment_id}' previous_writer_id='0'/></r:attachments></metadata>")
+    other_instance = Domain(deployment, "host1", ["data"]).start()
+    if has_write:
+        other_instance.write_all()
+    other_instance.stop()
+    if has_write:
+        with pytest.raises(CommandError, match="older than volume data"):
+            domain.start()
+        assert get_hosts(volumes) == {(None, None)}
+    domain.start().stop()
+    assert list(domain.link_directory.iterdir()) == []

@@ -88,20 +88,40 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
 }
 
 absl::Status check_saved_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
-                                Duration start_timeout) {
+                                const LibvirtLinks& links, Duration start_timeout) {
   std::set<std::string> volumes;
+  LibvirtLinks::AcceptedWriters writers;
   for (const std::string& volume : domain.volumes) {
-    if (domain.previous_writer_ids.contains(volume)) volumes.insert(volume);
+    if (!domain.previous_writer_ids.contains(volume)) continue;
+    volumes.insert(volume);
+    writers[volume] = {};  // The volume's thread changes only this value.
   }
   REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
   const auto check_volume = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    if (attachments.has_last_writer_id())
+      writers.at(volume) = {attachments.last_writer_id(), domain.attachment_ids.at(volume)};
     return check_saved_state_is_current(domain, volume, attachments);
   };
-  return retry_transient_errors(host, Deadline::clock::now() + start_timeout, [&] {
+  REMORA_RETURN_IF_ERROR(retry_transient_errors(host, Deadline::clock::now() + start_timeout, [&] {
     return run_for_each_volume(cluster_directory, volumes, check_volume);
-  });
+  }));
+  return links.mark_restore(writers);
+}
+
+// Call it once `volume` is attached. Until then, another host can write to it despite `restore`.
+absl::Status check_last_writer(PlacementClient& client, const std::string& volume,
+                               const LibvirtLinks::AcceptedWriters& writers) {
+  if (!writers.contains(volume)) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+  const uint64_t writer_id = attachments.last_writer_id();
+  if (!attachments.has_last_writer_id() || writers.at(volume).contains(writer_id))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the saved state is older than volume {}: attachment_id={:#x} has written to it "
+                  "since the restore began; discard the state, as with `virsh start --force-boot`",
+                  volume, writer_id));
 }
 
 // A preparation from before the domain's start names no domain, so its sockets admit their group.
@@ -115,6 +135,7 @@ absl::Status cancel_earlier_preparation(PlacementClient& client, const std::stri
 absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                             const LibvirtLinks& links, Duration start_timeout) {
   REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+  const LibvirtLinks::AcceptedWriters accepted_writers = links.remove_restore_mark();
   const bool has_incoming_mark = has_current_incoming_mark(domain, links);
   const Deadline start_time = Deadline::clock::now();
   for (const std::string& volume : domain.volumes)
@@ -132,8 +153,12 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   const Deadline deadline = start_time + start_timeout;
   REMORA_RETURN_IF_ERROR(
       link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume, deadline));
+  const auto finish_attach = [&](PlacementClient& client, const std::string& volume) {
+    REMORA_RETURN_IF_ERROR(check_last_writer(client, volume, accepted_writers));
+    return cancel_earlier_preparation(client, volume);
+  };
   return retry_transient_errors(host, deadline, [&] {
-    return run_for_each_volume(cluster_directory, domain.volumes, cancel_earlier_preparation);
+    return run_for_each_volume(cluster_directory, domain.volumes, finish_attach);
   });
 }
 
@@ -193,6 +218,7 @@ absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLink
 absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                             const LibvirtLinks& links) {
   links.remove_incoming_mark();
+  links.remove_restore_mark();
   const std::set<std::string> volumes = links.list_claimed_volumes();
   if (volumes.empty()) return absl::OkStatus();
   const auto host = load_host_name(cluster_directory);
@@ -284,7 +310,8 @@ absl::Status dispatch_operation(const fs::path& cluster_directory,
   if (arguments.operation == "migrate") return links.mark_incoming(kWithSource);
   if (arguments.operation == "restore") {
     links.remove_incoming_mark();  // Of an earlier migration. A restored QEMU has `-incoming` too.
-    return check_saved_domain(cluster_directory, domain, arguments.start_timeout);
+    links.remove_restore_mark();
+    return check_saved_domain(cluster_directory, domain, links, arguments.start_timeout);
   }
   if (arguments.operation == "prepare")
     return prepare_domain(cluster_directory, domain, links, arguments.start_timeout);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <sstream>
+
 #include "base/status_macros.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/libvirt/libvirt_xml.h"
@@ -164,6 +166,29 @@ LibvirtLinks::IncomingMark LibvirtLinks::remove_incoming_mark() const {
   const bool has_source = get_migration_id() != kNoSourceMark;
   if (!fs::remove(get_mark_path())) return IncomingMark::kAbsent;
   return has_source ? IncomingMark::kWithSource : IncomingMark::kWithoutSource;
+}
+
+absl::Status LibvirtLinks::mark_restore(const AcceptedWriters& writers) const {
+  std::string content;
+  for (const auto& [volume, ids] : writers) {
+    for (const uint64_t id : ids) content += fmt::format("{} {}\n", volume, id);
+  }
+  if (content.empty()) return absl::OkStatus();
+  create_searchable_directory(directory_);
+  return replace_file(get_restore_mark_path(), content, 0600);
+}
+
+LibvirtLinks::AcceptedWriters LibvirtLinks::remove_restore_mark() const {
+  std::istringstream content(read_file(get_restore_mark_path()).value_or(""));
+  fs::remove(get_restore_mark_path());
+  AcceptedWriters writers;
+  std::string volume;
+  for (uint64_t id = 0; content >> volume >> id;) writers[volume].insert(id);
+  return writers;
+}
+
+fs::path LibvirtLinks::get_restore_mark_path() const {
+  return directory_ / (".restore-" + domain_uuid_);
 }
 
 fs::path LibvirtLinks::get_mark_path() const { return directory_ / (".incoming-" + domain_uuid_); }

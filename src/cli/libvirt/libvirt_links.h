@@ -5,6 +5,7 @@
 //   DIRECTORY/VOLUME/vhost-user    the same path on every host
 //   DIRECTORY/VOLUME/source      the id of the attachment from which the domain migrated here
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
+//   DIRECTORY/.restore-UUID      the volumes' writers that the domain's `restore` has accepted
 //   DIRECTORY/.release-VOLUME    a background process repeats the volume's failed release
 //
 // libvirt runs the hooks of one domain in sequence, and those of different domains concurrently.
@@ -14,6 +15,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -67,8 +69,15 @@ class LibvirtLinks {
   std::string get_migration_id() const;
   IncomingMark remove_incoming_mark() const;
 
+  // By volume name, the attachment ids that may be the last writer of a restored domain's volume.
+  using AcceptedWriters = std::map<std::string, std::set<uint64_t>>;
+  absl::Status mark_restore(const AcceptedWriters& writers) const;
+  // Returns the content of the mark, which is empty if there was none.
+  AcceptedWriters remove_restore_mark() const;
+
  private:
   std::filesystem::path get_mark_path() const;
+  std::filesystem::path get_restore_mark_path() const;
   std::filesystem::path get_release_path(const std::string& volume) const;
   absl::Status create_claim(const std::string& volume) const;
 
