@@ -61,7 +61,8 @@ def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_ou
             client.wait_for_completion()
 
 
-def test_guest_that_the_keeper_paused_takes_the_volume_back(cluster):
+@pytest.mark.parametrize("resumes_during_outage", [False, True])
+def test_guest_that_the_keeper_paused_takes_the_volume_back(cluster, resumes_during_outage):
     volume = Volume(cluster, "db", MIB)
     addresses = volume.run("attach", "--host host0")
     ring = VhostUserRing(addresses["vhost_user_socket"], TIMEOUT_S)
@@ -72,9 +73,12 @@ def test_guest_that_the_keeper_paused_takes_the_volume_back(cluster):
     cluster.kill("host0")
     ring.stop()
     volume.migrate("host1")
-    cluster.restart("host0")
+    if not resumes_during_outage:
+        cluster.restart("host0")
     ring.start()
     ring.submit_request(0, COMMAND_WRITE, 0, BLOCK)
+    if resumes_during_outage:
+        cluster.restart("host0")
     wait_until(ring.has_completion, description="the write")
     assert ring.take_completion() == (0, 0)
 

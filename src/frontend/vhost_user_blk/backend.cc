@@ -297,7 +297,11 @@ void Backend::report_resume() {
 }
 
 void Backend::restore_started_guest(bool has_unreported_resume) {
-  if (has_unreported_resume && guest_state_ == GuestState::kRunning) report_resume();
+  if (has_unreported_resume && guest_state_ == GuestState::kRunning) {
+    // The keeper may have answered the pause too.
+    environment_.context.device.handle_guest_event(GuestEvent::kPaused);
+    report_resume();
+  }
   if (has_started_guest()) return;
   guest_state_ = GuestState::kRunning;
   environment_.context.device.handle_guest_event(GuestEvent::kStarted);
