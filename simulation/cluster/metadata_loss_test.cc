@@ -454,6 +454,37 @@ TEST_P(MetadataLossTest, ResizeThatARecoveryHasUndoneFails) {
   EXPECT_FALSE(administrator.get_last_status().ok());
 }
 
+// W81: the confirmation creates empty replicas, which are unconfirmed after a boot.
+TEST_P(MetadataLossTest, ConfirmedChangeGivesANewVolumeNoEpoch) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_operator().create_volume();
+  ASSERT_TRUE(simulation->run_for(1s));
+  volume = &cluster->monitor.get_volume("volume1");
+  ASSERT_TRUE(run_command(Command::kLimit, *owner));
+  restart_cluster();
+  ASSERT_TRUE(simulation->run_for(30s));
+  EXPECT_EQ(volume->record.epoch(), 0);
+  ASSERT_TRUE(run_command(Command::kAttach, *spare));
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+// W84.
+TEST_P(MetadataLossTest, ResizeOfADeletedVolumeAwaitsNoConfirmation) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(simulation->run_for(5s));
+  const uint64_t size_bytes = volume->record.size_bytes();
+  Operator& administrator = simulation->get_operator();
+  administrator.send_command(Command::kResize, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.size_bytes() > size_bytes; }, 1s));
+  for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(false);
+  ASSERT_TRUE(simulation->run_for(10ms));
+  administrator.force_deletion(*volume);
+  ASSERT_TRUE(cluster->run_until([&] { return volume->is_deleted(); }, 5s));
+  for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(true);
+  EXPECT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 5s));
+}
+
 // G64: etcd applies an earlier process's publication after the host has registered a new address.
 TEST_P(MetadataLossTest, RecoveryIgnoresADelayedPublicationOfAnAddress) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));

@@ -437,7 +437,7 @@ class Rebuild {
     for (const proto::Member& member : volume.get_newest_copy().record().members()) {
       if (scope_.has_deletion_marker(member) || has_tombstone(member)) hosts.insert(member.host());
     }
-    return hosts.size() > 1 && std::ssize(volume.get_replicas()) < kCopyCount;
+    return hosts.size() > 1 && volume.count_unremoved_replicas() < kCopyCount;
   }
 
   // A volume that has been attached has three replicas, and one that has not has no data.

@@ -116,6 +116,24 @@ TEST_F(RebuildTest, RemovesASingleDeletedMemberIfThreeOthersRemain) {
   EXPECT_TRUE(has_tombstone(3, 0));
 }
 
+// W82.
+TEST_F(RebuildTest, ReplicasOfFormerMembersDoNotUndoADeletion) {
+  add_replica(0, make_record(1, 10, {0, 1, 2}));
+  add_replica(1, make_record(1, 15, {1, 2, 3}));
+  add_replica(2, make_record(1, 20, {2, 3, 4}));
+  for (const int index : {3, 4}) {
+    inventories[get_host_name(index)].add_deleted_replica_ids(get_replica_id(1, index));
+  }
+  rebuild();
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
+
+  // L5: a recovery of version 0.4.0 may have written an outdated record.
+  inventories["host2"].mutable_replicas(0)->mutable_record()->set_revision(
+      metadata::tag_revision(1, 2));
+  rebuild();
+  EXPECT_EQ(result.report.volume_count(), 1);
+}
+
 TEST_F(RebuildTest, IgnoresAClaimOfAnOutdatedRecordWhateverItsRevision) {
   proto::VersionedRecord claim = make_record(1, 1'000'000);
   claim.mutable_record()->set_epoch(2);

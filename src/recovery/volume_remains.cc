@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "metadata/generation.h"
 #include "metadata/volume_records.h"
 #include "replication/owner/record_changes.h"
 #include "replication/protocol/stored_record.h"
@@ -70,6 +71,16 @@ void Remains::add_record(proto::VersionedRecord copy) {
 }
 
 void Remains::add_replica(Replica replica) { replicas_.push_back(replica); }
+
+// A record of a later generation shows no removal: version 0.4.0 may have rebuilt an outdated one.
+int64_t Remains::count_unremoved_replicas() const {
+  return std::ranges::count_if(replicas_, [this](const Replica& replica) {
+    const Revision revision = replica.state->record().revision();
+    return revision == 0 || revision >= newest_.revision() ||
+           metadata::get_generation(revision) != metadata::get_generation(newest_.revision()) ||
+           metadata::find_member(newest_.record(), ReplicaId(replica.state->id())) != nullptr;
+  });
+}
 
 bool Remains::is_record_sufficient() const {
   const proto::VolumeRecord& record = newest_.record();

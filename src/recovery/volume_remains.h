@@ -25,6 +25,8 @@ class Remains {
 
   const proto::VersionedRecord& get_newest_copy() const { return newest_; }
   const std::vector<Replica>& get_replicas() const { return replicas_; }
+  // Omits the replicas that the newest record shows to be those of former members.
+  int64_t count_unremoved_replicas() const;
   // False if version 0.1.0 has changed the volume without telling its replicas.
   bool is_record_sufficient() const;
   // Returns the newest record, with the settings of every copy.

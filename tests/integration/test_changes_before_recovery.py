@@ -9,6 +9,7 @@ from tests.integration.test_store_identity import read_label
 from tests.support.cluster import MIB, CommandError
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import create_filled_guest
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -56,6 +57,24 @@ def test_recovery_keeps_an_acknowledged_change(cluster, tmp_path, verb, was_atta
         assert volume.get_status()["size_bytes"] == 8 * MIB
     else:
         assert volume.get_status()["limits"]["iops"] == 500
+
+
+@pytest.mark.cluster(nodes=3, replacement_delay=600)
+def test_recovery_keeps_a_deletion_that_a_new_member_has_confirmed(cluster):
+    """W83: only host2's record survives, and it does not list the new member on host1."""
+    volume = create_detached_volume(cluster)
+    former_store_id = volume.get_member("host1")["store_id"]
+    cluster.kill("host1", "host2")
+    cluster.run("dev wipe host1")
+    cluster.restart("host1")
+    volume.wait_for_status(
+        lambda status: any(member["host"] == "host1" and member["store_id"] != former_store_id
+                           for member in status["members"]), "a member in the new store")
+    volume.run("delete")
+    replace_etcd(cluster)
+    report = recover_metadata(cluster, started_hosts=["host2"])
+    with expect_bug("W83"):
+        assert report["volume_count"] == 0
 
 
 @pytest.mark.cluster(nodes=6)

@@ -78,11 +78,23 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
       return std::exchange(done_, {})(make_error(unconfirmed_members_.begin()->second));
     }
     if (status.ok()) return;
+    if (!is_deletion()) fail_if_deleted();
     context_.loop.start_timer(context_.loop.get_time() + retry_delay,
                               lifetime_.guard([self = shared_from_this(), &member, retry_delay] {
                                 self->call_member(member,
                                                   std::min(2 * retry_delay, kMaxRetryDelay));
                               }));
+  }
+
+  // No host can confirm the settings of a deleted volume.
+  void fail_if_deleted() {
+    const VolumeId id(volume_.record.id());
+    if (context_.catalog.find_volume(id) != nullptr) return;
+    context_.catalog.read_volume(id, [self = shared_from_this()](const auto& current) {
+      if (!self->done_ || !absl::IsNotFound(current.status())) return;
+      std::exchange(self->done_, {})(absl::NotFoundError(
+          fmt::format("volume '{}' no longer exists", self->volume_.record.name())));
+    });
   }
 
   // A recovery rebuilds a volume of which it finds three replicas.

@@ -30,9 +30,10 @@ const HostView* find_down_guest_host(Context context, const proto::VolumeRecord&
 }
 
 bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
-                        const MemberView& member) {
-  return context.monitor.get_reported_state(member.host->name).is_suspect(VolumeId(record.id())) ||
-         (record.opened_epoch() != 0 && member.host->is_replica_missing(*member.entry));
+                        const proto::Member& member) {
+  return record.opened_epoch() != 0 &&
+         (context.monitor.get_reported_state(member.host()).is_suspect(VolumeId(record.id())) ||
+          context.hosts.get_host(member.host()).is_replica_missing(member));
 }
 
 bool accepts_writes(const VolumeLayout& layout, const MemberView& member) {
@@ -47,7 +48,7 @@ bool accepts_writes(const VolumeLayout& layout, const MemberView& member) {
 std::string describe_missing_source(Context context, const VolumeLayout& layout) {
   const int suspect_count = layout.count_members([&](const MemberView& member) {
     return member.is_online_full() && !member.is_reported_complete &&
-           is_replica_suspect(context, layout.get_record(), member);
+           is_replica_suspect(context, layout.get_record(), *member.entry);
   });
   if (suspect_count == 0 || suspect_count < layout.count_members(&MemberView::is_online_full))
     return "";
@@ -61,7 +62,7 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
     return member.is_online_full() && layout.get_history().unverified_members.contains(member.id);
   };
   const auto is_current = [&](const MemberView& member) {
-    return member.is_online_full() && !is_replica_suspect(context, record, member) &&
+    return member.is_online_full() && !is_replica_suspect(context, record, *member.entry) &&
            !(has_report && is_unverified(member));
   };
   const int current_count = layout.count_hosts(is_current);
@@ -171,7 +172,7 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
     if (!member.is_full()) continue;
     if (!member.is_reachable || (has_report && !member.is_accepting)) {
       causes.push_back(host + " " + member.describe_outage());
-    } else if (missing_source.empty() && (is_replica_suspect(context, record, member) ||
+    } else if (missing_source.empty() && (is_replica_suspect(context, record, *member.entry) ||
                                           (has_report && !member.is_reported_complete))) {
       causes.push_back(host + " is catching up");
     }

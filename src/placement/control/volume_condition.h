@@ -38,9 +38,10 @@ std::string describe_missing_source(Context context, const VolumeLayout& layout)
 // that retains a removed replica of the volume, and is empty if there is none.
 std::string describe_retained_replicas(Context context, VolumeId volume);
 
-// True if the member's own host reports its replica as unconfirmed, damaged or missing.
+// True if the member's own host reports its replica as unconfirmed, damaged or missing. A volume
+// that has opened no epoch has no writes that a replica could lack.
 bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
-                        const MemberView& member);
+                        const proto::Member& member);
 
 // Returns the message of a volume's condition. `wait_reason` is that of its controller.
 std::string describe_condition(Context context, const VolumeLayout& layout,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/unproven_records.h"
+#include "placement/control/volume_condition.h"
 
 namespace remora::placement {
 namespace {
@@ -333,8 +334,7 @@ bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& reco
       record.needs_repair() ||
       std::ranges::any_of(record.members(), [&](const proto::Member& member) {
         const HostView& host = context_.hosts.get_host(member.host());
-        return context_.monitor.get_reported_state(member.host()).is_suspect(id_) ||
-               (record.opened_epoch() != 0 && host.is_replica_missing(member)) ||
+        return is_replica_suspect(context_, record, member) ||
                (member.role() == proto::ROLE_INCOMING && host.can_serve(member));
       });
   if (!needs_repair) {

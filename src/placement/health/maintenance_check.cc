@@ -22,7 +22,7 @@ const char* describe_outage(const VolumeLayout& layout, const MemberView& member
 // A restarted host lists the volume as suspect until it has caught up, which covers the time in
 // which the owner's last report predates the restart.
 bool is_current_copy(Context context, const proto::VolumeRecord& record, const MemberView& member) {
-  if (!member.is_online_full() || is_replica_suspect(context, record, member)) return false;
+  if (!member.is_online_full() || is_replica_suspect(context, record, *member.entry)) return false;
   if (!record.has_attachment()) return !record.needs_repair();
   const auto* report = context.find_owner_report(record);
   const auto* state = find_member_state(report, *member.entry);

@@ -1,0 +1,9 @@
+# W81: a resized new volume counted as attached after a host's restart
+
+- **Found by** an independent model tester of the fixes. It was a regression from [W23's fix](W20-W22-deleted-volumes-return.md).
+- **Symptom:** after `volume create`, `resize` or `limit`, and a restart of a member's host, the volume had an epoch.
+  The libvirt hook then refused a storage migration onto it.
+- **Cause:** the confirmation creates empty replicas. A boot marks them as unconfirmed, so the placement service attached the volume.
+- **Fix:** the service ignores that mark while a volume has opened no epoch, as it does a missing replica. No write can be lacking.
+- **Cost:** none known.
+- **Test:** `ConfirmedChangeGivesANewVolumeNoEpoch`.
