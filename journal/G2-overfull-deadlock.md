@@ -43,6 +43,9 @@ the case failed 1 of 10 runs with the placement changes in force.
 The tester's case still deadlocks in some runs. The likely cause is that two full stores accept records in turn, so that each
 holds third copies. An attempt sent a member no more data after a refusal, while a quorum had space. The case then passed
 4 of 4 runs, against 2 of 4, which is too few to judge. The attempt sends more to spares and is not merged.
+Later, the case passed 44 of 44 runs on a loaded machine without the attempt, so it could not show a benefit. Why it no longer failed
+is unknown. The attempt changes which members receive a write, and stays out. In the state of
+`StalledVolumeHasAStepIfSparesFillEveryTarget`, every member holds a third copy and no other host has space, so no step is safe.
 
 **Cost.** One inspection of each member per attempt. While the owner refuses, an attempt runs every 1.6 s.
 
