@@ -15,6 +15,9 @@ as many as the store completes within 8 ms.
 
 **Tests.** `CopyThrottleTest.YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate` and `KeepsTheQueueOfAnIdleDeviceShort`.
 
+**What remains of P10.** A repair still delays guests on a device that cannot serve both them and `copy_rate_min`. The expected failure
+`RepairYieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate` shows that. Yielding would leave a volume with two copies up to eight times as long.
+
 **What remains of P16.** Each store keeps at least 4 slices queued, so 8 stores on one device keep 32: 64 ms at 64 MiB/s, before each synced
 write of a switchover. The expected failure `CopyThrottleTest.KeepsTheQueueOfASharedDeviceShort` counts them. A minimum of 1 was not built: it
 would slow copies up to fourfold on any device with a latency above 8 ms, and the queue would still grow with the number of stores.

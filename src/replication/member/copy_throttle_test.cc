@@ -72,6 +72,13 @@ TEST_F(CopyThrottleTest, YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) 
   EXPECT_LT(measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; }), 25);
 }
 
+// P10, an expected failure. A repair keeps the minimum rate, even if that overloads the device.
+TEST_F(CopyThrottleTest, RepairYieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) {
+  const double repair_rate =
+      measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(repair_rate, 25), "repair_rate");
+}
+
 TEST_F(CopyThrottleTest, RepairKeepsTheMinimumRateWhileGuestsHaveABacklog) {
   EXPECT_GT(measure_steady_rate([](double) { return Duration(100ms); }), 44);
 }

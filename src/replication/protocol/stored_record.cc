@@ -24,6 +24,15 @@ void keep_latest_claim(const proto::VolumeRecord& record, proto::VersionedRecord
   }
 }
 
+// Returns whether `stored` has changed.
+bool raise_commit_epoch(proto::VersionedRecord& stored, Epoch epoch) {
+  if (!stored.has_record() ||
+      epoch.value() <= std::max(stored.record().opened_epoch(), stored.commit_epoch()))
+    return false;
+  stored.set_commit_epoch(epoch.value());
+  return true;
+}
+
 }  // namespace
 
 bool is_newer_record(const proto::VersionedRecord& first, const proto::VersionedRecord& second) {
@@ -51,6 +60,14 @@ proto::VersionedRecord decode_label(const std::string& label) {
   proto::VersionedRecord copy;
   if (!copy.ParseFromString(label)) copy.Clear();
   return copy;
+}
+
+// Version 0.4.0 stored no `commit_epoch`. A tail proves an append of its epoch, and each append
+// carries a commit point.
+proto::VersionedRecord load_record(const Replica& replica) {
+  proto::VersionedRecord stored = decode_label(replica.get_label());
+  for (const EpochTail& tail : replica.get_tails()) raise_commit_epoch(stored, tail.epoch);
+  return stored;
 }
 
 bool has_lost_writes(const proto::VersionedRecord& stored, Sequence commit_point,
@@ -98,12 +115,8 @@ void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t r
 }
 
 void store_commit_epoch(Replica& replica, Epoch epoch) {
-  proto::VersionedRecord stored = load_record(replica);
-  if (!stored.has_record() ||
-      epoch.value() <= std::max(stored.record().opened_epoch(), stored.commit_epoch()))
-    return;
-  stored.set_commit_epoch(epoch.value());
-  replica.set_label(stored.SerializeAsString());
+  proto::VersionedRecord stored = decode_label(replica.get_label());
+  if (raise_commit_epoch(stored, epoch)) replica.set_label(stored.SerializeAsString());
 }
 
 }  // namespace remora

@@ -22,9 +22,7 @@ bool has_lost_writes(const proto::VersionedRecord& stored, Sequence commit_point
 
 // Has revision zero if the replica has no copy.
 proto::VersionedRecord decode_label(const std::string& label);
-inline proto::VersionedRecord load_record(const Replica& replica) {
-  return decode_label(replica.get_label());
-}
+proto::VersionedRecord load_record(const Replica& replica);
 // Returns the newer copy, with the latest claim that either has. A direct successor stays until a
 // copy without one has reached its epoch.
 proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
