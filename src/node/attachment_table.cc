@@ -183,9 +183,11 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
                                                              const proto::VolumeRecord& record) {
   const AttachmentId id(identity.id());
   if (Attachment* attachment = find_attachment(id)) return attachment;
+  // An export's destruction reports disconnections, also in this table's destructor.
+  auto request_record =
+      lifetime_.guard([this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); });
   Entry entry{.attachment = std::make_unique<Attachment>(
-                  host_, identity, record,
-                  [this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); },
+                  host_, identity, record, std::move(request_record),
                   [this, id](const auto& volume) { apply_settings(entries_.at(id), volume); })};
   entry.reporter = std::make_unique<OwnershipReporter>(*entry.attachment, events_, record);
   if (!identity.is_internal()) {
