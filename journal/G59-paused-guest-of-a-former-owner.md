@@ -12,9 +12,12 @@ has answered.
 
 **Correction.** A guest that paused during the outage could not take its volume back. The keeper reports that pause only when it
 returns the connection, and by then the record may have ended the attachment, so it did not count as an owner's pause. The restart state
-now has `is_active`, and the first pause of an attachment that was active and has not served since counts
+now has `is_active`, and that pause counts if the attachment was active
 (`test_guest_that_the_keeper_paused_takes_the_volume_back`). That test still failed in 3 of 40 runs: if the keeper had also answered the
 resume, the daemon saw no pause at all. A returned connection now reports the pause before such a resume.
+
+An independent model tester found that any later pause counted too, so a guest that had run and got errors took its volume back. Only
+the pause that a returned connection reports counts now (`test_guest_that_ran_during_the_outage_does_not_take_the_volume_back`).
 
 **Rejected.** The keeper could fail the requests itself, but a missing socket does not prove that the attachment has ended.
 

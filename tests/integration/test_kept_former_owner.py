@@ -6,8 +6,8 @@ import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd
-from tests.support.vhost_user import (COMMAND_WRITE, FEATURE_VERSION_1, VhostUserClient,
-                                      VhostUserRing)
+from tests.support.vhost_user import (COMMAND_READ, COMMAND_WRITE, FEATURE_VERSION_1,
+                                      VhostUserClient, VhostUserRing)
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -81,6 +81,48 @@ def test_guest_that_the_keeper_paused_takes_the_volume_back(cluster, resumes_dur
         cluster.restart("host0")
     wait_until(ring.has_completion, description="the write")
     assert ring.take_completion() == (0, 0)
+
+
+def test_guest_that_ran_during_the_outage_does_not_take_the_volume_back(cluster):
+    volume = Volume(cluster, "db", MIB)
+    addresses = volume.run("attach", "--host host0")
+    ring = VhostUserRing(addresses["vhost_user_socket"], TIMEOUT_S)
+    ring.connect()
+    ring.start(FEATURE_VERSION_1 | FEATURE_LOG_ALL)
+    volume.prepare_migration("host1")
+    wait_until_saved(addresses["nbd_uri"])
+    cluster.kill("host0")
+    volume.migrate("host1")
+    cluster.restart("host0")
+    for _ in range(2):
+        ring.submit_request(0, COMMAND_READ, 0, BLOCK)
+        wait_until(ring.has_completion, description="the read to fail")
+        assert ring.take_completion() == (0, 1)
+        ring.stop()
+        ring.start()
+    assert volume.get_status()["owner"] == "host1"
+
+
+@pytest.mark.sanitized
+def test_restart_with_a_resumed_source_keeps_other_connections(cluster):
+    """G67"""
+    other_handle = connect_nbd(Volume(cluster, "other", MIB).attach("host0"))
+    clients = []
+    for index in range(4):
+        volume = Volume(cluster, f"db{index}", MIB)
+        clients.append(VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"]))
+        clients[-1].start_ring()
+        volume.prepare_migration("host1")
+        clients[-1].stop_ring()
+        volume.migrate("host1")
+    cluster.run("dev pause host1")
+    for client in clients:
+        client.start_ring()
+    cluster.restart("host0")
+    cluster.run("dev resume host1")
+    other_handle.pwrite(BLOCK, 0)
+    for client in clients:
+        client.write(0, BLOCK)
 
 
 def test_resumed_write_fails_after_a_deletion_during_the_outage(cluster):

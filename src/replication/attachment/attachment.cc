@@ -35,7 +35,8 @@ Attachment::Attachment(HostContext& host, proto::Attachment identity,
       on_handover_(std::move(on_handover)),
       queue_(host.loop),
       retry_timer_(host.loop),
-      disconnection_timer_(host.loop) {}
+      disconnection_timer_(host.loop),
+      restoration_timer_(host.loop) {}
 
 void Attachment::read(uint64_t offset_bytes, Buffer destination, BlockDevice::Completion done) {
   queue_.read(offset_bytes, destination, std::move(done));
@@ -87,6 +88,9 @@ void Attachment::handle_disconnection() {
 void Attachment::handle_guest_event(GuestEvent event) {
   resume_time_.reset();
   if (event == GuestEvent::kStarted) ++started_guest_count_;
+  // A returned connection reports the outage's pause in the same call as its start.
+  if (event == GuestEvent::kStarted && was_active_before_restart_)
+    restoration_timer_.start(Duration::zero(), [this] { was_active_before_restart_ = false; });
   if (event == GuestEvent::kDisconnected) {
     if (--started_guest_count_ == 0 && std::exchange(facts_.is_return_requested, false))
       request_record_();
@@ -127,7 +131,7 @@ proto::AttachmentRestartState Attachment::make_restart_state() const {
 void Attachment::restore_state(const proto::AttachmentRestartState& state) {
   facts_.last_handover = state.received_handover();
   was_paused_as_owner_ = state.was_paused_as_owner();
-  was_active_before_restart_ = state.is_active();
+  was_active_before_restart_ = state.is_active() && started_guest_count_ == 0;
   facts_.is_return_requested = state.is_return_requested();
 }
 

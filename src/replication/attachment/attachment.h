@@ -157,6 +157,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   std::vector<StatusCallback> serving_waiters_;
   Timer retry_timer_;
   Timer disconnection_timer_;
+  Timer restoration_timer_;
   Lifetime state_lifetime_;  // Guards the request that the current state waits for.
 };
 
