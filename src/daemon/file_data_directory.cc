@@ -261,7 +261,7 @@ class FileDataDirectory final : public StoppableDataDirectory {
     fs::create_directories(path_);
     // Without the lock, the partial file could be one that another process still writes.
     REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(path_));
-    fs::remove(log_path_ + kPartialFileSuffix);
+    remove_partial_file(log_path_);
     REMORA_RETURN_IF_ERROR(check_files(mode));
     if (!options_.is_thin) REMORA_RETURN_IF_ERROR(check_store_fits(path_, size_bytes_));
     const Allocation allocation = options_.is_thin ? Allocation::kSparse : Allocation::kWritten;

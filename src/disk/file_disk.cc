@@ -93,7 +93,7 @@ absl::Status create_disk_file(const std::string& path, uint64_t size_bytes, Allo
   const std::string partial_path = path + kPartialFileSuffix;
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor file,
                           open_file(partial_path, O_RDWR | O_CREAT | O_EXCL));
-  const absl::Cleanup remove_partial_file = [&] { unlink(partial_path.c_str()); };
+  const absl::Cleanup cleanup = [&] { remove_partial_file(path); };
   if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
     return make_errno_status("cannot create {} with {} bytes", path, size_bytes);
   }
@@ -108,6 +108,18 @@ absl::Status create_disk_file(const std::string& path, uint64_t size_bytes, Allo
 }
 
 }  // namespace
+
+void remove_partial_file(const std::string& path) {
+  const std::string partial_path = path + kPartialFileSuffix;
+  struct stat attributes{};
+  // XFS frees an unlinked file's blocks in the background, but a truncated one's at once. A second
+  // link means that the file is complete, and is a store's data.
+  if (lstat(partial_path.c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode) &&
+      attributes.st_nlink == 1) {
+    std::ignore = truncate(partial_path.c_str(), 0);
+  }
+  unlink(partial_path.c_str());
+}
 
 absl::StatusOr<FileDescriptor> open_disk_file(const std::string& path, uint64_t size_bytes,
                                               Allocation allocation, const std::stop_token& stop) {

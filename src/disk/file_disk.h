@@ -19,6 +19,9 @@ enum class Allocation : uint8_t {
 // Of a file that is being created. The caller must remove one that a crash has left.
 inline constexpr const char* kPartialFileSuffix = ".partial";
 
+// Removes the partial file of `path`, if there is one, and frees its space before it returns.
+void remove_partial_file(const std::string& path);
+
 // Opens `path`, or creates it as a file with mode 0600, and locks it against other
 // processes. An existing file must have `size_bytes` bytes, and a block device at least that many.
 // A dangling symbolic link gives kNotFound. A new file appears only when it is complete.

@@ -395,3 +395,35 @@ def test_interrupted_preallocation_is_repeated(cluster):
     wait_for_stores(cluster, "host0", ["host0"])
     assert not partial_log.exists()
     assert partial_log.with_suffix("").stat().st_blocks * 512 >= 64 * MIB
+
+
+@requires_root
+@pytest.mark.cluster(nodes=3, capacity="100MiB", preallocate="")
+def test_space_of_an_interrupted_preallocation_is_available_at_once(cluster):
+    """G68. Like XFS's background work, the open descriptor delays the effect of an unlink."""
+    cluster.kill("host0")
+    cluster.run("dev wipe host0")
+    directory = cluster.get_data_directory("host0")
+    run_or_skip("mount", "--types=tmpfs", "--options=size=128m", "tmpfs", directory)
+    try:
+        with (directory / "log.partial").open("wb", buffering=0) as partial_log:
+            partial_log.write(bytes(64 * MIB))
+            cluster.restart("host0")
+            wait_for_stores(cluster, "host0", ["host0"])
+    finally:
+        cluster.kill("host0")
+        run_or_skip("umount", "--lazy", directory)
+
+
+def test_partial_file_that_is_a_link_to_the_log_keeps_the_data(cluster):
+    """A crash between link() and unlink() leaves both names."""
+    guest = create_filled_guest(cluster, MIB)
+    store_ids = wait_for_stores(cluster, "host0", ["host0"])
+    cluster.kill("host0")
+    partial_log = cluster.get_data_directory("host0") / "log.partial"
+    os.link(partial_log.with_suffix(""), partial_log)
+    cluster.restart("host0")
+    assert wait_for_stores(cluster, "host0", ["host0"]) == store_ids
+    assert not partial_log.exists()
+    guest.volume.wait_until_converged()
+    guest.volume.run("verify")
