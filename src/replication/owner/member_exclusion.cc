@@ -25,16 +25,15 @@ MemberMask MemberExclusion::find_excludable_members() const {
   });
 }
 
-// The read shows that etcd is available. A swap that waited for it would keep a member that returns
-// meanwhile from counting.
+// The probe shows that etcd accepts writes. A swap that waited for it would keep a member that
+// returns meanwhile from counting.
 void MemberExclusion::exclude_failed_members() {
-  if (is_reading_record_ || !writer_.is_idle() || find_excludable_members() == 0) return;
-  is_reading_record_ = true;
-  metadata::read_volume(host_.key_values, VolumeId(writer_.get_volume().record.id()),
-                        lifetime_.guard([this](const auto& volume) {
-                          is_reading_record_ = false;
-                          if (volume.ok()) exclude_members(find_excludable_members());
-                        }));
+  if (is_probing_etcd_ || !writer_.is_idle() || find_excludable_members() == 0) return;
+  is_probing_etcd_ = true;
+  writer_.probe_etcd(lifetime_.guard([this](const absl::Status& probe_status) {
+    is_probing_etcd_ = false;
+    if (probe_status.ok()) exclude_members(find_excludable_members());
+  }));
 }
 
 void MemberExclusion::exclude_members(MemberMask members) {

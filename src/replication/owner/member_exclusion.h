@@ -33,7 +33,7 @@ class MemberExclusion {
   RecordWriter& writer_;
   MemberLinks& links_;
   WriteStream& stream_;
-  bool is_reading_record_ = false;
+  bool is_probing_etcd_ = false;
   Lifetime lifetime_;
 };
 

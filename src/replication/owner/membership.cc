@@ -5,11 +5,15 @@
 namespace remora {
 namespace {
 
-// How long a removal waits for fresh reports, and then for etcd, before the member counts again.
+// How long a removal waits for fresh reports and the probe of etcd, and then resends its swap.
 constexpr Duration kRemovalTimeout = 2s;
 
 absl::Status make_incomplete_error() {
   return absl::FailedPreconditionError("three other full members are not complete");
+}
+
+absl::Status make_etcd_error() {
+  return absl::FailedPreconditionError("etcd has not accepted a write from the owner");
 }
 
 }  // namespace
@@ -58,11 +62,22 @@ void Membership::start_removal(ReplicaId id, bool counts_partial_copies, StatusC
                                          removal_->round};
     redundancy_check_.emplace(links_, bounds, [this] { advance_removal(); });
   }
-  removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
+  removal_timer_.start(kRemovalTimeout, [this] {
+    finish_removal(removal_->is_etcd_writable ? make_incomplete_error() : make_etcd_error());
+  });
+  writer_.probe_etcd(
+      probe_lifetime_.guard([this](const absl::Status& status) { handle_probe_result(status); }));
+}
+
+// A swap with an unknown outcome would keep the member suspended until etcd returns.
+void Membership::handle_probe_result(const absl::Status& status) {
+  if (!status.ok()) return finish_removal(make_etcd_error());
+  removal_->is_etcd_writable = true;
+  heartbeats_.start_round();  // Its reports cause the next advance().
 }
 
 void Membership::advance_removal() {
-  if (removal_->is_swap_submitted) return;
+  if (removal_->is_swap_submitted || !removal_->is_etcd_writable) return;
   if (!links_.has_quorum([&](const MemberLink& link) {
         return link.is_full() && link.session.report &&
                link.session.report_round >= removal_->round && !link.session.report->is_damaged &&
@@ -103,6 +118,7 @@ void Membership::advance_removal() {
 void Membership::finish_removal(const absl::Status& status) {
   Removal removal = *std::exchange(removal_, std::nullopt);
   redundancy_check_.reset();
+  probe_lifetime_.reset();
   removal_timer_.cancel();
   // A submitted swap fails only in a superseded epoch, and may have been applied before that.
   if (!removal.is_swap_submitted) {

@@ -31,10 +31,12 @@ class Membership {
     Sequence commit_point;  // When the member stopped counting.
     uint64_t round = 0;     // Of the first reports that were requested afterwards.
     StatusCallback done;
+    bool is_etcd_writable = false;
     bool is_swap_submitted = false;
   };
 
   void start_removal(ReplicaId id, bool counts_partial_copies, StatusCallback done);
+  void handle_probe_result(const absl::Status& status);
   void advance_removal();
   void finish_removal(const absl::Status& status);
   MemberMask find_promotable_members() const;
@@ -48,6 +50,7 @@ class Membership {
   std::optional<Removal> removal_;
   std::optional<RedundancyCheck> redundancy_check_;  // Of a removal that counts partial copies.
   Timer removal_timer_;
+  Lifetime probe_lifetime_;
 };
 
 }  // namespace remora

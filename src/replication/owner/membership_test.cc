@@ -7,7 +7,9 @@
 
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 #include "proto/conversions.h"
+#include "replication/owner/member_exclusion.h"
 #include "rpc/server.h"
 #include "simulation/io/simulated_key_value_store.h"
 #include "simulation/io/simulated_network.h"
@@ -54,6 +56,41 @@ class ReportingMember {
   std::unique_ptr<Listener> listener_;
   Coverage coverage_{kChunkCount};
   ChunkSet damaged_chunks_;
+};
+
+// Can refuse writes, as etcd does under a NOSPACE alarm.
+class AlarmedStore final : public KeyValueStore {
+ public:
+  AlarmedStore(EventLoop& loop, KeyValueStore& store, const bool& has_alarm)
+      : loop_(loop), store_(store), has_alarm_(has_alarm) {}
+
+  void execute(Transaction transaction, ResultCallback<TransactionResult> done) override {
+    if (!has_alarm_ || metadata::is_read_only(transaction))
+      return store_.execute(std::move(transaction), std::move(done));
+    loop_.defer([done = std::move(done)]() mutable { done(absl::UnavailableError("NOSPACE")); });
+  }
+  void read(const std::string& key, ResultCallback<KeyValue> done) override {
+    store_.read(key, std::move(done));
+  }
+  void read_page(const std::string& prefix, const std::string& first_key, size_t max_key_count,
+                 ResultCallback<std::vector<KeyValue>> done) override {
+    store_.read_page(prefix, first_key, max_key_count, std::move(done));
+  }
+  std::unique_ptr<Watch> watch(const std::string& prefix,
+                               Callback<void(const WatchUpdate&)> on_update) override {
+    return store_.watch(prefix, std::move(on_update));
+  }
+  void grant_lease(Duration time_to_live, ResultCallback<LeaseId> done) override {
+    store_.grant_lease(time_to_live, std::move(done));
+  }
+  void renew_lease(LeaseId lease, StatusCallback done) override {
+    store_.renew_lease(lease, std::move(done));
+  }
+
+ private:
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  const bool& has_alarm_;
 };
 
 // Members 0 and 1 are complete. kRemoved and kPartial are full members that cover 1 to 50.
@@ -121,7 +158,9 @@ class PartialRemovalTest : public testing::Test,
   sim::SimulatedKeyValueStore key_values{etcd, process};
   metadata::HostDirectory directory{key_values, [] {}};
   rpc::HostChannels channels{process, network, [](const std::string& host) { return host + ":1"; }};
-  HostContext host{process, key_values, channels, directory, "owner", 1};
+  bool has_alarm = false;
+  AlarmedStore alarmed_store{process, key_values, has_alarm};
+  HostContext host{process, alarmed_store, channels, directory, "owner", 1};
   std::deque<ReportingMember> members;
   metadata::VersionedVolume volume = create_volume();
   RecordWriter writer{host, volume, [] {}};
@@ -144,6 +183,32 @@ TEST_F(PartialRemovalTest, IncompleteMemberAndSpareTogetherAreACopy) {
   members[kSpare].add_coverage(51, kCommitPoint);
   EXPECT_EQ(request_removal(/*counts_partial_copies=*/false), kRefused);
   EXPECT_EQ(request_removal(), absl::StatusCode::kOk);
+}
+
+// G70
+TEST_F(PartialRemovalTest, MemberCountsAgainIfEtcdIsDownOrRefusesWrites) {
+  members[kSpare].add_coverage(51, kCommitPoint);
+  etcd.set_available(false);
+  ASSERT_EQ(request_removal(), kRefused);
+  etcd.set_available(true);
+  has_alarm = true;
+  ASSERT_EQ(request_removal(), kRefused);
+  has_alarm = false;
+  EXPECT_EQ(request_removal(), absl::StatusCode::kOk);
+}
+
+// G69
+TEST_F(PartialRemovalTest, FailedMemberIsNotExcludedWhileEtcdRefusesWrites) {
+  MemberExclusion exclusion(host, writer, links, stream);
+  MemberLink& link = *links.find_link(ReplicaId(kSpare + 1));
+  link.state = MemberLink::State::kFailed;
+  link.is_reported_lost = true;
+  for (const bool is_alarmed : {true, false}) {
+    has_alarm = is_alarmed;
+    exclusion.exclude_failed_members();
+    scheduler.run_for(1s);
+    EXPECT_EQ(link.is_counted(), is_alarmed);
+  }
 }
 
 TEST_F(PartialRemovalTest, RefusesIfOneSequenceLacksACopy) {

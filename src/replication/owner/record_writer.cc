@@ -22,6 +22,17 @@ void RecordWriter::await_changes(StatusCallback done) {
   submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); }, std::move(done));
 }
 
+// Under an alarm etcd answers reads, but refuses a put even if its condition fails.
+void RecordWriter::probe_etcd(StatusCallback done) {
+  const std::string key = metadata::get_volume_key(VolumeId(volume_.record.id()));
+  host_.key_values.execute(
+      {.conditions = {{key, metadata::kImpossibleRevision}}, .puts = {{key, ""}}},
+      metadata::adapt_read_callback([done = std::move(done)](const auto& entry) mutable {
+        done(entry.ok() ? metadata::decode_value<proto::VolumeRecord>(*entry).status()
+                        : entry.status());
+      }));
+}
+
 void RecordWriter::start_change() {
   is_change_running_ = true;
   if (is_superseded()) return finish_change(absl::AbortedError("a later epoch has begun"));

@@ -39,6 +39,8 @@ class RecordWriter {
   void submit_expiring_change(Instant deadline, Change change, StatusCallback done);
   // Runs `done` once the changes that were submitted so far have finished.
   void await_changes(StatusCallback done);
+  // Succeeds if etcd accepts writes and has the record. Changes nothing, and is not resent.
+  void probe_etcd(StatusCallback done);
   bool is_idle() const { return requests_.empty(); }
   const metadata::VersionedVolume& get_volume() const { return volume_; }
 

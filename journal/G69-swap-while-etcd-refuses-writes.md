@@ -1,0 +1,18 @@
+# G69, G70: a member stopped counting for as long as etcd refused writes
+
+**Found by** an independent model tester of the core. Version 0.4.0 has both.
+
+**Symptom.** After the next fault, writes waited although three members were reachable. One of them had been away briefly, during a `NOSPACE`
+alarm (G69), or for the replacement delay, during an etcd outage (G70).
+
+**Cause.** The owner stops counting a member before the swap that excludes or removes it, and must not count it again until that swap's outcome is known.
+An exclusion took a successful read for proof that etcd works. A removal had no check, and a leader without etcd still requests one.
+
+**Fix.** Both first send a put whose condition never holds, which etcd refuses under an alarm. A removal submits its swap only once that has
+succeeded, and otherwise counts the member again within 2 s.
+
+**Cost.** One more etcd transaction and heartbeat round for each removal. An exclusion's read became such a transaction.
+
+**Limit.** If etcd fails between the probe and the swap's reply, the member still does not count until etcd returns, because the swap may have been applied.
+
+**Tests.** `FailedMemberIsNotExcludedWhileEtcdRefusesWrites` and `MemberCountsAgainIfEtcdIsDownOrRefusesWrites`.
