@@ -3,7 +3,7 @@
 import pytest
 
 from tests.integration.test_space import write_until_stalled
-from tests.support.cluster import MIB
+from tests.support.cluster import KIB, MIB
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
 from tests.support.volume import Volume
@@ -44,6 +44,29 @@ def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
     other_guest.handle.trim(88 * MIB, 0)
     wait_until(lambda: is_command_complete(writer, cookie), description="the write")
     assert observer.pread(512, 0) == bytes(512)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
+    """L65"""
+    uri = Volume(cluster, "db", 128 * MIB).attach("host0")
+    *large_writers, writer, observer = (connect_nbd(uri) for _ in range(4))
+    observer.pwrite(bytes(BLOCK_BYTES), 0)
+    cluster.run("dev pause host2")
+    writer.aio_pwrite(b"x" * 256 * KIB, 0)
+    send_requests(writer)
+    # libnbd sends the rest of these payloads only when it is polled.
+    for index, handle in enumerate(large_writers, start=1):
+        handle.aio_pwrite(b"y" * 32 * MIB, index * 32 * MIB)
+    connect_nbd(uri)  # The daemon receives those headers before this handshake ends.
+    cluster.reload("host0")
+    cluster.run("dev resume host2")
+    wait_until(lambda: observer.pread(512, 0) == b"x" * 512, description="the first write")
+    observer.pwrite(b"z" * BLOCK_BYTES, 0)
+    for handle in (*large_writers, writer):
+        while handle.aio_in_flight() > 0:
+            handle.poll(-1)
+    assert observer.pread(512, 0) == b"z" * 512
 
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")

@@ -105,17 +105,17 @@ SuspendedExport SocketExport::suspend_connections() {
     SocketStream::State stream = static_cast<SocketStream&>(*session.stream).extract_state();
     stream.input.insert(0, session.unanswered_input);
     suspended.nbd_connections.push_back(
-        {session.features, std::move(stream), session.committed_blocks});
+        {session.features, std::move(stream), session.repeated_requests});
   }
   return suspended;
 }
 
 void SocketExport::resume_connections(SuspendedExport suspended) {
-  for (auto& [features, stream, committed_blocks] : suspended.nbd_connections) {
+  for (auto& [features, stream, repeated_requests] : suspended.nbd_connections) {
     access_.add_connection(nbd_listener_->get_address(), stream.socket);
     nbd_server_.resume_session(
         std::make_unique<SocketStream>(reactor_, std::move(stream), &nbd_quotas_), features,
-        std::move(committed_blocks));
+        std::move(repeated_requests));
   }
   for (auto& state : suspended.vhost_connections) {
     access_.add_connection(vhost_listener_->get_address(), *state.socket);

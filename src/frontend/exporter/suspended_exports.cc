@@ -99,12 +99,14 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
   state.set_volume_id(suspended.attachment.volume_id.value());
   state.set_attachment_state(suspended.attachment.state);
   state.set_device_bytes(suspended.device_bytes);
-  for (auto& [features, stream, committed_blocks] : suspended.nbd_connections) {
+  for (auto& [features, stream, repeated_requests] : suspended.nbd_connections) {
     proto::NbdConnectionState& connection = *state.add_nbd_connections();
     connection.set_socket_index(list.add_descriptor(share_descriptor(std::move(stream.socket))));
     connection.set_has_structured_replies(features.has_structured_replies);
     connection.set_has_allocation_context(features.has_allocation_context);
-    *connection.mutable_committed_blocks() = encode_committed_blocks(committed_blocks);
+    *connection.mutable_committed_blocks() =
+        encode_committed_blocks(repeated_requests.committed_blocks);
+    connection.set_repeated_request_count(repeated_requests.request_count);
     connection.set_is_in_handshake(features.is_incomplete);
     if (features.client_flags) connection.set_client_flags(*features.client_flags);
     if (stream.input.size() > kMaxInlineBytes) {
@@ -151,8 +153,9 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
     suspended.nbd_connections.push_back(
         {{connection.has_structured_replies(), connection.has_allocation_context()},
          {std::move(socket), connection.input(), connection.output()}});
-    auto& [features, stream, committed_blocks] = suspended.nbd_connections.back();
-    committed_blocks = decode_committed_blocks(connection.committed_blocks());
+    auto& [features, stream, repeated_requests] = suspended.nbd_connections.back();
+    repeated_requests = {connection.repeated_request_count(),
+                         decode_committed_blocks(connection.committed_blocks())};
     features.is_incomplete = connection.is_in_handshake();
     if (connection.has_client_flags()) features.client_flags = connection.client_flags();
     if (connection.has_input_file_index()) {

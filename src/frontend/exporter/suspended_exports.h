@@ -14,7 +14,7 @@ struct SuspendedExport {
   struct NbdConnection {
     nbd::Features features;
     SocketStream::State stream;  // Its input begins with the unanswered requests.
-    CommittedBlocksByRequest committed_blocks{};
+    nbd::RepeatedRequests repeated_requests{};
   };
 
   std::vector<NbdConnection> nbd_connections;

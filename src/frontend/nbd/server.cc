@@ -49,9 +49,9 @@ std::vector<Session::State> Server::suspend_sessions() {
 }
 
 void Server::resume_session(std::unique_ptr<Stream> stream, Features features,
-                            CommittedBlocksByRequest committed_blocks) {
+                            RepeatedRequests repeated_requests) {
   sessions_.emplace_back(context_, budget_, std::move(stream), features,
-                         std::move(committed_blocks));
+                         std::move(repeated_requests));
 }
 
 void Server::update_sessions() {

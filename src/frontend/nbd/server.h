@@ -26,7 +26,7 @@ class Server {
   std::vector<Session::State> suspend_sessions();
   // The input of `stream` begins with a suspended session's unanswered input.
   void resume_session(std::unique_ptr<Stream> stream, Features features,
-                      CommittedBlocksByRequest committed_blocks);
+                      RepeatedRequests repeated_requests);
   // Destroys finished sessions, and lets the others continue.
   void update_sessions();
   size_t get_connection_count() const;

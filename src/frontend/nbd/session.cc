@@ -19,11 +19,11 @@ size_t get_buffer_bytes(const RequestHeader& header) {
 }  // namespace
 
 Session::Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
-                 std::optional<Features> features, CommittedBlocksByRequest committed_blocks)
+                 std::optional<Features> features, RepeatedRequests repeated_requests)
     : context_(context),
       account_(budget),
       stream_(std::move(stream)),
-      restored_blocks_(std::move(committed_blocks)) {
+      repeated_requests_(std::move(repeated_requests)) {
   stream_->start(*this);
   if (features && !features->is_incomplete) {
     features_ = *features;
@@ -46,15 +46,16 @@ std::optional<Session::State> Session::extract_state() {
     append_bytes(request.data.bytes().first(request.data.size() - missing_bytes),
                  state.unanswered_input);
   };
-  uint64_t request_count = 0;
+  auto& [request_count, committed_blocks] = state.repeated_requests;
   for (const auto slot : requests_.list_slots()) {
     const Request& request = requests_[slot];
     append_request(request, 0);
-    if (request.progress) state.committed_blocks[request_count] = *request.progress;
+    if (request.progress) committed_blocks[request_count] = *request.progress;
     ++request_count;
   }
-  for (const auto& [index, blocks] : restored_blocks_)
-    state.committed_blocks[request_count + index - incoming_index_] = blocks;
+  for (const auto& [index, blocks] : repeated_requests_.committed_blocks)
+    committed_blocks[request_count + index - incoming_index_] = blocks;
+  if (is_repeated_request()) request_count += repeated_requests_.request_count - incoming_index_;
   if (phase_ != Phase::kPayload) return state;
   if (incoming_error_) {
     // The received payload was discarded. Invalid flags make the next session discard the rest.
@@ -182,7 +183,7 @@ bool Session::pause_input() {
 bool Session::admit_request(size_t buffer_bytes) {
   const auto [request_count, size_bytes] = update_usage();
   if (request_count < kMaxRequestsInFlight && size_bytes + buffer_bytes <= kMaxBufferedBytes) {
-    return account_.admit_request(buffer_bytes);
+    return is_repeated_request() || account_.admit_request(buffer_bytes);
   }
   account_.stop_waiting();
   return false;
@@ -201,13 +202,13 @@ VolumeBudget::Usage Session::update_usage() {
 }
 
 bool Session::must_wait_for_orphans() {
-  if (incoming_.header.command == Command::kFlush) return false;
+  if (incoming_.header.command == Command::kFlush || is_repeated_request()) return false;
   return context_.orphaned_mutation_count > 0 ||
          (!std::exchange(has_checked_closes_, true) && context_.has_unhandled_close());
 }
 
 void Session::execute_request() {
-  incoming_.progress = take_write_progress(restored_blocks_, incoming_index_++);
+  incoming_.progress = take_write_progress(repeated_requests_.committed_blocks, incoming_index_++);
   if (incoming_error_) {
     send_error(*stream_, features_, incoming_.header, *incoming_error_);
   } else if (incoming_.header.command == Command::kFlush) {

@@ -15,6 +15,12 @@
 
 namespace remora::nbd {
 
+// The requests that a suspended session had submitted to the device. Its input begins with them.
+struct RepeatedRequests {
+  uint64_t request_count = 0;
+  CommittedBlocksByRequest committed_blocks;  // By the index of the request in the input.
+};
+
 // One client connection: the handshake, then requests. A session outlives its connection until the
 // device has completed its requests. Reads and atomic writes allocate nothing in steady state.
 // Input is paused while a request would exceed kMaxRequestsInFlight or kMaxBufferedBytes, which
@@ -26,12 +32,12 @@ class Session final : private StreamHandler {
     Features features;
     // The consumed input that has no reply yet. The stream's unconsumed input continues it.
     std::string unanswered_input;
-    CommittedBlocksByRequest committed_blocks;  // By the index of the request in the input.
+    RepeatedRequests repeated_requests;
   };
 
   // With `features`, continues a suspended connection.
   Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<Stream> stream,
-          std::optional<Features> features, CommittedBlocksByRequest committed_blocks = {});
+          std::optional<Features> features, RepeatedRequests repeated_requests = {});
 
   // Returns nothing if the connection is closed. Only destruction may follow.
   std::optional<State> extract_state();
@@ -64,6 +70,9 @@ class Session final : private StreamHandler {
   bool consume_payload(Bytes& input);
   bool pause_input();
 
+  // A takeover may adopt the first execution of such a request. It must reach the device before
+  // that serves, or a client could read and overwrite its data in between.
+  bool is_repeated_request() const { return incoming_index_ < repeated_requests_.request_count; }
   bool admit_request(size_t buffer_bytes);
   // Reports the usage to the volume's budget, and returns it.
   VolumeBudget::Usage update_usage();
@@ -94,7 +103,7 @@ class Session final : private StreamHandler {
   std::optional<RequestError> incoming_error_;
   size_t missing_payload_bytes_ = 0;
   uint64_t incoming_index_ = 0;  // The number of requests that have been received completely.
-  CommittedBlocksByRequest restored_blocks_;  // Of the requests from `incoming_index_` on.
+  RepeatedRequests repeated_requests_;  // Has the blocks of those from `incoming_index_` on.
 
   SlotPool<Request> requests_;  // Those at the device; too large for a completion to capture.
   size_t bytes_in_flight_ = 0;

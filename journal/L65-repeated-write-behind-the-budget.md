@@ -1,0 +1,15 @@
+# L65: after a reload, a repeated NBD write overwrote a later one
+
+**Found by** an independent model tester of the core. A write had a sequence but no commit when the daemon was reloaded, and
+two other connections were sending 32 MiB each. A client then read that write, overwrote it, and later read it again.
+
+**Cause.** Reads wait only for the writes that are repeated before the owner serves. The next daemon admitted requests to the
+volume's budget in the order of the connections, so the large writes took the share of the repeated one.
+
+**Fix.** The restart state counts each connection's admitted requests. They bypass the budget, and the wait for a closed connection's writes.
+
+**Cost.** After a restart, a volume can use up to twice its budget until those requests complete.
+
+**Limit.** A stopping daemon of 0.4.0 passes no count on.
+
+**Test.** `test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget`.
