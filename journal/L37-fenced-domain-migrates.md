@@ -37,3 +37,7 @@ a volume that was never attached.
 `restore` attaches nothing, so another host could attach, write and detach before `prepare` had attached, which can take 90 s at a
 boot. `restore` now leaves the writers that it accepted in a file, and `prepare` checks them after its attach. If libvirt fails between
 the two hooks and another host writes, the next start on this host is refused once.
+
+An independent model tester of clients found that an abort returns a volume to the previous writer's own attachment, so a saved
+destination was restored over that source's later writes. The record now also has the last write's sequence, which
+`previous_writer_id` includes.

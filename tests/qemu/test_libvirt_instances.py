@@ -8,6 +8,7 @@ import pytest
 from tests.qemu import test_libvirt
 from tests.qemu.disks import read_block, write_block
 from tests.qemu.libvirt import DOMAIN_NAME, run_libvirt_host
+from tests.qemu.libvirt_relay import migrate_without_finish_reply
 from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.qemu.test_libvirt_incoming import install_earlier_hook
 from tests.support.cluster import CommandError
@@ -122,6 +123,21 @@ def test_saved_domain_is_not_restored_on_a_recreated_volume(site):
     site.volumes[0].run("create", f"--size {site.volumes[0].size_bytes}")
     with pytest.raises(CommandError, match="vdb was created after"):
         site.source.run_domain_command("start")
+
+
+def test_saved_destination_is_not_restored_after_its_source_has_written_again(site):
+    """L37"""
+    site.destination.run_virsh("define", "/dev/stdin", stdin=site.xml)
+    write_block(site.source, "vdb", "old")
+    migrate_without_finish_reply(site.source, site.destination)
+    site.destination.wait_for_metadata()
+    site.destination.run_domain_command("managedsave")
+    wait_until(site.get_hosts, lambda hosts: hosts == {("host0", None)}, "the abort")
+    site.source.wait_for_agent()
+    write_block(site.source, "vdb", "newer")
+    site.source.run_domain_command("destroy")
+    with pytest.raises(CommandError, match="older than volume vdb"):
+        site.destination.run_domain_command("start")
 
 
 def test_saved_domain_is_restored_until_another_instance_has_written(site):

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 
+// An abort returns a volume to its previous writer, whose later writes must change this value.
+uint64_t get_last_write_id(const proto::VolumeAttachments& attachments) {
+  return attachments.last_writer_id() ^ attachments.last_write_sequence();
+}
+
 }  // namespace
 
 // Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
@@ -44,7 +49,7 @@ absl::StatusOr<AttachmentIds> read_previous_writer_ids(
     if (!attachments.ok() || attachments->owner().attachment_id() != id) {
       writer_ids[volume] = id;  // The instance is fenced, so the last writer may be a later one.
     } else {
-      writer_ids[volume] = attachments->last_writer_id();
+      writer_ids[volume] = get_last_write_id(*attachments);
     }
   }
   return writer_ids;
@@ -104,7 +109,7 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
   }
   const uint64_t writer_id = attachments.last_writer_id();
   if (!attachments.has_last_writer_id() || writer_id == id ||
-      writer_id == domain.previous_writer_ids.at(volume)) {
+      get_last_write_id(attachments) == domain.previous_writer_ids.at(volume)) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(fmt::format(

@@ -25,7 +25,8 @@ struct LibvirtDomain {
   std::set<std::string> volumes;
   std::vector<std::filesystem::path> vhost_user_sockets;
   AttachmentIds attachment_ids;  // From the metadata, which may be absent.
-  // Also from the metadata: each volume's last writer when that attachment became its owner.
+  // Also from the metadata: each volume's last writer when that attachment became its owner, XOR
+  // the sequence of its last write.
   AttachmentIds previous_writer_ids;
   std::string migration_id;  // From the `migrate` hook that last changed the metadata.
 };

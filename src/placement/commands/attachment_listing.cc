@@ -21,6 +21,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
                           ResultCallback<proto::VolumeAttachments> done) {
   const auto result = std::make_shared<proto::VolumeAttachments>();
   result->set_last_writer_id(record.last_writer_id());
+  result->set_last_write_sequence(record.last_write_sequence());
   result->set_has_running_takeover(record.has_attachment() &&
                                    record.opened_epoch() < record.epoch());
   result->set_is_never_attached(record.epoch() == 0 && !record.has_missing_proof());

@@ -71,7 +71,9 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
 
 // Call it before close_epoch(). `last_write` is the last sequence that is not a release.
 void record_last_writer(proto::VolumeRecord& record, uint64_t writer_id, Sequence last_write) {
-  if (last_write > Sequence(record.last_end())) record.set_last_writer_id(writer_id);
+  if (last_write <= Sequence(record.last_end())) return;
+  record.set_last_writer_id(writer_id);
+  record.set_last_write_sequence(last_write.value());
 }
 
 // A claim replaces the record's attachment, so the source is known only from the successor.

@@ -56,8 +56,10 @@ TEST_F(RecordChangesTest, ReleaseWithoutAWriteKeepsTheLastWriter) {
   proto::VolumeRecord written_record = record;
   record_detach(record, release.sequence + 1, /*needs_repair=*/false);
   EXPECT_EQ(record.last_writer_id(), 1);
+  EXPECT_EQ(Sequence(record.last_write_sequence()), release.sequence - 1);
   record_detach(written_record, release.sequence + 2, /*needs_repair=*/false);
   EXPECT_EQ(written_record.last_writer_id(), 2);
+  EXPECT_EQ(Sequence(written_record.last_write_sequence()), release.sequence + 1);
 }
 
 // L37
