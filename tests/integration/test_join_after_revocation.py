@@ -1,7 +1,9 @@
+import os
 import re
 
 import pytest
 
+from tests.integration.test_revocation import restart_etcd
 from tests.support.cluster import CommandError
 from tests.support.deployment import create_deployment, start_cluster
 
@@ -28,3 +30,23 @@ def test_join_etcd_refuses_credentials_that_precede_a_revocation(deployment):
     with pytest.raises(CommandError, match="lacks a revocation"):
         deployment.join("etcd0", "etcd", earlier_credentials, options)
     deployment.add_etcd_member("etcd0", address)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="two daemons on one machine need two users")
+def test_join_refuses_credentials_that_precede_a_rotation(deployment):
+    """G71."""
+    earlier_credentials = deployment.issue("host host3")
+    deployment.administrator.run("cluster rotate-authority prepare")
+    deployment.install_credentials()
+    restart_etcd(deployment)
+    for name in ("placement0", "host0", "host1", "host2"):
+        deployment.kill(name)  # A daemon that has not reloaded ca.crt yet would prevent the switch.
+    deployment.administrator.run("cluster rotate-authority switch --force")
+    deployment.install_credentials("placement0")
+    authority_path = deployment.get_machine("placement0").directory / "certificates/ca.crt"
+    authorities = authority_path.read_text()
+    options = deployment.get_host_options("host3")
+    with pytest.raises(CommandError, match="placement.crt was not issued by an authority in"):
+        deployment.join("placement0", "host", earlier_credentials, options, user="nobody")
+    assert authority_path.read_text() == authorities
+    deployment.join("placement0", "host", deployment.issue("host host3"), options, user="nobody")

@@ -9,7 +9,6 @@
 #include "cli/setup/join_commands.h"
 #include "os/files.h"
 #include "os/users.h"
-#include "tls/authority.h"
 #include "tls/tls_context.h"
 
 namespace remora::cli {
@@ -19,13 +18,9 @@ namespace fs = std::filesystem;
 
 // The peers may still have what this machine had, so both generations must accept each other.
 absl::Status check_compatibility(const TlsFiles& installed, const TlsFiles& exported) {
-  absl::Status status = check_issuer(installed.ca_path, exported.certificate_path);
-  status.Update(check_issuer(exported.ca_path, installed.certificate_path));
-  if (status.ok()) return status;
-  return absl::FailedPreconditionError(
-      fmt::format("{}; if these credentials skip a step of a rotation that the other machines have "
-                  "made, or replace a damaged file, pass --force",
-                  std::string(status.message())));
+  return check_mutual_trust(installed, exported,
+                            "if these credentials skip a step of a rotation that the other "
+                            "machines have made, or replace a damaged file, pass --force");
 }
 
 absl::Status update_etcd_crl(const ClusterDirectory& source, const ClusterDirectory& target) {

@@ -17,6 +17,7 @@
 #include "os/files.h"
 #include "os/system_error.h"
 #include "os/users.h"
+#include "tls/authority.h"
 
 namespace remora::cli {
 namespace {
@@ -129,6 +130,23 @@ absl::Status check_users_are_separate(const Join& join, const std::string& name)
   return absl::OkStatus();
 }
 
+// The machine's other daemons follow ca.crt, which the join replaces. They do not use a certificate
+// whose authority it already lacks.
+absl::Status check_other_credentials(const Join& join, const std::vector<std::string>& names) {
+  for (const std::string& other_name : join.target.list_certificates()) {
+    const TlsFiles installed = join.target.get_tls_files(other_name);
+    if (other_name == kAuthorityName || std::ranges::count(names, other_name) != 0 ||
+        !check_issuer(installed.ca_path, installed.certificate_path).ok()) {
+      continue;
+    }
+    REMORA_RETURN_IF_ERROR(check_mutual_trust(
+        installed, join.source.get_tls_files(names.front()),
+        "repeat `remora cluster issue`, or, if this machine has missed a rotation, update it first "
+        "with `remora cluster install --force`"));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status copy_credentials(Join& join, const std::vector<std::string>& names) {
   create_public_directories(join.target.get_certificate_directory());
   for (const std::string& name : names) {
@@ -139,6 +157,7 @@ absl::Status copy_credentials(Join& join, const std::vector<std::string>& names)
     REMORA_RETURN_IF_ERROR(check_users_are_separate(join, name));
     REMORA_RETURN_IF_ERROR(join.target.check_key_is_not_revoked(join.source, name));
   }
+  REMORA_RETURN_IF_ERROR(check_other_credentials(join, names));
   for (const std::string& name : names) {
     REMORA_RETURN_IF_ERROR(join.target.copy_credentials(join.source, name, join.user_id));
   }
@@ -181,6 +200,15 @@ absl::Status check_credentials_target(const ClusterDirectory& source,
   return absl::FailedPreconditionError(
       fmt::format("{} belongs to {}, but the credentials are of {}",
                   target.get_directory().string(), target_name, source_name));
+}
+
+absl::Status check_mutual_trust(const TlsFiles& installed, const TlsFiles& exported,
+                                std::string_view advice) {
+  absl::Status status = check_issuer(installed.ca_path, exported.certificate_path);
+  status.Update(check_issuer(exported.ca_path, installed.certificate_path));
+  if (status.ok()) return status;
+  return absl::FailedPreconditionError(
+      fmt::format("{}; {}", std::string(status.message()), advice));
 }
 
 CommandResult join_etcd(const fs::path& directory, const JoinArguments& arguments) {

@@ -26,6 +26,10 @@ struct JoinArguments {
 // Fails if `target` holds an authority, or the certificates of another cluster than `source`.
 absl::Status check_credentials_target(const ClusterDirectory& source,
                                       const ClusterDirectory& target);
+// Fails, with `advice` in the message, unless each side's authorities accept the other's
+// certificate.
+absl::Status check_mutual_trust(const TlsFiles& installed, const TlsFiles& exported,
+                                std::string_view advice);
 
 // Each adds one daemon's files to `directory`, and starts nothing. Keys and data directories then
 // belong to the daemon's user alone, and everything else is readable by all. The daemon's
