@@ -38,6 +38,7 @@ DISK_TEMPLATES = {
         <host transport='unix' socket='/run/remora-libvirt/{volume}/nbd'/>
       </source>
       <target dev='{target}' bus='virtio'/>
+      <shareable/>
     </disk>"""}
 
 

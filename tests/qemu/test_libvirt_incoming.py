@@ -1,7 +1,9 @@
 """How the hook classifies and completes an incoming migration, under real libvirt daemons."""
 
+import os
 import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 
@@ -9,12 +11,18 @@ from tests.qemu import test_libvirt
 from tests.qemu.disks import read_block, write_block
 from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.support.cluster import MIB, CommandError
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 site = test_libvirt.site
 pytestmark = [test_libvirt.pytestmark,
               pytest.mark.parametrize("frontend, error_policy", [("nbd", "report")])]
+LOCAL_DISK = """
+    <disk type='file' device='disk'>
+      <source file='/var/lib/local.img'/>
+      <target dev='vdd' bus='virtio'/>
+    </disk>"""
 
 
 def install_earlier_hook(host, operation, command):
@@ -93,4 +101,27 @@ def test_migrations_may_precede_the_update_of_the_metadata(site):
         for _ in range(3):
             hosts[0].migrate_to(hosts[1], *LIVE_OPTIONS)
             hosts.reverse()
+    assert site.get_hosts() == {("host1", None)}
+
+
+@pytest.mark.parametrize("is_shareable", [True, False])
+def test_storage_migration_does_not_mirror_a_volume_onto_itself(site, is_shareable):
+    """L64"""
+    site.source.run_domain_command("destroy")
+    site.wait_for_release(site.source)
+    for host in (site.source, site.destination):
+        with open(host.root_directory / "var/lib/local.img", "wb") as image:
+            image.truncate(MIB)
+            os.fchmod(image.fileno(), 0o666)
+    site.xml = site.xml.replace("<channel", f"{LOCAL_DISK}<channel", 1)
+    if not is_shareable:
+        site.xml = site.xml.replace("<shareable/>", "")
+    site.boot(site.source)
+    write_block(site.source, "vdb", "source")
+    with nullcontext() if is_shareable else expect_bug("L64", CommandError):
+        site.source.migrate_to(
+            site.destination, "--live", "--copy-storage-all",
+            "--disks-uri", f"unix://{site.deployment.directory}/host1/libvirt/migration/disks")
+    site.destination.wait_for_agent()
+    assert read_block(site.destination, "vdb") == "source"
     assert site.get_hosts() == {("host1", None)}
