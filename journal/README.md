@@ -134,7 +134,9 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [L56-absent-hosts-counted-as-removed](L56-absent-hosts-counted-as-removed.md),
   [L57-replaced-store-counted-as-surveyed](L57-replaced-store-counted-as-surveyed.md),
   [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md), [L60-corrupt-tail-record](L60-corrupt-tail-record.md),
-  [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md).
+  [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md),
+  [L63-restart-between-heartbeats](L63-restart-between-heartbeats.md), [L64-volume-mirrored-onto-itself](L64-volume-mirrored-onto-itself.md),
+  [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -170,7 +172,11 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W71-repeated-recovery-fails-a-guest](W71-repeated-recovery-fails-a-guest.md), [W72-grant-before-failure-detection](W72-grant-before-failure-detection.md),
   [W73-source-of-the-previous-release](W73-source-of-the-previous-release.md), [W74-release-after-a-short-partition](W74-release-after-a-short-partition.md),
   [W75-hook-under-a-previous-leader](W75-hook-under-a-previous-leader.md), [W76-compound-hook](W76-compound-hook.md),
-  [W77-revoked-key-installed](W77-revoked-key-installed.md), [W78-empty-path](W78-empty-path.md).
+  [W77-revoked-key-installed](W77-revoked-key-installed.md), [W78-empty-path](W78-empty-path.md),
+  [W79-repeated-recovery-restores-a-deleted-volume](W79-repeated-recovery-restores-a-deleted-volume.md),
+  [W80-undone-resize-confirmed](W80-undone-resize-confirmed.md), [W81-resized-new-volume-counts-as-attached](W81-resized-new-volume-counts-as-attached.md),
+  [W82-W83-confirmed-deletion-undone](W82-W83-confirmed-deletion-undone.md), [W84-resize-beside-a-deletion](W84-resize-beside-a-deletion.md),
+  [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -205,7 +211,12 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G54-vm-exceeds-default-limit](G54-vm-exceeds-default-limit.md), [G55-late-release](G55-late-release.md),
   [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md), [G57-host-count-outlasts-removal](G57-host-count-outlasts-removal.md),
   [G58-size-before-the-members](G58-size-before-the-members.md), [G59-paused-guest-of-a-former-owner](G59-paused-guest-of-a-former-owner.md),
-  [G60-fill-restarts-its-chunk](G60-fill-restarts-its-chunk.md), [G61-isolated-leader-keeps-leading](G61-isolated-leader-keeps-leading.md).
+  [G60-fill-restarts-its-chunk](G60-fill-restarts-its-chunk.md), [G61-isolated-leader-keeps-leading](G61-isolated-leader-keeps-leading.md),
+  [G62-retained-replica-blocks-repair](G62-retained-replica-blocks-repair.md), [G63-address-key-outlasts-a-removal](G63-address-key-outlasts-a-removal.md),
+  [G64-delayed-address-blocks-a-recovery](G64-delayed-address-blocks-a-recovery.md),
+  [G65-state-file-without-a-directory](G65-state-file-without-a-directory.md), [G67-stop-with-a-resumed-source](G67-stop-with-a-resumed-source.md),
+  [G68-interrupted-write-out](G68-interrupted-write-out.md), [G69-swap-while-etcd-refuses-writes](G69-swap-while-etcd-refuses-writes.md),
+  [G71-join-with-earlier-credentials](G71-join-with-earlier-credentials.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
