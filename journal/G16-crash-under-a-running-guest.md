@@ -5,8 +5,10 @@ for a stopped daemon. Two cases are open.
 
 **A suspend during the outage spoils a later save.** At the reconnection, QEMU 7.2 starts the rings of the paused guest with the
 same messages as for a running one, and never stops them. The daemon completes the waiting request, and QEMU saves its old index.
-The keeper could hold running guests too. That was rejected without building it: the keeper returns a connection after the next
-daemon has begun to serve, so a repeated write could take effect twice for a client that has seen no disconnection.
+An attempt let the keeper hold running guests too. The domain was then saved and restored, and its write completed, in one run. It was
+not kept. The keeper outlasted every stop with a running guest, which fails `test_stop_with_a_running_guest_leaves_no_keeper`. And by the
+code, it returns a connection after the next daemon has begun to serve, so a repeated write could take effect twice for a client that
+has seen no disconnection. That daemon would have to wait for the keeper's connections before it serves.
 
 **libvirt's NBD disks get errors.** The requests that the daemon has read die with it, so the connection must close. QEMU repeats
 them only with `reconnect-delay`, which libvirt 9.0 cannot set.
