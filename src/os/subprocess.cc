@@ -10,6 +10,7 @@
 
 #include <array>
 #include <csignal>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/status_macros.h"
@@ -42,6 +43,8 @@ Subprocess::Subprocess()
 
 absl::StatusOr<std::unique_ptr<Subprocess>> Subprocess::start(
     const std::vector<std::string>& arguments) {
+  // With an inherited SIG_IGN, the kernel would discard the child's exit status.
+  std::ignore = std::signal(SIGCHLD, SIG_DFL);
   std::unique_ptr<Subprocess> self(new Subprocess());
   std::array<int, 2> pipe_ends{};
   if (!self->output_.is_open() || !self->errors_.is_open() ||

@@ -142,6 +142,26 @@ def test_repeated_signals_do_not_prevent_the_cleanup(cluster, tmp_path):
         assert (export.returncode, os.listdir(tmp_path)) == (1, [])
 
 
+@pytest.mark.cluster(nodes=3)
+def test_import_succeeds_if_the_caller_ignores_sigchld(cluster, tmp_path):
+    """G74"""
+    subprocess.run(["env", "--ignore-signal=CHLD", BUILD_DIRECTORY / "remora", "volume", "import",
+                    "db", create_raw_image(tmp_path / "db.raw"), "--host", "host0",
+                    "--cluster", cluster.directory], check=True, timeout=TIMEOUT_S)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_export_beyond_the_file_size_limit_leaves_no_file(cluster, tmp_path):
+    """G74"""
+    create_filled_guest(cluster, 4 * MIB)
+    for name in ("db.raw", "db.qcow2"):
+        export = subprocess.run(["prlimit", f"--fsize={MIB}", BUILD_DIRECTORY / "remora", "volume",
+                                 "export", "db", tmp_path / name, "--cluster", cluster.directory],
+                                capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert (export.returncode, os.listdir(tmp_path)) == (1, [])
+        assert "File too large" in export.stderr
+
+
 @pytest.mark.cluster(nodes=3, copy_rate="1MiB")
 def test_export_under_nohup_ignores_sighup(cluster, tmp_path):
     """P14"""
