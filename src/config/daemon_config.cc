@@ -21,6 +21,10 @@ using enum ConfigFile::Presence;
 
 // Twice what the store reserves for itself on a small disk.
 constexpr uint64_t kMinCapacityBytes = 32 * kMiB;
+// As for `copies limit`. Far below it, one slice takes so long that the rate never rises.
+constexpr uint64_t kMinCopyBytesPerSecond = kMiB;
+// A copy_rate_max below this has lost its unit. One above it is a deliberate limit.
+constexpr uint64_t kUnitlessCopyRateThreshold = 64 * kKiB;
 constexpr size_t kMaxSocketDirectoryBytes =
     sizeof(sockaddr_un::sun_path) - sizeof("/0123456789abcdef.sock");
 
@@ -38,6 +42,15 @@ absl::Status check_configured_domain(const std::string& domain) {
   if (status.ok() || absl::StripAsciiWhitespace(domain).empty()) return status;
   print_diagnostic("remora: warning: domain: " + std::string(status.message()));
   return absl::OkStatus();
+}
+
+// A lower rate is not an error, so that a host that ran with it starts after an upgrade.
+void raise_copy_rate(std::string_view key, uint64_t& bytes_per_second, uint64_t lower_bound) {
+  if (bytes_per_second >= lower_bound) return;
+  print_diagnostic(fmt::format("remora: warning: {}={} per second is too low, and is raised to {}",
+                               key, format_exact_size(bytes_per_second),
+                               format_exact_size(lower_bound)));
+  bytes_per_second = lower_bound;
 }
 
 // Daemons whose listen addresses differ in the port, or in a loopback IP, get different results.
@@ -126,13 +139,18 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_seconds("scrub_period_seconds", config.store.scrub_period);
   read_daemon_config(file, config.node.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
-  const CopyRates& rates = config.node.copy_rates;
+  CopyRates& rates = config.node.copy_rates;
   if (rates.min_bytes_per_second > rates.max_bytes_per_second) {
     return absl::InvalidArgumentError(fmt::format("{}: copy_rate_min={} exceeds copy_rate_max={}",
                                                   path.string(),
                                                   format_exact_size(rates.min_bytes_per_second),
                                                   format_exact_size(rates.max_bytes_per_second)));
   }
+  if (rates.max_bytes_per_second < kUnitlessCopyRateThreshold) {
+    raise_copy_rate("copy_rate_max", rates.max_bytes_per_second, kMinCopyBytesPerSecond);
+  }
+  raise_copy_rate("copy_rate_min", rates.min_bytes_per_second,
+                  std::min(kMinCopyBytesPerSecond, rates.max_bytes_per_second));
   for (size_t index = 0; index < directories.size(); ++index) {
     config.devices.push_back({directories[index], capacities[index], fault_path});
   }

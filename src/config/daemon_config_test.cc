@@ -66,6 +66,20 @@ log_level = "debug")");
   EXPECT_EQ(config->daemon.log_level, "debug");
 }
 
+// G75
+TEST_F(ConfigTest, RaisesCopyRatesWithoutAUnit) {
+  for (const auto& [configured_max, expected_min, expected_max] :
+       {std::tuple{2 * kGiB, kMiB, 2 * kGiB}, std::tuple{2 * kKiB, kMiB, kMiB},
+        std::tuple{128 * kKiB, 128 * kKiB, 128 * kKiB}}) {
+    const auto config =
+        load_node_text(std::string(kNodeConfig) +
+                       "copy_rate_min = 64\ncopy_rate_max = " + std::to_string(configured_max));
+    ASSERT_TRUE(config.ok()) << config.status();
+    EXPECT_EQ(config->node.copy_rates.min_bytes_per_second, expected_min);
+    EXPECT_EQ(config->node.copy_rates.max_bytes_per_second, expected_max);
+  }
+}
+
 TEST_F(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   const auto config =
       load_node_text("\xEF\xBB\xBF" + absl::StrReplaceAll(kNodeConfig, {{"\n", "\r\n"}}));
