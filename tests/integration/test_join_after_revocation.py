@@ -50,3 +50,24 @@ def test_join_refuses_credentials_that_precede_a_rotation(deployment):
         deployment.join("placement0", "host", earlier_credentials, options, user="nobody")
     assert authority_path.read_text() == authorities
     deployment.join("placement0", "host", deployment.issue("host host3"), options, user="nobody")
+
+
+def test_install_refuses_an_export_that_trusts_the_retired_authority(deployment):
+    """A11."""
+    for name in ("placement0", "host0", "host1", "host2"):
+        deployment.kill(name)  # A daemon that has not reloaded ca.crt yet would prevent a step.
+    for step in ("prepare", "switch --force"):
+        deployment.administrator.run(f"cluster rotate-authority {step}")
+        deployment.install_credentials()
+        restart_etcd(deployment)
+    earlier_credentials = deployment.export("host0")
+    deployment.administrator.run("cluster rotate-authority finish --force")
+    deployment.install_credentials()
+    machine = deployment.get_machine("host0")
+    authority_path = machine.directory / "certificates/ca.crt"
+    authorities = authority_path.read_text()
+    with pytest.raises(CommandError, match="an authority that a rotation has removed"):
+        machine.run(f"cluster install {earlier_credentials}")
+    assert authority_path.read_text() == authorities
+    deployment.administrator.run("cluster rotate-authority prepare")
+    deployment.install_credentials("host0")

@@ -206,6 +206,12 @@ absl::Status check_mutual_trust(const TlsFiles& installed, const TlsFiles& expor
                                 std::string_view advice) {
   absl::Status status = check_issuer(installed.ca_path, exported.certificate_path);
   status.Update(check_issuer(exported.ca_path, installed.certificate_path));
+  // check_issuer() reads the first certificate of exported.ca_path, which is its older authority.
+  if (status.ok() && !check_issuer(installed.ca_path, exported.ca_path).ok()) {
+    status = absl::FailedPreconditionError(
+        fmt::format("{} trusts an authority that a rotation has removed from {}", exported.ca_path,
+                    installed.ca_path));
+  }
   if (status.ok()) return status;
   return absl::FailedPreconditionError(
       fmt::format("{}; {}", std::string(status.message()), advice));

@@ -27,7 +27,7 @@ struct JoinArguments {
 absl::Status check_credentials_target(const ClusterDirectory& source,
                                       const ClusterDirectory& target);
 // Fails, with `advice` in the message, unless each side's authorities accept the other's
-// certificate.
+// certificate, and `exported` adds no authority that a rotation has retired.
 absl::Status check_mutual_trust(const TlsFiles& installed, const TlsFiles& exported,
                                 std::string_view advice);
 
