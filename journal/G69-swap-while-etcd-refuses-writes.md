@@ -14,5 +14,6 @@ succeeded, and otherwise counts the member again within 2 s.
 **Cost.** One more etcd transaction and heartbeat round for each removal. An exclusion's read became such a transaction.
 
 **Limit.** If etcd fails between the probe and the swap's reply, the member still does not count until etcd returns, because the swap may have been applied.
+`MemberCountsAgainIfEtcdFailsBetweenProbeAndSwap` is its expected failure.
 
 **Tests.** `FailedMemberIsNotExcludedWhileEtcdRefusesWrites` and `MemberCountsAgainIfEtcdIsDownOrRefusesWrites`.

@@ -2,6 +2,7 @@
 #include "replication/owner/membership.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -131,7 +132,7 @@ class PartialRemovalTest : public testing::Test,
         etcd.read(metadata::get_volume_key(VolumeId(1))));
   }
 
-  absl::StatusCode request_removal(bool counts_partial_copies = true, int index = kRemoved) {
+  void start_removal(bool counts_partial_copies, int index, std::optional<absl::Status>& result) {
     heartbeats.start_round();
     scheduler.run_for(100ms);
     heartbeats.start_round();  // With the trim.
@@ -140,8 +141,12 @@ class PartialRemovalTest : public testing::Test,
     request.set_record_revision(volume.revision);
     request.set_removed_replica_id(index + 1);
     request.set_counts_partial_copies(counts_partial_copies);
-    std::optional<absl::Status> result;
     membership.change_members(request, [&](const absl::Status& status) { result = status; });
+  }
+
+  absl::StatusCode request_removal(bool counts_partial_copies = true, int index = kRemoved) {
+    std::optional<absl::Status> result;
+    start_removal(counts_partial_copies, index, result);
     EXPECT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
     scheduler.run_for(5s);  // Past the timeout of the removal.
     const absl::Status status = result.value_or(absl::UnknownError("no result"));
@@ -209,6 +214,24 @@ TEST_F(PartialRemovalTest, FailedMemberIsNotExcludedWhileEtcdRefusesWrites) {
     scheduler.run_for(1s);
     EXPECT_EQ(link.is_counted(), is_alarmed);
   }
+}
+
+// G69: the owner cannot tell this swap from one that etcd has applied.
+TEST_F(PartialRemovalTest, MemberCountsAgainIfEtcdFailsBetweenProbeAndSwap) {
+  members[kSpare].add_coverage(51, kCommitPoint);
+  std::optional<absl::Status> result;
+  start_removal(/*counts_partial_copies=*/true, kRemoved, result);
+  ASSERT_TRUE(scheduler.run_until([&] { return !writer.is_idle(); }));
+  etcd.set_available(false);
+  scheduler.run_for(60s);
+  ASSERT_EQ(etcd.read(metadata::get_volume_key(VolumeId(1))).revision, volume.revision);
+  const MemberLink& link = *links.find_link(ReplicaId(kRemoved + 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(link.is_counted()) << "G69", "G69");
+
+  etcd.set_available(true);
+  scheduler.run_for(60s);
+  EXPECT_EQ(result.value_or(absl::OkStatus()).code(), kRefused);
+  EXPECT_TRUE(link.is_counted());
 }
 
 TEST_F(PartialRemovalTest, RefusesIfOneSequenceLacksACopy) {
