@@ -146,6 +146,11 @@ class Deployment:
         with self._processes.pop(name) as process:
             process.kill()
 
+    def terminate(self, name: str) -> None:
+        """Returns once the process has exited."""
+        with self._processes.pop(name) as process:
+            process.terminate()
+
     def restart(self, name: str) -> None:
         self.kill(name)
         self.start(name)

@@ -26,12 +26,16 @@ struct Fifo {
   bool is_accepted = false;
 };
 
-// Only the socket's owner, which is the daemon, may write to it.
-absl::StatusOr<Fifo> create_fifo(const fs::path& socket) {
-  Fifo fifo{.path = fs::canonical(socket) += kGuestStartFifoSuffix};
+// Only the socket's owner, which is the daemon, may write to it. A stopped daemon has removed the
+// socket, so the directory's owner then applies.
+absl::StatusOr<Fifo> create_fifo(const fs::path& link) {
+  const fs::path socket = link.parent_path() / fs::read_symlink(link);
+  Fifo fifo{.path = socket.string() + kGuestStartFifoSuffix};
   fs::remove(fifo.path);
   struct stat socket_status{};
-  if (stat(socket.c_str(), &socket_status) != 0 || mkfifo(fifo.path.c_str(), 0600) != 0) {
+  const bool has_owner = stat(socket.c_str(), &socket_status) == 0 ||
+                         stat(socket.parent_path().c_str(), &socket_status) == 0;
+  if (!has_owner || mkfifo(fifo.path.c_str(), 0600) != 0) {
     return make_errno_status("cannot create {}", fifo.path.string());
   }
   REMORA_ASSIGN_OR_RETURN(fifo.file, open_file(fifo.path, O_RDWR | O_NONBLOCK | O_NOFOLLOW));
