@@ -8,8 +8,11 @@ volume's budget in the order of the connections, so the large writes took the sh
 
 **Fix.** The restart state counts each connection's admitted requests. They bypass the budget, and the wait for a closed connection's writes.
 
+**Correction,** found by an independent model tester of the fix. The headers of unread replies can exceed a connection's own limit, which
+still delayed the write. It bypasses that limit too.
+
 **Cost.** After a restart, a volume can use up to twice its budget until those requests complete.
 
 **Limit.** A stopping daemon of 0.4.0 passes no count on.
 
-**Test.** `test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget`.
+**Tests.** Those marked L65 in `test_nbd_unfinished_writes.py`.

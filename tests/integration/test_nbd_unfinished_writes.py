@@ -1,5 +1,11 @@
 """Requests and disconnections that follow an unfinished NBD write."""
 
+import os
+import socket
+import struct
+import time
+
+import nbd
 import pytest
 
 from tests.integration.test_space import write_until_stalled
@@ -7,7 +13,7 @@ from tests.support.cluster import KIB, MIB
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
 from tests.support.volume import Volume
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 
 def send_requests(handle):
@@ -46,6 +52,13 @@ def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
     assert observer.pread(512, 0) == bytes(512)
 
 
+def reload_and_overwrite(cluster, observer):
+    cluster.reload("host0")
+    cluster.run("dev resume host2")
+    wait_until(lambda: observer.pread(512, 0) == b"x" * 512, description="the first write")
+    observer.pwrite(b"z" * BLOCK_BYTES, 0)
+
+
 @pytest.mark.cluster(nodes=3)
 def test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
     """L65"""
@@ -59,13 +72,35 @@ def test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
     for index, handle in enumerate(large_writers, start=1):
         handle.aio_pwrite(b"y" * 32 * MIB, index * 32 * MIB)
     connect_nbd(uri)  # The daemon receives those headers before this handshake ends.
-    cluster.reload("host0")
-    cluster.run("dev resume host2")
-    wait_until(lambda: observer.pread(512, 0) == b"x" * 512, description="the first write")
-    observer.pwrite(b"z" * BLOCK_BYTES, 0)
+    reload_and_overwrite(cluster, observer)
     for handle in (*large_writers, writer):
         while handle.aio_in_flight() > 0:
             handle.poll(-1)
+    assert observer.pread(512, 0) == b"z" * 512
+
+
+def encode_request(command, offset, length):
+    return struct.pack(">I2H2QI", 0x25609513, 0, command, 0, offset, length)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_reload_repeats_a_write_behind_unread_replies(cluster):
+    """L65: the headers of the replies exceed the connection's limit."""
+    uri = Volume(cluster, "db", 2 * MIB).attach("host0")
+    observer, handle = connect_nbd(uri), nbd.NBD()
+    observer.pwrite(b"y" * BLOCK_BYTES, MIB)
+    handle.set_request_structured_replies(False)
+    handle.connect_uri(uri)
+    cluster.run("dev pause host2")
+    read_count, reply_header_bytes = 10_000, 16
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as writer:
+        writer.settimeout(TIMEOUT_S)
+        writer.sendall(encode_request(1, 0, 256 * KIB) + b"x" * 256 * KIB)
+        writer.sendall(encode_request(0, MIB, BLOCK_BYTES) * read_count)
+        time.sleep(1)  # Nothing shows that the daemon has reached the limit.
+        reload_and_overwrite(cluster, observer)
+        with writer.makefile("rb") as replies:
+            replies.read((read_count + 1) * reply_header_bytes + read_count * BLOCK_BYTES)
     assert observer.pread(512, 0) == b"z" * 512
 
 

@@ -182,8 +182,9 @@ bool Session::pause_input() {
 
 bool Session::admit_request(size_t buffer_bytes) {
   const auto [request_count, size_bytes] = update_usage();
+  if (is_repeated_request()) return true;
   if (request_count < kMaxRequestsInFlight && size_bytes + buffer_bytes <= kMaxBufferedBytes) {
-    return is_repeated_request() || account_.admit_request(buffer_bytes);
+    return account_.admit_request(buffer_bytes);
   }
   account_.stop_waiting();
   return false;
