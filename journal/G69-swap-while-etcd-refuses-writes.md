@@ -8,10 +8,13 @@ alarm (G69), or for the replacement delay, during an etcd outage (G70).
 **Cause.** The owner stops counting a member before the swap that excludes or removes it, and must not count it again until that swap's outcome is known.
 An exclusion took a successful read for proof that etcd works. A removal had no check, and a leader without etcd still requests one.
 
-**Fix.** Both first send a put whose condition never holds, which etcd refuses under an alarm. A removal submits its swap only once that has
-succeeded, and otherwise counts the member again within 2 s.
+**Fix.** Both first send a put whose condition never holds, which etcd refuses under an alarm. A removal suspends its member only once that has
+succeeded, and checks its request again then.
 
-**Cost.** One more etcd transaction and heartbeat round for each removal. An exclusion's read became such a transaction.
+**Correction,** found by an independent model tester of the fix. The probe first ran within the removal's timeout of 2 s, so no removal finished
+while etcd took 1 s to answer the owner (`DrainFinishesWhileEtcdAnswersTheOwnerSlowly`).
+
+**Cost.** One more etcd transaction for each removal. An exclusion's read became such a transaction.
 
 **Limit.** If etcd fails between the probe and the swap's reply, the member still does not count until etcd returns, because the swap may have been applied.
 `MemberCountsAgainIfEtcdFailsBetweenProbeAndSwap` is its expected failure.

@@ -1,4 +1,4 @@
-// How soon an owner uses a member again, in simulated time.
+// How soon an owner uses a member again or removes it, in simulated time.
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -33,6 +33,16 @@ TEST_P(ReconnectionTest, MemberThatRestartsBetweenTwoHeartbeatsReceivesUncommitt
   ASSERT_TRUE(simulation->run_for(1s));
   EXPECT_TRUE(has_tail());
   check_recovery_after_healing();
+}
+
+// G70: the probe of etcd does not count toward the timeout of a removal.
+TEST_P(ReconnectionTest, DrainFinishesWhileEtcdAnswersTheOwnerSlowly) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  owner->get_key_values().get_options().latency = {1100ms, 1100ms};
+  owner->get_key_values().get_options().timeout = 3s;
+  simulation->get_operator().set_draining(first_peer->get_name(), true);
+  EXPECT_TRUE(
+      cluster->run_until([&] { return get_role(*first_peer) == proto::ROLE_UNSPECIFIED; }, 60s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ReconnectionTest, ::testing::Range<uint64_t>(1, 5));

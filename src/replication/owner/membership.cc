@@ -5,32 +5,43 @@
 namespace remora {
 namespace {
 
-// How long a removal waits for fresh reports and the probe of etcd, and then resends its swap.
+// How long a removal waits for fresh reports, and then resends its swap.
 constexpr Duration kRemovalTimeout = 2s;
 
 absl::Status make_incomplete_error() {
   return absl::FailedPreconditionError("three other full members are not complete");
 }
 
-absl::Status make_etcd_error() {
-  return absl::FailedPreconditionError("etcd has not accepted a write from the owner");
+bool counts_partial_copies(const proto::ChangeMembersRequest& request, const MemberLink& removed) {
+  return request.counts_partial_copies() && !removed.session.is_complete;
 }
 
 }  // namespace
 
-void Membership::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
-  if (!writer_.is_idle() || removal_) {
-    return done(absl::FailedPreconditionError("another change of the volume record is running"));
+absl::Status Membership::check_request(const proto::ChangeMembersRequest& request) const {
+  if (!writer_.is_idle() || removal_ || probe_waiter_) {
+    return absl::FailedPreconditionError("another change of the volume record is running");
   }
   if (request.record_revision() != writer_.get_volume().revision) {
-    return done(
-        absl::AbortedError(fmt::format("record_revision={} is not the current one, {}",
-                                       request.record_revision(), writer_.get_volume().revision)));
+    return absl::AbortedError(fmt::format("record_revision={} is not the current one, {}",
+                                          request.record_revision(),
+                                          writer_.get_volume().revision));
   }
-  if (request.removed_replica_id() != 0) {
-    return start_removal(ReplicaId(request.removed_replica_id()), request.counts_partial_copies(),
-                         std::move(done));
-  }
+  const ReplicaId id(request.removed_replica_id());
+  if (id == ReplicaId()) return absl::OkStatus();
+  const MemberLink* removed = links_.find_link(id);
+  if (removed == nullptr)
+    return absl::NotFoundError(fmt::format("replica {:016x} is not a member", id));
+  const bool has_other_copies = links_.has_quorum([&](const MemberLink& link) {
+    return &link != removed && link.is_full() &&
+           (link.session.is_complete || counts_partial_copies(request, *removed));
+  });
+  return has_other_copies ? absl::OkStatus() : make_incomplete_error();
+}
+
+void Membership::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
+  if (const absl::Status status = check_request(request); !status.ok()) return done(status);
+  if (request.removed_replica_id() != 0) return probe_before_removal(request, std::move(done));
   writer_.submit_change(
       [additions = request.additions()](proto::VolumeRecord& record) {
         absl::Status status;
@@ -40,44 +51,42 @@ void Membership::change_members(const proto::ChangeMembersRequest& request, Stat
       std::move(done));
 }
 
-void Membership::start_removal(ReplicaId id, bool counts_partial_copies, StatusCallback done) {
+// A swap with an unknown outcome would keep the member suspended until etcd returns.
+void Membership::probe_before_removal(const proto::ChangeMembersRequest& request,
+                                      StatusCallback done) {
+  probe_waiter_ = std::move(done);
+  writer_.probe_etcd(probe_lifetime_.guard([this, request](const absl::Status& probe_status) {
+    StatusCallback waiter = std::exchange(probe_waiter_, {});
+    if (!probe_status.ok())
+      return waiter(absl::FailedPreconditionError("etcd has not accepted a write from the owner"));
+    if (const absl::Status status = check_request(request); !status.ok()) return waiter(status);
+    start_removal(request, std::move(waiter));
+  }));
+}
+
+void Membership::cancel_probe(const absl::Status& status) {
+  probe_lifetime_.reset();
+  if (probe_waiter_) std::exchange(probe_waiter_, {})(status);
+}
+
+void Membership::start_removal(const proto::ChangeMembersRequest& request, StatusCallback done) {
+  const ReplicaId id(request.removed_replica_id());
   MemberLink* removed = links_.find_link(id);
-  if (removed == nullptr) {
-    return done(absl::NotFoundError(fmt::format("replica {:016x} is not a member", id)));
-  }
-  counts_partial_copies &= !removed->session.is_complete;
-  if (!links_.has_quorum([&](const MemberLink& link) {
-        return &link != removed && link.is_full() &&
-               (link.session.is_complete || counts_partial_copies);
-      })) {
-    return done(make_incomplete_error());
-  }
   // Counting stops first, so that no later commit depends on the member.
   removed->is_suspended = true;
   stream_.handle_link_change();
   removal_ = Removal{id, stream_.get_commit_point(), heartbeats_.start_round(), std::move(done)};
-  if (counts_partial_copies) {
+  if (counts_partial_copies(request, *removed)) {
     const RedundancyCheck::Bounds bounds{get_chunk_count(writer_.get_volume().record.size_bytes()),
                                          removal_->commit_point, heartbeats_.get_highest_trim(),
                                          removal_->round};
     redundancy_check_.emplace(links_, bounds, [this] { advance_removal(); });
   }
-  removal_timer_.start(kRemovalTimeout, [this] {
-    finish_removal(removal_->is_etcd_writable ? make_incomplete_error() : make_etcd_error());
-  });
-  writer_.probe_etcd(
-      probe_lifetime_.guard([this](const absl::Status& status) { handle_probe_result(status); }));
-}
-
-// A swap with an unknown outcome would keep the member suspended until etcd returns.
-void Membership::handle_probe_result(const absl::Status& status) {
-  if (!status.ok()) return finish_removal(make_etcd_error());
-  removal_->is_etcd_writable = true;
-  heartbeats_.start_round();  // Its reports cause the next advance().
+  removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
 }
 
 void Membership::advance_removal() {
-  if (removal_->is_swap_submitted || !removal_->is_etcd_writable) return;
+  if (removal_->is_swap_submitted) return;
   if (!links_.has_quorum([&](const MemberLink& link) {
         return link.is_full() && link.session.report &&
                link.session.report_round >= removal_->round && !link.session.report->is_damaged &&
@@ -118,7 +127,6 @@ void Membership::advance_removal() {
 void Membership::finish_removal(const absl::Status& status) {
   Removal removal = *std::exchange(removal_, std::nullopt);
   redundancy_check_.reset();
-  probe_lifetime_.reset();
   removal_timer_.cancel();
   // A submitted swap fails only in a superseded epoch, and may have been applied before that.
   if (!removal.is_swap_submitted) {

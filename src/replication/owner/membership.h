@@ -21,6 +21,8 @@ class Membership {
         removal_timer_(loop) {}
 
   void change_members(const proto::ChangeMembersRequest& request, StatusCallback done);
+  // Fails a removal that has not suspended its member yet. Only a serving owner may begin one.
+  void cancel_probe(const absl::Status& status);
   // Call after every report in an opened epoch. Continues a removal, promotes complete members, and
   // prunes the epoch ends that every member has applied.
   void advance();
@@ -31,12 +33,12 @@ class Membership {
     Sequence commit_point;  // When the member stopped counting.
     uint64_t round = 0;     // Of the first reports that were requested afterwards.
     StatusCallback done;
-    bool is_etcd_writable = false;
     bool is_swap_submitted = false;
   };
 
-  void start_removal(ReplicaId id, bool counts_partial_copies, StatusCallback done);
-  void handle_probe_result(const absl::Status& status);
+  absl::Status check_request(const proto::ChangeMembersRequest& request) const;
+  void probe_before_removal(const proto::ChangeMembersRequest& request, StatusCallback done);
+  void start_removal(const proto::ChangeMembersRequest& request, StatusCallback done);
   void advance_removal();
   void finish_removal(const absl::Status& status);
   MemberMask find_promotable_members() const;
@@ -47,6 +49,7 @@ class Membership {
   MemberLinks& links_;
   WriteStream& stream_;
   Heartbeats& heartbeats_;
+  StatusCallback probe_waiter_;  // Of the removal that awaits the probe of etcd.
   std::optional<Removal> removal_;
   std::optional<RedundancyCheck> redundancy_check_;  // Of a removal that counts partial copies.
   Timer removal_timer_;

@@ -29,6 +29,10 @@ Duration get_time_to_next_tick(const HostContext& host, Duration interval) {
   return interval - (host.loop.get_time().time_since_epoch() + phase) % interval;
 }
 
+absl::Status make_owner_change_error() {
+  return absl::FailedPreconditionError("the volume is changing its owner");
+}
+
 }  // namespace
 
 Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::VersionedVolume volume,
@@ -207,6 +211,7 @@ void Owner::set_phase(Phase phase) {
                    [this] { heartbeats_.start_round(); });
   } else {
     reads_.reset();
+    membership_.cancel_probe(make_owner_change_error());
   }
   listener_.handle_serving_change();
 }
@@ -347,13 +352,13 @@ void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCal
   }
   if (!is_sealed() || phase_ == Phase::kEnded ||
       (request.removed_replica_id() != 0 && !is_serving())) {
-    return done(absl::FailedPreconditionError("the volume is changing its owner"));
+    return done(make_owner_change_error());
   }
   membership_.change_members(request, std::move(done));
 }
 
 void Owner::confirm_members(const std::string& ignored_host, StatusCallback done) {
-  if (!is_serving()) return done(absl::FailedPreconditionError("the volume is changing its owner"));
+  if (!is_serving()) return done(make_owner_change_error());
   heartbeat_barrier_.add_waiter(
       {heartbeats_.start_round(), stream_.get_commit_point(), ignored_host, std::move(done)});
 }
