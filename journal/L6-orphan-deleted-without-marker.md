@@ -16,4 +16,5 @@ upgrade. A kept replica is logged. The collector also ignores an unproven record
 **Test.** `test_returning_hosts_keep_the_only_copies`.
 
 **Rejected.** A marker that says whether the volume or the member was deleted changes the store's log format. Two
-markers suffice: the second removal needed three complete members with a newer record than this replica's.
+markers seemed to suffice, because the second removal needed three complete members with a newer record than this replica's.
+[L66](L66-omitted-volume-deletes-itself.md) shows that they do not.

@@ -1,6 +1,7 @@
 #include "recovery/rebuild.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "metadata/generation_guard.h"
 #include "metadata/host_stores.h"
@@ -57,9 +58,12 @@ class Rebuild {
         has_loss_(is_data_lost(etcd, backup_revision_)) {
     add_snapshot(etcd);
     add_snapshot(backup);
+    for (const auto& [id, volume] : volumes_) drop_superseded_tombstones(volume.get_newest_copy());
     for (const auto& [host, inventory] : inventories) {
-      for (const auto& replica : inventory.replicas())
+      for (const auto& replica : inventory.replicas()) {
         drop_outdated_tombstones(replica.record().record());
+        drop_superseded_tombstones(replica.record());
+      }
     }
     for (const auto& [host, inventory] : inventories) add_inventory(host, inventory);
     add_absent_hosts(backup);
@@ -78,6 +82,7 @@ class Rebuild {
       return std::pair(entry.second->get_newest_copy().revision(), entry.first);
     });
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
+    drop_tombstones_of_unsurveyed_hosts();
     result_.values.try_emplace(metadata::kLastDeletionKey);
     mark_hosts_of_omitted_volumes();
     mark_surveyed_owners_of_omitted_volumes();
@@ -109,9 +114,12 @@ class Rebuild {
         proto::VersionedRecord copy;
         copy.set_revision(entry.revision);
         if (metadata::decode_value_into(entry, *copy.mutable_record()).ok()) add_record(copy);
-      } else if (metadata::is_tombstone_key(key) ||  // It is final, however old the snapshot.
-                 (!is_volume_key(key) && !key.starts_with(metadata::kHostPrefix) &&
-                  entry.revision > find_entry(etcd_, key).revision)) {
+      } else if (metadata::is_tombstone_key(key)) {
+        Revision& revision = tombstone_revisions_[key];
+        if (entry.revision > revision) result_.values[key] = entry.value;
+        revision = std::max(revision, entry.revision);
+      } else if (!is_volume_key(key) && !key.starts_with(metadata::kHostPrefix) &&
+                 entry.revision > find_entry(etcd_, key).revision) {
         result_.values[key] = entry.value;
       }
     }
@@ -220,6 +228,29 @@ class Rebuild {
     for (const proto::Member& member : stored.members()) {
       result_.values.erase(
           metadata::get_tombstone_key(member.host(), ReplicaId(member.replica_id())));
+    }
+  }
+
+  // A recovery that lacked a tombstone has kept its member, which may have stored writes since.
+  void drop_superseded_tombstones(const proto::VersionedRecord& copy) {
+    for (const proto::Member& member : copy.record().members()) {
+      const auto entry = tombstone_revisions_.find(
+          metadata::get_tombstone_key(member.host(), ReplicaId(member.replica_id())));
+      if (entry != tombstone_revisions_.end() &&
+          metadata::get_generation(entry->second) < metadata::get_generation(copy.revision())) {
+        result_.values.erase(entry->first);
+      }
+    }
+  }
+
+  // Their replicas may have a record that supersedes a tombstone of a backup or a restored etcd.
+  void drop_tombstones_of_unsurveyed_hosts() {
+    for (const std::string& host : scope_.get_unsurveyed_hosts()) {
+      const std::string prefix = metadata::get_tombstone_prefix(host);
+      for (const std::string& key : std::views::keys(tombstone_revisions_)) {
+        if (key.starts_with(prefix) && (has_loss_ || !etcd_.contains(key)))
+          result_.values.erase(key);
+      }
     }
   }
 
@@ -431,13 +462,23 @@ class Rebuild {
            metadata::get_generation(revision) == metadata::get_generation(backup_revision_);
   }
 
-  // A proven record lacks at most one removal, so only the volume's deletion explains a second.
+  // A proven record lacks at most one removal. Version 0.4.0 has also deleted outdated members of a
+  // live volume, so two markers count only if they leave fewer than three possible copies.
   bool has_deletion_begun(const Remains& volume) const {
     std::set<std::string> hosts;
+    int64_t possible_copy_count = volume.count_unremoved_replicas();
     for (const proto::Member& member : volume.get_newest_copy().record().members()) {
-      if (scope_.has_deletion_marker(member) || has_tombstone(member)) hosts.insert(member.host());
+      const auto is_member = [&](const Remains::Replica& replica) {
+        return replica.state->id() == member.replica_id();
+      };
+      if (scope_.has_deletion_marker(member) || has_tombstone(member)) {
+        hosts.insert(member.host());
+      } else if (!scope_.has_store(member) &&
+                 std::ranges::none_of(volume.get_replicas(), is_member)) {
+        ++possible_copy_count;
+      }
     }
-    return hosts.size() > 1 && volume.count_unremoved_replicas() < kCopyCount;
+    return hosts.size() > 1 && possible_copy_count < kCopyCount;
   }
 
   // A volume that has been attached has three replicas, and one that has not has no data.
@@ -518,6 +559,7 @@ class Rebuild {
   const Revision backup_revision_;
   const bool has_loss_;
   uint64_t last_generation_ = 0;
+  std::map<std::string, Revision> tombstone_revisions_;  // By key, of etcd and the backup.
   SurveyScope scope_;
   std::map<VolumeId, Remains> volumes_;
   RebuiltMetadata result_;

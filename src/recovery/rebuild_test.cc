@@ -69,6 +69,12 @@ class RebuildTest : public testing::Test {
       snapshot[put.key] = {put.key, put.value, copy.revision()};
     }
   }
+  // For the member of volume 1 on that host.
+  static void add_tombstone(Snapshot& snapshot, int host_index, Revision revision) {
+    const std::string key = metadata::get_tombstone_key(get_host_name(host_index),
+                                                        ReplicaId(get_replica_id(1, host_index)));
+    snapshot[key] = {key, "", revision};
+  }
   void rebuild() { result = rebuild_metadata(etcd, backup, inventories, 0, declarations); }
   proto::VolumeRecord get_record(uint64_t id) const {
     const std::string key = metadata::get_volume_key(VolumeId(id));
@@ -536,6 +542,70 @@ TEST_F(PartialRebuildTest, DeletionMarkersDoNotDeleteAnUnprovenVolume) {
   EXPECT_EQ(get_record(1).members_size(), 4);
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
   EXPECT_FALSE(has_tombstone(1, 0));
+}
+
+// L66: hosts 0 and 1 have deleted outdated members, and the absent hosts have current copies.
+TEST_F(PartialRebuildTest, DeletionMarkersDoNotDeleteAVolumeWithThreePossibleCopies) {
+  add_replica(2, make_detached_record(10, {0, 1, 2, 3, 4}));
+  for (const int index : {0, 1}) {
+    inventories[get_host_name(index)].add_deleted_replica_ids(get_replica_id(1, index));
+  }
+  lose_hosts({3, 4});
+  rebuild();
+  EXPECT_EQ(result.report.volume_count(), 1);
+  EXPECT_FALSE(has_tombstone(1, 2));
+}
+
+// L67: a recovery without the backup has restored the deleted volume.
+TEST_F(PartialRebuildTest, RecordOfALaterGenerationSupersedesATombstone) {
+  for (const int index : {0, 1, 2}) add_tombstone(backup, index, 15);
+  const proto::VersionedRecord restored =
+      make_detached_record(metadata::tag_revision(1, 2), {0, 1, 2});
+  const auto expect_volume_is_kept = [&] {
+    rebuild();
+    ASSERT_EQ(result.report.volume_count(), 1);
+    EXPECT_EQ(get_record(1).members_size(), 3);
+    for (const int index : {0, 1, 2}) EXPECT_FALSE(has_tombstone(1, index));
+  };
+  const Inventories empty_inventories = inventories;
+  add_replicas(make_detached_record(10, {0, 1, 2}));
+  add_keys(etcd, restored);
+  expect_volume_is_kept();
+
+  etcd.clear();
+  inventories = empty_inventories;
+  add_replicas(restored);
+  expect_volume_is_kept();
+
+  for (const int index : {0, 1, 2}) add_tombstone(etcd, index, metadata::tag_revision(1, 9));
+  rebuild();
+  EXPECT_EQ(result.report.volume_count(), 0);
+  EXPECT_TRUE(has_tombstone(1, 0));
+}
+
+// L67: its replica may have a record of a later generation.
+TEST_F(PartialRebuildTest, AbsentHostGetsOnlyTheTombstonesOfAnIntactEtcd) {
+  add_tombstone(backup, 3, 15);
+  add_tombstone(etcd, 4, 20);
+  lose_hosts({3, 4});
+  rebuild();
+  EXPECT_FALSE(has_tombstone(1, 3));
+  EXPECT_TRUE(has_tombstone(1, 4));
+
+  add_keys(backup, make_record(2, 30));  // etcd lacks this revision.
+  rebuild();
+  EXPECT_FALSE(has_tombstone(1, 4));
+}
+
+// Known issue W86: hosts 0 and 1 have new stores, and an earlier recovery has raised the
+// generation.
+TEST_F(PartialRebuildTest, BackupOfAnEarlierGenerationRestoresADeletedVolumeAsUnproven) {
+  add_keys(backup, make_detached_record(10, {0, 1, 2}));
+  etcd[metadata::kLastDeletionKey] = {metadata::kLastDeletionKey, "", metadata::tag_revision(1, 2)};
+  for (const int index : {0, 1}) inventories[get_host_name(index)].set_store_ids(0, 90 + index);
+  lose_hosts({2});
+  rebuild();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.volume_count(), 0), "volume_count");
 }
 
 // W20: an unfinished recovery's keys have the low revisions of an empty etcd.

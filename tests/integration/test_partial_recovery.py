@@ -58,6 +58,12 @@ def recover_metadata(cluster, lost_hosts=(), started_hosts=(), options="", remov
     return report
 
 
+def assert_replica_is_kept(cluster, host):
+    log = wait_until(lambda: cluster.read_log(host),
+                     lambda log: "is kept" in log or "deleting replica" in log, "the check")
+    assert "deleting replica" not in log
+
+
 def wait_for_condition(cluster, text):
     wait_until(lambda: cluster.run("status"),
                lambda status: text in json.dumps(status["conditions"]), f"a condition with {text}")
@@ -79,9 +85,33 @@ def test_returning_hosts_keep_the_only_copies(cluster):
 
     cluster.restart(*data_hosts)
     for host in data_hosts:
-        log = wait_until(lambda: cluster.read_log(host),
-                         lambda log: "is kept" in log or "deleting replica" in log, "the check")
-        assert "deleting replica" not in log
+        assert_replica_is_kept(cluster, host)
+    assert recover_metadata(cluster)["volume_count"] == 1
+    guest.connect(volume.attach("host0"))
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=7)
+def test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume(cluster):
+    """L66: the outdated member's own marker would count as proof for the current members."""
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    volume.run("detach")
+    outdated_host = list_member_hosts(volume, "full")[-1]
+    drained_hosts = set(list_member_hosts(volume)) - {outdated_host}
+    cluster.kill(outdated_host)
+    for host in drained_hosts:
+        cluster.run(f"host drain {host}")
+    wait_until(lambda: sum("deleting replica" in cluster.read_log(host) for host in drained_hosts),
+               lambda marker_count: marker_count >= 2, "two removals")
+    absent_hosts = set(list_member_hosts(volume))
+    assert outdated_host in absent_hosts
+    cluster.kill(*absent_hosts - {outdated_host})
+    replace_etcd(cluster)
+    assert recover_metadata(cluster, absent_hosts)["volume_count"] == 0
+
+    cluster.restart(*absent_hosts)
+    assert_replica_is_kept(cluster, outdated_host)
     assert recover_metadata(cluster)["volume_count"] == 1
     guest.connect(volume.attach("host0"))
     guest.check_content()

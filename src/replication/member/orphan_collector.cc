@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "metadata/generation.h"
 #include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/stored_record.h"
 
@@ -151,9 +153,22 @@ void OrphanCollector::collect_deletion_proofs(Candidate& candidate) {
         "is kept; run `remora metadata recover` when all hosts are up",
         stored.record().name(), candidate.info.id);
   }
-  // A member without a replica may never have created it, so only a deletion marker counts.
-  collect_proofs(candidate.info.id, stored.record(), stored.revision(), kCopyCount - 1,
-                 [](const auto& response) { return response.ok() && response->is_deleted(); });
+  // A recovery may have omitted a volume of an earlier generation, and removals leave markers too.
+  auto probe_members = [this, id = candidate.info.id, stored](const auto& result) {
+    if (!result.ok() || result->current.at(0).revision != 0) return;
+    const Revision deletion_revision = result->current.at(1).revision;
+    if (deletion_revision <= stored.revision() || metadata::get_generation(deletion_revision) !=
+                                                      metadata::get_generation(stored.revision())) {
+      return;
+    }
+    // A member without a replica may never have created it, so only a deletion marker counts.
+    collect_proofs(id, stored.record(), stored.revision(), kCopyCount - 1,
+                   [](const auto& response) { return response.ok() && response->is_deleted(); });
+  };
+  host_.key_values.execute(
+      metadata::make_read_transaction(
+          {metadata::get_volume_key(candidate.info.volume_id), metadata::kLastDeletionKey}),
+      lifetime_.guard(std::move(probe_members)));
 }
 
 void OrphanCollector::collect_copy_proofs(ReplicaId id, const metadata::VersionedVolume& volume,

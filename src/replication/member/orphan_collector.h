@@ -14,7 +14,7 @@ namespace remora {
 //
 // etcd alone is no proof, because it may be outdated, or have applied a removal late. Other hosts
 // must confirm that the listed members hold everything that the replica does, or that they have
-// deleted their own replicas.
+// deleted their own replicas after a deletion in the generation of the replica's record.
 class OrphanCollector {
  public:
   // `revision` is one at which the replica was unlisted, or the last one that it knows.
