@@ -137,12 +137,16 @@ bool Queue::prepare_sleep() { return has_requests() || !try_stop_polling() ? pol
 bool Queue::poll() {
   size_t request_count = 0;
   size_t payload_bytes = 0;
-  while (state_ == State::kPolling && request_count < kBatchRequestCount &&
-         payload_bytes < kBatchBytes && has_requests()) {
+  while (state_ == State::kPolling && has_requests()) {
+    // A takeover may adopt a recovered write, which must reach the device before that serves.
+    if (!unfinished_request_) is_request_recovered_ = ring_->has_recovered_chains();
+    if (!is_request_recovered_ &&
+        (request_count >= kBatchRequestCount || payload_bytes >= kBatchBytes))
+      break;
     // A new request may be beyond the size that the device has before the switchover.
     const bool awaits_size = environment_.context.is_awaiting_switchover && !unfinished_request_ &&
                              !ring_->has_recovered_chains();
-    if (!awaits_size && environment_.executor.check_capacity()) {
+    if (!awaits_size && environment_.executor.check_capacity(is_request_recovered_)) {
       const RequestExecutor::Progress progress =
           unfinished_request_ ? environment_.executor.submit_next_part(*unfinished_request_)
                               : take_request();

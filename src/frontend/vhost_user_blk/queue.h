@@ -102,6 +102,7 @@ class Queue final : private Reactor::DescriptorHandler,
   size_t request_count_ = 0;  // In flight.
   // Its remaining parts precede the ring's next request, and run while the queue is stopping too.
   std::optional<RequestExecutor::RequestSlot> unfinished_request_;
+  bool is_request_recovered_ = false;  // That one, or else the next one.
   bool is_publication_scheduled_ = false;
   bool is_stopping_ = false;
   bool has_logged_violation_ = false;

@@ -52,11 +52,12 @@ CommittedBlocksByRequest RequestExecutor::list_committed_blocks() const {
   return committed_blocks;
 }
 
-bool RequestExecutor::check_capacity() {
-  const bool has_capacity = context_.executes_requests && parts_.size() < kMaxRequestsInFlight &&
-                            bytes_in_flight_ < kMaxBufferedBytes &&
-                            context_.orphaned_mutation_count == 0 &&
-                            !context_.has_unhandled_close();
+bool RequestExecutor::check_capacity(bool is_recovered) {
+  const size_t factor = is_recovered ? 2 : 1;
+  const bool has_capacity =
+      context_.executes_requests && parts_.size() < factor * kMaxRequestsInFlight &&
+      bytes_in_flight_ < factor * kMaxBufferedBytes && context_.orphaned_mutation_count == 0 &&
+      !context_.has_unhandled_close();
   is_capacity_awaited_ |= !has_capacity;
   return has_capacity;
 }

@@ -46,7 +46,8 @@ class RequestExecutor {
 
   // Call it once a request is visible. If it returns false, the export's update is scheduled when
   // that may have changed.
-  bool check_capacity();
+  // Recovered requests have twice the limits, so that new ones cannot displace them.
+  bool check_capacity(bool is_recovered);
   // Both require check_capacity(). `listener` stays valid until the completion or
   // abandon_requests().
   Progress execute_request(DescriptorChain chain, Listener& listener);

@@ -188,6 +188,27 @@ TEST_F(VhostServerTest, LimitsRequestsAndBytesInFlight) {
   EXPECT_EQ(take_completed_slots().size(), 20);
 }
 
+// L65: a takeover may have adopted them, so they must reach the device before it serves.
+TEST_F(VhostServerTest, RestartRepeatsWritesAheadOfAnotherQueuesBacklog) {
+  constexpr uint16_t kRepeatedCount = 400;
+  device.is_paused = true;
+  for (uint16_t slot = 0; slot < kRepeatedCount; ++slot)
+    submit_request(slot, Command::kWrite, slot, {{kDataAddress, kSectorBytes}}, 1);
+  server.run_iterations();
+  for (uint16_t slot = 0; slot < 1000; ++slot) submit_sector_write(slot, 'a');
+  const std::vector<Session::State> states = server.server->suspend_sessions();
+  device.resume();
+  device.is_paused = true;
+  server.server->resume_session(states.at(0));
+  server.run_iterations();
+
+  while (device.get_pending_count() > 0) device.complete_request(0);
+  server.run_iterations();
+  uint16_t completed_count = 0;
+  while (client.rings[1].take_completion()) ++completed_count;
+  EXPECT_EQ(completed_count, kRepeatedCount);
+}
+
 class VhostLargeRequestTest : public VhostServerTest {
  protected:
   static constexpr uint32_t kLengthBytes = 36 * kMiB + kSectorBytes;
