@@ -9,6 +9,8 @@
 - **Second fix:** an omitted volume's owner may be a surveyed host without a replica. Each inventory now lists the volumes
   that the host owns, and the recovery also marks a host with one that it omits. That costs one query of the I/O threads,
   which delays the seal by 1 s if one hangs.
+- **Third fix,** found by an independent model tester of the second: `host maintenance` still granted that host. A volume that the host
+  reports as its own and that etcd does not list now blocks the grant. The cluster's health does not show such a volume.
 - **Limit:** a host of 0.4.0 lists none. Nor does one that has restarted since the loss: its guest cannot write, but a
   recovery with the absent hosts restores its attachment.
 - **Tests:** `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`,

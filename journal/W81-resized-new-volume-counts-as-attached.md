@@ -5,5 +5,7 @@
   The libvirt hook then refused a storage migration onto it.
 - **Cause:** the confirmation creates empty replicas. A boot marks them as unconfirmed, so the placement service attached the volume.
 - **Fix:** the service ignores that mark while a volume has opened no epoch, as it does a missing replica. No write can be lacking.
+- **Second fix,** found by an independent model tester of the first: a recovery raises the epoch of every volume, with the same effect.
+  A volume now counts as never attached until an epoch has been opened (`test_storage_migrates_onto_new_volumes`).
 - **Cost:** none known.
 - **Test:** `ConfirmedChangeGivesANewVolumeNoEpoch`.

@@ -342,6 +342,9 @@ def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
     guest.write()
     with pytest.raises(CommandError, match="volumes that etcd does not list"):
         cluster.run(f"host fence {owner_host} --force")
+    with pytest.raises(CommandError, match="etcd does not list it"):
+        cluster.run(f"host maintenance {owner_host} --timeout 1")
+    cluster.run(f"host maintenance {owner_host} --end")
     recover_metadata(cluster)
     assert cluster.run(f"host fence {owner_host} --force")["detached_volumes"] == ["db"]
 

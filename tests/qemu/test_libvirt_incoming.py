@@ -58,10 +58,13 @@ def test_restore_ignores_the_mark_of_an_offline_migration(site):
 
 
 def test_storage_migrates_onto_new_volumes(site):
-    """W58"""
+    """W58, W81"""
     write_block(site.source, "vdb", "source")
     new_volumes = [Volume(site.deployment.administrator, f"new-{volume.name}", 64 * MIB)
                    for volume in site.volumes]
+    site.deployment.get_machine("placement0").run("metadata recover")
+    wait_until(lambda: all(volume.get_status()["epoch"] for volume in new_volumes),
+               description="the recovered records")
     xml_path = site.deployment.directory / "destination.xml"
     xml_path.write_text(re.sub("remora-libvirt/", r"\g<0>new-",
                                site.source.run_domain_command("dumpxml", "--migratable")))

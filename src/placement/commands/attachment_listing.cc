@@ -24,7 +24,9 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   result->set_last_write_sequence(record.last_write_sequence());
   result->set_has_running_takeover(record.has_attachment() &&
                                    record.opened_epoch() < record.epoch());
-  result->set_is_never_attached(record.epoch() == 0 && !record.has_missing_proof());
+  // A recovery raises `epoch` of every volume.
+  result->set_is_never_attached(record.opened_epoch() == 0 && !record.has_attachment() &&
+                                !record.has_missing_proof());
   if (!has_guest(record)) return done(*result);
   std::vector<Query> queries{{&record.attachment(), result->mutable_owner()}};
   // The successor of an abort is the source, which the predecessor names too.

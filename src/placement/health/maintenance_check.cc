@@ -85,6 +85,17 @@ proto::HostReadiness check_volumes(Context context, const HostView& host, Functi
   return readiness;
 }
 
+// A recovery without a volume's stores omits it, although its guest may continue.
+void add_unlisted_volumes(Context context, const HostView& host, proto::HostReadiness& readiness) {
+  for (const VolumeId id : context.monitor.get_reported_state(host.name).list_owned_volumes()) {
+    if (context.catalog.find_volume(id) != nullptr) continue;
+    add_blocking_volume(readiness, fmt::format("{:016x}", id),
+                        "the host serves it, but etcd does not list it; run `remora metadata "
+                        "recover` with all hosts");
+    readiness.set_is_ready(false);
+  }
+}
+
 }  // namespace
 
 proto::HostReadiness check_downtime(Context context, const HostView& host,
@@ -98,7 +109,9 @@ proto::HostReadiness check_downtime(Context context, const HostView& host,
         return reason.empty() ? describe_downtime_risk(context, record, host, confirmed_stores)
                               : reason;
       });
-  if (!allows_attached_volumes) add_arriving_volumes(context, host, readiness);
+  if (allows_attached_volumes) return readiness;
+  add_arriving_volumes(context, host, readiness);
+  add_unlisted_volumes(context, host, readiness);
   return readiness;
 }
 

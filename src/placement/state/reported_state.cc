@@ -1,5 +1,6 @@
 #include "placement/state/reported_state.h"
 
+#include <ranges>
 #include <utility>
 
 namespace remora::placement {
@@ -23,6 +24,11 @@ void ReportedState::apply_report(proto::HostReport& report, ChangeCallback& on_c
 const proto::OwnedVolumeReport* ReportedState::find_owned_volume(VolumeId volume) const {
   const auto found = owned_volumes_.find(volume);
   return found == owned_volumes_.end() ? nullptr : &found->second.report;
+}
+
+std::vector<VolumeId> ReportedState::list_owned_volumes() const {
+  const auto volumes = std::views::keys(owned_volumes_);
+  return {volumes.begin(), volumes.end()};
 }
 
 void ReportedState::replace_owned_volumes(proto::HostReport& report, ChangeCallback& on_change) {

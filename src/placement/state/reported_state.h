@@ -26,6 +26,7 @@ class ReportedState {
   // HostReport.owned_volumes_digest.
   uint64_t get_digest() const { return digest_; }
   const proto::OwnedVolumeReport* find_owned_volume(VolumeId volume) const;
+  std::vector<VolumeId> list_owned_volumes() const;
   bool has_owned_volume() const { return !owned_volumes_.empty(); }
   const std::vector<proto::RetainedReplica>& get_retained_replicas() const {
     return retained_replicas_;
