@@ -6,6 +6,7 @@ import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd
+from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import (COMMAND_READ, COMMAND_WRITE, FEATURE_VERSION_1,
                                       VhostUserClient, VhostUserRing)
 from tests.support.volume import Volume
@@ -141,3 +142,17 @@ def test_resumed_write_fails_after_a_deletion_during_the_outage(cluster):
     ring.submit_request(0, COMMAND_WRITE, 0, BLOCK)
     wait_until(ring.has_completion, description="the write to fail")
     assert ring.take_completion() == (0, 1)
+
+
+def test_running_guest_reconnects_after_a_fence_during_the_outage(cluster):
+    """G59: without a connection, its requests wait instead of failing."""
+    volume = Volume(cluster, "db", MIB)
+    socket_path = volume.run("attach", "--host host0")["vhost_user_socket"]
+    client = VhostUserClient(socket_path)
+    client.start_ring()
+    client.write(0, BLOCK)
+    cluster.kill("host0")
+    volume.attach("host2", is_forced=True)
+    cluster.restart("host0")
+    with expect_bug("G59", OSError):
+        VhostUserClient(socket_path)

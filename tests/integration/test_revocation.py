@@ -261,6 +261,7 @@ def test_revoked_certificate_of_etcd_is_refused(deployment):
     update_etcd(deployment)
     deployment.wait_until_up("host0")
     administrator.run("cluster revoke etcd --superseded")
+    deployment.wait_until_up("host0")
 
 
 def revoke_running_placement_service(deployment):
