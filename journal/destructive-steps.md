@@ -10,7 +10,7 @@ record alone is not evidence.
 | Removal of a member | Tombstone; the host then deletes the replica | The owner has stopped counting it, and three other full members then report that they are complete. The reports expire after 2 s ([L41](L41-late-removal.md)). |
 | Removal of an incomplete member from a full store | The same | Every committed sequence is on three other hosts, in every chunk. A spare counts only above the highest trim sent ([G2](G2-overfull-deadlock.md)). |
 | Trim | A spare drops writes | Three full members durably cover them. |
-| `volume delete`, if a guest may be attached | Deletes every replica | Members on fewer than three hosts could accept a write. A member is ruled out only if its host says that the store is gone, it has promised a blocked takeover's epoch, or the operator has removed its host or salvaged the volume ([L8](L8-deletion-of-a-served-volume.md)). |
+| `volume delete`, if a guest may be attached | Deletes every replica | Members on fewer than three hosts could accept a write. A member is ruled out only if its host says that the store is gone, it has promised a blocked takeover's epoch, or the operator has removed its host or salvaged the volume ([L8](L8-deletion-of-a-served-volume.md)). Or a recovery has sealed the opened epoch, and deletion markers on three hosts block every takeover ([G77](W90-G77-G78-simulator-finds.md)). |
 | Cleaning | Frees a segment | Every live block has been relocated. An unreadable block holds its segment until it is readable, repaired or overwritten ([L1](L1-cleaner-read-error.md)). |
 | [Takeover](../docs/architecture.md#takeover) | Drops the tail beyond the end that it finds | Of the members that are not excluded, those on all but two hosts, and at least one, are sealed. Unconfirmed replies count as missing while an absent member may answer. Two absent members are abandoned only if their hosts no longer list the stores, or are being removed ([L34](L34-takeover-abandons-missing-stores.md)); a single one also after the replacement delay. |
 | `volume restore --overwrite` | Zeroes the volume | The whole input has been read, and an export verified ([L23](L23-overwrite-before-verification.md)). |

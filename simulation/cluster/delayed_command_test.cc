@@ -235,6 +235,22 @@ TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsC
     cluster->environment.report_violation("failed command left its preparation");
 }
 
+// W90
+TEST_P(DelayedCommandTest, LimitIsNotResentOnceItsCommandHasFailed) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  const uint64_t iops = volume->record.limits().iops();
+  // The owner's read of the record succeeds, and its swap is lost.
+  SimulatedKeyValueStore& client = owner->get_key_values();
+  client.get_options() = {.latency = {100ms, 100ms}};
+  simulation->get_operator().send_command(Command::kLimit, *volume, "");
+  ASSERT_TRUE(simulation->run_for(50ms));
+  client.get_options() = {.timeout = 200ms, .lost_request_probability = 1};
+  ASSERT_TRUE(simulation->run_for(20s));
+  client.get_options() = {};
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_EQ(volume->record.limits().iops(), iops);
+}
+
 // W43
 TEST_P(DelayedCommandTest, FailedPreparationDoesNotCancelALaterOne) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));

@@ -324,7 +324,7 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
           if (host_.loop.get_time() >= get_deadline(host_, request)) return make_expired_error();
           return metadata::apply_update_request(record, request);
         },
-        std::move(done));
+        std::move(done), get_deadline(host_, request));
   });
 }
 

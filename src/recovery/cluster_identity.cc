@@ -89,6 +89,9 @@ absl::StatusOr<proto::ClusterIdentity> find_cluster_identity(const Snapshot& etc
                                                              const Snapshot& backup,
                                                              const Inventories& inventories) {
   std::vector<Source> sources{describe_snapshot("etcd", etcd)};
+  // An emptied etcd may accept a creation before it is frozen. That volume identifies no cluster.
+  if (sources.front().ids.size() == count_keys(etcd, metadata::kVolumePrefix))
+    sources.front().has_volumes = false;
   for (const auto& [host, inventory] : inventories) add_stores(host, inventory, sources);
   sources.push_back(describe_snapshot("the backup", backup));
   sources.back().must_be_related = !sources.back().ids.empty();

@@ -42,6 +42,13 @@ TEST(ClusterIdentityTest, BackupMustShareTheClusterIdOrAVolume) {
   }
 }
 
+TEST(ClusterIdentityTest, VolumeThatOnlyAnEmptiedEtcdListsIdentifiesNoCluster) {
+  const Inventories inventories{{"a", make_inventory(0, 10, 100)}};
+  const Snapshot etcd = make_backup(0, 12);
+  EXPECT_TRUE(find_cluster_identity(etcd, make_backup(0, 10), inventories).ok());
+  EXPECT_FALSE(find_cluster_identity(etcd, make_backup(0, 11), inventories).ok());
+}
+
 // L9.
 TEST(ClusterIdentityTest, StoreOfAnotherClusterIsRefusedAlthoughEtcdIsEmpty) {
   const auto identity = find_cluster_identity(

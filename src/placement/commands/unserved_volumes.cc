@@ -3,10 +3,13 @@
 #include <map>
 #include <set>
 
+#include "metadata/generation.h"
 #include "metadata/unproven_records.h"
+#include "metadata/volume_records.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/volume_sources.h"
 #include "placement/state/continuation.h"
+#include "proto/peer.pb.h"
 
 namespace remora::placement {
 namespace {
@@ -29,8 +32,12 @@ bool may_have_guest(const proto::VolumeRecord& record) {
 class Survey {
  public:
   Survey(const HostTable& hosts, const proto::VolumeRecord& record, const Reports& reports,
-         std::optional<Instant> salvage_time)
-      : hosts_(hosts), record_(record), reports_(reports), salvage_time_(salvage_time) {}
+         std::optional<Instant> salvage_time, size_t marker_host_count = 0)
+      : hosts_(hosts),
+        record_(record),
+        reports_(reports),
+        salvage_time_(salvage_time),
+        marker_host_count_(marker_host_count) {}
 
   absl::Status check_unserved() const {
     const proto::OwnedVolumeReport* blocked_takeover = nullptr;
@@ -49,6 +56,8 @@ class Survey {
                         record_.name(), host));
       }
     }
+    // A recovery has sealed the opened epoch, and no later one can open.
+    if (blocked_takeover != nullptr && marker_host_count_ >= kCopyCount) return absl::OkStatus();
     // A takeover that is not blocked is about to serve, so its seal is no evidence.
     std::set<std::string> writable_hosts;
     for (const proto::Member& member : record_.members()) {
@@ -99,7 +108,32 @@ class Survey {
   const proto::VolumeRecord& record_;
   const Reports& reports_;
   std::optional<Instant> salvage_time_;
+  size_t marker_host_count_;  // See count_marker_hosts().
 };
+
+// Counts the hosts on which a member that a takeover needs has a deletion marker. A recovery that
+// restores a deleted volume lists such members.
+void count_marker_hosts(Context context, const proto::VolumeRecord& record, const Reports& reports,
+                        Callback<void(size_t)> done) {
+  std::vector<const proto::Member*> members;
+  for (const proto::Member& member : record.members()) {
+    if (!member.is_excluded() && reports.at(member.host()).ok()) members.push_back(&member);
+  }
+  if (std::ssize(members) < kCopyCount) return done(0);
+  const auto hosts = std::make_shared<std::set<std::string>>();
+  const auto inspect_member = [&](const proto::Member* member, const auto& finish) {
+    proto::InspectReplicaRequest request;
+    *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), *member);
+    request.set_reports_deletion(true);
+    context.monitor.call_host(member->host(), rpc::kInspectReplica, request, kReportTimeout,
+                              [hosts, host = member->host(), finish](const auto& response) {
+                                if (response.ok() && response->is_deleted()) hosts->insert(host);
+                                finish();
+                              });
+  };
+  run_in_parallel(members, inspect_member,
+                  [hosts, done = std::move(done)]() mutable { done(hosts->size()); });
+}
 
 }  // namespace
 
@@ -125,10 +159,18 @@ void check_unserved(Context context, const proto::VolumeRecord& record,
                                 finish();
                               });
   };
-  run_in_parallel(context.catalog.collect_hosts(record), request_report,
-                  [=, done = std::move(done)]() mutable {
-                    done(Survey(context.hosts, record, *reports, salvage_time).check_unserved());
-                  });
+  auto check_reports = [=, done = std::move(done)]() mutable {
+    const absl::Status status =
+        Survey(context.hosts, record, *reports, salvage_time).check_unserved();
+    const bool is_sealed_by_recovery = metadata::get_generation(Epoch(record.opened_epoch())) <
+                                       metadata::get_generation(Epoch(record.epoch()));
+    if (status.ok() || !is_sealed_by_recovery) return done(status);
+    count_marker_hosts(
+        context, record, *reports, [=, done = std::move(done)](size_t count) mutable {
+          done(Survey(context.hosts, record, *reports, salvage_time, count).check_unserved());
+        });
+  };
+  run_in_parallel(context.catalog.collect_hosts(record), request_report, std::move(check_reports));
 }
 
 void find_salvage_sources(Context context, const std::string& name,

@@ -76,8 +76,9 @@ class Owner final : public BlockReader,
   // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
   void release_lease(StatusCallback done);
   // For a change that concerns neither ownership nor members.
-  void change_settings(RecordWriter::Change change, StatusCallback done) {
-    writer_.submit_change(std::move(change), std::move(done));
+  void change_settings(RecordWriter::Change change, StatusCallback done,
+                       Instant deadline = Instant::max()) {
+    writer_.submit_expiring_change(deadline, std::move(change), std::move(done));
   }
   // Runs `done` once the record shows this epoch, or never will.
   void await_record(StatusCallback done);
