@@ -1,4 +1,5 @@
 // Replicas that no volume lists and that have no tombstone.
+#include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "simulation/cluster/bit_rot.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
@@ -102,6 +103,24 @@ TEST_P(OrphanScenarioTest, RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombsto
   expect_orphan_is_kept();
   get_fabric().heal_partitions();
   EXPECT_TRUE(wait_for_collection());
+}
+
+// L68: a watch event of a restored etcd, without the key in the current generation.
+TEST_P(OrphanScenarioTest, ReplayedTombstoneDeletesNothingAfterARecovery) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  restore_backup({});
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  ASSERT_TRUE(simulation->run_for(10s));
+  Store& store = *first_peer->get_device().get_store();
+  const std::string key = metadata::get_tombstone_key(first_peer->get_name(),
+                                                      store.get_replicas().at(0)->get_info().id);
+  proto::Tombstone tombstone;
+  tombstone.set_volume_id(volume->record.id());
+  KeyValueService& etcd = cluster->environment.etcd;
+  ASSERT_TRUE(etcd.execute({.puts = {{key, metadata::encode_value(tombstone)}}}).ok());
+  ASSERT_TRUE(etcd.execute({.deletes = {key}}).ok());
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_TRUE(store.get_deleted_replicas().empty());
 }
 
 // The forced deletion is refused until the lost hosts are replaced.

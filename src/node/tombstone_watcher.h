@@ -15,8 +15,10 @@ class TombstoneWatcher {
   void retry_deletions();
 
  private:
+  void confirm_tombstone(ReplicaId id, const KeyValue& entry);
   void delete_replica(ReplicaId id, const KeyValue& entry);
 
+  const HostContext& host_;
   WorkerSet& workers_;
   Callback<void(ReplicaId)> delete_tombstone_;
   std::map<ReplicaId, KeyValue> tombstones_;  // Whose replicas may still exist.
