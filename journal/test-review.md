@@ -16,6 +16,15 @@ A model reviewer who wrote none of these changes read their diffs, up to 6b52dfa
 | `metadata_loss` | Stricter in seeds. `SecondLossIsRecoveredWithTwoHostsLost` now needs the operator's acceptance. |
 | `convergence.cc` | **Weaker:** with a metadata loss and any damaged store, a deleted volume's guest may keep a pending request. |
 
+A second model reviewer read the later changes, up to f921fa2. The rest of them are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `test_store_replaced_between_two_recoveries_proves_nothing` | Stricter. The earlier version also passed without the wipe. |
+| `test_revoked_certificate_of_etcd_is_refused` | It no longer checked the host after the revocation. That is restored. |
+| `simulation.cc` | **Weaker:** lost hosts are also replaced for a revived volume with two damaged members, which can hide a blocked live volume in that seed. |
+| `metadata_loss.cc` | **Weaker:** a revived volume is detached before its forced deletion. |
+
 ## Mutations
 
 Of 98 rules, 91 were detected, and the two that are declared redundant were not. Five more survived:
