@@ -8,6 +8,9 @@
 **Fix.** Both commands verify every image that has the checksum's header extension, also an overlay into which `qemu-img rebase` has
 merged its base. They refuse a mismatch unless `--allow-modified` is given.
 
+**Correction,** found by an independent model tester of the fix. `rebase` omits a block's zero sectors, which the reader took for corruption.
+It now reads such a block by sector in an image without a base.
+
 **Rejected.** The first change only printed a notice. A persistent dirty bitmap in each export would show whether QEMU has written,
 but would leave an image unverified that was written and then damaged.
 

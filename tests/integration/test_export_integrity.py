@@ -299,6 +299,8 @@ def test_export_opened_for_writing_is_verified(cluster, tmp_path, export_options
 def test_overlay_merged_with_its_base_is_verified(cluster, tmp_path):
     """L62"""
     guest = create_filled_guest(cluster, MIB)
+    for offset in (4096, 16384 + 1024, 65536 - 512):  # `rebase` omits these sectors.
+        guest.write_zeroes(offset, 1024)
     full, top = tmp_path / "full.qcow2", tmp_path / "top.qcow2"
     guest.volume.run("export", str(full))
     guest.write(0)

@@ -17,7 +17,7 @@ uint64_t load_word(std::string_view table, uint64_t index) {
   return word;
 }
 
-enum class BlockState : uint8_t { kUnallocated, kZero, kData, kInvalid };
+enum class BlockState : uint8_t { kUnallocated, kZero, kData, kMixed, kInvalid };
 
 // `bitmap` is the second word of an extended L2 entry. `offset_bytes` is within the cluster.
 BlockState get_block_state(uint64_t entry, std::optional<uint64_t> bitmap, uint64_t offset_bytes) {
@@ -32,7 +32,25 @@ BlockState get_block_state(uint64_t entry, std::optional<uint64_t> bitmap, uint6
   const uint64_t bits = *bitmap & (data_bits | zero_bits);
   if (bits == 0) return BlockState::kUnallocated;
   if (bits == zero_bits) return BlockState::kZero;
-  return bits == data_bits && has_cluster ? BlockState::kData : BlockState::kInvalid;
+  const uint64_t allocated_bits = bits & data_bits;
+  if ((allocated_bits != 0 && !has_cluster) ||
+      (allocated_bits << Qcow2Layout::kSubclusterCount & bits) != 0)
+    return BlockState::kInvalid;
+  return bits == data_bits ? BlockState::kData : BlockState::kMixed;
+}
+
+// The file may end before the sectors that `sector_mask` lacks.
+absl::StatusOr<std::string> read_sectors(const ImageFile& file, uint64_t file_offset,
+                                         uint8_t sector_mask) {
+  std::string block(kBlockBytes, '\0');
+  for (uint64_t index = 0; index < kBlockBytes / kSectorBytes; ++index) {
+    if ((sector_mask >> index & 1) == 0) continue;
+    REMORA_ASSIGN_OR_RETURN(
+        const std::string sector,
+        file.read_part("a data cluster", file_offset + index * kSectorBytes, kSectorBytes));
+    block.replace(index * kSectorBytes, kSectorBytes, sector);
+  }
+  return block;
 }
 
 absl::StatusOr<std::shared_ptr<const ImageFile>> open_shared_image(const std::string& path) {
@@ -59,7 +77,10 @@ absl::Status ExportReader::add_layer(const ExportFile& description) {
       header.l1_size < entry_count) {
     return make_corrupt_header_error(description.path);
   }
-  Layer layer{.path = description.path, .size_bytes = header.size, .layout = layout};
+  Layer layer{.path = description.path,
+              .size_bytes = header.size,
+              .layout = layout,
+              .has_base = !description.backing_name.empty()};
   REMORA_ASSIGN_OR_RETURN(layer.file, open_shared_image(layer.path));
   REMORA_ASSIGN_OR_RETURN(
       const std::string table,
@@ -83,8 +104,10 @@ absl::Status ExportReader::read_blocks(const BlockSet& blocks, BlockVisitor visi
     const uint64_t length_bytes = (extent.end - extent.begin) * kBlockBytes;
     const uint64_t remaining_bytes = layer.size_bytes - extent.begin.value() * kBlockBytes;
     REMORA_ASSIGN_OR_RETURN(std::string data,
-                            file.read_part("a data cluster", extent.file_offset,
-                                           std::min(length_bytes, remaining_bytes)));
+                            extent.sector_mask != 0
+                                ? read_sectors(file, extent.file_offset, extent.sector_mask)
+                                : file.read_part("a data cluster", extent.file_offset,
+                                                 std::min(length_bytes, remaining_bytes)));
     data.resize(length_bytes);
     return backup::split_zero_runs(extent.begin, view_text(data),
                                    [&](BlockIndex first_block, Bytes run, bool is_zero) {
@@ -136,7 +159,8 @@ absl::Status ExportReader::resolve_blocks(ChunkIndex chunk, BlockSet blocks,
       visible_blocks.intersect(blocks);
       blocks.remove(extent.begin, extent.end);
       for (const auto& [begin, end] : visible_blocks.intervals()) {
-        REMORA_RETURN_IF_ERROR(visit(layer, *file, {begin, end, extent.get_file_offset(begin)}));
+        REMORA_RETURN_IF_ERROR(
+            visit(layer, *file, {begin, end, extent.get_file_offset(begin), extent.sector_mask}));
       }
     }
   }
@@ -167,17 +191,23 @@ absl::StatusOr<std::vector<ExportReader::Extent>> ExportReader::read_extents(con
     if (layer.layout.is_overlay) bitmap = load_word(table, get_word_index(offset_bytes) + 1);
     const BlockState state = get_block_state(entry, bitmap, offset_bytes % cluster_bytes);
     if (state == BlockState::kUnallocated) continue;
-    if (state == BlockState::kInvalid) {
+    // `qemu-img rebase` copies only the nonzero sectors of the base that it removes.
+    if (state == BlockState::kInvalid || (state == BlockState::kMixed && layer.has_base)) {
       return absl::DataLossError(fmt::format(
           "{} is corrupt or has been written since its export: invalid L2 entry of block {}",
           layer.path, block));
     }
-    const uint64_t file_offset = state == BlockState::kZero ? 0
-                                                            : (entry & Qcow2Layout::kOffsetMask) +
-                                                                  offset_bytes % cluster_bytes;
-    if (extents.empty() || extents.back().end != block ||
-        extents.back().get_file_offset(block) != file_offset) {
-      extents.push_back({block, block, file_offset});
+    const auto sector_mask = static_cast<uint8_t>(
+        state == BlockState::kMixed
+            ? bitmap.value_or(0) >> (offset_bytes % cluster_bytes / kSectorBytes)
+            : 0);
+    const uint64_t file_offset =
+        state == BlockState::kData || sector_mask != 0
+            ? (entry & Qcow2Layout::kOffsetMask) + offset_bytes % cluster_bytes
+            : 0;
+    if (extents.empty() || extents.back().end != block || sector_mask != 0 ||
+        extents.back().sector_mask != 0 || extents.back().get_file_offset(block) != file_offset) {
+      extents.push_back({block, block, file_offset, sector_mask});
     }
     ++extents.back().end;
   }

@@ -27,12 +27,14 @@ class ExportReader final : public backup::ImageReader {
     std::shared_ptr<const ImageFile> file;  // Null if descriptors are scarce.
     uint64_t size_bytes = 0;                // Of the volume.
     Qcow2Layout layout;
+    bool has_base = false;
     absl::btree_map<uint64_t, uint64_t> l2_offsets;  // By L1 index.
   };
   struct Extent {
     BlockIndex begin;
     BlockIndex end;
     uint64_t file_offset = 0;  // Zero for zeros.
+    uint8_t sector_mask = 0;   // If nonzero, this is one block, and its other sectors are zeros.
 
     uint64_t get_file_offset(BlockIndex block) const {
       return file_offset == 0 ? 0 : file_offset + (block - begin) * kBlockBytes;
