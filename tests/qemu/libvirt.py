@@ -38,7 +38,6 @@ DISK_TEMPLATES = {
         <host transport='unix' socket='/run/remora-libvirt/{volume}/nbd'/>
       </source>
       <target dev='{target}' bus='virtio'/>
-      <shareable/>
     </disk>"""}
 
 

@@ -107,8 +107,8 @@ def test_migrations_may_precede_the_update_of_the_metadata(site):
     assert site.get_hosts() == {("host1", None)}
 
 
-@pytest.mark.parametrize("is_shareable", [True, False])
-def test_storage_migration_does_not_mirror_a_volume_onto_itself(site, is_shareable):
+@pytest.mark.parametrize("names_disks", [True, False])
+def test_storage_migration_does_not_mirror_a_volume_onto_itself(site, names_disks):
     """L64"""
     site.source.run_domain_command("destroy")
     site.wait_for_release(site.source)
@@ -117,13 +117,12 @@ def test_storage_migration_does_not_mirror_a_volume_onto_itself(site, is_shareab
             image.truncate(MIB)
             os.fchmod(image.fileno(), 0o666)
     site.xml = site.xml.replace("<channel", f"{LOCAL_DISK}<channel", 1)
-    if not is_shareable:
-        site.xml = site.xml.replace("<shareable/>", "")
     site.boot(site.source)
     write_block(site.source, "vdb", "source")
-    with nullcontext() if is_shareable else expect_bug("L64", CommandError):
+    with nullcontext() if names_disks else expect_bug("L64", CommandError):
         site.source.migrate_to(
             site.destination, "--live", "--copy-storage-all",
+            *(["--migrate-disks", "vdd"] if names_disks else []),
             "--disks-uri", f"unix://{site.deployment.directory}/host1/libvirt/migration/disks")
     site.destination.wait_for_agent()
     assert read_block(site.destination, "vdb") == "source"
