@@ -136,7 +136,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md), [L60-corrupt-tail-record](L60-corrupt-tail-record.md),
   [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md),
   [L63-restart-between-heartbeats](L63-restart-between-heartbeats.md), [L64-volume-mirrored-onto-itself](L64-volume-mirrored-onto-itself.md),
-  [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md).
+  [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md), [L66-omitted-volume-deletes-itself](L66-omitted-volume-deletes-itself.md),
+  [L67-superseded-tombstones](L67-superseded-tombstones.md), [L68-replayed-tombstones](L68-replayed-tombstones.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -176,12 +177,14 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W79-repeated-recovery-restores-a-deleted-volume](W79-repeated-recovery-restores-a-deleted-volume.md),
   [W80-undone-resize-confirmed](W80-undone-resize-confirmed.md), [W81-resized-new-volume-counts-as-attached](W81-resized-new-volume-counts-as-attached.md),
   [W82-W83-confirmed-deletion-undone](W82-W83-confirmed-deletion-undone.md), [W84-resize-beside-a-deletion](W84-resize-beside-a-deletion.md),
-  [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md).
+  [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md),
+  [W86-deleted-volume-returns-unproven](W86-deleted-volume-returns-unproven.md), [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
   [A6-http-connections](A6-http-connections.md), [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md),
-  [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md), [A10-early-preparation](A10-early-preparation.md).
+  [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md), [A10-early-preparation](A10-early-preparation.md),
+  [A11-install-restores-retired-authority](A11-install-restores-retired-authority.md).
 - **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md),
   [G3-saturated-network](G3-saturated-network.md), [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md),
   [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md), [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md),
@@ -216,7 +219,9 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G64-delayed-address-blocks-a-recovery](G64-delayed-address-blocks-a-recovery.md),
   [G65-state-file-without-a-directory](G65-state-file-without-a-directory.md), [G67-stop-with-a-resumed-source](G67-stop-with-a-resumed-source.md),
   [G68-interrupted-write-out](G68-interrupted-write-out.md), [G69-swap-while-etcd-refuses-writes](G69-swap-while-etcd-refuses-writes.md),
-  [G71-join-with-earlier-credentials](G71-join-with-earlier-credentials.md).
+  [G71-join-with-earlier-credentials](G71-join-with-earlier-credentials.md), [G74-inherited-signal-state](G74-inherited-signal-state.md),
+  [G75-copy-rate-without-unit](G75-copy-rate-without-unit.md), [G76-started-hook-without-a-socket](G76-started-hook-without-a-socket.md),
+  [G79-reload-with-an-omitted-volume](G79-reload-with-an-omitted-volume.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

@@ -11,6 +11,8 @@
   which delays the seal by 1 s if one hangs.
 - **Third fix,** found by an independent model tester of the second: `host maintenance` still granted that host. A volume that the host
   reports as its own and that etcd does not list now blocks the grant. The cluster's health does not show such a volume.
+  A deleted volume's guest that waits after a partial recovery ([G45](G45-guest-of-a-deleted-volume.md)) blocks the grant too. That was kept, because the
+  alternative is to call a host safe to reboot under a running guest.
 - **Limit:** a host of 0.4.0 lists none. Nor does one that has restarted since the loss: its guest cannot write, but a
   recovery with the absent hosts restores its attachment.
 - **Tests:** `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`,

@@ -329,9 +329,7 @@ def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated
     cluster.run(f"host fence {outdated_guest.remaining_host} --force")
 
 
-def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
-    """W52."""
-    owner_host = "host0"
+def create_guest_of_omitted_volume(cluster, owner_host):
     cluster.run(f"host drain {owner_host}")
     guest = Guest(Volume(cluster, "db", MIB, "host1"))
     guest.fill()
@@ -340,6 +338,21 @@ def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
     replace_etcd(cluster)
     assert recover_metadata(cluster, absent_hosts)["volume_count"] == 0
     guest.write()
+    return guest
+
+
+def test_reload_keeps_the_guest_of_an_omitted_volume(cluster):
+    guest = create_guest_of_omitted_volume(cluster, "host0")
+    cluster.reload("host0")
+    recover_metadata(cluster)
+    with expect_bug("G79", nbd.Error):
+        guest.write()
+
+
+def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
+    """W52."""
+    owner_host = "host0"
+    create_guest_of_omitted_volume(cluster, owner_host)
     with pytest.raises(CommandError, match="volumes that etcd does not list"):
         cluster.run(f"host fence {owner_host} --force")
     with pytest.raises(CommandError, match="etcd does not list it"):

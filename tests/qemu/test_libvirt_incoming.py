@@ -57,14 +57,12 @@ def test_restore_ignores_the_mark_of_an_offline_migration(site):
     assert site.get_hosts() == {("host1", None)}
 
 
-def test_storage_migrates_onto_new_volumes(site):
-    """W58, W81"""
-    write_block(site.source, "vdb", "source")
-    new_volumes = [Volume(site.deployment.administrator, f"new-{volume.name}", 64 * MIB)
-                   for volume in site.volumes]
-    site.deployment.get_machine("placement0").run("metadata recover")
-    wait_until(lambda: all(volume.get_status()["epoch"] for volume in new_volumes),
-               description="the recovered records")
+def create_new_volumes(site):
+    return [Volume(site.deployment.administrator, f"new-{volume.name}", 64 * MIB)
+            for volume in site.volumes]
+
+
+def migrate_storage_onto_new_volumes(site):
     xml_path = site.deployment.directory / "destination.xml"
     xml_path.write_text(re.sub("remora-libvirt/", r"\g<0>new-",
                                site.source.run_domain_command("dumpxml", "--migratable")))
@@ -72,6 +70,25 @@ def test_storage_migrates_onto_new_volumes(site):
         site.destination, "--live", "--copy-storage-all", "--migrate-disks", "vdb,vdc",
         "--xml", str(xml_path),
         "--disks-uri", f"unix://{site.deployment.directory}/host1/libvirt/migration/disks")
+
+
+def test_storage_migrates_onto_new_volumes_that_a_drain_has_moved(site):
+    new_volumes = create_new_volumes(site)
+    site.deployment.add_host("host3")
+    site.deployment.administrator.run("host drain host2 --wait")
+    assert all(volume.get_status()["epoch"] for volume in new_volumes)
+    with expect_bug("W81", CommandError):
+        migrate_storage_onto_new_volumes(site)
+
+
+def test_storage_migrates_onto_new_volumes(site):
+    """W58, W81"""
+    write_block(site.source, "vdb", "source")
+    new_volumes = create_new_volumes(site)
+    site.deployment.get_machine("placement0").run("metadata recover")
+    wait_until(lambda: all(volume.get_status()["epoch"] for volume in new_volumes),
+               description="the recovered records")
+    migrate_storage_onto_new_volumes(site)
     site.destination.wait_for_agent()
     assert read_block(site.destination, "vdb") == "source"
     assert {volume.get_status()["owner"] for volume in new_volumes} == {"host1"}
