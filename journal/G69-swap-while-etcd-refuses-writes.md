@@ -14,7 +14,8 @@ succeeded, and checks its request again then.
 **Correction,** found by an independent model tester of the fix. The probe first ran within the removal's timeout of 2 s, so no removal finished
 while etcd took 1 s to answer the owner (`DrainFinishesWhileEtcdAnswersTheOwnerSlowly`).
 
-**Cost.** One more etcd transaction for each removal. An exclusion's read became such a transaction.
+**Cost.** One more etcd transaction for each removal. An exclusion's read became such a transaction. While etcd took 1.1 s to answer, a volume that
+migrated every 5 s was not drained in 90 s; 0.4.0 drained it in 7 s.
 
 **Limit.** If etcd fails between the probe and the swap's reply, the member still does not count until etcd returns, because the swap may have been applied.
 `MemberCountsAgainIfEtcdFailsBetweenProbeAndSwap` is its expected failure.

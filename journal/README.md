@@ -179,7 +179,7 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W82-W83-confirmed-deletion-undone](W82-W83-confirmed-deletion-undone.md), [W84-resize-beside-a-deletion](W84-resize-beside-a-deletion.md),
   [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md),
   [W86-deleted-volume-returns-unproven](W86-deleted-volume-returns-unproven.md), [W87-outdated-list-after-a-recovery](W87-outdated-list-after-a-recovery.md),
-  [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md).
+  [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md), [W91-fence-of-a-source-ends-its-destination](W91-fence-of-a-source-ends-its-destination.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),

@@ -46,3 +46,16 @@ def test_fence_detaches_a_source_that_died_before_it_recorded_its_abort(cluster,
     migrated_guest.volume.run("abort-migration")
     os.kill(source_process_id, signal.SIGSTOP)
     assert cluster.run("host fence host0 --force")["detached_volumes"] == ["db"]
+
+
+def test_fence_of_the_source_spares_a_destination_that_is_not_recorded(cluster, firewall):
+    """W91"""
+    guest = create_filled_guest(cluster, MIB)
+    guest.connect(guest.volume.prepare_migration("host4"))
+    guest.check_content()
+    with firewall.separate_processes(["host4"], ["etcd"]):
+        guest.write()
+        with pytest.raises(CommandError, match="host4"):
+            cluster.run("host fence host0 --force")
+    guest.write()
+    assert guest.volume.get_status()["owner"] == "host4"

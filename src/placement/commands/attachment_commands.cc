@@ -88,6 +88,8 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
       return done(make_kept_response(has_guest(volume.record)));
     if (*action == OwnershipAction::kCancelPreparation)
       return fence_destination(volume.record, deadline, std::move(done));
+    if (request.is_forced() && request.host() == volume.record.attachment().host())
+      return fence_unless_switched(volume.record, *action, deadline, std::move(done));
     detach_with_retries(volume.record, *action, deadline, std::move(done));
   };
   if (request.is_forced() && !request.host().empty()) {
@@ -99,6 +101,29 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
         });
   }
   read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), detach));
+}
+
+// A destination serves before it is recorded, and the fence of its source must not end its epoch.
+void AttachmentCommands::fence_unless_switched(const proto::VolumeRecord& record,
+                                               OwnershipAction action, CommandDeadline deadline,
+                                               DetachCallback done) {
+  const std::string destination = context_.catalog.get_destination(record);
+  if (destination == record.attachment().host() || !context_.hosts.get_host(destination).is_up)
+    return detach_with_retries(record, action, deadline, std::move(done));
+  context_.monitor.call_host(
+      destination, rpc::kGetHostReport, {}, kOptionalCallTimeout,
+      [=, this, done = std::move(done)](const absl::StatusOr<proto::HostReport>& report) mutable {
+        const auto has_later_epoch = [&](const proto::OwnedVolumeReport& owned) {
+          return owned.volume_id() == record.id() && owned.epoch() > record.epoch();
+        };
+        if (!report.ok()) return done(report.status());
+        if (std::ranges::none_of(report->owned_volumes(), has_later_epoch))
+          return detach_with_retries(record, action, deadline, std::move(done));
+        done(
+            absl::AbortedError(fmt::format("volume '{}' has switched over to host '{}', which has "
+                                           "not recorded that yet; repeat the command",
+                                           record.name(), destination)));
+      });
 }
 
 void AttachmentCommands::fence_predecessor(const proto::DetachVolumeRequest& request,

@@ -40,6 +40,8 @@ class AttachmentCommands {
   // `host` is null if no member can fence.
   void fence_from_host(const HostView* host, const proto::VolumeRecord& record,
                        CommandDeadline deadline, DetachCallback done);
+  void fence_unless_switched(const proto::VolumeRecord& record, OwnershipAction action,
+                             CommandDeadline deadline, DetachCallback done);
   void fence_predecessor(const proto::DetachVolumeRequest& request, const CommandLimits& limits,
                          DetachCallback done);
   void fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline,
