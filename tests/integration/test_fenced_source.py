@@ -2,12 +2,14 @@
 
 import os
 import signal
+from contextlib import ExitStack
 
 import pytest
 
 from tests.integration.test_salvage import kill_hosts
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import create_filled_guest
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -48,13 +50,21 @@ def test_fence_detaches_a_source_that_died_before_it_recorded_its_abort(cluster,
     assert cluster.run("host fence host0 --force")["detached_volumes"] == ["db"]
 
 
-def test_fence_of_the_source_spares_a_destination_that_is_not_recorded(cluster, firewall):
+@pytest.mark.parametrize("restarts_source", [False, True])
+def test_fence_of_the_source_spares_a_destination_that_is_not_recorded(cluster, firewall,
+                                                                       restarts_source):
     """W91"""
     guest = create_filled_guest(cluster, MIB)
     guest.connect(guest.volume.prepare_migration("host4"))
     guest.check_content()
-    with firewall.separate_processes(["host4"], ["etcd"]):
+    with firewall.separate_processes(["host4"], ["etcd"]), ExitStack() as stack:
         guest.write()
+        if restarts_source:  # It claims a higher epoch than the destination's, and cannot open it.
+            peers = [host for host in cluster.get_host_names() if host != "host0"]
+            stack.enter_context(firewall.separate_processes(["host0"], peers))
+            cluster.kill("host0")
+            cluster.restart("host0")
+            wait_until(lambda: "claimed epoch 3" in cluster.read_log("host0"))
         with pytest.raises(CommandError, match="host4"):
             cluster.run("host fence host0 --force")
     guest.write()

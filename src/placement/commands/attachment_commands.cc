@@ -114,7 +114,7 @@ void AttachmentCommands::fence_unless_switched(const proto::VolumeRecord& record
       destination, rpc::kGetHostReport, {}, kOptionalCallTimeout,
       [=, this, done = std::move(done)](const absl::StatusOr<proto::HostReport>& report) mutable {
         const auto has_later_epoch = [&](const proto::OwnedVolumeReport& owned) {
-          return owned.volume_id() == record.id() && owned.epoch() > record.epoch();
+          return owned.volume_id() == record.id() && owned.epoch() > record.opened_epoch();
         };
         if (!report.ok()) return done(report.status());
         if (std::ranges::none_of(report->owned_volumes(), has_later_epoch))
