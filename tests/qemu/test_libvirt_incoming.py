@@ -81,13 +81,15 @@ def test_storage_migrates_onto_new_volumes_that_a_drain_has_moved(site):
         migrate_storage_onto_new_volumes(site)
 
 
-def test_storage_migrates_onto_new_volumes(site):
+@pytest.mark.parametrize("recovers_metadata", [False, True])
+def test_storage_migrates_onto_new_volumes(site, recovers_metadata):
     """W58, W81"""
     write_block(site.source, "vdb", "source")
     new_volumes = create_new_volumes(site)
-    site.deployment.get_machine("placement0").run("metadata recover")
-    wait_until(lambda: all(volume.get_status()["epoch"] for volume in new_volumes),
-               description="the recovered records")
+    if recovers_metadata:
+        site.deployment.get_machine("placement0").run("metadata recover")
+        wait_until(lambda: all(volume.get_status()["epoch"] for volume in new_volumes),
+                   description="the recovered records")
     migrate_storage_onto_new_volumes(site)
     site.destination.wait_for_agent()
     assert read_block(site.destination, "vdb") == "source"
