@@ -71,7 +71,7 @@ run_upgrade_stage() {
   build_release "$same_format_commit"
   export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$previous_format_commit/build/release/remora"
   export REMORA_COMPATIBLE_PROGRAM="$PWD/build/releases/$same_format_commit/build/release/remora"
-  run_pytest release tests/integration/test_{upgrade,compatible_destination}.py
+  run_pytest release tests/integration/test_{upgrade,compatible_*}.py
   scripts/build_guest.sh
   run_pytest release tests/qemu/test_known_issues.py -k previous_release
 }
