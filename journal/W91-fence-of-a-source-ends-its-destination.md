@@ -7,4 +7,5 @@
 - **Correction,** found by an independent model tester of the fix: a restarted source's claim outranked that epoch. The comparison is with the opened one.
 - **Cost:** one more call for a volume with a prepared migration.
 - **Limit:** a switchover that begins after that report can still be fenced, as can a destination that counts as down.
-- **Test:** `test_fence_of_the_source_spares_a_destination_that_is_not_recorded`.
+- **Test:** `test_fence_of_the_source_spares_a_destination_that_is_not_recorded`, and the expected failure
+  `test_fence_of_the_source_spares_a_destination_that_counts_as_down`.

@@ -9,6 +9,7 @@ import pytest
 from tests.integration.test_salvage import kill_hosts
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import create_filled_guest
+from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 
@@ -69,3 +70,15 @@ def test_fence_of_the_source_spares_a_destination_that_is_not_recorded(cluster, 
             cluster.run("host fence host0 --force")
     guest.write()
     assert guest.volume.get_status()["owner"] == "host4"
+
+
+def test_fence_of_the_source_spares_a_destination_that_counts_as_down(cluster, firewall):
+    guest = create_filled_guest(cluster, MIB)
+    guest.connect(guest.volume.prepare_migration("host4"))
+    guest.check_content()
+    with firewall.separate_processes(["host4"], ["etcd", "placement"]):
+        wait_until(lambda: not cluster.get_host("host4")["is_up"])
+        guest.write()
+        detached_volumes = cluster.run("host fence host0 --force")["detached_volumes"]
+    with expect_bug("W91"):
+        assert detached_volumes == []
