@@ -42,23 +42,30 @@ class GenerationGuard::GuardedWatch final : public Watch {
         prefix_(std::move(prefix)),
         on_update_(std::move(on_update)),
         retry_timer_(guard.loop_) {
-    restart();
+    open_watch();
   }
   GuardedWatch(const GuardedWatch&) = delete;
   GuardedWatch& operator=(const GuardedWatch&) = delete;
   ~GuardedWatch() override { guard_.watches_.erase(position_); }
 
-  // Stays closed while the guard's status is an error.
+  bool is_outdated() const { return is_outdated_; }
+
   void restart() {
+    is_outdated_ = true;
     held_updates_.clear();
     retry_timer_.cancel();
     check_lifetime_.reset();
     watch_.reset();
+    open_watch();
+  }
+
+ private:
+  // Stays closed while the guard's status is an error.
+  void open_watch() {
     if (!guard_.status_.ok()) return;
     watch_ = guard_.store_.watch(prefix_, [this](const auto& update) { handle_update(update); });
   }
 
- private:
   void handle_update(const WatchUpdate& update) {
     if (update.is_snapshot) held_updates_.clear();
     held_updates_.push_back(update);
@@ -76,6 +83,7 @@ class GenerationGuard::GuardedWatch final : public Watch {
   }
 
   void deliver_updates() {
+    is_outdated_ = false;
     for (WatchUpdate& update : std::exchange(held_updates_, {})) {
       for (KeyValue& change : update.changes) {
         change.revision = tag_revision(guard_.get_generation(), change.revision);
@@ -89,6 +97,7 @@ class GenerationGuard::GuardedWatch final : public Watch {
   const std::string prefix_;
   Callback<void(const WatchUpdate&)> on_update_;
   std::vector<WatchUpdate> held_updates_;
+  bool is_outdated_ = false;
   Timer retry_timer_;
   Lifetime check_lifetime_;
   std::unique_ptr<Watch> watch_;
@@ -103,6 +112,10 @@ GenerationGuard::GenerationGuard(EventLoop& loop, KeyValueStore& store, std::str
       poll_timer_(loop),
       generation_watch_(
           store.watch(kGenerationKey, [this](const WatchUpdate&) { poll_generation(); })) {}
+
+bool GenerationGuard::has_outdated_watches() const {
+  return std::ranges::any_of(watches_, &GuardedWatch::is_outdated);
+}
 
 void GenerationGuard::require_generation(uint64_t generation) {
   required_generation_ = std::max(required_generation_, generation);

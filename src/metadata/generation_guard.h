@@ -32,6 +32,9 @@ class GenerationGuard final : public KeyValueStore {
 
   // Says why etcd must not be used. OK during a mere outage.
   const absl::Status& get_status() const { return status_; }
+  // True from a change of the generation until each watch that existed then has delivered its
+  // snapshot.
+  bool has_outdated_watches() const;
   // The last open generation that a request has found.
   uint64_t get_generation() const { return generation_.record.number(); }
   uint64_t get_generation_id() const { return generation_.record.id(); }

@@ -39,6 +39,14 @@ bool is_awaited_by_guest(const rpc::RawMethod& method) {
          method.roles == rpc::kHypervisors;
 }
 
+bool is_query(const rpc::RawMethod& method) {
+  return method.roles == rpc::kReaders || method.id == rpc::kCheckFence.id;
+}
+
+absl::Status make_reloading_error() {
+  return absl::UnavailableError("the placement service is loading the recovered metadata");
+}
+
 // One method serves both `host drain` and `host undrain`.
 template <class Request, class Response>
 std::string get_command_name(const rpc::Method<Request, Response>& method, const Request& request) {
@@ -123,8 +131,9 @@ class PlacementService::Instance {
         method, [this, method, command](const Request& request, rpc::Responder responder) {
           if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
           // The caches may be wrong. A prepared migration's switchover does not depend on them.
-          if (!store_.get_status().ok() && method.id != rpc::kMigrateVolume.id) {
-            return responder.fail(store_.get_status());
+          if (method.id != rpc::kMigrateVolume.id) {
+            if (!store_.get_status().ok()) return responder.fail(store_.get_status());
+            if (store_.has_outdated_watches()) return responder.fail(make_reloading_error());
           }
           const PeerIdentity caller = responder.get_caller();
           std::optional<placement::CommandEvent> event;
@@ -133,8 +142,13 @@ class PlacementService::Instance {
                           request);
           }
           if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
-          auto reply = [caller, responder = std::move(responder),
+          auto reply = [this, method, generation = store_.get_generation(), caller,
+                        responder = std::move(responder),
                         event = std::move(event)](absl::StatusOr<Response> result) mutable {
+            // The query's own read of etcd may have found a generation that the caches lack.
+            if (is_query(method) && generation != store_.get_generation()) {
+              result = make_reloading_error();
+            }
             if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
               if (result.ok()) placement::redact_volume(caller, *result);
             }

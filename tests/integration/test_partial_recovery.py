@@ -345,9 +345,7 @@ def test_volume_list_is_current_when_the_recovery_returns(cluster):
     create_guest_of_omitted_volume(cluster, "host0")
     wait_until(lambda: cluster.run("volume list")["volumes"] == [])
     assert cluster.run("metadata recover")["volume_count"] == 1
-    volumes = cluster.run("volume list")["volumes"]
-    with expect_bug("W87", is_deterministic=False):
-        assert volumes
+    assert cluster.run("volume list")["volumes"]
 
 
 def test_reload_keeps_the_guest_of_an_omitted_volume(cluster):
