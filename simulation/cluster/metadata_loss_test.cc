@@ -184,8 +184,13 @@ TEST_P(MetadataLossTest, RebuiltRecordOmitsAMemberWhoseRemovalNoReplicaStored) {
   simulation->get_operator().set_draining(first_peer->get_name(), true);
   ASSERT_TRUE(
       cluster->run_until([&] { return get_role(*first_peer) == proto::ROLE_UNSPECIFIED; }, 30s));
+  // The owner misses the swap's reply, so no member stores the new record. Its replica still
+  // answers the probe that `first_peer` needs to delete the removed replica and then its tombstone.
+  owner->get_key_values().set_reachable(false);
+  const std::string tombstone_prefix = metadata::get_tombstone_prefix(first_peer->get_name());
+  ASSERT_TRUE(
+      cluster->run_until([&] { return get_etcd().read_prefix(tombstone_prefix).empty(); }, 2s));
   owner->lose_host();
-  ASSERT_TRUE(simulation->run_for(2s));
   restore_backup({});
   second_peer->get_process().crash();  // Its reply to the seal is then unconfirmed.
   second_peer->start_daemon();
