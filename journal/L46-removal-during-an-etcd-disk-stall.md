@@ -25,3 +25,4 @@ The second counted written chunks, which deleted sparse replicas. Members now re
 member again races with its deletion, and a listed member with a deletion marker means that etcd has lost data.
 
 **Tests.** `test_retained_replicas.py`, `RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombstone`.
+`test_retained_replica_is_not_deleted_before_the_repair_ends` is the expected failure for the deletion that the second fix permits.

@@ -26,3 +26,5 @@ first request. It now continues if a poll finds the request recorded (`Maintenan
 on a host. The leader now adds "may have been applied" to that error, and the client then does not resend. The code stays kUnavailable, so a patch
 cycle still retries. A leader or a client of 0.4.0 behaves as before. The cost is that such a command fails if etcd fails at that moment.
 Tests: `LeaderPartitionTest.*ReportsAnUnknownOutcome` and `RequestIsNotResentIfTheLeaderReportsAnUnknownOutcome`.
+
+**Expected failure.** `test_previous_client_does_not_resend_a_command_after_a_lost_reply` uses a client of 0.4.0. No test covers a leader of 0.4.0.

@@ -17,3 +17,5 @@
   recovery with the absent hosts restores its attachment.
 - **Tests:** `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`,
   `test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume`.
+- **Expected failure:** `test_fence_fails_for_a_previous_host_that_owns_an_omitted_volume`. Under 0.4.0 the guest's writes fail
+  with EPERM while the volume is omitted, and succeed again after a recovery with all hosts, despite the fence.

@@ -26,3 +26,6 @@ a copy 12 s after its device's hang. The leader now also sends `probe device` to
 rewrites its attestation block. Only members of stores that reply within 3 s count. That costs one synced write of 4 KiB for each store and grant.
 A host of 0.4.0 lacks the request, and counts as before. `is_safe_to_reboot` in `status` still rests on reports alone.
 Test: `test_hung_device_of_an_idle_copy_blocks_a_grant`.
+
+**Expected failures** with a host of 0.4.0: `test_copy_that_a_previous_owner_cannot_reach_blocks_a_grant` and
+`test_hung_device_of_an_idle_copy_on_a_previous_host_blocks_a_grant`.

@@ -100,20 +100,41 @@ def test_late_tombstone_keeps_the_last_two_copies(cluster, firewall, tmp_path, s
     cluster.wait_until_empty(drained_host)
 
 
-@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="512MiB")
-def test_retained_replica_yields_its_space_to_the_repair(cluster):
-    guest = Guest(Volume(cluster, "db", 320 * MIB))
-    for offset in range(0, 160 * MIB, 16 * MIB):
-        guest.write(offset, 16 * MIB)
+def create_outdated_removed_replica(cluster, size_bytes):
+    """Fills a volume, and replaces one member after half of `size_bytes`. Returns the volume, that
+    member's host, and the host of another member. Both hosts are down."""
+    guest = Guest(Volume(cluster, "db", size_bytes))
+    guest.write(0, size_bytes // 2)
     guest.volume.wait_until_converged()
     returning_host, lost_host = guest.volume.get_remote_hosts()
     cluster.kill(returning_host)
     guest.volume.wait_until_converged(excluded_host=returning_host)
-    for offset in range(160 * MIB, 320 * MIB, 16 * MIB):
-        guest.write(offset, 16 * MIB)
+    guest.write(size_bytes // 2, size_bytes // 2)
     cluster.kill(lost_host)
+    return guest.volume, returning_host, lost_host
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="512MiB")
+def test_retained_replica_yields_its_space_to_the_repair(cluster):
+    volume, returning_host, lost_host = create_outdated_removed_replica(cluster, 320 * MIB)
     cluster.restart(returning_host)
-    guest.volume.wait_until_converged(excluded_host=lost_host)
+    volume.wait_until_converged(excluded_host=lost_host)
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_retained_replica_is_not_deleted_before_the_repair_ends(cluster):
+    def count_complete_copies():
+        return sum(member["is_reachable"] and member["completeness"] == 1
+                   for member in volume.get_status()["members"])
+
+    volume, returning_host, _ = create_outdated_removed_replica(cluster, 144 * MIB)
+    cluster.run("copies limit --host-rate 1MiB")  # The repair then outlasts the test.
+    cluster.restart(returning_host)
+    wait_until(lambda: "deleting replica" in cluster.read_log(returning_host),
+               description=f"{returning_host} to delete its removed replica")
+    copy_count = count_complete_copies()
+    with expect_bug("L46"):
+        assert copy_count >= 3
 
 
 @pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
