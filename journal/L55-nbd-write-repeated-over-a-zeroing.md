@@ -13,7 +13,9 @@ because the discard may be what frees it.
 
 **Cost.** One allocation for each such request.
 
-**Limit.** A crash passes no state on, nor does a stopping daemon of 0.4.0. A client that reconnects repeats the write whole, or
-with vhost-user from its first unfinished part.
+**Open.** A crash passes no state on, nor does a stopping daemon of 0.4.0. A client that reconnects repeats the write whole, or
+with vhost-user from its first unfinished part. NBD does not distinguish a resent write from a new one with the same data, which must take effect.
+0.4.0 does not track the committed blocks, so its successor has nothing to skip.
 
 **Tests.** `test_nbd_unfinished_writes.py`, `test_partly_committed_writes.py`.
+`test_write_that_is_resent_after_a_crash_keeps_a_later_zeroing` and `test_upgrade_keeps_a_zeroing_inside_a_write_that_waits_for_space` are expected failures.

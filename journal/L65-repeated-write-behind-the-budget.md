@@ -12,8 +12,23 @@ volume's budget in the order of the connections, so the large writes took the sh
 still delayed the write. It bypasses that limit too. The same tester found the bug with vhost-user, where other queues' new requests took the
 connection's capacity. A queue now submits its recovered requests in one batch, within twice the limits.
 
-**Cost.** After a restart, a volume can use up to twice its budget until those requests complete.
+**Second correction.** One vhost-user request can have 1 GiB, so its unsubmitted parts could take even twice the limits. A queue now decodes
+all its recovered requests first, without their data. Each mutation among them blocks overlapping reads until it completes or its connection
+closes. Only mutations get twice the limits, and they go first, so the blocked reads cannot take their capacity.
 
-**Limit.** A stopping daemon of 0.4.0 passes no count on. Recovered vhost-user requests beyond 32 MiB in total can still be late.
+**Rejected.** Without any limit for recovered requests, a guest could make the daemon allocate 1 GiB for each queue. A barrier for new requests
+would stop the discards that a full cluster needs, and a repeated read could still see the adopted write.
 
-**Tests.** Those marked L65 in `test_nbd_unfinished_writes.py`, and `RestartRepeatsWritesAheadOfAnotherQueuesBacklog`.
+**Cost.** After a restart, a volume can use up to twice its budget until those requests complete. A vhost-user connection keeps the descriptors of
+about 2,048 recovered requests at most. Reads wait for a recovered write after a reconnection too. If such reads keep 4 closed vhost-user or 64 closed
+NBD connections in flight while that write has unsubmitted parts, all requests wait until the write's connection closes.
+
+**Open.**
+
+- After a crash, the owner serves before the client reconnects, and cannot know whether it will. NBD does not identify a resent write at all.
+- A stopping daemon of 0.4.0 passes no count on. The next one cannot treat all its input as admitted: that would lift the memory limit,
+  and the wait for a closed connection's writes.
+- From reading: a ring that QEMU has disabled for a stop recovers its requests only at that stop, which a second client could observe.
+
+**Tests.** Those marked L65 in `test_nbd_unfinished_writes.py` and `vhost_user_blk/server_test.cc`, and `test_vhost_user_repeated_writes.py`.
+`test_reconnection_after_a_crash_keeps_a_later_write` and `test_upgrade_repeats_a_write_ahead_of_those_that_exhaust_the_budget` are expected failures.

@@ -79,6 +79,9 @@ class BlockDevice {
   // instead of waiting for space or for a switchover, and have a partial effect. Completes nothing
   // at once.
   virtual void abandon_write(const AbandonedWrite& /*write*/) {}
+  // Reads that overlap the range wait between these two calls. Ranges may repeat.
+  virtual void block_reads(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/) {}
+  virtual void unblock_reads(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/) {}
 };
 
 struct ExportAddresses {

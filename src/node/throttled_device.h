@@ -36,6 +36,12 @@ class ThrottledDevice final : public BlockDevice {
   // The waiting requests are still charged, which delays later ones.
   void expedite_requests() override;
   void abandon_write(const AbandonedWrite& write) override;
+  void block_reads(uint64_t offset_bytes, uint64_t size_bytes) override {
+    device_.block_reads(offset_bytes, size_bytes);
+  }
+  void unblock_reads(uint64_t offset_bytes, uint64_t size_bytes) override {
+    device_.unblock_reads(offset_bytes, size_bytes);
+  }
 
  private:
   // A token bucket, as the time until which the admitted requests have used up the rate. A request

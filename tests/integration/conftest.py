@@ -20,15 +20,18 @@ def network_namespace() -> Iterator[None]:
         yield
 
 
-@pytest.fixture
-def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
-    """A new cluster. The keywords of the test's `cluster` marker are options of `dev up`."""
-    if "firewall" in request.fixturenames:
-        request.getfixturevalue("network_namespace")
+def format_cluster_options(request: pytest.FixtureRequest) -> str:
+    """The keywords of the test's `cluster` marker are options of `dev up`."""
     marker = request.node.get_closest_marker("cluster")
     options = DEFAULT_OPTIONS | (marker.kwargs if marker else {})
-    with run_cluster(" ".join(f"--{name.replace('_', '-')} {value}"
-                              for name, value in options.items())) as running_cluster:
+    return " ".join(f"--{name.replace('_', '-')} {value}" for name, value in options.items())
+
+
+@pytest.fixture
+def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    if "firewall" in request.fixturenames:
+        request.getfixturevalue("network_namespace")
+    with run_cluster(format_cluster_options(request)) as running_cluster:
         yield running_cluster
         running_cluster.print_log_tails()  # pytest shows this output only for a failed test.
 

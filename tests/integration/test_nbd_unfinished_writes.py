@@ -12,6 +12,7 @@ from tests.integration.test_space import write_until_stalled
 from tests.support.cluster import KIB, MIB
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -36,8 +37,7 @@ def test_zeroing_does_not_pass_the_write_that_it_overwrites(cluster):
     assert completions == ["write", "zero"] or handle.pread(512, 0) == b"x" * 512
 
 
-@pytest.mark.cluster(nodes=3, capacity="128MiB")
-def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
+def zero_inside_a_write_that_waits_for_space(cluster):
     other_guest = create_filled_guest(cluster, 88 * MIB, "other")
     volume = Volume(cluster, "db", 32 * MIB)
     writer, observer = (connect_nbd(volume.attach("host0")) for _ in range(2))
@@ -46,10 +46,33 @@ def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
     volume.wait_for_status(lambda status: status["wait_reason"], "a full cluster")
     assert observer.pread(512, 0) == b"x" * 512
     observer.zero(BLOCK_BYTES, 0)
+    return other_guest, volume, writer, cookie
+
+
+def read_zeroed_sector_after_reload(cluster):
+    other_guest, volume, writer, cookie = zero_inside_a_write_that_waits_for_space(cluster)
     cluster.reload("host0")
     other_guest.handle.trim(88 * MIB, 0)
     wait_until(lambda: is_command_complete(writer, cookie), description="the write")
-    assert observer.pread(512, 0) == bytes(512)
+    return connect_nbd(volume.attach("host0")).pread(512, 0)
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
+    assert read_zeroed_sector_after_reload(cluster) == bytes(512)
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_write_that_is_resent_after_a_crash_keeps_a_later_zeroing(cluster):
+    other_guest, volume, _writer, _ = zero_inside_a_write_that_waits_for_space(cluster)
+    cluster.kill("host0")
+    cluster.restart("host0")
+    connect_nbd(other_guest.uri).trim(88 * MIB, 0)
+    handle = connect_nbd(volume.attach("host0"))
+    handle.pwrite(b"x" * 32 * MIB, 0)
+    data = handle.pread(512, 0)
+    with expect_bug("L55"):
+        assert data == bytes(512)
 
 
 def reload_and_overwrite(cluster, observer):
@@ -59,9 +82,7 @@ def reload_and_overwrite(cluster, observer):
     observer.pwrite(b"z" * BLOCK_BYTES, 0)
 
 
-@pytest.mark.cluster(nodes=3)
-def test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
-    """L65"""
+def read_overwritten_sector_after_reload(cluster):
     uri = Volume(cluster, "db", 128 * MIB).attach("host0")
     *large_writers, writer, observer = (connect_nbd(uri) for _ in range(4))
     observer.pwrite(bytes(BLOCK_BYTES), 0)
@@ -76,7 +97,13 @@ def test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
     for handle in (*large_writers, writer):
         while handle.aio_in_flight() > 0:
             handle.poll(-1)
-    assert observer.pread(512, 0) == b"z" * 512
+    return observer.pread(512, 0)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
+    """L65"""
+    assert read_overwritten_sector_after_reload(cluster) == b"z" * 512
 
 
 def encode_request(command, offset, length):

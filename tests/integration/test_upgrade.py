@@ -10,11 +10,15 @@ from pathlib import Path
 import pytest
 
 from bench.commands import Guest, run_interactive_loads
+from tests.integration.conftest import format_cluster_options
 from tests.integration.test_libvirt_hook import Domain
+from tests.integration.test_nbd_unfinished_writes import (read_overwritten_sector_after_reload,
+                                                          read_zeroed_sector_after_reload)
 from tests.integration.test_patch_cycles import MIGRATE_SCRIPT, run_cycle
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
 from tests.support.deployment import create_deployment, start_cluster
 from tests.support.guest import create_filled_guest
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -32,13 +36,13 @@ def install_program(program, directory):
 
 
 @pytest.fixture
-def cluster(old_program):
+def cluster(old_program, request):
     if not old_program:
         pytest.skip("the `upgrade` stage builds the earlier releases")
     with tempfile.TemporaryDirectory(prefix="remora-test-") as directory:
         install_program(Path(old_program), Path(directory))
         previous_cluster = Cluster(Path(directory, "cluster"), Path(directory, "remora"))
-        previous_cluster.start(f"--nodes {len(HOSTS)} --replacement-delay 3600")
+        previous_cluster.start(format_cluster_options(request))
         yield previous_cluster
         previous_cluster.print_log_tails()
         previous_cluster.stop()
@@ -149,6 +153,24 @@ def test_guests_stay_connected_and_no_request_fails(cluster, tmp_path, switch_da
     guest.connect(guest.volume.migrate(guest.volume.get_hosts_without_copy()[0]))
     guest.check_content()
     guest.volume.wait_until_converged()
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
+def test_upgrade_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
+    install_current_program(cluster)
+    data = read_zeroed_sector_after_reload(cluster)
+    with expect_bug("L55"):
+        assert data == bytes(512)
+
+
+@pytest.mark.cluster(nodes=3)
+@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
+def test_upgrade_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
+    install_current_program(cluster)
+    data = read_overwritten_sector_after_reload(cluster)
+    with expect_bug("L65", is_deterministic=False):
+        assert data == b"z" * 512
 
 
 @pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])

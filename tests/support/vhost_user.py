@@ -11,6 +11,7 @@ from tests.support.waiting import TIMEOUT_S
 GET_FEATURES, SET_FEATURES, SET_MEM_TABLE = 1, 2, 5
 SET_VRING_NUM, SET_VRING_ADDR, SET_VRING_BASE, GET_VRING_BASE = 8, 9, 10, 11
 SET_VRING_KICK, SET_VRING_CALL, SET_VRING_ENABLE = 12, 13, 18
+GET_INFLIGHT_FD, SET_INFLIGHT_FD = 31, 32
 FEATURE_PROTOCOL_FEATURES, FEATURE_VERSION_1 = 1 << 30, 1 << 32
 DESCRIPTOR_NEXT, DESCRIPTOR_WRITE = 1, 2
 COMMAND_READ, COMMAND_WRITE, COMMAND_GET_ID = 0, 1, 8
@@ -21,28 +22,26 @@ SLOT_COUNT = 5
 RING_SIZE = 16
 AVAILABLE_ADDRESS, USED_ADDRESS, FIRST_SLOT_ADDRESS = 1024, 2048, 4096
 STATUS_OFFSET, DATA_OFFSET = 16, 4096
-SLOT_BYTES = DATA_OFFSET + 2**20
-MEMORY_BYTES = FIRST_SLOT_ADDRESS + SLOT_COUNT * SLOT_BYTES
-
-
-def get_slot_address(slot: int) -> int:
-    return FIRST_SLOT_ADDRESS + slot * SLOT_BYTES
 
 
 class VhostUserRing:
     """Guest memory with one ring, and the control socket. The ring outlasts a reconnection."""
 
-    def __init__(self, socket_path: str, timeout_s: float | None = None) -> None:
+    def __init__(self, socket_path: str, timeout_s: float | None = None,
+                 max_data_bytes: int = 2**20) -> None:
         self.socket_path = socket_path
         self.socket = socket.socket(socket.AF_UNIX)
         self._timeout_s = timeout_s
         self._memory_file = os.memfd_create("guest")
-        os.ftruncate(self._memory_file, MEMORY_BYTES)
-        self._memory = mmap.mmap(self._memory_file, MEMORY_BYTES)
+        self._slot_bytes = DATA_OFFSET + max_data_bytes
+        memory_bytes = self._get_slot_address(SLOT_COUNT)
+        os.ftruncate(self._memory_file, memory_bytes)
+        self._memory = mmap.mmap(self._memory_file, memory_bytes)
         # struct.pack_into() would first zero an index, which the server may be polling.
         self._words = memoryview(self._memory).cast("H")
         self._kick, self.call = os.eventfd(0), os.eventfd(0)  # type: ignore[attr-defined]
         self._used_index = 0
+        self._inflight_region: tuple[bytes, list[int]] | None = None
 
     def connect(self) -> None:
         self.socket.close()
@@ -50,9 +49,17 @@ class VhostUserRing:
         self.socket.settimeout(self._timeout_s)
         self.socket.connect(self.socket_path)
 
+    def send_inflight_region(self) -> None:
+        """Call it before each start(), so that the server can repeat the unanswered requests."""
+        if self._inflight_region is None:
+            self.send_message(GET_INFLIGHT_FD, struct.pack("<2Q2H4x", 0, 0, 1, RING_SIZE))
+            self._inflight_region = self.receive_reply()
+        description, descriptors = self._inflight_region
+        self.send_message(SET_INFLIGHT_FD, description, *descriptors)
+
     def start(self, features: int = FEATURE_VERSION_1) -> None:
         self.send_message(SET_FEATURES, struct.pack("<Q", features))
-        self.send_message(SET_MEM_TABLE, struct.pack("<5Q", 1, 0, MEMORY_BYTES, 0, 0),
+        self.send_message(SET_MEM_TABLE, struct.pack("<5Q", 1, 0, len(self._memory), 0, 0),
                           self._memory_file)
         self.send_message(SET_VRING_NUM, struct.pack("<2I", 0, RING_SIZE))
         self.send_message(SET_VRING_BASE, struct.pack("<2I", 0, self._words[USED_ADDRESS // 2 + 1]))
@@ -72,7 +79,7 @@ class VhostUserRing:
 
     def submit_request(self, slot: int, command: int, offset_bytes: int, data: bytes) -> None:
         """For a read, `data` is the initial content of the buffer."""
-        address, head = get_slot_address(slot), 3 * slot
+        address, head = self._get_slot_address(slot), 3 * slot
         struct.pack_into("<2IQB", self._memory, address, command, 0, offset_bytes // 512, 0xff)
         self._memory[address + DATA_OFFSET:address + DATA_OFFSET + len(data)] = data
         is_input = command in (COMMAND_READ, COMMAND_GET_ID)
@@ -93,10 +100,10 @@ class VhostUserRing:
         """Returns the slot and the virtio-blk status."""
         slot = self._words[USED_ADDRESS // 2 + 2 + 4 * (self._used_index % RING_SIZE)] // 3
         self._used_index = (self._used_index + 1) % 2**16
-        return slot, self._memory[get_slot_address(slot) + STATUS_OFFSET]
+        return slot, self._memory[self._get_slot_address(slot) + STATUS_OFFSET]
 
     def get_data(self, slot: int, size_bytes: int) -> bytes:
-        address = get_slot_address(slot) + DATA_OFFSET
+        address = self._get_slot_address(slot) + DATA_OFFSET
         return self._memory[address:address + size_bytes]
 
     def send_message(self, message_type: int, payload: bytes = b"", *descriptors: int) -> None:
@@ -109,6 +116,9 @@ class VhostUserRing:
         if not header:
             raise ConnectionError(f"socket_path={self.socket_path} was closed")
         return self.socket.recv(MESSAGE_HEADER.unpack(header)[2], socket.MSG_WAITALL), descriptors
+
+    def _get_slot_address(self, slot: int) -> int:
+        return FIRST_SLOT_ADDRESS + slot * self._slot_bytes
 
 
 class VhostUserClient:

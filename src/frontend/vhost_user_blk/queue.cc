@@ -127,7 +127,7 @@ bool Queue::try_stop_polling() {
 }
 
 bool Queue::has_requests() const {
-  if (unfinished_request_) return true;
+  if (!unfinished_requests_.empty()) return true;
   return accepts_new_requests() ? ring_->has_chains()
                                 : is_stopping_ && ring_->has_recovered_chains();
 }
@@ -138,19 +138,22 @@ bool Queue::poll() {
   size_t request_count = 0;
   size_t payload_bytes = 0;
   while (state_ == State::kPolling && has_requests()) {
-    // A takeover may adopt a recovered write, which must reach the device before that serves.
-    if (!unfinished_request_) is_request_recovered_ = ring_->has_recovered_chains();
-    if (!is_request_recovered_ &&
+    // Every recovered mutation must block reads before the device serves, also without capacity.
+    if (ring_->has_recovered_chains() && environment_.executor.can_recover_request()) {
+      take_request();
+      ++request_count;
+      continue;
+    }
+    std::optional<RequestExecutor::RequestSlot> slot;
+    if (!unfinished_requests_.empty()) slot = unfinished_requests_.front();
+    if (!(slot && environment_.executor.is_recovered_mutation(*slot)) &&
         (request_count >= kBatchRequestCount || payload_bytes >= kBatchBytes))
       break;
     // A new request may be beyond the size that the device has before the switchover.
-    const bool awaits_size = environment_.context.is_awaiting_switchover && !unfinished_request_ &&
-                             !ring_->has_recovered_chains();
-    if (!awaits_size && environment_.executor.check_capacity(is_request_recovered_)) {
-      const RequestExecutor::Progress progress =
-          unfinished_request_ ? environment_.executor.submit_next_part(*unfinished_request_)
-                              : take_request();
-      unfinished_request_ = progress.unfinished_request;
+    const bool awaits_size =
+        environment_.context.is_awaiting_switchover && !slot && !ring_->has_recovered_chains();
+    if (!awaits_size && environment_.executor.check_capacity(slot)) {
+      const RequestExecutor::Progress progress = slot ? submit_next_part() : take_request();
       payload_bytes += progress.payload_bytes;
       ++request_count;
     } else {
@@ -171,7 +174,12 @@ RequestExecutor::Progress Queue::take_request() {
   const absl::Status status = ring_->take_chain(chain);
   if (status.ok()) {
     ++request_count_;
-    return environment_.executor.execute_request(std::move(chain), *this);
+    const auto progress = environment_.executor.execute_request(std::move(chain), *this);
+    if (const auto slot = progress.unfinished_request) {
+      environment_.executor.is_recovered_mutation(*slot) ? unfinished_requests_.push_front(*slot)
+                                                         : unfinished_requests_.push_back(*slot);
+    }
+    return progress;
   }
   if (!std::exchange(has_logged_violation_, true)) {
     spdlog::warn("volume {}: vhost-user queue {} is halted until the guest resets it: {}",
@@ -180,6 +188,12 @@ RequestExecutor::Progress Queue::take_request() {
   set_state(State::kBroken);
   environment_.context.schedule_update();
   return {};
+}
+
+RequestExecutor::Progress Queue::submit_next_part() {
+  const auto progress = environment_.executor.submit_next_part(unfinished_requests_.front());
+  if (!progress.unfinished_request) unfinished_requests_.pop_front();
+  return progress;
 }
 
 void Queue::handle_progress(uint16_t head_index, uint8_t completed_part_count) {

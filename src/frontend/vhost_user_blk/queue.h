@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "frontend/vhost_user_blk/request_executor.h"
@@ -83,6 +84,7 @@ class Queue final : private Reactor::DescriptorHandler,
   bool accepts_new_requests() const { return is_enabled_ && !is_stopping_; }
   bool has_requests() const;
   RequestExecutor::Progress take_request();
+  RequestExecutor::Progress submit_next_part();
   void publish_completions();
   void send_interrupt();
   void set_kick_descriptor(SharedDescriptor kick);
@@ -100,9 +102,9 @@ class Queue final : private Reactor::DescriptorHandler,
   State state_ = State::kWaiting;
   uint32_t empty_poll_count_ = 0;
   size_t request_count_ = 0;  // In flight.
-  // Its remaining parts precede the ring's next request, and run while the queue is stopping too.
-  std::optional<RequestExecutor::RequestSlot> unfinished_request_;
-  bool is_request_recovered_ = false;  // That one, or else the next one.
+  // Their remaining parts precede the ring's next request, and run while the queue is stopping too.
+  // Recovered mutations are first, because reads may wait for them.
+  std::deque<RequestExecutor::RequestSlot> unfinished_requests_;
   bool is_publication_scheduled_ = false;
   bool is_stopping_ = false;
   bool has_logged_violation_ = false;

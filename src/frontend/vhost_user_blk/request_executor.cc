@@ -7,6 +7,10 @@
 namespace remora::vhost {
 namespace {
 
+// Above the number of requests that a daemon leaves unfinished. It bounds the memory for the chains
+// of a client that marks others as in flight.
+constexpr size_t kMaxRecoveredRequestCount = 4 * kMaxRequestsInFlight;
+
 // The division of a request into parts. Each ends at a block boundary or at the request's end, so
 // that no two change the same block. A later daemon continues by index, so it must not change.
 class PartLayout {
@@ -52,8 +56,12 @@ CommittedBlocksByRequest RequestExecutor::list_committed_blocks() const {
   return committed_blocks;
 }
 
-bool RequestExecutor::check_capacity(bool is_recovered) {
-  const size_t factor = is_recovered ? 2 : 1;
+bool RequestExecutor::can_recover_request() const {
+  return context_.executes_requests && requests_.size() < kMaxRecoveredRequestCount;
+}
+
+bool RequestExecutor::check_capacity(std::optional<RequestSlot> unfinished_request) {
+  const size_t factor = unfinished_request && is_recovered_mutation(*unfinished_request) ? 2 : 1;
   const bool has_capacity =
       context_.executes_requests && parts_.size() < factor * kMaxRequestsInFlight &&
       bytes_in_flight_ < factor * kMaxBufferedBytes && context_.orphaned_mutation_count == 0 &&
@@ -85,12 +93,15 @@ RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain
       write_progress = create_write_progress(block->offset_bytes, block->length_bytes);
     const uint64_t completed_bytes =
         PartLayout(*block).get_prefix_bytes(chain.completed_part_count);
-    return submit_next_part(requests_.insert({.block = *block,
-                                              .chain = std::move(chain),
-                                              .listener = &listener,
-                                              .submitted_bytes = completed_bytes,
-                                              .completed_bytes = completed_bytes,
-                                              .write_progress = std::move(write_progress)}));
+    const RequestSlot slot = requests_.insert({.block = *block,
+                                               .chain = std::move(chain),
+                                               .listener = &listener,
+                                               .submitted_bytes = completed_bytes,
+                                               .completed_bytes = completed_bytes,
+                                               .write_progress = std::move(write_progress)});
+    if (!requests_[slot].chain.is_recovered) return submit_next_part(slot);
+    if (block->is_mutation()) context_.device.block_reads(block->offset_bytes, block->length_bytes);
+    return {.unfinished_request = slot};
   }
   return {};
 }
@@ -181,7 +192,14 @@ void RequestExecutor::complete_bytes(RequestSlot slot, uint64_t length_bytes) {
   finish_request(request.chain, *request.listener,
                  request.has_failed ? RequestStatus::kIoError : RequestStatus::kOk,
                  request.block.command == Command::kRead ? request.block.length_bytes : 0);
+  unblock_reads(slot);
   requests_.remove(slot);
+}
+
+void RequestExecutor::unblock_reads(RequestSlot slot) {
+  const BlockRequest block = requests_[slot].block;
+  if (is_recovered_mutation(slot))
+    context_.device.unblock_reads(block.offset_bytes, block.length_bytes);
 }
 
 void RequestExecutor::abandon_requests() {
@@ -192,6 +210,7 @@ void RequestExecutor::abandon_requests() {
     if (requests_[part.request_slot].block.is_mutation())
       context_.device.abandon_write({part.write_data});
   }
+  for (const auto slot : requests_.list_slots()) unblock_reads(slot);
 }
 
 void RequestExecutor::log_rejection(const absl::Status& cause) {

@@ -46,10 +46,16 @@ class RequestExecutor {
 
   // Call it once a request is visible. If it returns false, the export's update is scheduled when
   // that may have changed.
-  // Recovered requests have twice the limits, so that new ones cannot displace them.
-  bool check_capacity(bool is_recovered);
+  // Recovered mutations have twice the limits, so that the reads that await them leave capacity.
+  bool check_capacity(std::optional<RequestSlot> unfinished_request);
+  // If true, execute_request() accepts a recovered chain without check_capacity().
+  bool can_recover_request() const;
+  bool is_recovered_mutation(RequestSlot slot) const {
+    return requests_[slot].chain.is_recovered && requests_[slot].block.is_mutation();
+  }
   // Both require check_capacity(). `listener` stays valid until the completion or
-  // abandon_requests().
+  // abandon_requests(). execute_request() submits no part of a recovered chain. A takeover may have
+  // adopted a recovered mutation, so overlapping reads wait until it completes.
   Progress execute_request(DescriptorChain chain, Listener& listener);
   Progress submit_next_part(RequestSlot slot);
   // Makes the mutations in flight orphans. Guest memory is not accessed again.
@@ -80,6 +86,7 @@ class RequestExecutor {
   static void record_progress(Request& request, const Part& part);
   // Finishes the request after its last part.
   void complete_bytes(RequestSlot slot, uint64_t length_bytes);
+  void unblock_reads(RequestSlot slot);
   void log_rejection(const absl::Status& cause);
   void reject_request(const DescriptorChain& chain, Listener& listener, const absl::Status& cause);
   void finish_request(const DescriptorChain& chain, Listener& listener, RequestStatus status,

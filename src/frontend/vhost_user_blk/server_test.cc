@@ -230,6 +230,28 @@ TEST_F(VhostLargeRequestTest, TransfersAnUnalignedScatteredRange) {
   EXPECT_TRUE(read_memory(kAddress, 100) + read_memory(kAddress + 200, kLengthBytes - 100) == data);
 }
 
+// L65
+TEST_F(VhostLargeRequestTest, RecoveredWritesBlockReadsUntilTheyCompleteOrTheirConnectionCloses) {
+  device.is_paused = true;
+  submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
+  submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}}, /*queue_index=*/1);
+  server.run_iterations(100);
+  const std::vector<Session::State> states = server.server->suspend_sessions();
+  device.resume();
+  device.is_paused = true;
+  server.server->resume_session(states.at(0));
+  server.run_iterations(100);
+  EXPECT_EQ(device.blocked_bytes, 2 * kLengthBytes);
+  EXPECT_LE(device.get_pending_count(), 2 * kMaxBufferedBytes / RequestExecutor::kMaxPartBytes + 1);
+
+  while (device.get_pending_count() > 0) device.complete_request(0);
+  EXPECT_EQ(device.blocked_bytes, kLengthBytes);
+  shutdown(states.at(0).socket->get(), SHUT_RDWR);
+  server.run_iterations();
+  EXPECT_EQ(device.blocked_bytes, 0);
+  device.resume();
+}
+
 TEST_F(VhostLargeRequestTest, BoundsWorkAndMemoryAndFinishesBeforeAStop) {
   device.is_paused = true;
   submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});

@@ -36,6 +36,12 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void handle_guest_event(GuestEvent event) override;
   // A destination drops the writes of disconnected clients, and does not switch over for them.
   void abandon_write(const AbandonedWrite& write) override;
+  void block_reads(uint64_t offset_bytes, uint64_t size_bytes) override {
+    queue_.block_reads(offset_bytes, size_bytes);
+  }
+  void unblock_reads(uint64_t offset_bytes, uint64_t size_bytes) override {
+    queue_.unblock_reads(offset_bytes, size_bytes);
+  }
 
   // These two start a new or ended attachment. A nonzero `store_id` receives a local replica.
   void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,

@@ -14,6 +14,12 @@ class GuestQueue {
   // `write.progress` may be null.
   void write(const TrackedWrite& write, BlockDevice::Completion done);
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, BlockDevice::ExtentsCompletion done);
+  void block_reads(uint64_t offset_bytes, uint64_t size_bytes) {
+    reads_.block_range(offset_bytes, size_bytes);
+  }
+  void unblock_reads(uint64_t offset_bytes, uint64_t size_bytes) {
+    reads_.unblock_range(offset_bytes, size_bytes);
+  }
 
   // Each of these three replaces the effect of the others. `owner` is null or has begun to serve.
   void set_owner(Owner* owner);

@@ -45,6 +45,14 @@ class MemoryDevice final : public BlockDevice {
   void handle_guest_event(GuestEvent event) override { guest_events.push_back(event); }
 
   void expedite_requests() override { expedited_count = request_count; }
+  // These two delay no read.
+  void block_reads(uint64_t /*offset_bytes*/, uint64_t size_bytes) override {
+    blocked_bytes += size_bytes;
+  }
+  void unblock_reads(uint64_t /*offset_bytes*/, uint64_t size_bytes) override {
+    REMORA_CHECK_LE(size_bytes, blocked_bytes);
+    blocked_bytes -= size_bytes;
+  }
 
   size_t get_pending_count() const { return pending_.size(); }
   void complete_request(size_t index) {
@@ -63,6 +71,7 @@ class MemoryDevice final : public BlockDevice {
   bool is_paused = false;
   size_t request_count = 0;
   size_t expedited_count = 0;
+  uint64_t blocked_bytes = 0;
   std::vector<GuestEvent> guest_events;
 
  private:
