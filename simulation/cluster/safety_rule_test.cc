@@ -162,6 +162,8 @@ TEST_P(SafetyRuleTest, FillThatMissesAResizeCopiesTheNewChunks) {
   ASSERT_NO_FATAL_FAILURE(start_blocked_fill(target));
 
   // The source's coverage includes a write to a chunk that the target has not heard of.
+  // The confirmation of a resize would make the target read the new size from etcd.
+  target.get_key_values().set_reachable(false);
   partition_hosts({owner}, {&target});
   const uint64_t chunk_count = get_chunk_count(volume->record.size_bytes());
   while (get_chunk_count(volume->record.size_bytes()) == chunk_count) {
