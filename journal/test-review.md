@@ -35,9 +35,21 @@ Of 98 rules, 91 were detected, and the two that are declared redundant were not.
 | `expired_preparation_is_cancelled` | The scenario adds a swap that etcd applies after the deadline. |
 | `export_one_instant` | The scenario pauses the export repeatedly while it stops. |
 | `only_answering_copies_count` | Its edit no longer compiled, which also ended the run. It now counts a silent member as complete. |
-| `rebuild_applies_last_removal` | **Still survives.** Probably the removed replica is now retained (L46), and answers the seal. With the owner cut off until that replica was deleted, the rebuilt record omitted it even without the rule; the reason was not found. |
+| `rebuild_applies_last_removal` | It survived until the second run below. Probably the removed replica is now retained (L46), and answers the seal. With the owner cut off until that replica was deleted, the rebuilt record omitted it even without the rule; the reason was not found. |
 
 Seeds first detect `recovery_needs_proof` at seed 7864. With `command_has_deadline` removed, the command checker fails 1 of 4,000 seeds.
+
+### Second run
+
+At abd07f9, 94 of 98 rules were detected. The two redundant ones passed 20,000 seeds each. Seeds detected 34 rules, the last at seed 3185
+(`recovery_needs_proof`); the unchanged code passed the first 3,300. Two rules survived, and two were detected only indirectly:
+
+| Rule | Cause | Change |
+|---|---|---|
+| `rebuild_applies_last_removal` | Survived. Without the owner's host, the removed replica cannot find three copies, and is retained (L46). | The owner loses only etcd, as soon as the removal is applied. Its host is lost once the tombstone is deleted. |
+| `fill_grows_target` | Survived. The confirmation of a resize makes each member read the new size from etcd. | The target cannot reach etcd. |
+| `exclusion_records_commit_point` | Only the convergence check failed. | The new owner writes, which reuses a committed sequence. |
+| `command_has_deadline` | The scenario continued after its violation, and aborted in the fixture. | It stops at the violation. |
 
 ## Tests without their fixes
 

@@ -61,7 +61,7 @@ class DelayedCommandTest : public IdleClusterFixture {
     if (volume->record.epoch() != epoch || !volume->has_guest()) {
       cluster->environment.report_violation("delayed command changed the owner");
     }
-    EXPECT_TRUE(write_block(expected_owner));
+    ASSERT_TRUE(write_block(expected_owner));
   }
 };
 

@@ -65,6 +65,7 @@ TEST_P(TakeoverScenarioTest, RecordShowsTheCommitsThatCountedAnExcludedMember) {
   start_placement();
   ASSERT_TRUE(simulation->run_for(10s));
   EXPECT_TRUE(run_command(Command::kForcedAttach, *spare));
+  EXPECT_TRUE(write_block(*spare));  // It must not reuse the sequence of the first write.
   check_recovery_after_healing();
 }
 
