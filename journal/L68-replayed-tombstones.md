@@ -5,6 +5,6 @@
   When that snapshot was restored, the running daemons deleted every replica.
 - **Cause:** their watches resumed, and delivered the snapshot's history as new events. Only a watch's first snapshot is checked against the generation.
 - **Fix:** after a recovery, a host reads each tombstone before it acts. That read checks the generation. Before the first recovery no
-  tombstone can have been undone. A new snapshot of the watch also replaces the tombstones that wait for a missing store; no test covers that.
+  tombstone can have been undone. A new snapshot of the watch also replaces the tombstones that wait for a missing store.
 - **Cost:** one etcd read for each deleted replica, once a recovery has run.
-- **Test:** `ReplayedTombstoneDeletesNothingAfterARecovery`.
+- **Tests:** `ReplayedTombstoneDeletesNothingAfterARecovery`, `TombstoneThatARecoveryHasDroppedDeletesNothingFromAReturningStore`.

@@ -1,4 +1,4 @@
-# W86 (open): an old backup restores a deleted volume as unproven
+# W86: an old backup restored a deleted volume as unproven
 
 - **Found by** an independent model tester of the fixes.
 - **Symptom:** a backup, `volume delete` and a recovery are followed by two disk replacements. A recovery with that backup and without a third
@@ -6,4 +6,10 @@
 - **Cause:** etcd's last deletion outranks a backup only within one generation, and the replaced disks have lost their markers.
 - **Rejected without code:** trusting an intact etcd of a later generation. It also lacks each volume that a recovery has omitted, and does
   not record whether one has. A live volume would be reported as deleted.
-- **Test:** `BackupOfAnEarlierGenerationRestoresADeletedVolumeAsUnproven` is an expected failure.
+- **Fix:** the transaction of `volume delete` also writes the volume's id and last revision to `deletions/SLOT`. A recovery that lacks
+  at most two hosts rebuilds these keys from the [volume markers](W82-W83-confirmed-deletion-undone.md). A backup's volume is deleted if an
+  intact etcd has such a key with a later revision, and no replica was found. So a key never deletes data.
+- **Safety:** the volume may have returned since. A recovery that restores a volume deletes its key, and none trusts the keys of a backup or a restored etcd.
+- **Cost:** at most 16,384 small keys in etcd and its backups. After a loss of etcd, writing them adds at most 128 transactions to the recovery.
+- **Limits:** each later deletion overwrites the key with a probability of 1/16,384. A placement service of 0.4.0 writes none.
+- **Tests:** `test_backup_of_an_earlier_generation_restores_no_deleted_volume`, `DeletedVolumeRebuildTest`.

@@ -23,6 +23,8 @@ class MetadataLoss {
   void restore_backup(const KeyValueService::Backup& backup);
   // Repeats the recovery until it succeeds. With `is_killed`, the first run is killed midway.
   void start_recovery(bool is_killed = false);
+  // The next recovery runs with `--lost host`, and is repeated without.
+  void declare_absent(const std::string& host) { absent_hosts_.insert(host); }
   void kill_recovery() { recovery_.reset(); }
   void accept_volume(const std::string& name) { accepted_volumes_.insert(name); }
   // Follows docs/recovery.md for stores that the recovery has not seen, and for their volumes.

@@ -123,6 +123,57 @@ TEST_P(OrphanScenarioTest, ReplayedTombstoneDeletesNothingAfterARecovery) {
   EXPECT_TRUE(store.get_deleted_replicas().empty());
 }
 
+// L68: the daemon has cached the tombstone, because no open store had the replica.
+TEST_P(OrphanScenarioTest, TombstoneThatARecoveryHasDroppedDeletesNothingFromAReturningStore) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(4, [](Parameters& parameters) {
+    remove_random_delays(parameters);
+    parameters.min_device_count = parameters.max_device_count = 2;
+  }));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const proto::Member member =
+      *std::ranges::find(volume->record.members(), host.get_name(), &proto::Member::host);
+  const ReplicaId id(member.replica_id());
+  Device& device = *host.find_device(StoreId(member.store_id()));
+  host.get_process().crash();
+  device.set_mounted(false);
+  host.start_daemon();
+  proto::Tombstone tombstone;
+  tombstone.set_volume_id(volume->record.id());
+  const std::string key = metadata::get_tombstone_key(host.get_name(), id);
+  KeyValueService& etcd = cluster->environment.etcd;
+  ASSERT_TRUE(etcd.execute({.puts = {{key, metadata::encode_value(tombstone)}}}).ok());
+  ASSERT_TRUE(simulation->run_for(20s));
+  ASSERT_NE(etcd.read(key).revision, 0);
+
+  restore_backup({});
+  simulation->get_metadata_loss().declare_absent(host.get_name());
+  simulation->get_metadata_loss().start_recovery();
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return cluster->environment.counters["command: recover"] > 0; }, 60s));
+  ASSERT_TRUE(simulation->run_for(5s));
+  device.set_mounted(true);
+  ASSERT_TRUE(simulation->run_for(40s));
+  ASSERT_TRUE(host.is_in_service());
+  EXPECT_NE(device.get_store()->find_replica(id), nullptr);
+}
+
+TEST_P(OrphanScenarioTest, RestartDeletesTheReplicaOfAnUnfinishedVolumeMarker) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  const ReplicaId id(volume->record.id());
+  Device& device = first_peer->get_device();
+  first_peer->get_process().post(0s, [&] {
+    device.get_store()
+        ->create_replica({id, VolumeId(id.value()), get_chunk_count(kChunkBytes)}, Epoch())
+        .flush([](IoError /*error*/) {});
+  });
+  ASSERT_TRUE(simulation->run_for(1s));
+  first_peer->get_process().crash();
+  first_peer->start_daemon();
+  ASSERT_TRUE(simulation->run_for(2s));
+  const std::vector<DeletedReplica> expected{{id, VolumeId(id.value()), 0}};
+  EXPECT_EQ(device.get_store()->get_deleted_replicas(), expected);
+}
+
 // The forced deletion is refused until the lost hosts are replaced.
 TEST_P(OrphanScenarioTest, RevivedVolumeIsDeletedAfterTwoHostsAreLost) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));

@@ -6,6 +6,7 @@ namespace remora::metadata {
 namespace {
 
 constexpr size_t kIdDigitCount = 16;
+constexpr uint64_t kDeletionSlotCount = 16384;
 
 std::string append_id(std::string_view prefix, uint64_t id) {
   return fmt::format("{}{:0{}x}", prefix, id, kIdDigitCount);
@@ -17,6 +18,10 @@ std::string get_volume_key(VolumeId volume) { return append_id(kVolumePrefix, vo
 
 std::string get_volume_name_key(std::string_view name) {
   return fmt::format("{}{}", kVolumeNamePrefix, name);
+}
+
+std::string get_deletion_key(VolumeId volume) {
+  return append_id(kDeletionPrefix, volume.value() % kDeletionSlotCount);
 }
 
 std::string get_host_key(std::string_view host) { return fmt::format("{}{}", kHostPrefix, host); }

@@ -20,6 +20,7 @@
 //   maintenance                          MaintenanceRecord  placement
 //   copy-limits                          CopyLimits      placement
 //   last-deletion                        (empty)         placement
+//   deletions/SLOT                       VolumeDeletion  placement, a recovery
 //   cluster                              (its name)      set-up, in an external etcd
 //   revocations/KEY_ID                   (empty)         set-up
 //   leader                               Leader          placement
@@ -53,6 +54,7 @@ inline constexpr const char* kHostPolicyPrefix = "/remora/v1/policies/";
 inline constexpr const char* kRemovedHostPrefix = "/remora/v1/removed-hosts/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
+inline constexpr const char* kDeletionPrefix = "/remora/v1/deletions/";
 inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
 inline constexpr const char* kRevocationPrefix = "/remora/v1/revocations/";
 inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
@@ -63,6 +65,8 @@ inline constexpr const char* kSuccessionKey = "/remora/v1/succession";
 
 std::string get_volume_key(VolumeId volume);
 std::string get_volume_name_key(std::string_view name);
+// Volumes share a fixed number of these keys, so a later deletion may overwrite that of `volume`.
+std::string get_deletion_key(VolumeId volume);
 std::string get_host_key(std::string_view host);
 std::string get_host_policy_key(std::string_view host);
 std::string get_removed_host_key(std::string_view host);

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
+#include "proto/recovery.pb.h"
 
 namespace remora::metadata {
 namespace {
@@ -92,6 +93,13 @@ Transaction make_volume_transaction(const VersionedVolume& current,
   add_tombstones(before, after, transaction);
   update_attachment_keys(before, after, transaction);
   return transaction;
+}
+
+Transaction::Put make_deletion_put(VolumeId volume, Revision revision) {
+  proto::VolumeDeletion deletion;
+  deletion.set_volume_id(volume.value());
+  deletion.set_revision(revision);
+  return {get_deletion_key(volume), encode_value(deletion)};
 }
 
 const proto::Member* find_member(const proto::VolumeRecord& record, ReplicaId replica) {

@@ -26,6 +26,8 @@ void read_volume(KeyValueStore& store, VolumeId volume, ResultCallback<Versioned
 //   hosts of list_attachments(next), and deletes it on hosts that are no longer named.
 Transaction make_volume_transaction(const VersionedVolume& current,
                                     const proto::VolumeRecord* next);
+// Records that `volume` was deleted after each of its records below `revision`.
+Transaction::Put make_deletion_put(VolumeId volume, Revision revision);
 
 // Returns the attachment that owns or claims the record's epoch.
 inline const proto::Attachment& get_owner(const proto::VolumeRecord& record) {

@@ -8,9 +8,13 @@
 #include "metadata/keys.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/stored_record.h"
+#include "replication/protocol/volume_markers.h"
 
 namespace remora {
 namespace {
+
+// Of one store. Bounds the size of an inventory.
+constexpr size_t kMaxVolumeMarkerCount = 1024;
 
 proto::Inventory::Replica describe_replica(const Replica& replica) {
   proto::Inventory::Replica state;
@@ -63,14 +67,27 @@ void rewrite_one_label(Store& store) {
   }
 }
 
+void add_markers(const Store& store, proto::Inventory& inventory) {
+  std::vector<DeletedReplica> markers = store.get_deleted_replicas();
+  std::ranges::sort(markers, std::greater(), &DeletedReplica::revision);
+  size_t volume_marker_count = 0;
+  for (const DeletedReplica& marker : markers) {
+    if (!is_volume_marker_id(marker.id, marker.volume_id)) {
+      inventory.add_deleted_replica_ids(marker.id.value());
+    } else if (volume_marker_count++ < kMaxVolumeMarkerCount) {
+      proto::VolumeDeletion& deletion = *inventory.add_volume_markers();
+      deletion.set_volume_id(marker.volume_id.value());
+      deletion.set_revision(marker.revision);
+    }
+  }
+}
+
 // Runs on the store's thread. A replica that fails the flush serves nothing until a boot raises its
 // promise again.
 void seal_store(Store& store, Epoch promised_epoch, proto::Inventory& inventory,
                 StatusCallback done) {
   if (store.get_health().ok()) inventory.add_store_ids(store.get_watermark().store_id.value());
-  for (const DeletedReplica& marker : store.get_deleted_replicas()) {
-    inventory.add_deleted_replica_ids(marker.id.value());
-  }
+  add_markers(store, inventory);
   const auto seal_replica = [&](Replica* replica, const auto& finish) {
     replica->raise_promised_epoch(promised_epoch);
     *inventory.add_replicas() = describe_replica(*replica);

@@ -9,6 +9,7 @@
 #include "metadata/volume_records.h"
 #include "proto/copy_limits.pb.h"
 #include "recovery/survey_scope.h"
+#include "recovery/volume_deletions.h"
 #include "recovery/volume_remains.h"
 #include "replication/owner/record_changes.h"
 
@@ -58,6 +59,7 @@ class Rebuild {
         has_loss_(is_data_lost(etcd, backup_revision_)) {
     add_snapshot(etcd);
     add_snapshot(backup);
+    if (!has_loss_) deletions_.add_keys(etcd);
     for (const auto& [id, volume] : volumes_) drop_superseded_tombstones(volume.get_newest_copy());
     for (const auto& [host, inventory] : inventories) {
       for (const auto& replica : inventory.replicas()) {
@@ -95,6 +97,9 @@ class Rebuild {
     result_.has_all_volumes = scope_.has_surveyed_all_hosts() && unsurveyed_hosts.empty() &&
                               result_.report.omitted_volumes().empty() &&
                               result_.report.unrecoverable_volumes().empty();
+    // A volume that has returned since its markers were written may be on the unsurveyed hosts.
+    replace_deletion_keys(/*includes_markers=*/!scope_.may_lack_volumes() &&
+                          std::ssize(unsurveyed_hosts) < kCopyCount);
     for (const auto& [key, entry] : etcd_) {
       if (is_volume_key(key) && !result_.values.contains(key)) result_.obsolete_keys.insert(key);
     }
@@ -119,9 +124,21 @@ class Rebuild {
         if (entry.revision > revision) result_.values[key] = entry.value;
         revision = std::max(revision, entry.revision);
       } else if (!is_volume_key(key) && !key.starts_with(metadata::kHostPrefix) &&
+                 !key.starts_with(metadata::kDeletionPrefix) &&
                  entry.revision > find_entry(etcd_, key).revision) {
         result_.values[key] = entry.value;
       }
+    }
+  }
+
+  void replace_deletion_keys(bool includes_markers) {
+    const std::map<std::string, std::string> values = deletions_.make_keys(includes_markers);
+    for (const auto& [key, value] : values) {
+      if (find_entry(etcd_, key).value != value) result_.values[key] = value;
+    }
+    for (const auto& [key, entry] : etcd_) {
+      if (key.starts_with(metadata::kDeletionPrefix) && !values.contains(key))
+        result_.obsolete_keys.insert(key);
     }
   }
 
@@ -266,6 +283,7 @@ class Rebuild {
     // It may lack a store that is newer than the backup, which the next boot would erase.
     result_.obsolete_keys.insert(metadata::get_watermark_key(host));
     scope_.add_inventory(host, inventory);
+    deletions_.add_markers(host, inventory);
     if (etcd_.contains(metadata::get_replaced_store_key(host))) scope_.add_earlier_store_loss(host);
     for (const proto::Inventory::Replica& replica : inventory.replicas()) {
       note_generation(metadata::get_generation(Epoch(replica.promised_epoch())));
@@ -399,6 +417,7 @@ class Rebuild {
     // `opened_epoch` stays, so a copy with a later one outranks this record, and refuses it.
     record.set_epoch(metadata::get_first_epoch(result_.report.generation()).value());
     add_keys(record);
+    deletions_.remove_volume(id);
   }
 
   // An intact etcd has the newest record. It counts as intact only if a host that would have
@@ -453,19 +472,24 @@ class Rebuild {
     return result_.values.contains(metadata::get_volume_name_key(record.name()));
   }
 
-  // Only the backup knows the volume, and etcd has continued the backup's history.
+  // Only the backup knows the volume, and etcd records its deletion or has continued the backup's
+  // history.
   bool is_deleted_in_etcd(const Remains& volume) const {
     const Revision revision = find_entry(etcd_, metadata::kLastDeletionKey).revision;
     const VolumeId id(volume.get_newest_copy().record().id());
-    return volume.get_replicas().empty() && !etcd_.contains(metadata::get_volume_key(id)) &&
-           revision > backup_revision_ &&
+    if (!volume.get_replicas().empty() || etcd_.contains(metadata::get_volume_key(id)))
+      return false;
+    if (deletions_.has_key_after(id, volume.get_last_revision())) return true;
+    return revision > backup_revision_ &&
            metadata::get_generation(revision) == metadata::get_generation(backup_revision_);
   }
 
   // A proven record lacks at most one removal. Version 0.4.0 has also deleted outdated members of a
   // live volume, so two markers count only if they leave fewer than three possible copies.
   bool has_deletion_begun(const Remains& volume) const {
-    std::set<std::string> hosts;
+    // The record may not list the members that have confirmed the deletion.
+    std::set<std::string> hosts = deletions_.list_hosts_with_marker_after(
+        VolumeId(volume.get_newest_copy().record().id()), volume.get_last_revision());
     int64_t possible_copy_count = volume.count_unremoved_replicas();
     for (const proto::Member& member : volume.get_newest_copy().record().members()) {
       const auto is_member = [&](const Remains::Replica& replica) {
@@ -561,6 +585,7 @@ class Rebuild {
   uint64_t last_generation_ = 0;
   std::map<std::string, Revision> tombstone_revisions_;  // By key, of etcd and the backup.
   SurveyScope scope_;
+  VolumeDeletions deletions_;
   std::map<VolumeId, Remains> volumes_;
   RebuiltMetadata result_;
 };

@@ -597,15 +597,100 @@ TEST_F(PartialRebuildTest, AbsentHostGetsOnlyTheTombstonesOfAnIntactEtcd) {
   EXPECT_FALSE(has_tombstone(1, 4));
 }
 
-// Known issue W86: hosts 0 and 1 have new stores, and an earlier recovery has raised the
-// generation.
-TEST_F(PartialRebuildTest, BackupOfAnEarlierGenerationRestoresADeletedVolumeAsUnproven) {
-  add_keys(backup, make_detached_record(10, {0, 1, 2}));
-  etcd[metadata::kLastDeletionKey] = {metadata::kLastDeletionKey, "", metadata::tag_revision(1, 2)};
-  for (const int index : {0, 1}) inventories[get_host_name(index)].set_store_ids(0, 90 + index);
+// Volume 1 was deleted after its record with revision 10.
+class DeletedVolumeRebuildTest : public PartialRebuildTest {
+ protected:
+  static constexpr Revision kDeletionRevision = 11;
+
+  void add_volume_markers(std::initializer_list<int> host_indexes) {
+    for (const int index : host_indexes) {
+      proto::VolumeDeletion& marker = *inventories[get_host_name(index)].add_volume_markers();
+      marker.set_volume_id(1);
+      marker.set_revision(kDeletionRevision);
+    }
+  }
+  void add_deletion_key(Snapshot& snapshot, uint64_t volume_id = 1) const {
+    const auto put = metadata::make_deletion_put(VolumeId(volume_id), kDeletionRevision);
+    ASSERT_EQ(put.key, deletion_key);
+    snapshot[put.key] = {put.key, put.value, kDeletionRevision};
+  }
+  void open_empty_generation() {
+    rebuild();
+    open_generation();
+  }
+  uint32_t count_rebuilt_volumes() {
+    rebuild();
+    return result.report.volume_count();
+  }
+
+  const std::string deletion_key = metadata::get_deletion_key(VolumeId(1));
+};
+
+// W83.
+TEST_F(DeletedVolumeRebuildTest, VolumeMarkersOfTwoUnlistedHostsOutrankARecord) {
+  add_replica(0, make_detached_record(10, {0, 1, 2}));
+  add_volume_markers({3});
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+  add_volume_markers({4});
+  EXPECT_EQ(count_rebuilt_volumes(), 0);
+  EXPECT_TRUE(has_tombstone(1, 0));
+}
+
+TEST_F(DeletedVolumeRebuildTest, VolumeMarkersDoNotDeleteThreePossibleCopies) {
+  for (const int index : {0, 1}) add_replica(index, make_detached_record(10, {0, 1, 2}));
+  add_volume_markers({3, 4});
   lose_hosts({2});
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+  EXPECT_FALSE(result.values.contains(deletion_key));
+}
+
+// The rebuilt record of an attached volume is a claim, so the replica's copy remains the newest.
+TEST_F(DeletedVolumeRebuildTest, VolumeMarkersDoNotDeleteAVolumeThatARecoveryHasRestored) {
+  proto::Inventory::Replica& replica = add_replica(0, make_record(1, 10));
+  ASSERT_EQ(count_rebuilt_volumes(), 1);
+  open_generation();
+  add_volume_markers({3, 4});
+  ASSERT_EQ(count_rebuilt_volumes(), 1);
+
+  *replica.mutable_record()->mutable_claim() = get_record(1);
+  etcd.clear();
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+}
+
+// W86.
+TEST_F(DeletedVolumeRebuildTest, DeletionKeyOutranksOnlyAnEarlierBackupOfItsVolume) {
+  open_empty_generation();
+  lose_hosts({0, 1, 2});
+  add_keys(backup, make_detached_record(10, {0, 1, 2}));
+  add_deletion_key(etcd, 1 + (uint64_t{1} << 32));
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+
+  add_deletion_key(etcd);
+  EXPECT_EQ(count_rebuilt_volumes(), 0);
+  EXPECT_FALSE(result.obsolete_keys.contains(deletion_key));
+  EXPECT_FALSE(has_tombstone(1, 0));
+
+  add_keys(backup, make_detached_record(metadata::tag_revision(1, 2), {0, 1, 2}));
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+}
+
+TEST_F(DeletedVolumeRebuildTest, DeletionKeyDeletesNoReplica) {
+  add_deletion_key(etcd);
+  add_replica(0, make_detached_record(10, {0, 1, 2}));
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+  EXPECT_TRUE(result.obsolete_keys.contains(deletion_key));
+}
+
+TEST_F(DeletedVolumeRebuildTest, KeepsNoDeletionKeyOfAVolumeThatMayHaveReturned) {
+  add_deletion_key(etcd);
+  add_deletion_key(backup);
+  ++backup[deletion_key].revision;
+  add_keys(backup, make_record(2, 30));  // etcd lacks this revision.
+  add_volume_markers({3, 4});
+  lose_hosts({0, 1, 2});
   rebuild();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.volume_count(), 0), "volume_count");
+  EXPECT_FALSE(result.values.contains(deletion_key));
+  EXPECT_TRUE(result.obsolete_keys.contains(deletion_key));
 }
 
 // W20: an unfinished recovery's keys have the low revisions of an empty etcd.

@@ -65,6 +65,9 @@ void Remains::add_record(proto::VersionedRecord copy) {
     record.set_epoch(std::max(record.missing_proof().source_epoch(), record.opened_epoch()));
     record.clear_missing_proof();
   }
+  const Epoch epoch(std::max(record.epoch(), copy.claim().epoch()));
+  last_revision_ = std::max({last_revision_, copy.revision(),
+                             metadata::tag_revision(metadata::get_generation(epoch), 1)});
   size_bytes_ = std::max(size_bytes_, record.size_bytes());
   if (record.name().ends_with(get_rename_suffix(record))) new_name_ = record.name();
   newest_ = merge_records(newest_, copy);

@@ -24,6 +24,8 @@ class Remains {
   void add_replica(Replica replica);
 
   const proto::VersionedRecord& get_newest_copy() const { return newest_; }
+  // The highest one of any copy. A claim has only that of its generation's start.
+  int64_t get_last_revision() const { return last_revision_; }
   const std::vector<Replica>& get_replicas() const { return replicas_; }
   // Omits the replicas that the newest record shows to be those of former members.
   int64_t count_unremoved_replicas() const;
@@ -36,6 +38,7 @@ class Remains {
 
  private:
   proto::VersionedRecord newest_;
+  int64_t last_revision_ = 0;
   uint64_t size_bytes_ = 0;
   std::string new_name_;  // From an earlier recovery, even an unfinished one.
   std::vector<Replica> replicas_;

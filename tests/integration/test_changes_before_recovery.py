@@ -9,7 +9,6 @@ from tests.integration.test_store_identity import read_label
 from tests.support.cluster import MIB, CommandError
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -73,8 +72,26 @@ def test_recovery_keeps_a_deletion_that_a_new_member_has_confirmed(cluster):
     volume.run("delete")
     replace_etcd(cluster)
     report = recover_metadata(cluster, started_hosts=["host2"])
-    with expect_bug("W83"):
-        assert report["volume_count"] == 0
+    assert report["volume_count"] == 0
+    cluster.wait_until_empty("host2")
+
+
+@pytest.mark.parametrize("loses_etcd", [False, True])
+def test_backup_of_an_earlier_generation_restores_no_deleted_volume(cluster, tmp_path, loses_etcd):
+    """W86: no surveyed store has a marker."""
+    volume = create_detached_volume(cluster)
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    volume.run("delete")
+    if loses_etcd:
+        replace_etcd(cluster)
+    recover_metadata(cluster)
+    for host in ("host0", "host1"):
+        cluster.kill(host)
+        cluster.run(f"dev wipe {host}")
+        start_with_new_store(cluster, host)
+    cluster.kill("host2")
+    report = recover_metadata(cluster, ["host2"], options=f"--backup {tmp_path}/backup")
+    assert (report["volume_count"], report["deleted_volumes"]) == (0, [volume.name])
 
 
 @pytest.mark.cluster(nodes=6)

@@ -209,6 +209,8 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
   if (absl::Status status = deletion.deadline.check(); !status.ok()) return done(status);
   Transaction transaction = metadata::make_volume_transaction(volume, nullptr);
   transaction.puts.push_back({.key = metadata::kLastDeletionKey});
+  transaction.puts.push_back(
+      metadata::make_deletion_put(VolumeId(volume.record.id()), volume.revision + 1));
   auto handle_result = [this, id = VolumeId(volume.record.id()), deletion = std::move(deletion),
                         done = std::move(done)](const auto& result) mutable {
     if (result.ok() && result->is_applied) return confirm_deletion(deletion, std::move(done));

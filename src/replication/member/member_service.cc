@@ -4,6 +4,7 @@
 
 #include "metadata/generation.h"
 #include "replication/protocol/stored_record.h"
+#include "replication/protocol/volume_markers.h"
 
 namespace remora {
 namespace {
@@ -21,6 +22,7 @@ MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rat
       store_id_(store.get_watermark().store_id),
       context_{host, store, {host.loop, copy_rates}},
       orphans_(host, store, std::bind_front(&MemberService::delete_member, this)) {
+  discard_unfinished_volume_markers(store);
   for (Replica* replica : store.get_replicas()) {
     members_[replica->get_info().id] =
         std::make_unique<Member>(context_, *replica, /*is_unconfirmed=*/true);
@@ -182,6 +184,7 @@ void MemberService::store_deletion(const ReplicaAddress& address, Revision revis
     if (members_.contains(id)) {
       return done(absl::AbortedError(fmt::format("replica {:016x} awaits its tombstone", id)));
     }
+    write_volume_marker(context_.store, address.volume_id, revision);
     if (!find_marker(context_.store, address.replica_id)) {
       context_.store.create_replica({id, address.volume_id, get_chunk_count(kChunkBytes)}, Epoch());
     }
