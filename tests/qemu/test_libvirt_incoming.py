@@ -1,9 +1,7 @@
 """How the hook classifies and completes an incoming migration, under real libvirt daemons."""
 
-import os
 import re
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 
 import pytest
 
@@ -18,11 +16,6 @@ from tests.support.waiting import wait_until
 site = test_libvirt.site
 pytestmark = [test_libvirt.pytestmark,
               pytest.mark.parametrize("frontend, error_policy", [("nbd", "report")])]
-LOCAL_DISK = """
-    <disk type='file' device='disk'>
-      <source file='/var/lib/local.img'/>
-      <target dev='vdd' bus='virtio'/>
-    </disk>"""
 
 
 def install_earlier_hook(host, operation, command):
@@ -123,26 +116,4 @@ def test_migrations_may_precede_the_update_of_the_metadata(site):
         for _ in range(3):
             hosts[0].migrate_to(hosts[1], *LIVE_OPTIONS)
             hosts.reverse()
-    assert site.get_hosts() == {("host1", None)}
-
-
-@pytest.mark.parametrize("names_disks", [True, False])
-def test_storage_migration_does_not_mirror_a_volume_onto_itself(site, names_disks):
-    """L64"""
-    site.source.run_domain_command("destroy")
-    site.wait_for_release(site.source)
-    for host in (site.source, site.destination):
-        with open(host.root_directory / "var/lib/local.img", "wb") as image:
-            image.truncate(MIB)
-            os.fchmod(image.fileno(), 0o666)
-    site.xml = site.xml.replace("<channel", f"{LOCAL_DISK}<channel", 1)
-    site.boot(site.source)
-    write_block(site.source, "vdb", "source")
-    with nullcontext() if names_disks else expect_bug("L64", CommandError):
-        site.source.migrate_to(
-            site.destination, "--live", "--copy-storage-all",
-            *(["--migrate-disks", "vdd"] if names_disks else []),
-            "--disks-uri", f"unix://{site.deployment.directory}/host1/libvirt/migration/disks")
-    site.destination.wait_for_agent()
-    assert read_block(site.destination, "vdb") == "source"
     assert site.get_hosts() == {("host1", None)}

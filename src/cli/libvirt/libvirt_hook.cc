@@ -16,6 +16,7 @@
 #include "cli/libvirt/incoming_migration.h"
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
+#include "cli/libvirt/mirror_watcher.h"
 #include "cli/libvirt/parallel_volumes.h"
 #include "cli/libvirt/start_watcher.h"
 #include "config/daemon_config.h"
@@ -197,7 +198,8 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
 }
 
 // Only QEMU's arguments prove whether `prepare` was right to take this for a migration or a start.
-absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLinks& links) {
+absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLinks& links,
+                                  const std::optional<Process>& qemu, const VirshProxy& virsh) {
   const std::vector<Process> processes = find_incoming_qemu_processes(domain.uuid);
   const LibvirtLinks::IncomingMark mark = links.remove_incoming_mark();
   if (mark == kWithoutSource && !processes.empty()) {
@@ -207,11 +209,14 @@ absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLink
         "volumes that were never attached",
         domain.name));
   }
-  if (mark != kWithSource || !processes.empty()) {
-    return watch_guest_start(processes, domain.vhost_user_sockets);
+  if (mark == kWithSource) {
+    if (processes.empty()) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume {} is attached to another host", *domain.volumes.begin()));
+    }
+    if (qemu) REMORA_RETURN_IF_ERROR(watch_storage_migration(domain, *qemu, virsh));
   }
-  return absl::FailedPreconditionError(
-      fmt::format("volume {} is attached to another host", *domain.volumes.begin()));
+  return watch_guest_start(processes, domain.vhost_user_sockets);
 }
 
 // Uses the claims and not the XML, which lacks a disk that was unplugged.
@@ -301,6 +306,7 @@ absl::Status follow_domain_start(const fs::path& cluster_directory,
   });
 }
 
+// For every operation but `started`.
 absl::Status dispatch_operation(const fs::path& cluster_directory,
                                 const LibvirtHookArguments& arguments, const LibvirtDomain& domain,
                                 const LibvirtLinks& links) {
@@ -315,10 +321,7 @@ absl::Status dispatch_operation(const fs::path& cluster_directory,
   }
   if (arguments.operation == "prepare")
     return prepare_domain(cluster_directory, domain, links, arguments.start_timeout);
-  if (arguments.operation == "record") {
-    return record_domain(cluster_directory, domain, links, arguments.start_timeout);
-  }
-  return check_started_domain(domain, links);
+  return record_domain(cluster_directory, domain, links, arguments.start_timeout);
 }
 
 // Returns the XML that libvirt must use instead of its own, or an empty string.
@@ -326,16 +329,22 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
                                           const LibvirtHookArguments& arguments) {
   std::optional<VirshProxy> virsh;
   if (arguments.operation == "started" || arguments.operation == "record") {
-    REMORA_ASSIGN_OR_RETURN(virsh, VirshProxy::start());
+    REMORA_ASSIGN_OR_RETURN(virsh, VirshProxy::start(arguments.pid_directory));
+  }
+  // Separate, because a guest's write must not wait for a virsh command of follow_domain_start().
+  std::optional<VirshProxy> watcher_virsh;
+  if (arguments.operation == "started") {
+    REMORA_ASSIGN_OR_RETURN(watcher_virsh, VirshProxy::start(arguments.pid_directory));
   }
   REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
   const std::string pid_path = fmt::format("{}/{}.pid", arguments.pid_directory, domain.name);
   const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
-  if (const auto qemu = Process::find(pid_path).value_or(std::nullopt);
-      qemu && !domain.volumes.empty() && virsh) {
+  const auto qemu = Process::find(pid_path).value_or(std::nullopt);
+  if (qemu && !domain.volumes.empty() && virsh) {
     REMORA_RETURN_IF_ERROR(start_background_process([&, &process = *qemu, &proxy = *virsh] {
+      watcher_virsh.reset();
       follow_domain_start(cluster_directory, arguments, domain, links, process, proxy)
           .IgnoreError();
     }));
@@ -345,6 +354,10 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
   if (domain.volumes.empty() && !fs::exists(arguments.link_directory, ignored)) return "";
   virsh.reset();
 
+  if (watcher_virsh && !domain.volumes.empty()) {
+    REMORA_RETURN_IF_ERROR(check_started_domain(domain, links, qemu, *watcher_virsh));
+    return "";
+  }
   REMORA_RETURN_IF_ERROR(dispatch_operation(cluster_directory, arguments, domain, links));
   // The new instance may be saved or migrated before its background process has set the metadata.
   if (arguments.operation == "restore") return remove_metadata(xml);

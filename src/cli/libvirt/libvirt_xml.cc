@@ -85,6 +85,8 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
     }
     if (relative_path.filename() == kVhostUserLinkName) {
       domain.vhost_user_sockets.push_back(link_directory / relative_path);
+    } else {
+      domain.nbd_sockets[volume] = link_directory / relative_path;
     }
   }
   for (const pugi::xpath_node& entry : document.select_nodes(make_metadata_query("/*").c_str())) {

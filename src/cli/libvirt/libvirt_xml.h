@@ -24,6 +24,7 @@ struct LibvirtDomain {
   std::string uuid;  // Safe as a file name.
   std::set<std::string> volumes;
   std::vector<std::filesystem::path> vhost_user_sockets;
+  std::map<std::string, std::filesystem::path> nbd_sockets;  // By volume name.
   AttachmentIds attachment_ids;  // From the metadata, which may be absent.
   // Also from the metadata: each volume's last writer when that attachment became its owner, XOR
   // the sequence of its last write.

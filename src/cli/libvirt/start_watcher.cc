@@ -20,17 +20,32 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Fifo {
-  fs::path path;
-  FileDescriptor file;
-  bool is_accepted = false;
-};
+bool wait_for_refusal(const std::vector<Process>& processes, std::vector<StartFifo>& fifos) {
+  while (true) {
+    std::vector<pollfd> descriptors;
+    for (const Process& process : processes) {
+      if (!process.wait_for_exit(0s)) descriptors.push_back({process.get_pidfd(), POLLIN, 0});
+    }
+    if (descriptors.empty()) return false;
+    for (StartFifo& fifo : fifos) {
+      for (GuestStart start{}; read(fifo.file.get(), &start, sizeof start) > 0;) {
+        if (start == GuestStart::kRefused) return true;
+        fifo.is_accepted = true;
+      }
+      descriptors.push_back({fifo.file.get(), POLLIN, 0});
+    }
+    if (std::ranges::all_of(fifos, &StartFifo::is_accepted)) return false;
+    wait_until_readable(descriptors, 1h);
+  }
+}
+
+}  // namespace
 
 // Only the socket's owner, which is the daemon, may write to it. A stopped daemon has removed the
 // socket, so the directory's owner then applies.
-absl::StatusOr<Fifo> create_fifo(const fs::path& link) {
+absl::StatusOr<StartFifo> create_start_fifo(const fs::path& link) {
   const fs::path socket = link.parent_path() / fs::read_symlink(link);
-  Fifo fifo{.path = socket.string() + kGuestStartFifoSuffix};
+  StartFifo fifo{.socket_path = socket, .path = socket.string() + kGuestStartFifoSuffix};
   fs::remove(fifo.path);
   struct stat socket_status{};
   const bool has_owner = stat(socket.c_str(), &socket_status) == 0 ||
@@ -44,27 +59,6 @@ absl::StatusOr<Fifo> create_fifo(const fs::path& link) {
   }
   return fifo;
 }
-
-bool wait_for_refusal(const std::vector<Process>& processes, std::vector<Fifo>& fifos) {
-  while (true) {
-    std::vector<pollfd> descriptors;
-    for (const Process& process : processes) {
-      if (!process.wait_for_exit(0s)) descriptors.push_back({process.get_pidfd(), POLLIN, 0});
-    }
-    if (descriptors.empty()) return false;
-    for (Fifo& fifo : fifos) {
-      for (GuestStart start{}; read(fifo.file.get(), &start, sizeof start) > 0;) {
-        if (start == GuestStart::kRefused) return true;
-        fifo.is_accepted = true;
-      }
-      descriptors.push_back({fifo.file.get(), POLLIN, 0});
-    }
-    if (std::ranges::all_of(fifos, &Fifo::is_accepted)) return false;
-    wait_until_readable(descriptors, 1h);
-  }
-}
-
-}  // namespace
 
 std::vector<Process> find_incoming_qemu_processes(const std::string& domain_uuid) {
   std::vector<Process> processes;
@@ -85,13 +79,13 @@ std::vector<Process> find_incoming_qemu_processes(const std::string& domain_uuid
 absl::Status watch_guest_start(const std::vector<Process>& qemu_processes,
                                const std::vector<fs::path>& vhost_user_sockets) {
   if (qemu_processes.empty() || vhost_user_sockets.empty()) return absl::OkStatus();
-  std::vector<Fifo> fifos;
+  std::vector<StartFifo> fifos;
   for (const fs::path& socket : vhost_user_sockets) {
-    REMORA_ASSIGN_OR_RETURN(fifos.emplace_back(), create_fifo(socket));
+    REMORA_ASSIGN_OR_RETURN(fifos.emplace_back(), create_start_fifo(socket));
   }
   return start_background_process([&] {
     const bool is_refused = wait_for_refusal(qemu_processes, fifos);
-    for (const Fifo& fifo : fifos) unlink(fifo.path.c_str());
+    for (const StartFifo& fifo : fifos) unlink(fifo.path.c_str());
     if (is_refused) {
       for (const Process& process : qemu_processes) process.kill().IgnoreError();
     }

@@ -10,6 +10,16 @@
 
 namespace remora::cli {
 
+struct StartFifo {
+  std::filesystem::path socket_path;
+  std::filesystem::path path;
+  FileDescriptor file;
+  bool is_accepted = false;
+};
+
+// Creates and opens the FIFO of the socket to which `link` points: see kGuestStartFifoSuffix.
+absl::StatusOr<StartFifo> create_start_fifo(const std::filesystem::path& link);
+
 // Returns the domain's QEMU if it loads a migrated or saved state.
 std::vector<Process> find_incoming_qemu_processes(const std::string& domain_uuid);
 

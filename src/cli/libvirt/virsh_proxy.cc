@@ -1,5 +1,7 @@
 #include "cli/libvirt/virsh_proxy.h"
 
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -7,6 +9,7 @@
 #include "base/status_macros.h"
 #include "cli/libvirt/background_process.h"
 #include "cli/libvirt/libvirt_xml.h"
+#include "os/files.h"
 #include "os/subprocess.h"
 #include "os/system_error.h"
 
@@ -27,10 +30,34 @@ void send_message(const FileDescriptor& socket, const std::string& message) {
   send(socket.get(), message.data(), message.size(), MSG_NOSIGNAL);
 }
 
-// A request is a UUID, and any metadata element. A reply is "-", or "+" and virsh's output.
-void serve_requests(const FileDescriptor& socket) {
+void send_reply(const FileDescriptor& socket, const absl::StatusOr<std::string>& output) {
+  send_message(socket, output.ok() ? "+" + *output : "-");
+}
+
+// `request` is DOMAIN_NAME for its phase, or DOMAIN_NAME/VOLUME for the log.
+absl::StatusOr<std::string> serve_file_request(const std::string& request,
+                                               const std::string& pid_directory) {
+  if (request.find('\0') != request.npos) return absl::InvalidArgumentError("request has a NUL");
+  const std::vector<std::string> names = absl::StrSplit(request, '/');
+  if (names.size() > 1) {
+    REMORA_RETURN_IF_ERROR(log_refused_mirror(names[0], names[1]));
+    return "";
+  }
+  REMORA_ASSIGN_OR_RETURN(const std::string status_xml,
+                          read_file(fmt::format("{}/{}.xml", pid_directory, request)));
+  REMORA_ASSIGN_OR_RETURN(const IncomingPhase phase, parse_incoming_phase(status_xml));
+  return std::string(1, static_cast<char>(phase));
+}
+
+// A request is a UUID and any metadata element, or "/" and a request for a file. A reply is "-", or
+// "+" and the output.
+void serve_requests(const FileDescriptor& socket, const std::string& pid_directory) {
   while (true) {
     const std::string request = receive_message(socket);
+    if (request.starts_with('/')) {
+      send_reply(socket, serve_file_request(request.substr(1), pid_directory));
+      continue;
+    }
     const std::string uuid = request.substr(0, request.find('<'));
     if (!is_uuid(uuid)) return;
     std::vector<std::string> arguments{"env", "LC_ALL=C", "virsh", "--connect=qemu:///system"};
@@ -41,14 +68,13 @@ void serve_requests(const FileDescriptor& socket) {
                        {"metadata", "--domain=" + uuid, "--uri", kMetadataNamespace, "--live",
                         "--key=remora", "--set", request.substr(uuid.size())});
     }
-    const absl::StatusOr<std::string> output = run_subprocess(arguments, kVirshTimeout);
-    send_message(socket, output.ok() ? "+" + *output : "-");
+    send_reply(socket, run_subprocess(arguments, kVirshTimeout));
   }
 }
 
 }  // namespace
 
-absl::StatusOr<VirshProxy> VirshProxy::start() {
+absl::StatusOr<VirshProxy> VirshProxy::start(const std::string& pid_directory) {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_errno_status("socketpair");
@@ -57,7 +83,7 @@ absl::StatusOr<VirshProxy> VirshProxy::start() {
   const FileDescriptor server_socket(sockets[1]);
   REMORA_RETURN_IF_ERROR(start_background_process([&] {
     client_socket = {};
-    serve_requests(server_socket);
+    serve_requests(server_socket, pid_directory);
   }));
   return VirshProxy(std::move(client_socket));
 }
@@ -68,6 +94,16 @@ absl::StatusOr<std::string> VirshProxy::get_domain_state(const std::string& uuid
 
 absl::Status VirshProxy::set_metadata(const std::string& uuid, const std::string& element) const {
   return send_request(uuid + element).status();
+}
+
+absl::StatusOr<IncomingPhase> VirshProxy::get_incoming_phase(const std::string& domain_name) const {
+  REMORA_ASSIGN_OR_RETURN(const std::string reply, send_request("/" + domain_name));
+  return static_cast<IncomingPhase>(reply[0]);
+}
+
+absl::Status VirshProxy::log_refused_mirror(const std::string& domain_name,
+                                            const std::string& volume) const {
+  return send_request(fmt::format("/{}/{}", domain_name, volume)).status();
 }
 
 absl::StatusOr<std::string> VirshProxy::send_request(const std::string& request) const {

@@ -4,21 +4,25 @@
 
 #include <string>
 
+#include "cli/libvirt/domain_status.h"
 #include "os/file_descriptor.h"
 
 namespace remora::cli {
 
-// Runs two fixed virsh commands in a process that keeps root after the hook has dropped it. That
-// process exits once every copy of this object is destroyed. Both block while libvirt runs a hook.
+// Runs two fixed virsh commands, and the functions of domain_status.h, in a process that keeps root
+// after the hook has dropped it. That process exits once every copy of this object is destroyed.
+// The commands block while libvirt runs a hook. Only one process at a time may send requests.
 class VirshProxy {
  public:
   // The caller must have only one thread.
-  static absl::StatusOr<VirshProxy> start();
+  static absl::StatusOr<VirshProxy> start(const std::string& pid_directory);
 
   // Returns the output of `virsh domstate --reason`.
   absl::StatusOr<std::string> get_domain_state(const std::string& uuid) const;
   // Sets the element of kMetadataNamespace in the live XML.
   absl::Status set_metadata(const std::string& uuid, const std::string& element) const;
+  absl::StatusOr<IncomingPhase> get_incoming_phase(const std::string& domain_name) const;
+  absl::Status log_refused_mirror(const std::string& domain_name, const std::string& volume) const;
 
  private:
   explicit VirshProxy(FileDescriptor socket) : socket_(std::move(socket)) {}

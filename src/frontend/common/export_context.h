@@ -29,6 +29,8 @@ struct ExportContext {
   // request may be newer than the close or belong to that connection, and waits for an update.
   Callback<bool()> has_unhandled_close = [] { return false; };
   Callback<void()> on_first_mutation{};  // May set a barrier.
+  // True while that mutation may not be the guest's: see kGuestStartFifoSuffix.
+  Callback<bool()> must_delay_first_mutation = [] { return false; };
 
   bool has_current_size() const { return executes_requests && !is_awaiting_switchover; }
   void announce_mutation() {

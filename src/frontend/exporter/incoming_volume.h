@@ -40,6 +40,7 @@ class IncomingVolume {
   // Runs `task` on the volume's thread, with null if the volume is no longer registered.
   static void post_task(Registry& registry, Address address, Callback<void(IncomingVolume*)> task);
   static void post_reply(Registry& registry, Address requester);
+  void handle_first_mutation();
   void request_switchovers();
   void cancel_requests();
   void handle_request(Address requester);
@@ -54,7 +55,9 @@ class IncomingVolume {
   std::vector<Address> requested_volumes_;
   size_t missing_reply_count_ = 0;
   size_t connection_count_ = 0;
+  Timer retry_timer_{loop_};
   bool has_barrier_ = false;
+  bool has_watcher_barrier_ = false;
   bool has_started_guest_ = false;
 };
 

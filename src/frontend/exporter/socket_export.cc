@@ -10,6 +10,18 @@
 #include "os/socket_access.h"
 
 namespace remora {
+namespace {
+
+// Returns false if the FIFO is absent or has no reader. The daemon ignores SIGPIPE.
+bool notify_fifo_reader(const std::string& path) {
+  if (access(path.c_str(), F_OK) != 0) return false;
+  const FileDescriptor fifo(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  if (!fifo.is_open()) return errno != ENXIO;
+  std::ignore = write(fifo.get(), "w", 1);
+  return true;
+}
+
+}  // namespace
 
 std::string get_socket_prefix(const std::string& socket_directory, AttachmentId id) {
   return fmt::format("{}/{:016x}", socket_directory, id);
@@ -38,7 +50,8 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, Attachment
       incoming_volume_(incoming_volumes, reactor, id, context_),
       nbd_server_(context_),
       vhost_server_(reactor, context_, keeper != nullptr ? this : nullptr) {
-  context_.has_unhandled_close = [this] { return has_unhandled_close(); };
+  context_.has_unhandled_close = [this] { return has_unhandled_close(/*min_socket_count=*/2); };
+  context_.must_delay_first_mutation = [this] { return must_delay_first_mutation(); };
 }
 
 absl::Status SocketExport::listen(const std::string& path_prefix) {
@@ -167,8 +180,15 @@ void SocketExport::schedule_update() {
   }));
 }
 
+// The FIFO's reader also exits after the client's exit, and the mutation must then be dropped.
+bool SocketExport::must_delay_first_mutation() {
+  is_mutation_delayed_ = notify_fifo_reader(nbd_listener_->get_address() + kGuestStartFifoSuffix) ||
+                         (is_mutation_delayed_ && has_unhandled_close(/*min_socket_count=*/1));
+  return is_mutation_delayed_;
+}
+
 // epoll reports sockets in any order, and rings are polled without it.
-bool SocketExport::has_unhandled_close() {
+bool SocketExport::has_unhandled_close(size_t min_socket_count) {
   polled_sockets_.clear();
   for (const nbd::Session& session : nbd_server_.get_sessions()) {
     if (const Stream* stream = session.get_request_stream()) {
@@ -180,7 +200,7 @@ bool SocketExport::has_unhandled_close() {
     if (const auto* socket = session.get_request_socket())
       polled_sockets_.push_back({.fd = socket->get()});
   }
-  if (polled_sockets_.size() < 2) return false;
+  if (polled_sockets_.size() < min_socket_count) return false;
   const int closed_count = poll(polled_sockets_.data(), polled_sockets_.size(), /*timeout=*/0);
   if (closed_count < 0) reactor_.post(lifetime_.guard([this] { schedule_update(); }));
   return closed_count != 0;

@@ -68,7 +68,8 @@ class SocketExport final : public Export,
   void close_excluded_connections();
   void schedule_update();
   void update_connection_count();
-  bool has_unhandled_close();
+  bool must_delay_first_mutation();
+  bool has_unhandled_close(size_t min_socket_count);
 
   Reactor& reactor_;
   const AttachmentId id_;
@@ -87,6 +88,7 @@ class SocketExport final : public Export,
   std::vector<pollfd> polled_sockets_;  // Keeps its capacity between calls.
   SocketAccess access_;
   Timer reservation_timer_{reactor_};
+  bool is_mutation_delayed_ = false;
   bool is_update_scheduled_ = false;
   Lifetime lifetime_;
 };

@@ -1,11 +1,16 @@
 #include "frontend/exporter/socket_exporter.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
+#include "frontend/common/guest_start.h"
 #include "frontend/common/testing/memory_device.h"
 #include "frontend/vhost_user_blk/testing/test_client.h"
+#include "io/switchover_listener.h"
 #include "network/sockets.h"
+#include "os/files.h"
 #include "os/temporary_directory.h"
 #include "reactor/test_support.h"
 
@@ -101,6 +106,46 @@ class SocketExporterTest : public testing::Test {
                           [this] { run_for(*reactor, 100us); }};
   vhost::GuestRing& ring = guest.rings.back();
 };
+
+// L64
+class DelayedFirstWriteTest : public SocketExporterTest {
+ protected:
+  void SetUp() override {
+    dynamic_cast<SwitchoverListener&>(*volume).handle_preparation("uuid");
+    const std::string path =
+        directory.get_path(std::string("sockets/0000000000000001.sock") + kGuestStartFifoSuffix);
+    ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+    fifo = open_file(path, O_RDWR | O_NONBLOCK).value();
+    device.is_paused = true;
+    connect_nbd();
+    send_nbd_request(nbd::Command::kWrite, 0, 512, std::string(512, 'a'));
+    size_t retry_count = 0;
+    ASSERT_TRUE(run_until(*reactor, [&] {
+      for (char byte = 0; read(fifo.get(), &byte, 1) > 0;) ++retry_count;
+      return retry_count >= 3;
+    }));
+    ASSERT_EQ(device.get_pending_count(), 0);
+  }
+
+  FileDescriptor fifo;
+};
+
+TEST_F(DelayedFirstWriteTest, ExecutesOnceTheFifoHasNoReader) {
+  fifo = {};
+  wait_for_pending_count(1);
+  device.resume();
+  receive_nbd_reply();
+}
+
+TEST_F(DelayedFirstWriteTest, IsDroppedIfItsClientHasDisconnected) {
+  nbd_socket = {};
+  fifo = {};
+  ASSERT_TRUE(run_until(*reactor, [&] { return volume->get_connection_count() == 0; }));
+  EXPECT_EQ(device.get_pending_count(), 0);
+  connect_nbd();
+  send_nbd_request(nbd::Command::kWrite, 0, 512, std::string(512, 'b'));
+  wait_for_pending_count(1);
+}
 
 TEST_F(SocketExporterTest, RestartRepeatsUnansweredAndPartialNbdWrites) {
   connect_nbd();
