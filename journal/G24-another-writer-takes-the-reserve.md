@@ -10,6 +10,7 @@ deallocated all its reserved segments for the map, the other writer took those t
 8 MiB of a deallocated segment. The log keeps two segments.
 
 **Cost.** Up to 8 MiB for each store. A writer that takes all free space within microseconds can still starve the map;
-discards then last for three more segments. That is open: on a loaded machine, the tester's workload stalled in 2 of 4 runs. No test in CI shows it.
+discards then last for three more segments. That is open: on a loaded machine, the tester's workload stalled in 2 of 4 runs.
 
 **Tests.** `SegmentPoolTest.FullMapLeavesSegmentsToTheLog`. The reserve's part was checked only with the tester's workload.
+`test_competing_writer.py` is an expected failure for the open part. It depends on timing, and showed the stall on XFS, but not on ext4 or tmpfs.

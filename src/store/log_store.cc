@@ -211,8 +211,10 @@ class LogStore final : public Store {
     const Address end(parts_->geometry.get_block_count());
     if (address == end || !options_.is_thin) {
       parts_->device.sync(std::move(done));
-    } else {
+    } else if (address == Address()) {  // Only a format depends on the zeros.
       parts_->device.deallocate(address, end - address, std::move(done));
+    } else {
+      parts_->device.try_deallocate(address, end - address, std::move(done));
     }
   }
 

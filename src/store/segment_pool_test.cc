@@ -34,6 +34,8 @@ class SparseFile final : public Disk {
     }
   }
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
+    if (deallocation_needs_space && free_block_count == 0)
+      return loop_.defer([done = std::move(done)]() mutable { done(IoError::kNoSpace); });
     set_state(offset_bytes, size_bytes, State::kHole, done);
     disk_.deallocate(offset_bytes, size_bytes, std::move(done));
   }
@@ -50,7 +52,8 @@ class SparseFile final : public Disk {
   uint64_t metadata_change_count = 0;  // Of blocks.
   uint64_t unwritten_batch_count = 0;  // Synced writes into holes or unwritten extents.
   uint64_t allocation_count = 0;
-  bool reserves_space = true;  // A copy-on-write file system does not.
+  bool reserves_space = true;             // A copy-on-write file system does not.
+  bool deallocation_needs_space = false;  // As on XFS.
 
  private:
   enum class State : uint8_t { kHole, kAllocated, kWritten };
@@ -213,6 +216,18 @@ TEST_F(SegmentPoolTest, FullFileSystemIsCleaned) {
   for (uint64_t block = 0; block < block_count; block += 48)
     ASSERT_EQ(write(block, 16, RecordKind::kZero), IoError::kNone);
   scheduler.run_for(20s);
+  expect_resumed_store();
+}
+
+// G81
+TEST_F(SegmentPoolTest, DeallocationWithoutSpaceOnlyPausesTheStore) {
+  file.deallocation_needs_space = true;
+  file.free_block_count = 6000;
+  write_until_refused();
+  expect_paused_store();
+  restart();
+  EXPECT_EQ(store->get_health(), absl::OkStatus());
+  file.free_block_count = kGiB;
   expect_resumed_store();
 }
 

@@ -107,12 +107,22 @@ void Device::sync(Disk::Completion done) {
 
 void Device::allocate(Address address, uint64_t block_count, Disk::Completion done) {
   if (reject_if_failed(done)) return;
-  disk_requests_.record_start();
   disk_.allocate(address.value() * kBlockBytes, block_count * kBlockBytes,
-                 lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
-                   count_completion();
-                   done(error == IoError::kNoSpace ? error : record_result(error));
-                 }));
+                 wrap_space_completion(std::move(done)));
+}
+
+void Device::try_deallocate(Address address, uint64_t block_count, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  disk_.deallocate(address.value() * kBlockBytes, block_count * kBlockBytes,
+                   wrap_space_completion(std::move(done)));
+}
+
+Disk::Completion Device::wrap_space_completion(Disk::Completion done) {
+  disk_requests_.record_start();
+  return lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+    count_completion();
+    done(error == IoError::kNoSpace ? error : record_result(error));
+  });
 }
 
 void Device::deallocate(Address address, uint64_t block_count, Disk::Completion done) {

@@ -82,7 +82,9 @@ class Device {
   void write_in_background(Address address, const Buffer& buffer, Disk::Completion done);
 
   void sync(Disk::Completion done);
-  // May fail with kNoSpace.
+  // These two may fail with kNoSpace, which leaves the device in service. XFS needs space to punch
+  // a hole.
+  void try_deallocate(Address address, uint64_t block_count, Disk::Completion done);
   void allocate(Address address, uint64_t block_count, Disk::Completion done);
   void deallocate(Address address, uint64_t block_count, Disk::Completion done);
   // Returns false if `job` must be repeated with read_map().
@@ -113,6 +115,7 @@ class Device {
       done(record_result(error));
     });
   }
+  Disk::Completion wrap_space_completion(Disk::Completion done);
   Disk::Completion wrap_background_completion(uint64_t size_bytes, Disk::Completion done);
   StatusCallback wrap_map_completion(HangDetector& jobs, Disk::Completion done);
   // Returns the error for the completion of a mutation.

@@ -85,7 +85,7 @@ void SegmentPool::restore_lent_segments(const BlockSet& hole_blocks) {
 }
 
 void SegmentPool::deallocate_lent_segment(SegmentIndex segment) {
-  device_.deallocate(geometry_.get_address(segment), geometry_.segment_blocks, [](IoError) {});
+  device_.try_deallocate(geometry_.get_address(segment), geometry_.segment_blocks, [](IoError) {});
 }
 
 void SegmentPool::start_window() {
@@ -138,8 +138,8 @@ void SegmentPool::reserve_range(SegmentIndex begin, SegmentIndex end) {
     segments_.set_growth_blocked(error == IoError::kNoSpace);
     if (error != IoError::kNoSpace) return finish_reservation(begin, end, Backing::kAllocated);
     if (end == begin + 1) retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
-    device_.deallocate(address, block_count,
-                       [=, this](IoError) { finish_reservation(begin, end, Backing::kHole); });
+    device_.try_deallocate(address, block_count,
+                           [=, this](IoError) { finish_reservation(begin, end, Backing::kHole); });
   });
 }
 
@@ -180,10 +180,11 @@ void SegmentPool::deallocate_slices(SegmentIndex segment, uint64_t offset_blocks
   if (offset_blocks == geometry_.segment_blocks) return finish_operation(segment, Backing::kHole);
   const uint64_t block_count =
       std::min(kDeallocationSliceBlocks, geometry_.segment_blocks - offset_blocks);
-  device_.deallocate(geometry_.get_address(segment, offset_blocks), block_count,
-                     [this, segment, end = offset_blocks + block_count](IoError) {
-                       pause_timer_.start(kPause, [=, this] { deallocate_slices(segment, end); });
-                     });
+  device_.try_deallocate(geometry_.get_address(segment, offset_blocks), block_count,
+                         [this, segment, end = offset_blocks + block_count](IoError) {
+                           pause_timer_.start(kPause,
+                                              [=, this] { deallocate_slices(segment, end); });
+                         });
 }
 
 void SegmentPool::finish_operation(SegmentIndex segment, Backing backing) {
