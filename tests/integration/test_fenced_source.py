@@ -2,14 +2,19 @@
 
 import os
 import signal
-from contextlib import ExitStack
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 
+import nbd
 import pytest
 
 from tests.integration.test_salvage import kill_hosts
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import create_filled_guest
+from tests.support.guest import create_filled_guest, is_command_complete
 from tests.support.known_bugs import expect_bug
+from tests.support.vhost_user import VhostUserClient
+from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 
@@ -82,3 +87,56 @@ def test_fence_of_the_source_spares_a_destination_that_counts_as_down(cluster, f
         detached_volumes = cluster.run("host fence host0 --force")["detached_volumes"]
     with expect_bug("W91"):
         assert detached_volumes == []
+
+
+@pytest.fixture
+def restarted_guest(cluster, firewall):
+    """Has written on host4, which restarted before it recorded the switchover. host0 is down."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.connect(guest.volume.prepare_migration("host4"))
+    guest.check_content()
+    with firewall.separate_processes(["host4"], ["etcd"]):
+        guest.write()
+        kill_hosts(cluster, "host0", "host4")
+        cluster.restart("etcd")  # It would receive a retransmission from the closed socket.
+    cluster.restart("host4")
+    cluster.wait_for_leader()
+    wait_until(lambda: cluster.get_host("host4")["is_up"])
+    guest.connect(guest.uri)
+    return guest
+
+
+def test_fence_of_the_source_finishes_a_restarted_destinations_switchover(cluster, restarted_guest):
+    """W94"""
+    assert cluster.run("host fence host0")["detached_volumes"] == []
+    restarted_guest.check_content()
+    restarted_guest.write()
+    assert restarted_guest.volume.get_status()["owner"] == "host4"
+
+
+def test_restarted_destination_reads_without_its_source(restarted_guest):
+    cookie = restarted_guest.handle.aio_pread(nbd.Buffer(4096), 0)
+    with expect_bug("G80", TimeoutError):
+        wait_until(lambda: is_command_complete(restarted_guest.handle, cookie), timeout_s=8)
+
+
+def test_fence_does_not_take_the_sources_writes_for_the_destinations(cluster, firewall):
+    """W93"""
+    volume = Volume(cluster, "db", MIB)
+    source = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
+    source.start_ring()
+    source.write(0, bytes(4096))
+    socket_path = volume.run("prepare-migration", "--to host4")["vhost_user_socket"]
+    source.stop_ring()
+    with closing(VhostUserClient(socket_path)) as destination:
+        destination.start_ring()
+        volume.wait_for_status(lambda status: status["owner"] == "host4", "the switchover")
+    with (closing(source), firewall.separate_processes(["placement"], ["host4"]),
+          ThreadPoolExecutor() as executor):
+        fence = executor.submit(cluster.run, "host fence host0 --force")
+        time.sleep(0.4)  # Within the timeout of the command's call to host4.
+        with suppress(AssertionError, OSError):  # A command that starts later fences this guest.
+            source.start_ring()
+            for _ in range(3):
+                source.write(0, bytes(4096))
+        assert fence.exception() or volume.get_status()["owner"] != "host0"

@@ -31,6 +31,34 @@ proto::DetachVolumeResponse make_kept_response(bool is_attachment_kept) {
   return response;
 }
 
+// `done` receives true if a member shows that the owner has released to its prepared destination.
+// An abort's destination cannot be made to take over, so its release does not count.
+void find_prepared_release(Context context, const proto::VolumeRecord& record,
+                           Callback<void(bool)> done) {
+  if (!record.has_successor() || record.successor().is_abort() || record.is_forced())
+    return done(false);
+  find_member_report(
+      context, record,
+      [epoch = record.opened_epoch(),
+       id = record.successor().attachment().id()](const proto::ReplicaReport& report) {
+        return report.release().epoch() == epoch && report.release().successor_id() == id;
+      },
+      std::move(done));
+}
+
+// A destination that has lost its unrecorded epoch takes over only for a write or a command.
+void finish_switchover(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
+                       AttachmentCommands::DetachCallback done) {
+  proto::HostMigrationRequest request;
+  *request.mutable_source_deadline() =
+      context.monitor.convert_deadline(record.attachment().host(), deadline);
+  request_ownership(context, record.successor().attachment().host(), rpc::kHostSwitchOver, request,
+                    record, deadline, kHandoverTimeout,
+                    on_success(std::move(done), [](const proto::AttachmentInfo&, auto done) {
+                      done(make_kept_response(true));
+                    }));
+}
+
 }  // namespace
 
 void end_internal_attachment(Context context, const proto::VolumeRecord& record,
@@ -110,20 +138,25 @@ void AttachmentCommands::fence_unless_switched(const proto::VolumeRecord& record
   const std::string destination = context_.catalog.get_destination(record);
   if (destination == record.attachment().host() || !context_.hosts.get_host(destination).is_up)
     return detach_with_retries(record, action, deadline, std::move(done));
-  context_.monitor.call_host(
-      destination, rpc::kGetHostReport, {}, kOptionalCallTimeout,
-      [=, this, done = std::move(done)](const absl::StatusOr<proto::HostReport>& report) mutable {
-        const auto has_later_epoch = [&](const proto::OwnedVolumeReport& owned) {
-          return owned.volume_id() == record.id() && owned.epoch() > record.opened_epoch();
-        };
-        if (!report.ok()) return done(report.status());
-        if (std::ranges::none_of(report->owned_volumes(), has_later_epoch))
-          return detach_with_retries(record, action, deadline, std::move(done));
-        done(
-            absl::AbortedError(fmt::format("volume '{}' has switched over to host '{}', which has "
-                                           "not recorded that yet; repeat the command",
-                                           record.name(), destination)));
-      });
+  auto check_destination = [=, this, done = std::move(done)](bool has_release) mutable {
+    context_.monitor.call_host(
+        destination, rpc::kGetHostReport, {}, kOptionalCallTimeout,
+        [=, this, done = std::move(done)](const absl::StatusOr<proto::HostReport>& report) mutable {
+          const auto has_later_epoch = [&](const proto::OwnedVolumeReport& owned) {
+            return owned.volume_id() == record.id() && owned.epoch() > record.opened_epoch();
+          };
+          if (!report.ok()) return done(report.status());
+          if (std::ranges::none_of(report->owned_volumes(), has_later_epoch)) {
+            return has_release ? finish_switchover(context_, record, deadline, std::move(done))
+                               : detach_with_retries(record, action, deadline, std::move(done));
+          }
+          done(absl::AbortedError(
+              fmt::format("volume '{}' has switched over to host '{}', which has "
+                          "not recorded that yet; repeat the command",
+                          record.name(), destination)));
+        });
+  };
+  find_prepared_release(context_, record, std::move(check_destination));
 }
 
 void AttachmentCommands::fence_predecessor(const proto::DetachVolumeRequest& request,

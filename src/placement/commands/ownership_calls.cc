@@ -40,21 +40,29 @@ void read_permitted_volume(Context context, const std::string& name, const Comma
   read_current_volume(context, name, on_success(std::move(done), check_permission));
 }
 
-void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
-                       Callback<void(bool)> done) {
-  const auto has_commit = std::make_shared<bool>();
+void find_member_report(Context context, const proto::VolumeRecord& record,
+                        const std::function<bool(const proto::ReplicaReport&)>& predicate,
+                        Callback<void(bool)> done) {
+  const auto has_match = std::make_shared<bool>();
   const auto inspect_member = [&](const proto::Member& member, const auto& finish) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
     context.monitor.call_host(member.host(), rpc::kInspectReplica, request, kOptionalCallTimeout,
-                              [has_commit, sequence, finish](const auto& response) {
-                                *has_commit |=
-                                    response.ok() && response->report().commit_point() > sequence;
+                              [has_match, predicate, finish](const auto& response) {
+                                *has_match |= response.ok() && predicate(response->report());
                                 finish();
                               });
   };
   run_in_parallel(record.members(), inspect_member,
-                  [has_commit, done = std::move(done)]() mutable { done(*has_commit); });
+                  [has_match, done = std::move(done)]() mutable { done(*has_match); });
+}
+
+void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
+                       Callback<void(bool)> done) {
+  find_member_report(
+      context, record,
+      [sequence](const proto::ReplicaReport& report) { return report.commit_point() > sequence; },
+      std::move(done));
 }
 
 void call_cancel(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,

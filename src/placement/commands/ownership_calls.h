@@ -1,6 +1,8 @@
 // The reads and host calls that the commands which change a volume's owner share.
 #pragma once
 
+#include <functional>
+
 #include "placement/commands/command_limits.h"
 #include "placement/control/context.h"
 #include "proto/admin.pb.h"
@@ -61,6 +63,11 @@ void request_ownership(Context context, const std::string& host,
         done(absl::UnavailableError(result.status().message()));
       });
 }
+
+// `done` receives true if a member answers with a report that satisfies `predicate`.
+void find_member_report(Context context, const proto::VolumeRecord& record,
+                        const std::function<bool(const proto::ReplicaReport&)>& predicate,
+                        Callback<void(bool)> done);
 
 // `done` receives true if a member answers with a commit point above `sequence`.
 void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,

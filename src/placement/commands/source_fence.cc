@@ -1,6 +1,26 @@
 #include "placement/commands/source_fence.h"
 
 namespace remora::placement {
+namespace {
+
+// After a recorded abort, the writes may be the source's. So the record is read after the members.
+void find_destination_write(Context context, const proto::VolumeRecord& record,
+                            Callback<void(bool)> done) {
+  auto check_record = [context, record, done = std::move(done)](bool has_write) mutable {
+    if (!has_write) return done(false);
+    context.catalog.read_volume(VolumeId(record.id()),
+                                [id = record.attachment().id(), done = std::move(done)](
+                                    const absl::StatusOr<VersionedVolume>& volume) mutable {
+                                  done(volume.ok() && volume->record.attachment().id() == id &&
+                                       !volume->record.successor().is_abort());
+                                });
+  };
+  // The sequence after the source's release may be the release of an abort.
+  find_commit_above(context, record, record.predecessor().release_sequence() + 1,
+                    std::move(check_record));
+}
+
+}  // namespace
 
 void fence_source(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
                   EmptyCallback done) {
@@ -16,13 +36,10 @@ void fence_source(Context context, const proto::VolumeRecord& record, CommandDea
                         "command, or fence that host first: {}",
                         record.predecessor().attachment().host(), record.attachment().host(),
                         std::string(result.status().message())));
-        // After a recorded abort, the writes may be the source's.
-        if (record.successor().is_abort()) return done(error);
-        // The sequence after the source's release may be the release of an abort.
-        find_commit_above(context, record, record.predecessor().release_sequence() + 1,
-                          [error, done = std::move(done)](bool has_write) mutable {
-                            has_write ? done(proto::Empty()) : done(error);
-                          });
+        find_destination_write(context, record,
+                               [error, done = std::move(done)](bool has_write) mutable {
+                                 has_write ? done(proto::Empty()) : done(error);
+                               });
       });
 }
 
