@@ -7,9 +7,10 @@ namespace {
 
 bool has_written_since_migration(Attachment* attachment) {
   const Owner* owner = attachment != nullptr ? attachment->get_owner() : nullptr;
-  return owner != nullptr && owner->is_serving() && owner->get_record().has_predecessor() &&
+  return owner != nullptr && owner->is_serving() &&
+         owner->get_effective_record().has_predecessor() &&
          owner->get_stream().get_last_sequence() >
-             Sequence(owner->get_record().predecessor().release_sequence());
+             Sequence(owner->get_effective_record().predecessor().release_sequence());
 }
 
 }  // namespace

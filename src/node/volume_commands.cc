@@ -41,7 +41,7 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
                                 StatusCallback done) {
   return [&attachment, vm, done = std::move(done)](const absl::Status& status) mutable {
     Owner* owner = attachment.get_owner();
-    if (!status.ok() || owner->get_record().attachment().vm().uuid() == vm.uuid())
+    if (!status.ok() || owner->get_effective_record().attachment().vm().uuid() == vm.uuid())
       return done(status);
     owner->change_settings(
         [vm](proto::VolumeRecord& record) {
@@ -54,7 +54,7 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
 
 StatusCallback fence_source_before(Attachment& attachment, StatusCallback done) {
   return [&attachment, done = std::move(done)](const absl::Status& status) mutable {
-    if (!status.ok() || !attachment.get_owner()->get_record().has_predecessor())
+    if (!status.ok() || !attachment.get_owner()->get_effective_record().has_predecessor())
       return done(status);
     attachment.get_owner()->get_closer().fence_source(std::move(done));
   };

@@ -127,12 +127,14 @@ class Deployment:
             return False
         wait_until(is_up, description=f"{host} to be up")
 
-    def start(self, name: str, command: list[str | Path] | None = None) -> None:
+    def start(self, name: str, command: list[str | Path] | None = None,
+              group_id: int | None = None) -> None:
         """Without `command`, repeats the last one."""
         self._commands[name] = command or self._commands[name]
         with open(self.directory / f"{name}.log", "ab") as log:
             self._log_offsets[name] = len(self.read_log(name))
-            self._processes[name] = subprocess.Popen(self._commands[name], stdout=log, stderr=log)
+            self._processes[name] = subprocess.Popen(self._commands[name], stdout=log, stderr=log,
+                                                     group=group_id)
 
     def pause(self, name: str) -> None:
         """Returns once every thread has stopped."""
@@ -151,9 +153,9 @@ class Deployment:
         with self._processes.pop(name) as process:
             process.terminate()
 
-    def restart(self, name: str) -> None:
+    def restart(self, name: str, group_id: int | None = None) -> None:
         self.kill(name)
-        self.start(name)
+        self.start(name, group_id=group_id)
 
     def reload_host(self, name: str) -> None:
         self._log_offsets[name] = len(self.read_log(name))

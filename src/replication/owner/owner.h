@@ -51,6 +51,8 @@ class Owner final : public BlockReader,
   // Zero until the claim has succeeded.
   Epoch get_epoch() const { return stream_.get_epoch(); }
   const proto::VolumeRecord& get_record() const { return writer_.get_volume().record; }
+  // Unlike get_record(), it includes a handover whose swap has not been confirmed.
+  const proto::VolumeRecord& get_effective_record() const { return record_; }
   Revision get_record_revision() const { return writer_.get_volume().revision; }
   uint64_t get_chunk_count() const { return remora::get_chunk_count(record_.size_bytes()); }
   const WriteStream& get_stream() const { return stream_; }
