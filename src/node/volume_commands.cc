@@ -60,6 +60,19 @@ StatusCallback fence_source_before(Attachment& attachment, StatusCallback done) 
   };
 }
 
+// The new revision invalidates an earlier command's claim that has not reached etcd yet.
+StatusCallback rewrite_record_before(Attachment& attachment, StatusCallback done) {
+  return [&attachment, done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    attachment.get_owner()->change_settings(
+        [](proto::VolumeRecord& record) {
+          record.set_swap_token(record.swap_token() + 1);
+          return absl::OkStatus();
+        },
+        std::move(done));
+  };
+}
+
 }  // namespace
 
 VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, rpc::Server& server)
@@ -134,8 +147,10 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
                                   const metadata::VersionedVolume& volume,
                                   rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
-  if (attachment == nullptr || attachment->get_identity().is_internal() != request.is_internal() ||
-      attachment->get_identity().transfer_id() != request.transfer_id()) {
+  const bool is_new = attachment == nullptr ||
+                      attachment->get_identity().is_internal() != request.is_internal() ||
+                      attachment->get_identity().transfer_id() != request.transfer_id();
+  if (is_new) {
     const absl::Status status = check_command_is_current(host_, request, volume.record);
     if (!status.ok()) return responder.fail(status);
     proto::Attachment identity = make_identity(request.is_internal());
@@ -153,6 +168,8 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
   StatusCallback done = make_attachment_reply(*attachment, std::move(responder));
   if (request.has_vm()) done = record_vm_before(*attachment, request.vm(), std::move(done));
   if (request.is_forced()) done = fence_source_before(*attachment, std::move(done));
+  if (request.is_forced() && !request.is_internal() && !is_new)
+    done = rewrite_record_before(*attachment, std::move(done));
   attachment->await_serving(std::move(done));
 }
 
