@@ -7,7 +7,9 @@
 - **Fix:** the service ignores that mark while a volume has opened no epoch, as it does a missing replica. No write can be lacking.
 - **Second fix,** found by an independent model tester of the first: a recovery raises the epoch of every volume, with the same effect.
   A volume now counts as never attached until an epoch has been opened (`test_storage_migrates_onto_new_volumes`).
-- **Open:** a drain or repair that moves a new volume attaches it internally, with the same effect. The record does not tell that from a guest's
-  attachment under 0.4.0. `test_storage_migrates_onto_new_volumes_that_a_drain_has_moved` is an expected failure.
-- **Cost:** none known.
+- **Third fix:** a drain or repair that moves a new volume attaches it internally, with the same effect. The record now counts the releases of
+  internal attachments while the volume has no other sequence. If that count equals `last_end`, nothing was written, even under 0.4.0
+  (`test_storage_migrates_onto_new_volumes_that_a_drain_has_moved`, `InternalReleasesAreCountedUntilAnyOtherSequence`).
+- **Limit:** the migration is still refused during the takeover that begins such a move, and after a move that a host of 0.4.0 has made.
+- **Cost:** one more field in the volume's record.
 - **Test:** `ConfirmedChangeGivesANewVolumeNoEpoch`.

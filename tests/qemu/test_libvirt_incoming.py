@@ -9,7 +9,6 @@ from tests.qemu import test_libvirt
 from tests.qemu.disks import read_block, write_block
 from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.support.cluster import MIB, CommandError
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -66,12 +65,15 @@ def migrate_storage_onto_new_volumes(site):
 
 
 def test_storage_migrates_onto_new_volumes_that_a_drain_has_moved(site):
+    """W81"""
+    write_block(site.source, "vdb", "source")
     new_volumes = create_new_volumes(site)
     site.deployment.add_host("host3")
     site.deployment.administrator.run("host drain host2 --wait")
     assert all(volume.get_status()["epoch"] for volume in new_volumes)
-    with expect_bug("W81", CommandError):
-        migrate_storage_onto_new_volumes(site)
+    migrate_storage_onto_new_volumes(site)
+    site.destination.wait_for_agent()
+    assert read_block(site.destination, "vdb") == "source"
 
 
 @pytest.mark.parametrize("recovers_metadata", [False, True])
@@ -116,4 +118,15 @@ def test_migrations_may_precede_the_update_of_the_metadata(site):
         for _ in range(3):
             hosts[0].migrate_to(hosts[1], *LIVE_OPTIONS)
             hosts.reverse()
+    assert site.get_hosts() == {("host1", None)}
+
+
+def test_domain_name_may_have_xml_characters(site):
+    """G82"""
+    name = "a'b&c\"d<e>f"
+    site.source.migrate_to(site.destination, "--live", "--persistent", "--dname", name)
+    for command in ("destroy", "start"):
+        site.destination.run_virsh(command, name)
+    wait_until(lambda: "previous_writer_id" in site.destination.run_virsh("dumpxml", name),
+               description="the hook's background process to set the metadata")
     assert site.get_hosts() == {("host1", None)}

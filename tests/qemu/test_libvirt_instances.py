@@ -116,12 +116,23 @@ def test_fenced_domain_is_not_restored_over_newer_data(site):
 
 
 def test_saved_domain_is_not_restored_on_a_recreated_volume(site):
-    """L37"""
+    """L37, L69"""
     site.source.wait_for_metadata()
     site.source.run_domain_command("managedsave")
     site.volumes[0].run("delete")
     site.volumes[0].run("create", f"--size {site.volumes[0].size_bytes}")
     with pytest.raises(CommandError, match="vdb was created after"):
+        site.source.run_domain_command("start")
+
+    site.deployment.add_host("host3")
+    site.deployment.administrator.run("host drain host2 --wait")
+    assert site.volumes[0].get_status()["epoch"]
+    with pytest.raises(CommandError, match="discard the state"):
+        site.source.run_domain_command("start")
+
+    site.volumes[0].attach("host1")
+    site.volumes[0].run("detach")
+    with pytest.raises(CommandError, match="older than volume vdb"):
         site.source.run_domain_command("start")
 
 

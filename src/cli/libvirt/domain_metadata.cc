@@ -11,8 +11,9 @@ namespace {
 constexpr Duration kPollInterval = 250ms;
 
 // An abort returns a volume to its previous writer, whose later writes must change this value.
+// So must the creation of another volume with the same name.
 uint64_t get_last_write_id(const proto::VolumeAttachments& attachments) {
-  return attachments.last_writer_id() ^ attachments.last_write_sequence();
+  return attachments.last_writer_id() ^ attachments.last_write_sequence() ^ attachments.volume_id();
 }
 
 }  // namespace

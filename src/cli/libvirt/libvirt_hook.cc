@@ -1,6 +1,7 @@
 #include "cli/libvirt/libvirt_hook.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <iostream>
@@ -32,6 +33,14 @@ using enum LibvirtLinks::IncomingMark;
 absl::StatusOr<std::string> load_host_name(const fs::path& cluster_directory) {
   REMORA_ASSIGN_OR_RETURN(const auto config, load_node_config(cluster_directory / "node.toml"));
   return config.node.host_name;
+}
+
+// libvirt's virPidFileBuildPath() escapes the name as XML. The status file and the log do not.
+std::string get_pid_path(const std::string& pid_directory, const std::string& domain_name) {
+  const std::string escaped_name = absl::StrReplaceAll(
+      domain_name,
+      {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&apos;"}});
+  return fmt::format("{}/{}.pid", pid_directory, escaped_name);
 }
 
 // The placement service reports an unreachable host as kFailedPrecondition, with the channel's
@@ -339,7 +348,7 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
   REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
-  const std::string pid_path = fmt::format("{}/{}.pid", arguments.pid_directory, domain.name);
+  const std::string pid_path = get_pid_path(arguments.pid_directory, domain.name);
   const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
   const auto qemu = Process::find(pid_path).value_or(std::nullopt);
   if (qemu && !domain.volumes.empty() && virsh) {

@@ -27,7 +27,7 @@ struct LibvirtDomain {
   std::map<std::string, std::filesystem::path> nbd_sockets;  // By volume name.
   AttachmentIds attachment_ids;  // From the metadata, which may be absent.
   // Also from the metadata: each volume's last writer when that attachment became its owner, XOR
-  // the sequence of its last write.
+  // the sequence of its last write, XOR the volume's id.
   AttachmentIds previous_writer_ids;
   std::string migration_id;  // From the `migrate` hook that last changed the metadata.
 };

@@ -15,6 +15,17 @@ struct Query {
   bool is_about_domain = false;
 };
 
+bool has_running_takeover(const proto::VolumeRecord& record) {
+  return record.has_attachment() && record.opened_epoch() < record.epoch();
+}
+
+bool is_never_attached(const proto::VolumeRecord& record) {
+  // Only in these cases can a write follow `last_end`.
+  if (has_guest(record) || has_running_takeover(record) || record.has_missing_proof()) return false;
+  // A fenced domain leaves no release of its own.
+  return record.last_end() == record.internal_release_count() && !record.has_last_vm();
+}
+
 }  // namespace
 
 void describe_attachments(Context context, const proto::VolumeRecord& record,
@@ -22,11 +33,9 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   const auto result = std::make_shared<proto::VolumeAttachments>();
   result->set_last_writer_id(record.last_writer_id());
   result->set_last_write_sequence(record.last_write_sequence());
-  result->set_has_running_takeover(record.has_attachment() &&
-                                   record.opened_epoch() < record.epoch());
-  // A recovery raises `epoch` of every volume.
-  result->set_is_never_attached(record.opened_epoch() == 0 && !record.has_attachment() &&
-                                !record.has_missing_proof());
+  result->set_has_running_takeover(has_running_takeover(record));
+  result->set_is_never_attached(is_never_attached(record));
+  result->set_volume_id(record.id());
   if (!has_guest(record)) return done(*result);
   std::vector<Query> queries{{&record.attachment(), result->mutable_owner()}};
   // The successor of an abort is the source, which the predecessor names too.

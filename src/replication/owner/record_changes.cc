@@ -103,7 +103,10 @@ void pass_to_successor(proto::VolumeRecord& record, Sequence release_sequence) {
   }
 }
 
+// Call it after close_epoch() for the attachment's release.
 void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
+  if (record.attachment().is_internal() && record.last_end() == record.internal_release_count() + 1)
+    record.set_internal_release_count(record.last_end());
   save_last_vm(record);
   record.clear_attachment();
   record.clear_unfenced_hosts();

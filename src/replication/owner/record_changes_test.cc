@@ -42,6 +42,23 @@ class RecordChangesTest : public testing::Test {
   const Release release{Epoch(4), Sequence(9), AttachmentId(2)};
 };
 
+// W81
+TEST_F(RecordChangesTest, InternalReleasesAreCountedUntilAnyOtherSequence) {
+  const auto attach_and_detach = [&](bool is_internal, uint64_t release_sequence) {
+    record.mutable_attachment()->set_is_internal(is_internal);
+    record_detach(record, Sequence(release_sequence), /*needs_repair=*/false);
+    return record.internal_release_count();
+  };
+  record.Clear();
+  EXPECT_EQ(attach_and_detach(true, 1), 1);
+  EXPECT_EQ(attach_and_detach(true, 2), 2);
+  EXPECT_EQ(attach_and_detach(true, 4), 2);
+  EXPECT_EQ(attach_and_detach(true, 5), 2);
+  record.Clear();
+  EXPECT_EQ(attach_and_detach(false, 1), 0);
+  EXPECT_EQ(attach_and_detach(true, 2), 0);
+}
+
 // A5
 TEST_F(RecordChangesTest, HandoverToAnAttachmentWithoutAVmKeepsTheLastOne) {
   record.mutable_attachment()->mutable_vm()->set_uuid("uuid");
